@@ -1,0 +1,33 @@
+// Kernel interfaces newer than Debian 12's headers (Linux 6.1). Free of dependencies, like geometry.h.
+#pragma once
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+
+#include <cstdint>
+
+namespace farfence::kernel {
+
+inline constexpr uint64_t kUffdFeaturePoison = 1 << 14;  // 6.6
+inline constexpr uint64_t kUffdFeatureMove = 1 << 16;    // 6.8
+inline constexpr unsigned kPidfdThread = O_EXCL;         // 6.9
+
+struct UffdioMove {
+  uint64_t dst;
+  uint64_t src;
+  uint64_t len;
+  uint64_t mode;
+  int64_t moved;
+};
+
+struct UffdioPoison {
+  uffdio_range range;
+  uint64_t mode;
+  int64_t updated;
+};
+
+inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 0x05, UffdioMove);
+inline constexpr unsigned long kUffdioPoison = _IOWR(UFFDIO, 0x08, UffdioPoison);
+
+}  // namespace farfence::kernel

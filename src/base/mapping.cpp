@@ -1,0 +1,40 @@
+#include "base/mapping.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <new>
+
+#include "base/fd.h"
+
+namespace farfence {
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+}
+
+Mapping Mapping::zeroed(size_t size) {
+  void* address =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  madvise(address, size, MADV_NOHUGEPAGE);  // Sparse tables would swell 512-fold.
+  return {address, size};
+}
+
+Result<Mapping> Mapping::shared(int fd, size_t size) {
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd, 0);
+  if (address == MAP_FAILED) return fail_errno("cannot map {} bytes", size);
+  return Mapping(address, size);
+}
+
+Result<Mapping> Mapping::file(const std::filesystem::path& path, size_t size) {
+  const Fd fd(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!fd) return fail_errno("cannot open {}", path.string());
+  const auto wanted = static_cast<off_t>(size);
+  if (lseek(fd.get(), 0, SEEK_END) < wanted && ftruncate(fd.get(), wanted) != 0) {
+    return fail_errno("cannot grow {}", path.string());
+  }
+  return shared(fd.get(), size);
+}
+
+}  // namespace farfence

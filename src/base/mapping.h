@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <span>
+#include <utility>
+
+#include "base/result.h"
+
+namespace farfence {
+
+// Owns a readable and writable memory mapping. Pages cost memory only once touched.
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  static Mapping zeroed(size_t size);
+  static Result<Mapping> shared(int fd, size_t size);
+  // Creates the file, readable by its owner alone, if it is missing, and grows it to `size`.
+  static Result<Mapping> file(const std::filesystem::path& path, size_t size);
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
+  template <typename T>
+  [[nodiscard]] T* as() const {
+    return reinterpret_cast<T*>(bytes_.data());
+  }
+
+ private:
+  Mapping(void* address, size_t size) : bytes_(static_cast<std::byte*>(address), size) {}
+
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace farfence

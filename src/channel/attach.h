@@ -1,0 +1,65 @@
+// How a process joins its host daemon, over a SOCK_SEQPACKET Unix socket that is closed afterwards.
+//
+//   open_run   Hello -> Answer.  Comes once the reservation is in hand. The run lasts while the caller's
+//              process, or any process attached to it, lives.
+//   attach     Hello -> Answer + [/dev/userfaultfd, channel, doorbell]
+//              The process makes its userfaultfd (USERFAULTFD_IOC_NEW), and leaves UFFDIO_API to the daemon.
+//   adopt      Hello -> Answer + [the child's userfaultfd, channel, doorbell]
+//   then, after attach or adopt:
+//              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
+//
+// After attach the process registers its arena itself, for missing and write-protect faults.
+// The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
+// for good: a restarted daemon takes them again with pidfd_getfd, unaided.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/text.h"
+#include "channel/channel.h"
+
+namespace farfence::channel {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
+
+enum class Class : uint32_t { unstated, latency, batch };
+
+// A secret that the processes of one run share. The first Hello that bears it opens the run.
+using RunToken = std::array<uint64_t, 2>;
+
+struct RunSpec {
+  Name name;
+  uint64_t reserve_bytes = 0;
+  uint64_t limit_bytes = 0;         // Of cache. Zero is no limit.
+  uint64_t commit_limit_bytes = 0;  // Of far memory. Zero is no limit but the host's.
+  Class run_class = Class::unstated;
+  uint32_t unused = 0;
+};
+
+enum class Purpose : uint32_t { open_run = 1, attach, adopt };
+
+struct Hello {
+  uint32_t version = kProtocolVersion;
+  Purpose purpose{};
+  RunToken token{};
+  RunSpec spec;
+  uint64_t ticket = 0;  // adopt: from fork_begin.
+};
+
+struct Ready {
+  uint64_t arena_address = 0;
+  // Numbers in the evictor thread's descriptor table.
+  int32_t userfaultfd = -1;
+  int32_t channel = -1;
+  int32_t doorbell = -1;
+  int32_t unused = 0;
+};
+
+struct Answer {
+  Refusal refusal = Refusal::none;
+  FixedText<252> reason;
+};
+
+}  // namespace farfence::channel

@@ -1,0 +1,146 @@
+// The memory that one process shares with its host daemon. It outlasts the daemon, which trusts none of it:
+// rubbish here can hurt only the process that wrote it.
+//
+// Waking. The daemon, and the process's own threads, wake the evictor by raising `evictor_bell` (a shared
+// futex). The evictor wakes the daemon through the doorbell eventfd: after each order, and whenever it sees
+// `mailbox.asked` rise. So the program's threads need no descriptor.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/geometry.h"
+
+namespace farfence::channel {
+
+// ---- Orders: the daemon decides which pages leave, the evictor makes them. One order at a time.
+
+inline constexpr uint32_t kOrderSteps = 512;
+inline constexpr uint32_t kOrderPages = 1024;  // In drop and move steps together.
+inline constexpr uint32_t kOutboxSlots = 2048;
+
+enum class Action : uint32_t {
+  drop,     // Clean pages: unmap them.
+  move,     // Dirty pages: take them out with UFFDIO_MOVE, and copy each to its outbox slot.
+  discard,  // Any number of pages, in any state, locked or not: unmap them. The only step of its order.
+};
+
+struct Step {
+  Action action;
+  PageRange pages;  // May span several mappings.
+};
+
+enum class Outcome : uint32_t {
+  gone = 1,
+  stayed,  // Pinned, locked or not writable: still mapped and unchanged.
+};
+
+// One for each page of the drop and move steps, in order.
+struct OrderedPage {
+  uint32_t slot;    // By the daemon, for a move.
+  Outcome outcome;  // By the evictor.
+};
+
+//   settled <= done <= issued <= settled + 1
+struct Order {
+  alignas(64) std::atomic<uint32_t> issued;   // By the daemon, after the steps.
+  alignas(64) std::atomic<uint32_t> done;     // By the evictor, after the outcomes and the outbox.
+  alignas(64) std::atomic<uint32_t> settled;  // By the daemon, for its successor.
+  uint32_t step_count;
+  std::array<Step, kOrderSteps> steps;
+  std::array<OrderedPage, kOrderPages> pages;
+};
+
+// ---- Calls: the process asks, the daemon answers. One call at a time. A restarted daemon carries out an
+// unanswered call again from the start, so the caller only ever waits.
+
+enum class Call : uint32_t {
+  commit = 1,  // Backs every extent that the range touches, or none. Touching other extents raises SIGBUS.
+  release,     // Discards the range, then gives up every extent that lies wholly inside it.
+  discard,     // The range reads as zeros afterwards.
+  // Writes back the range's dirty pages. Clear their `writable` bits first; take write access away after.
+  flush,
+  // Stops orders, and commits a snapshot for a child; the answer's value is the child's ticket. Orders
+  // resume when the kernel reports the fork, or at fork_end. A fork at any other time is not served.
+  fork_begin,
+  fork_end,  // Drops the snapshot, unless a child has adopted it.
+};
+
+enum class Refusal : uint32_t {
+  none = 0,
+  capacity,     // The donors are full, or what is left is kept for repair or for the latency class.
+  replicas,     // Donors in two failure domains cannot be reached.
+  limit,        // The process, its run or its user would exceed a limit.
+  reservation,  // The frames for a reservation cannot be had.
+  invalid,
+  host,  // The daemon is out of some resource of its own.
+};
+
+struct Mailbox {
+  alignas(64) std::atomic<uint32_t> asked;  // By the process, after call and pages.
+  Call call;
+  PageRange pages;
+  alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
+  Refusal refusal;
+  uint64_t value;
+};
+
+// ---- Hints. Losing one costs only time.
+
+inline constexpr uint32_t kHintSlots = 1024;
+inline constexpr uint32_t kHintForWrite = 1U << 31;
+
+// A writer claims slots with fetch_add on `claimed`, and stores (page + 1), with kHintForWrite if it will
+// write. The daemon zeroes what it reads. While `polling` is zero it sleeps, and a fault is what wakes it.
+struct Hints {
+  alignas(64) std::atomic<uint32_t> claimed;
+  alignas(64) std::atomic<uint32_t> polling;
+  alignas(64) std::array<std::atomic<uint32_t>, kHintSlots> slots;
+};
+
+// By the daemon.
+struct Statistics {
+  std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
+  std::atomic<uint64_t> faults;  // Of every kind.
+  std::atomic<uint64_t> pages_read;
+  std::atomic<uint64_t> pages_written;
+  std::atomic<uint64_t> resident_pages;
+  std::atomic<uint64_t> quota_pages;
+  std::atomic<uint64_t> reserved_pages;
+  std::atomic<uint64_t> committed_pages;
+};
+
+// One bit for each page of the arena.
+struct PageBits {
+  std::array<std::atomic<uint64_t>, kArenaPages / 64> words;
+
+  [[nodiscard]] bool test(Page page) const {
+    return ((words[page / 64].load(std::memory_order_acquire) >> (page % 64)) & 1) != 0;
+  }
+  // For one writer at a time.
+  void set(Page page, bool value) {
+    const uint64_t bit = uint64_t{1} << (page % 64);
+    const uint64_t word = words[page / 64].load(std::memory_order_relaxed);
+    words[page / 64].store(value ? word | bit : word & ~bit, std::memory_order_release);
+  }
+};
+
+struct Channel {
+  alignas(64) std::atomic<uint32_t> evictor_bell;
+  alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
+  Order order;
+  Mailbox mailbox;
+  Hints hints;
+  alignas(64) Statistics statistics;
+  // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
+  std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;
+  // By the daemon, for hints: the page is mapped.
+  alignas(kPageBytes) PageBits resident;
+  // By the process: the page is far, allocated, and writable. Only such pages are made dirty ahead of need.
+  // A child of fork starts with its parent's bits.
+  alignas(kPageBytes) PageBits writable;
+  alignas(kPageBytes) std::array<std::array<std::byte, kPageBytes>, kOutboxSlots> outbox;
+};
+
+}  // namespace farfence::channel

@@ -1,0 +1,45 @@
+// Seals pages with AES-256-GCM. The version is the nonce, and a host never issues one twice, so a page that
+// opens under the version in the page table is the latest copy, whatever a donor did.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include "base/geometry.h"
+#include "wire/messages.h"
+
+namespace farfence {
+
+using Key = std::array<uint8_t, 32>;
+
+void fill_random(std::span<std::byte> bytes);
+
+template <typename T>
+T random_value() {
+  T value{};
+  fill_random(std::as_writable_bytes(std::span(&value, 1)));
+  return value;
+}
+
+// Covers the ciphertext, the seal and the version.
+uint64_t page_checksum(const wire::SealedPage& page, wire::Version version);
+
+// Safe to use from several threads at once.
+class PageSealer {
+ public:
+  explicit PageSealer(const Key& key);
+  ~PageSealer();
+
+  // Sets the checksum too. `plain` is one page.
+  void seal(Page page, wire::Version version, const std::byte* plain, wire::SealedPage& sealed) const;
+  // On failure `plain` holds rubbish.
+  [[nodiscard]] bool open(Page page, wire::Version version, const wire::SealedPage& sealed,
+                          std::byte* plain) const;
+
+ private:
+  struct Schedule;
+  std::unique_ptr<Schedule> schedule_;
+};
+
+}  // namespace farfence

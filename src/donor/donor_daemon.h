@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "net/caller.h"
+
+namespace farfence::donor {
+
+struct DonorOptions {
+  std::string name;
+  std::string failure_domain;
+  Key cluster_key{};
+  Address listen;
+  std::vector<Address> seeds;
+  std::filesystem::path store_path;  // A file on tmpfs.
+  uint64_t capacity_bytes = 0;
+  uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Credit is shared out of it.
+  net::LinkInjection injection;
+};
+
+// Serves until SIGTERM or SIGINT, and leaves the store in place.
+// `on_ready` is given the address listened on, once requests are served.
+Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready);
+
+}  // namespace farfence::donor

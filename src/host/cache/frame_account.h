@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace farfence::host {
+
+// What a partition tells the controller. Counts named "total" only rise.
+struct FrameUsage {
+  uint64_t held = 0;            // Mapped, loading, or waiting for acknowledgements.
+  uint64_t stuck = 0;           // Of those: pinned, locked, or short of replicas, so they cannot leave now.
+  uint64_t total_admitted = 0;  // Pages brought in, for any reason.
+  uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
+  Duration total_stall{};       // Summed over those misses.
+};
+
+// One partition's standing with the host's cache. Called under the partition's lock, on the fault path.
+//
+// A partition loads a page only while held < allowance, and evicts ahead of need to keep some frames
+// free below min(target, allowance). Frames pass between partitions only through the free pool.
+class FrameAccount {
+ public:
+  virtual ~FrameAccount() = default;  // Returns every frame.
+
+  // Frames in hand. Falls only through give_back.
+  [[nodiscard]] virtual uint64_t allowance() const = 0;
+  // The quota that the controller wants.
+  [[nodiscard]] virtual uint64_t target() const = 0;
+  // This process's part of its run's reservation. Eviction never takes the mapped pages below it, so the
+  // target is at least reserved() + eviction_slack(reserved()).
+  [[nodiscard]] virtual uint64_t reserved() const = 0;
+
+  // Raises the allowance at once by up to `frames`, as far as the free pool and the policy allow. It may
+  // raise the target with it. Cheap when there is nothing to be had.
+  virtual void ask(uint64_t frames) = 0;
+  // For a fault that nothing else can serve, because the partition's pages cannot leave. Never draws on a
+  // neighbour's reservation. False once this partition's bounded overdraft is spent.
+  [[nodiscard]] virtual bool overdraw(uint64_t frames) = 0;
+  virtual void give_back(uint64_t frames) = 0;
+
+  virtual void report(const FrameUsage& usage) = 0;
+};
+
+// The frames that a partition of this size keeps free or on their way out.
+constexpr uint64_t eviction_slack(uint64_t frames) {
+  const uint64_t share = frames / 32;
+  return share < 32 ? 32 : share > 2048 ? 2048 : share;
+}
+
+}  // namespace farfence::host

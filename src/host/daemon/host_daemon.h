@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "host/cache/cache.h"
+#include "net/caller.h"
+
+namespace farfence::host {
+
+struct HostOptions {
+  std::string name;
+  Key cluster_key{};
+  Address listen;  // For operators' queries. Requests to donors leave from the same IP address.
+  std::vector<Address> seeds;
+  std::filesystem::path socket_path;
+  std::filesystem::path identity_dir;  // Survives a reboot.
+  std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
+  CacheOptions cache;
+  uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Bulk traffic is paced by it.
+  net::LinkInjection injection;
+  uint64_t process_commit_limit_bytes = uint64_t{128} << 30;
+  uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
+  unsigned polling_cores = 0;                      // Zero picks a quarter of the machine's.
+};
+
+// Serves until SIGTERM or SIGINT. Programs then wait for the next daemon.
+// `on_ready` is given the address listened on, once programs can attach.
+Result<> run_host(const HostOptions& options, const std::function<void(Address)>& on_ready);
+
+}  // namespace farfence::host

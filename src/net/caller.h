@@ -1,0 +1,55 @@
+// The calling side of the transport: authenticated requests over UDP.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "crypto/page_seal.h"
+#include "wire/transport.h"
+
+namespace farfence::net {
+
+// One node's stand-in for a network link, shared by all its sockets. The default injects nothing.
+struct LinkInjection {
+  Duration latency{};
+  uint64_t bits_per_second = 0;
+};
+
+class InjectedLink;
+std::shared_ptr<InjectedLink> make_link(LinkInjection injection);
+
+struct Reply {
+  Address from;   // As given to send.
+  Bytes message;  // Aligned to 8 bytes. Valid until the next receive.
+};
+
+// One socket, used by one thread at a time. No call blocks.
+class CallerPort : public Sender {
+ public:
+  virtual std::optional<Reply> receive() = 0;
+  // Call receive again when this is readable, or at next_due, when the link releases a message that it holds.
+  [[nodiscard]] virtual int fd() const = 0;
+  [[nodiscard]] virtual Instant next_due() const = 0;
+};
+
+// A node's identity and its sessions, one for each listener, shared by its ports. Safe for any thread.
+// A send to a listener without a session opens one first.
+class Caller {
+ public:
+  struct Options {
+    Key cluster_key{};
+    Key identity_key{};  // Private. Listeners see its public half as the CallerId.
+    uint32_t bind_ip = 0;
+    std::shared_ptr<InjectedLink> link;
+  };
+
+  static Result<std::unique_ptr<Caller>> create(const Options& options);
+  virtual ~Caller() = default;
+
+  // A port must not outlive its caller.
+  virtual Result<std::unique_ptr<CallerPort>> open_port() = 0;
+};
+
+}  // namespace farfence::net

@@ -1,0 +1,53 @@
+// The serving side of the transport. Only requests that prove the cluster key, for the first time, and from
+// the address that they were made for, come out of it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "net/caller.h"
+
+namespace farfence::net {
+
+// Where a reply goes. A value: it may be kept, and used again later from any port of the same listener.
+struct ReturnPath {
+  uint64_t session = 0;
+  uint64_t lane = 0;
+  Address to;
+};
+
+struct Request {
+  CallerId caller{};
+  ReturnPath path;
+  Bytes message;  // Aligned to 8 bytes. Valid until the next receive.
+};
+
+// One thread's way into one of the listener's two sockets. No call blocks.
+class ListenerPort {
+ public:
+  virtual ~ListenerPort() = default;
+  virtual std::optional<Request> receive() = 0;
+  virtual void reply(const ReturnPath& path, Bytes head, Bytes payload) = 0;
+  // As in CallerPort.
+  [[nodiscard]] virtual int fd() const = 0;
+  [[nodiscard]] virtual Instant next_due() const = 0;
+};
+
+// Safe for any thread.
+class Listener {
+ public:
+  struct Options {
+    Key cluster_key{};
+    Address address;  // Of the urgent socket. Port zero picks a free one.
+    std::shared_ptr<InjectedLink> link;
+  };
+
+  static Result<std::unique_ptr<Listener>> create(const Options& options);
+  virtual ~Listener() = default;
+
+  [[nodiscard]] virtual Address address() const = 0;
+  // Handshakes are answered inside receive on an urgent port, so one must always be served.
+  virtual std::unique_ptr<ListenerPort> open_port(Traffic traffic) = 0;
+};
+
+}  // namespace farfence::net

@@ -1,0 +1,2 @@
+add_library(farfence_wire INTERFACE)
+target_link_libraries(farfence_wire INTERFACE farfence_base)

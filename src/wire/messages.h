@@ -1,0 +1,149 @@
+// The messages that hosts and donors exchange: a Header, one fixed part, then arrays. Little-endian.
+//
+// A *copy* is one donor's replica of one extent. Its host names it, and never uses a name twice, so a late
+// request cannot hit a newer copy. A donor keeps the copies of each host apart, by CallerId.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/geometry.h"
+#include "base/text.h"
+#include "wire/transport.h"
+
+namespace farfence::wire {
+
+using CopyId = uint64_t;
+using Version = uint64_t;  // Unique on its host, and rising. Zero means "no page".
+
+enum class Kind : uint8_t {
+  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count]
+  grant,          // Grant, GrantItem[count]    -> GrantItem[count]
+  free,           // CopyId[count]              -> nothing
+  list,           // List                       -> CopyId[count], ascending
+  read,           // Read, PageItem[count]      -> PageItem[count], a SealedPage for each that is ok
+  write,          // PageItem[count], SealedPage[count] -> PageItem[count]
+  sync,           // Sync                       -> SyncResult
+  admin,          // An operator's query or command; see src/admin.
+};
+
+enum class Status : uint8_t {
+  ok = 0,
+  malformed,
+  not_joined,    // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
+  no_room,       // grant: over the ceiling, or draining.
+  no_such_copy,  // Also for another host's copy.
+  no_such_page,  // read: the copy has no intact page of that version or later.
+  bad_checksum,  // write
+  working,       // sync: under way or queued. Ask again, with the same id.
+};
+
+struct Header {
+  Kind kind{};
+  Status status = Status::ok;  // Replies only. Unless it is ok, nothing follows the header.
+  uint16_t count = 0;
+  // Replies only: the rate, in KiB/s, at which this caller may move bulk pages in the request's direction.
+  uint32_t credit_kib_per_s = 0;
+  uint64_t id = 0;  // Chosen by the caller, and echoed.
+  // Requests: the host daemon's incarnation, which rises with every start.
+  // Replies: the donor's generation, which changes whenever it may have lost a page that it acknowledged
+  // (every start, and every damaged page found). It is read before the request is carried out.
+  uint64_t stamp = 0;
+};
+
+enum class Role : uint32_t { host, donor };
+
+// Joins the caller to the donor, and proves the donor alive.
+struct Heartbeat {
+  Name name;
+  Address listens_at;
+  Role role{};
+  uint32_t unused = 0;
+  uint64_t boot = 0;  // Hosts: the first incarnation since the machine started. A rise frees all its copies.
+  uint64_t directory_digest = 0;  // From the last reply. While it matches, the addresses are left out.
+};
+
+struct DonorInfo {
+  Name name;
+  Name failure_domain;
+  uint64_t identity = 0;  // Of the store. Another identity at the same address means that the store is gone.
+  uint64_t directory_digest = 0;
+  uint32_t capacity_extents = 0;
+  uint32_t committed_extents = 0;
+  uint32_t callers_copies = 0;
+  uint32_t draining = 0;
+};
+
+inline constexpr uint32_t kFullCeiling = 1'000'000;
+inline constexpr size_t kMaxCopiesPerMessage = 1024;
+
+struct Grant {
+  uint64_t ticket = 0;              // Lets the bearer read these copies. Never zero.
+  uint32_t ceiling_millionths = 0;  // Refuse a copy that would commit more than this part of the capacity.
+  uint32_t unused = 0;
+};
+
+// Granting a copy that exists changes nothing, and is ok.
+struct GrantItem {
+  CopyId copy = 0;
+  CopyId clone_of = 0;  // If not zero, the new copy starts as a snapshot of this one.
+  uint32_t tag = 0;     // Echoed.
+  Status status = Status::ok;
+  std::array<uint8_t, 3> unused{};
+};
+
+struct List {
+  CopyId after = 0;  // A reply with fewer than kMaxCopiesPerMessage ids is the last.
+};
+
+inline constexpr size_t kMaxPagesPerMessage = 15;
+
+// A donor that pulls names the copy's owner and shows its ticket. A host leaves both zero.
+struct Read {
+  CallerId owner{};
+  uint64_t ticket = 0;
+};
+
+// read: asks for this version or a later one; the reply gives the version sent.
+// write: a version no newer than the donor's is not stored, and is acknowledged all the same.
+struct PageItem {
+  CopyId copy = 0;
+  Version version = 0;
+  uint32_t tag = 0;  // Echoed.
+  uint16_t offset = 0;
+  Status status = Status::ok;
+  uint8_t unused = 0;
+};
+
+struct SealedPage {
+  std::array<std::byte, kPageBytes> ciphertext;
+  std::array<std::byte, 16> seal;
+  uint64_t checksum;  // page_checksum, which anyone can verify without the key.
+};
+
+inline constexpr size_t kMaxSources = 3;
+
+struct SyncSource {
+  Address address;
+  CopyId copy = 0;  // Zero: no source.
+};
+
+// Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
+// from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once
+// unless it is done, and sends the result by itself when it is.
+struct Sync {
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  uint32_t urgent = 0;  // A write or a read waits for it: it goes ahead of other syncs.
+  uint32_t unused = 0;
+  std::array<SyncSource, kMaxSources> sources{};
+  std::array<Version, kExtentPages> wanted{};
+};
+
+struct SyncResult {
+  std::array<uint64_t, kExtentPages / 64> lacking{};  // One bit for each offset.
+  // One if every source said of every lacking page that it does not have it. Silence is no such answer.
+  uint64_t conclusive = 0;
+};
+
+}  // namespace farfence::wire
