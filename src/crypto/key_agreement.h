@@ -1,0 +1,21 @@
+// X25519 and HMAC-SHA-256, for handshakes.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <string_view>
+
+#include "crypto/page_seal.h"
+
+namespace farfence {
+
+// Any 32 random bytes make a private key.
+Key public_key_of(const Key& private_key);
+
+// Empty for the few public keys that would make the secret predictable.
+std::optional<Key> shared_secret(const Key& private_key, const Key& peers_public_key);
+
+// Different purposes give unrelated results. For one purpose, the parts must have fixed sizes.
+Key derive_key(const Key& key, std::string_view purpose, std::initializer_list<Bytes> parts);
+
+}  // namespace farfence
