@@ -39,6 +39,8 @@ add_subdirectory(src/wire)
 
 add_subdirectory(src/net)
 
+add_subdirectory(src/admin)
+
 add_subdirectory(src/donor)
 
 add_subdirectory(src/host)

@@ -1,0 +1,132 @@
+#include "admin/client.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "net/waiter.h"
+#include "wire/codec.h"
+#include "wire/messages.h"
+
+namespace farfence::admin {
+namespace {
+
+constexpr Duration kFirstRetry = 2ms;
+constexpr Duration kLongestRetry = 50ms;
+constexpr Duration kStagger = 100us;  // Between nodes, so that their replies do not overflow the socket.
+constexpr Duration kLongestCommand = 30s;
+
+Result<Json> parse_reply(const std::string& text) {
+  Json reply = Json::parse(text, nullptr, false);
+  if (!reply.is_object()) return fail("its reply is not a JSON object");
+  const auto failure = reply.find("error");
+  if (failure == reply.end()) return reply;
+  return fail("{}", failure->is_string() ? failure->get<std::string>() : to_text(*failure));
+}
+
+// One request to one node.
+class Exchange {
+ public:
+  Exchange(Address node, uint64_t id, Instant start, Duration patience)
+      : node_(node), id_(id), patience_(patience), start_(start), heard_(start), next_send_(start) {}
+
+  // Sends or gives up if it is time to, and returns when to call again.
+  Instant advance(Sender& sender, Bytes request, Instant now) {
+    if (outcome_) return kNever;
+    if (now < next_send_) return next_send_;
+    if (now - heard_ > patience_) return finish(fail("no answer"));
+    if (now - start_ > kLongestCommand + patience_) return finish(fail("it did not finish the command"));
+    const wire::Header header{.kind = wire::Kind::admin, .id = id_};
+    const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
+    sender.send(node_, Traffic::urgent, wire::Writer().put(header).put(wanted).bytes(), request);
+    next_send_ = now + retry_;
+    retry_ = std::min(2 * retry_, kLongestRetry);
+    return next_send_;
+  }
+
+  void on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
+    if (outcome_) return;
+    heard_ = now;
+    if (header.status == wire::Status::working) return;
+    const auto* slice = reader.take<Slice>();
+    if (header.status != wire::Status::ok || slice == nullptr || slice->total > kMaxReplyBytes) {
+      finish(fail("it did not understand the request"));
+    } else if (slice->total != total_ && !text_.empty()) {
+      text_.clear();  // The node restarted, or dropped the reply, between two slices.
+    } else if (slice->offset == text_.size()) {
+      total_ = slice->total;
+      text_.append(reinterpret_cast<const char*>(reader.rest().data()), reader.rest().size());
+      next_send_ = now;
+      if (text_.size() >= total_) finish(parse_reply(text_));
+    }
+  }
+
+  [[nodiscard]] Address node() const { return node_; }
+  Result<Json> take_outcome() { return std::move(outcome_).value_or(fail("no answer")); }
+
+ private:
+  Instant finish(Result<Json> outcome) {
+    outcome_ = std::move(outcome);
+    return kNever;
+  }
+
+  Address node_;
+  uint64_t id_;
+  Duration patience_;
+  Instant start_;
+  Instant heard_;
+  Instant next_send_;
+  Duration retry_ = kFirstRetry;
+  std::string text_;
+  size_t total_ = 0;
+  std::optional<Result<Json>> outcome_;
+};
+
+}  // namespace
+
+Result<Client> Client::create(const Key& cluster_key) {
+  auto caller = net::Caller::create({.cluster_key = cluster_key, .identity_key = random_value<Key>()});
+  FARFENCE_TRY(caller);
+  auto port = (*caller)->open_port();
+  FARFENCE_TRY(port);
+  return Client(std::move(*caller), std::move(*port));
+}
+
+Result<Json> Client::ask(Address node, const Json& request, Duration patience) {
+  return std::move(ask_all({&node, 1}, request, patience).front());
+}
+
+std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const Json& request,
+                                          Duration patience) {
+  const std::string text = to_text(request);
+  if (text.size() > kMaxRequestBytes) return {nodes.size(), fail("the request is too large")};
+
+  const uint64_t first_id = next_id_;
+  std::vector<Exchange> exchanges;
+  Instant start = clock_now();
+  for (const Address node : nodes)
+    exchanges.emplace_back(node, next_id_++, std::exchange(start, start + kStagger), patience);
+
+  for (;;) {
+    while (const auto reply = port_->receive()) {
+      wire::Reader reader(reply->message);
+      const auto* header = reader.take<wire::Header>();
+      if (header == nullptr || header->id - first_id >= exchanges.size()) continue;
+      Exchange& exchange = exchanges[header->id - first_id];
+      if (exchange.node() == reply->from) exchange.on_reply(*header, reader, clock_now());
+    }
+    const Instant now = clock_now();
+    Instant wake = kNever;
+    for (Exchange& exchange : exchanges) {
+      wake = std::min(wake, exchange.advance(*port_, std::as_bytes(std::span(text)), now));
+    }
+    if (wake == kNever) break;
+    net::wait_readable({port_->fd()}, std::min(wake, port_->next_due()));
+  }
+
+  std::vector<Result<Json>> outcomes;
+  outcomes.reserve(exchanges.size());
+  for (Exchange& exchange : exchanges) outcomes.push_back(exchange.take_outcome());
+  return outcomes;
+}
+
+}  // namespace farfence::admin

@@ -1,0 +1,36 @@
+// The operator's side of the operators' protocol.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "admin/protocol.h"
+#include "net/caller.h"
+
+namespace farfence::admin {
+
+// Used by one thread at a time.
+class Client {
+ public:
+  // How long a node may stay silent. One that says it is working is given longer.
+  static constexpr Duration kPatience = 1500ms;
+
+  static Result<Client> create(const Key& cluster_key);
+
+  // An object, or an error for silence and for an {"error"} reply.
+  Result<Json> ask(Address node, const Json& request, Duration patience = kPatience);
+  // Asks all the nodes at once. The replies are in their order.
+  std::vector<Result<Json>> ask_all(std::span<const Address> nodes, const Json& request,
+                                    Duration patience = kPatience);
+
+ private:
+  Client(std::unique_ptr<net::Caller> caller, std::unique_ptr<net::CallerPort> port)
+      : caller_(std::move(caller)), port_(std::move(port)) {}
+
+  std::unique_ptr<net::Caller> caller_;
+  std::unique_ptr<net::CallerPort> port_;
+  uint64_t next_id_ = 1;
+};
+
+}  // namespace farfence::admin

@@ -1,0 +1,35 @@
+// Operators' commands: a JSON request {"command": ...} and a JSON reply, or {"error": text}.
+//
+//   request   Header{admin, id}, Slice{offset}, the request's text
+//   reply     Header{admin, working}                      the command is running: ask again
+//             Header{admin, ok}, Slice{offset, total}, up to kSliceBytes of the reply's text
+//
+// The client pulls every slice and does all the retrying. The server runs a command once for each id, and
+// keeps its reply for a while, so the slices belong together.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace farfence::admin {
+
+using Json = nlohmann::json;
+
+struct Slice {
+  uint32_t offset = 0;
+  uint32_t total = 0;
+};
+
+inline constexpr size_t kSliceBytes = 16 * 1024;  // Hundreds of nodes may answer one socket at once.
+inline constexpr size_t kMaxRequestBytes = 4096;
+inline constexpr size_t kMaxReplyBytes = 64 << 20;
+
+inline Json error(std::string text) { return {{"error", std::move(text)}}; }
+
+// Names are arbitrary bytes, so invalid UTF-8 is replaced rather than refused.
+inline std::string to_text(const Json& json, int indent = -1) {
+  return json.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace farfence::admin

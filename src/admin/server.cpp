@@ -1,0 +1,105 @@
+#include "admin/server.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "net/waiter.h"
+#include "wire/codec.h"
+#include "wire/messages.h"
+
+namespace farfence::admin {
+namespace {
+
+constexpr size_t kMaxJobs = 32;  // Bounds both the threads and the replies kept.
+
+bool finished(const std::shared_future<std::string>& reply) {
+  return reply.wait_for(0s) == std::future_status::ready;
+}
+
+}  // namespace
+
+void Server::answer(net::ListenerPort& port, const net::Request& request) {
+  wire::Reader reader(request.message);
+  const auto* asked = reader.take<wire::Header>();
+  if (asked == nullptr || asked->kind != wire::Kind::admin) return;
+  wire::Header header{.kind = wire::Kind::admin, .id = asked->id};
+  const auto reply_with = [&](wire::Status status) {
+    header.status = status;
+    port.reply(request.path, wire::Writer().put(header).bytes(), {});
+  };
+
+  const auto* wanted = reader.take<Slice>();
+  const Bytes text = reader.rest();
+  if (wanted == nullptr || text.size() > kMaxRequestBytes) return reply_with(wire::Status::malformed);
+
+  const std::scoped_lock lock(mutex_);
+  const Job* job =
+      find_or_start(request.caller, asked->id, {reinterpret_cast<const char*>(text.data()), text.size()});
+  if (job == nullptr || !finished(job->reply)) return reply_with(wire::Status::working);
+
+  const Bytes reply = std::as_bytes(std::span(job->reply.get()));
+  const Slice slice{.offset = static_cast<uint32_t>(std::min<size_t>(wanted->offset, reply.size())),
+                    .total = static_cast<uint32_t>(reply.size())};
+  port.reply(request.path, wire::Writer().put(header).put(slice).bytes(),
+             reply.subspan(slice.offset, std::min(kSliceBytes, reply.size() - slice.offset)));
+}
+
+const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, std::string text) {
+  const auto known =
+      std::ranges::find_if(jobs_, [&](const Job& job) { return job.id == id && job.caller == caller; });
+  if (known != jobs_.end()) {
+    jobs_.splice(jobs_.end(), jobs_, known);
+    return &jobs_.back();
+  }
+  if (jobs_.size() == kMaxJobs) {
+    const auto oldest = std::ranges::find_if(jobs_, finished, &Job::reply);
+    if (oldest == jobs_.end()) return nullptr;
+    jobs_.erase(oldest);
+  }
+  try {
+    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, std::move(text))});
+  } catch (const std::system_error&) {
+    return nullptr;  // Out of threads. The client asks again.
+  }
+  return &jobs_.back();
+}
+
+std::string Server::run(const std::string& text) const {
+  try {
+    const Json request = Json::parse(text);
+    if (!request.at("command").is_string()) return to_text(error("the command is not a string"));
+    std::string reply = to_text(handler_(request));
+    return reply.size() <= kMaxReplyBytes ? reply : to_text(error("the reply is too large"));
+  } catch (const std::exception& exception) {
+    return to_text(error(fmt::format("bad request: {}", exception.what())));
+  }
+}
+
+Result<std::unique_ptr<Service>> Service::start(const net::Listener::Options& options, Handler handler) {
+  auto listener = net::Listener::create(options);
+  FARFENCE_TRY(listener);
+  Fd stopped(eventfd(0, EFD_CLOEXEC));
+  if (!stopped) return fail_errno("cannot make an eventfd");
+  return std::unique_ptr<Service>(new Service(std::move(*listener), std::move(stopped), std::move(handler)));
+}
+
+Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, Handler handler)
+    : listener_(std::move(listener)),
+      stopped_(std::move(stopped)),
+      server_(std::move(handler)),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+
+void Service::serve(const std::stop_token& stop) {
+  const std::stop_callback wake(stop, [this] { eventfd_write(stopped_.get(), 1); });
+  const auto port = listener_->open_port(Traffic::urgent);
+  while (!stop.stop_requested()) {
+    if (const auto request = port->receive()) {
+      server_.answer(*port, *request);
+    } else {
+      net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
+    }
+  }
+}
+
+}  // namespace farfence::admin
