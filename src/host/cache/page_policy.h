@@ -15,6 +15,13 @@ enum class Arrival : uint8_t {
   ahead,     // Asked for by read-ahead.
 };
 
+// Why a page that a thread needs is not mapped.
+enum class Absence : uint8_t {
+  remote,    // It is on the donors.
+  fresh,     // It was never written, so it and any read-ahead of it are filled with zeros.
+  arriving,  // It is already on its way.
+};
+
 struct ReadAhead {
   std::vector<PageRange> ranges;  // Nearest first. The pager skips what is resident or not committed.
   bool for_write = false;         // The stream rewrites its pages, so spare it their second fault.
@@ -26,8 +33,10 @@ class PagePolicy {
  public:
   virtual ~PagePolicy() = default;
 
-  // A thread needs a page that is absent, or on its way. Fills `ahead`, which comes in empty.
-  virtual void on_absent(Page page, bool write, Instant now, ReadAhead& ahead) = 0;
+  // A thread needs a page. Comes before that page's admit. Fills `ahead`, which comes in empty.
+  virtual void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) = 0;
+  // Frames to keep free for the next read-ahead, on top of eviction_slack.
+  [[nodiscard]] virtual uint64_t headroom() const = 0;
   // A thread writes to a clean page.
   virtual void on_first_write(Page page) = 0;
 

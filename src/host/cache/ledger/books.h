@@ -1,0 +1,80 @@
+// The ledger's records. Counts are in frames. All but a Notice is guarded by the ledger's lock.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <list>
+#include <string>
+
+#include "host/cache/frame_account.h"
+
+namespace farfence::host {
+
+// Every process gets this much at once, and keeps it: enough for any one instruction or system call.
+inline constexpr uint64_t kWorkingMinimum = 64;
+inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
+
+constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
+
+// What a reservation costs the cache: eviction's slack comes on top of it.
+constexpr uint64_t with_slack(uint64_t reserved) {
+  return reserved == 0 ? 0 : reserved + eviction_slack(reserved);
+}
+
+// What a partition and the ledger tell each other without the lock.
+struct Notice {
+  std::atomic<uint64_t> allowance;
+  std::atomic<uint64_t> target;
+  std::atomic<uint64_t> reserved;
+  std::atomic<bool> refused;  // It asked beyond its target since the last tick.
+  std::atomic<bool> waiting;  // It asked within its target, and the pool was empty.
+};
+
+struct Run;
+
+// One process.
+struct Member {
+  Run* run = nullptr;
+  int pid = 0;
+  std::function<void()> wake;
+  Notice notice;
+
+  uint64_t allowance = 0;
+  uint64_t target = 0;
+  uint64_t reserved = 0;
+  uint64_t overdraft = 0;
+
+  // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
+  uint64_t shared = 0;
+  Instant shared_until;
+
+  uint64_t demand = 0;  // What it would use. It doubles while the process asks for more.
+  Instant last_grew;
+
+  bool stalled = false;  // Over its target, and giving nothing back.
+  bool gave_back = false;
+  Instant last_complied;
+};
+
+struct Run {
+  std::string name;
+  bool latency = false;
+  uint64_t limit = kUnlimited;
+  uint64_t standing = 0;  // From the host's configuration. Such a record outlives its run.
+  bool open = true;
+
+  uint64_t granted = 0;      // The reservation that is in hand.
+  uint64_t reservation = 0;  // Above `granted` while frames are being gathered.
+  uint64_t escrow = 0;       // Set aside for the reservation, in use or not.
+  Instant last_gathered;
+  std::string refusal;
+
+  uint64_t allowance = 0;  // Of its members together.
+  std::list<Member> members;
+
+  [[nodiscard]] bool gathering() const { return granted < reservation; }
+  [[nodiscard]] uint64_t charge() const { return std::max(allowance, escrow); }
+};
+
+}  // namespace farfence::host

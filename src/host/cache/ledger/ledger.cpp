@@ -1,0 +1,280 @@
+#include "host/cache/ledger/ledger.h"
+
+#include <utility>
+
+#include "host/cache/ledger/plan.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kForkGrace = 100ms;  // Most children exec sooner than this.
+constexpr Duration kDemandMemory = 1s;
+// How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
+constexpr Duration kPatienceWhileGathering = 25ms;
+constexpr Duration kPatience = 500ms;
+constexpr Duration kGatheringTimeout = 2s;  // Without a single frame gained.
+constexpr uint64_t kLeastGrowth = 512;
+constexpr uint64_t kLeastOverdraft = 2048;
+
+uint64_t frames_in(uint64_t bytes) { return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0); }
+double mebibytes(uint64_t frames) { return static_cast<double>(frames) * kPageBytes / (1 << 20); }
+
+// Never reserved, so that other programs can still run.
+uint64_t kept_back(uint64_t frames) { return std::max(frames / 64, 4 * kWorkingMinimum); }
+
+void raise_demand(Member& member, Instant now) {
+  member.demand = std::max(member.demand, member.target + std::max(member.target, kLeastGrowth));
+  member.last_grew = now;
+}
+
+void publish(Member& member) {
+  member.notice.reserved = member.reserved;
+  const uint64_t target = member.target + member.shared;
+  const uint64_t before = member.notice.target.exchange(target);
+  if (before == target) return;
+  if (target > before) member.notice.refused = false;
+  member.wake();
+}
+
+}  // namespace
+
+Ledger::Ledger(uint64_t frames, bool fence) : frames_(frames), free_(static_cast<int64_t>(frames)) {
+  if (!fence) shared_queue_.emplace(frames);
+}
+
+Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
+  if (shared_queue_) return {};
+  if (std::ranges::count(runs_, name, &Run::name) > 0) {
+    return fail("there are two standing reservations named {}", name);
+  }
+  Run run{.name = name, .standing = frames_in(bytes), .open = false};
+  FARFENCE_TRY(check_room(run, run.standing));
+  Run& added = runs_.emplace_back(std::move(run));
+  set_reservation(added, added.standing);
+  return {};
+}
+
+Result<Run*> Ledger::open(const channel::RunSpec& spec, Instant now) {
+  auto run = std::ranges::find_if(runs_, [&](const Run& r) { return !r.open && r.name == spec.name.view(); });
+  if (run == runs_.end()) run = runs_.insert(run, Run{.name = std::string(spec.name.view())});
+  run->open = true;
+  if (auto changed = change(*run, spec, now); !changed) {
+    close(*run);
+    return tl::unexpected(changed.error());
+  }
+  return &*run;
+}
+
+Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
+  now_ = now;
+  const uint64_t asked = run.standing > 0 ? run.standing : frames_in(spec.reserve_bytes);
+  const uint64_t reservation = shared_queue_ ? 0 : asked;
+  const uint64_t limit = spec.limit_bytes == 0 ? kUnlimited : frames_in(spec.limit_bytes);
+  if (limit < kWorkingMinimum) {
+    return fail("a limit must be at least {} KiB", kWorkingMinimum * kPageBytes / 1024);
+  }
+  if (run.standing == 0 && limit < reservation) {
+    return fail("the limit of {:.1f} MiB is below the reservation of {:.1f} MiB", mebibytes(limit),
+                mebibytes(reservation));
+  }
+  FARFENCE_TRY(check_room(run, reservation));
+
+  run.limit = limit;
+  run.latency =
+      spec.run_class == channel::Class::unstated ? asked > 0 : spec.run_class == channel::Class::latency;
+  run.refusal.clear();
+  run.last_gathered = now;
+  set_reservation(run, reservation);
+  return {};
+}
+
+void Ledger::close(Run& run) {
+  FARFENCE_CHECK(run.members.empty());
+  run.open = false;
+  if (run.standing > 0) return;
+  set_reservation(run, 0);
+  runs_.remove_if([&](const Run& other) { return &other == &run; });
+}
+
+Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::function<void()> wake, Instant now) {
+  now_ = now;
+  Member& member = run.members.emplace_back();
+  member.run = &run;
+  member.pid = pid;
+  member.wake = [] {};  // Its partition does not have the account yet.
+  member.shared = inherited;
+  member.shared_until = now + kForkGrace;
+  member.demand = kWorkingMinimum;
+  member.last_complied = now;
+  set_allowance(member, kWorkingMinimum);
+  if (shared_queue_) shared_queue_->admit(member, 0, 0, kWorkingMinimum);
+  replan();
+  member.wake = std::move(wake);
+  return member;
+}
+
+void Ledger::leave(Member& member) {
+  set_allowance(member, 0);
+  if (shared_queue_) shared_queue_->remove(member);
+  member.run->members.remove_if([&](const Member& other) { return &other == &member; });
+  replan();
+  hand_out_free_frames();
+}
+
+void Ledger::ask(Member& member, uint64_t frames) {
+  if (member.allowance + frames > member.target && member.demand <= member.target && !shared_queue_) {
+    raise_demand(member, now_);
+    replan();
+  }
+  const Run& run = *member.run;
+  const uint64_t due = std::min(frames, minus_or_zero(member.target, member.allowance));
+  const uint64_t given = std::min(due, available() + minus_or_zero(run.escrow, run.allowance));
+  set_allowance(member, member.allowance + given);
+  if (given > 0) member.last_grew = now_;
+  member.notice.waiting = given < due;
+  if (due < frames && member.demand > member.target) member.notice.refused = true;
+}
+
+bool Ledger::overdraw(Member& member, uint64_t frames) {
+  const uint64_t bound = std::max(kLeastOverdraft, unreserved() / 8);
+  uint64_t drawn = frames;
+  for (const Member& sibling : member.run->members) drawn += sibling.overdraft;
+  if (drawn > bound) return false;
+  member.overdraft += frames;
+  set_allowance(member, member.allowance + frames);
+  return true;
+}
+
+void Ledger::give_back(Member& member, uint64_t frames) {
+  FARFENCE_CHECK(frames <= member.allowance + member.shared);
+  const uint64_t unshared = std::min(frames, member.shared);
+  member.shared -= unshared;
+  member.overdraft = minus_or_zero(member.overdraft, frames);
+  member.gave_back |= frames > 0;
+  set_allowance(member, member.allowance - (frames - unshared));
+  hand_out_free_frames();
+}
+
+void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uint64_t spare) {
+  shared_queue_->admit(member, pages, held, spare);
+  replan();
+}
+
+bool Ledger::tick(Instant now) {
+  now_ = now;
+  const Duration patience = std::ranges::any_of(runs_, &Run::gathering) ? kPatienceWhileGathering : kPatience;
+  bool moving = false;
+  for (Run& run : runs_) {
+    if (run.gathering() && now - run.last_gathered > kGatheringTimeout) give_up_gathering(run);
+    moving |= run.gathering();
+    for (Member& member : run.members) {
+      watch(member, patience, now);
+      moving |= member.shared > 0 || (member.allowance > member.target && !member.stalled);
+    }
+  }
+  replan();
+  hand_out_free_frames();
+  return moving;
+}
+
+uint64_t Ledger::unreserved() const {
+  uint64_t reserved = 0;
+  for (const Run& run : runs_) reserved += with_slack(run.reservation);
+  return frames_ - reserved;
+}
+
+Result<> Ledger::check_room(const Run& run, uint64_t reservation) const {
+  const uint64_t room = minus_or_zero(unreserved() + with_slack(run.reservation), kept_back(frames_));
+  if (with_slack(reservation) <= room) return {};
+  return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
+              mebibytes(reservation), mebibytes(minus_or_zero(room, eviction_slack(room))),
+              mebibytes(frames_));
+}
+
+void Ledger::set_reservation(Run& run, uint64_t reservation) {
+  run.reservation = reservation;
+  run.granted = std::min(run.granted, reservation);
+  set_escrow(run, std::min(run.escrow, with_slack(reservation)));
+  hand_out_free_frames();
+  replan();
+}
+
+void Ledger::set_escrow(Run& run, uint64_t escrow) {
+  free_ += static_cast<int64_t>(run.charge());
+  run.escrow = escrow;
+  free_ -= static_cast<int64_t>(run.charge());
+}
+
+void Ledger::set_allowance(Member& member, uint64_t allowance) {
+  Run& run = *member.run;
+  free_ += static_cast<int64_t>(run.charge());
+  run.allowance += allowance - member.allowance;
+  free_ -= static_cast<int64_t>(run.charge());
+  member.allowance = allowance;
+  member.notice.allowance = allowance + member.shared;
+}
+
+void Ledger::watch(Member& member, Duration patience, Instant now) {
+  if (member.shared > 0 && now >= member.shared_until) {
+    const uint64_t inherited = std::exchange(member.shared, 0);
+    set_allowance(member, member.allowance + inherited);
+    member.demand += inherited;
+  }
+
+  if (member.notice.refused.exchange(false)) raise_demand(member, now);
+  if (member.notice.waiting) member.last_grew = now;
+  if (now - member.last_grew > kDemandMemory) member.demand = std::max(member.allowance, kWorkingMinimum);
+
+  const uint64_t excess = minus_or_zero(member.allowance, member.target);
+  member.overdraft = std::min(member.overdraft, excess);
+  if (std::exchange(member.gave_back, false) || excess == 0) member.last_complied = now;
+  member.stalled = now - member.last_complied > (member.stalled ? 0s : patience);
+}
+
+void Ledger::give_up_gathering(Run& run) {
+  std::string holders;
+  for (const Run& other : runs_) {
+    for (const Member& member : other.members) {
+      if (member.stalled && holders.size() < 80)
+        holders += fmt::format(", {} (pid {})", other.name, member.pid);
+    }
+  }
+  run.refusal = fmt::format(
+      "cannot reserve {:.1f} MiB: {:.1f} MiB of it is held by processes that are stopped or whose pages "
+      "cannot leave{}",
+      mebibytes(run.reservation), mebibytes(with_slack(run.reservation) - run.escrow), holders);
+  set_reservation(run, run.granted);
+}
+
+// Reservations come first.
+void Ledger::hand_out_free_frames() {
+  bool granted = false;
+  for (Run& run : runs_) {
+    if (!run.gathering()) continue;
+    const uint64_t escrow = std::min(with_slack(run.reservation), run.charge() + available());
+    if (escrow > run.escrow) run.last_gathered = now_;
+    set_escrow(run, escrow);
+    if (escrow < with_slack(run.reservation)) continue;
+    run.granted = run.reservation;
+    granted = true;
+  }
+  if (granted) replan();
+
+  for (Run& run : runs_) {
+    if (free_ <= 0 && run.escrow <= run.allowance) continue;
+    for (Member& member : run.members) {
+      if (member.notice.waiting && member.notice.waiting.exchange(false)) member.wake();
+    }
+  }
+}
+
+void Ledger::replan() {
+  if (shared_queue_) {
+    shared_queue_->plan_targets(runs_);
+  } else {
+    plan_targets(frames_, runs_);
+  }
+  for (Run& run : runs_) std::ranges::for_each(run.members, publish);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "base/result.h"
+#include "channel/attach.h"
+#include "host/cache/ledger/books.h"
+#include "host/cache/ledger/shared_queue.h"
+
+namespace farfence::host {
+
+// Who holds each of the cache's frames. Its owner provides the lock.
+//
+//   free + sum over runs of max(allowance, escrow) == frames
+//
+// `free` falls below zero only by working minimums, overdrafts and inherited frames, and the targets then
+// win those back. Frames in escrow are never lent, so a granted reservation depends on no neighbour.
+class Ledger {
+ public:
+  Ledger(uint64_t frames, bool fence);
+
+  Result<> add_standing(const std::string& name, uint64_t bytes);
+  Result<Run*> open(const channel::RunSpec& spec, Instant now);
+  Result<> change(Run& run, const channel::RunSpec& spec, Instant now);
+  void close(Run& run);
+
+  Member& join(Run& run, int pid, uint64_t inherited, std::function<void()> wake, Instant now);
+  void leave(Member& member);
+
+  void ask(Member& member, uint64_t frames);
+  [[nodiscard]] bool overdraw(Member& member, uint64_t frames);
+  void give_back(Member& member, uint64_t frames);
+  // Only with the fence off.
+  void queue_admissions(Member& member, uint64_t pages, uint64_t held, uint64_t spare);
+
+  // True while frames are on the move, when the next tick should come soon.
+  bool tick(Instant now);
+
+  [[nodiscard]] uint64_t frames() const { return frames_; }
+  [[nodiscard]] int64_t free_frames() const { return free_; }
+  [[nodiscard]] std::list<Run>& runs() { return runs_; }
+
+ private:
+  [[nodiscard]] uint64_t unreserved() const;
+  [[nodiscard]] uint64_t available() const { return static_cast<uint64_t>(std::max<int64_t>(free_, 0)); }
+  [[nodiscard]] Result<> check_room(const Run& run, uint64_t reservation) const;
+  void set_reservation(Run& run, uint64_t reservation);
+  void set_escrow(Run& run, uint64_t escrow);
+  void set_allowance(Member& member, uint64_t allowance);
+  void watch(Member& member, Duration patience, Instant now);
+  void give_up_gathering(Run& run);
+  void hand_out_free_frames();
+  void replan();
+
+  uint64_t frames_;
+  int64_t free_;
+  Instant now_;  // As last told.
+  std::list<Run> runs_;
+  std::optional<SharedQueue> shared_queue_;  // With the fence off.
+};
+
+}  // namespace farfence::host
