@@ -18,6 +18,7 @@ struct LinkInjection {
 };
 
 class InjectedLink;
+// Null if there is nothing to inject.
 std::shared_ptr<InjectedLink> make_link(LinkInjection injection);
 
 struct Reply {
@@ -29,7 +30,7 @@ struct Reply {
 class CallerPort : public Sender {
  public:
   virtual std::optional<Reply> receive() = 0;
-  // Call receive again when this is readable, or at next_due, when the link releases a message that it holds.
+  // Call receive again when this is readable, or at next_due, which any send or receive may change.
   [[nodiscard]] virtual int fd() const = 0;
   [[nodiscard]] virtual Instant next_due() const = 0;
 };
@@ -50,6 +51,10 @@ class Caller {
 
   // A port must not outlive its caller.
   virtual Result<std::unique_ptr<CallerPort>> open_port() = 0;
+
+  // Why the listener there refused the last handshake ("it has a different cluster key; ..."). Empty if it
+  // accepted, or has never answered.
+  [[nodiscard]] virtual std::optional<std::string> problem(Address listener) const = 0;
 };
 
 }  // namespace farfence::net

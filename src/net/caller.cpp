@@ -1,0 +1,241 @@
+#include "net/caller.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "crypto/key_agreement.h"
+#include "net/inbox.h"
+#include "net/outbound.h"
+#include "net/peer.h"
+
+namespace farfence::net {
+namespace {
+
+constexpr size_t kMaxPartialReplies = 64;
+// Requests wait for a handshake, up to this many for each listener and for this long.
+constexpr size_t kMaxWaitingRequests = 16;
+constexpr Duration kMaxWait = 1s;
+// A port repeats its handshake step on a send, but no sooner than the first; without sends, after the second.
+constexpr Duration kLeastStepGap = 2ms;
+constexpr Duration kStepRetry = 50ms;
+
+struct WaitingRequest {
+  Traffic traffic;
+  std::vector<std::byte> message;
+  Instant expires_at;
+};
+
+// One port's dealings with one listener.
+struct Route {
+  Address listener;
+  Peer& peer;
+  std::shared_ptr<CallerSession> session;
+  std::array<LaneCounters, 2> lanes;  // By Traffic.
+  uint64_t step_token = 0;
+  Instant step_sent_at{};
+  std::deque<WaitingRequest> waiting;
+};
+
+// What a port inherits from the last one that had its index: the lanes' counters must go on rising.
+struct Seat {
+  uint32_t index = 0;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Route>> by_address;
+  absl::flat_hash_map<uint64_t, Route*> by_session;
+};
+
+class UdpCaller final : public Caller {
+ public:
+  explicit UdpCaller(const Options& options)
+      : keys_{options.cluster_key, options.identity_key, public_key_of(options.identity_key)},
+        bind_ip_(options.bind_ip),
+        link_(options.link) {}
+
+  Result<std::unique_ptr<CallerPort>> open_port() override;
+
+  [[nodiscard]] std::optional<std::string> problem(Address listener) const override {
+    const std::scoped_lock lock(mutex_);
+    const auto found = peers_.find(listener);
+    return found == peers_.end() ? std::nullopt : found->second.problem();
+  }
+
+  Peer& peer_at(Address listener) {
+    const std::scoped_lock lock(mutex_);
+    return peers_.try_emplace(listener, keys_).first->second;
+  }
+
+  void vacate(Seat seat) {
+    const std::scoped_lock lock(mutex_);
+    free_seats_.push_back(std::move(seat));
+  }
+
+ private:
+  const CallerKeys keys_;
+  const uint32_t bind_ip_;
+  const std::shared_ptr<InjectedLink> link_;
+  mutable std::mutex mutex_;
+  std::map<Address, Peer> peers_;
+  std::vector<Seat> free_seats_;
+  uint32_t seat_count_ = 0;
+};
+
+class UdpCallerPort final : public CallerPort, Gate {
+ public:
+  UdpCallerPort(UdpCaller& caller, Seat seat, UdpSocket socket, InjectedLink* link)
+      : caller_(caller), seat_(std::move(seat)), socket_(std::move(socket)), link_(link) {}
+
+  ~UdpCallerPort() override {
+    for (auto& [address, route] : seat_.by_address) {
+      route->waiting.clear();
+      route->step_sent_at = {};
+    }
+    caller_.vacate(std::move(seat_));
+  }
+
+  void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
+    Route& route = route_to(to);
+    if (join_session(route)) {
+      send_now(route, traffic, head, payload);
+    } else {
+      wait_for_session(route, traffic, head, payload);
+    }
+  }
+
+  std::optional<Reply> receive() override {
+    if (retry_at_ != kNever && clock_now() >= retry_at_) retry_handshakes();
+    const std::optional<Delivery> got = inbox_.receive(*this);
+    if (!got) return std::nullopt;
+    return Reply{got->from, got->message};
+  }
+
+  [[nodiscard]] int fd() const override { return socket_.fd(); }
+  [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), retry_at_); }
+
+ private:
+  Route& route_to(Address listener) {
+    auto& route = seat_.by_address[uint64_t{listener.ip} << 32 | listener.port];
+    if (!route) route = std::make_unique<Route>(listener, caller_.peer_at(listener));
+    return *route;
+  }
+
+  // Takes up the peer's current session, if it has one, and sends what waited for it.
+  bool join_session(Route& route) {
+    if (route.session && !route.session->ended.load(std::memory_order_acquire)) return true;
+    auto session = route.peer.session();
+    if (!session) return false;
+    if (route.session) seat_.by_session.erase(route.session->id());
+    seat_.by_session[session->id()] = &route;
+    route.session = std::move(session);
+    route.lanes = {};
+    route.step_sent_at = {};
+    for (const WaitingRequest& request : route.waiting) send_now(route, request.traffic, request.message, {});
+    route.waiting.clear();
+    return true;
+  }
+
+  void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
+    const Address to{route.listener.ip,
+                     traffic == Traffic::bulk ? route.session->bulk_port : route.listener.port};
+    const uint64_t counter = ++route.lanes[static_cast<size_t>(traffic)].sent;
+    transmit(socket_, link_, *route.session,
+             {to, Purpose::request, lane_of(seat_.index, traffic), counter, socket_.address().port, head,
+              payload});
+  }
+
+  void wait_for_session(Route& route, Traffic traffic, Bytes head, Bytes payload) {
+    const Instant now = clock_now();
+    if (route.waiting.size() == kMaxWaitingRequests) route.waiting.pop_front();
+    std::vector<std::byte> message(head.begin(), head.end());
+    message.insert(message.end(), payload.begin(), payload.end());
+    route.waiting.push_back({traffic, std::move(message), now + kMaxWait});
+    retry_at_ = std::min(retry_at_, now + kStepRetry);
+    send_step_unless_recent(route);
+  }
+
+  void retry_handshakes() {
+    const Instant now = clock_now();
+    retry_at_ = kNever;
+    for (auto& [address, route] : seat_.by_address) {
+      std::erase_if(route->waiting, [&](const WaitingRequest& request) { return request.expires_at <= now; });
+      if (route->waiting.empty() || join_session(*route)) continue;
+      send_step_unless_recent(*route);
+      retry_at_ = now + kStepRetry;
+    }
+  }
+
+  void send_step_unless_recent(Route& route) {
+    if (clock_now() - route.step_sent_at >= kLeastStepGap) send_step(route);
+  }
+
+  void send_step(Route& route) {
+    const HandshakeDatagram step = route.peer.next_step();
+    route.step_token = step.envelope.token;
+    route.step_sent_at = clock_now();
+    socket_.send(route.listener, step.bytes());
+  }
+
+  // Goes by tokens, not by the sender's address: a listener with several may answer from any.
+  bool screen(const Piece& piece, Address /*from*/) override {
+    const Envelope& envelope = piece.envelope;
+    if (const auto found = seat_.by_session.find(envelope.token); found != seat_.by_session.end()) {
+      screened_ = found->second;
+      if (envelope.version == kProtocolVersion && envelope.purpose == Purpose::reply) {
+        return port_index_of(envelope.lane) == seat_.index;
+      }
+      // Anyone can forge a refusal, so it only prompts a question that the listener must sign its answer to.
+      send_step_unless_recent(*screened_);
+      return false;
+    }
+    for (auto& [address, route] : seat_.by_address) {
+      if (route->step_token != envelope.token) continue;
+      if (route->peer.advance(piece)) send_step(*route);
+      join_session(*route);
+    }
+    return false;
+  }
+
+  std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address /*from*/) override {
+    ReplayWindow& window = screened_->lanes[static_cast<size_t>(traffic_of(envelope.lane))].received;
+    if (!screened_->session->verify(envelope, socket_.address().port, message) ||
+        !window.admit(envelope.counter)) {
+      return std::nullopt;
+    }
+    return Delivery{message, screened_->listener, envelope.token, envelope.lane};
+  }
+
+  UdpCaller& caller_;
+  Seat seat_;
+  UdpSocket socket_;
+  InjectedLink* link_;
+  Reassembly reassembly_{kMaxPartialReplies};
+  Inbox inbox_{socket_, reassembly_, link_};
+  Route* screened_ = nullptr;
+  Instant retry_at_ = kNever;
+};
+
+Result<std::unique_ptr<CallerPort>> UdpCaller::open_port() {
+  auto socket = UdpSocket::bind({bind_ip_, 0});
+  FARFENCE_TRY(socket);
+  const std::scoped_lock lock(mutex_);
+  if (free_seats_.empty()) {
+    if (seat_count_ == kMaxPortsPerCaller)
+      return fail("a node cannot have over {} ports open", kMaxPortsPerCaller);
+    free_seats_.push_back({.index = seat_count_++});
+  }
+  auto port =
+      std::make_unique<UdpCallerPort>(*this, std::move(free_seats_.back()), std::move(*socket), link_.get());
+  free_seats_.pop_back();
+  return port;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Caller>> Caller::create(const Options& options) {
+  FARFENCE_TRY(
+      UdpSocket::bind({options.bind_ip, 0}));  // A bad address should fail now, not at the first port.
+  return std::make_unique<UdpCaller>(options);
+}
+
+}  // namespace farfence::net

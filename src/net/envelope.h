@@ -1,0 +1,75 @@
+// What starts every datagram. docs/protocol.md describes the exchanges.
+#pragma once
+
+#include <optional>
+
+#include "crypto/aes_gcm.h"
+#include "wire/codec.h"
+
+namespace farfence::net {
+
+inline constexpr uint16_t kMagic = 0xfe4c;
+// Covers src/wire too: raise it with any change that an older node would misread.
+inline constexpr uint8_t kProtocolVersion = 1;
+
+enum class Purpose : uint8_t {
+  // A listener's refusals: a bare envelope, not authenticated, with the token of what it refuses.
+  wrong_version = 0,
+  wrong_key,
+  unknown_session,
+  too_many_sessions,
+  // The steps of a handshake.
+  hello,
+  challenge,
+  proof,
+  welcome,
+  // Messages of a session.
+  request,
+  reply,
+};
+
+// Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
+// shorter than this one. So any two versions can tell each other that they differ.
+struct Envelope {
+  uint16_t magic = kMagic;
+  uint8_t version = kProtocolVersion;
+  Purpose purpose{};
+  uint16_t lane = 0;
+  uint16_t message_bytes = 0;
+  uint64_t token = 0;  // The session's id, or the caller's nonce for a handshake.
+  uint64_t counter = 0;
+  uint32_t delay_ns = 0;  // How long the injected link still has to hold the message.
+  // The part of the message that follows. Only these differ among the datagrams of one message.
+  uint16_t piece_offset = 0;
+  uint16_t piece_bytes = 0;
+  Tag tag{};
+};
+static_assert(wire::Part<Envelope> && sizeof(Envelope) == 48);
+
+// A lane is one caller port's traffic of one class, with counters of its own in each direction.
+inline constexpr uint32_t kMaxPortsPerCaller = 16384;
+constexpr uint16_t lane_of(uint32_t port_index, Traffic traffic) {
+  return static_cast<uint16_t>(2 * port_index + static_cast<uint32_t>(traffic));
+}
+constexpr uint32_t port_index_of(uint16_t lane) { return lane / 2U; }
+constexpr Traffic traffic_of(uint16_t lane) { return static_cast<Traffic>(lane % 2); }
+
+// One datagram, taken apart.
+struct Piece {
+  Envelope envelope;
+  Bytes bytes;  // Aligned to 8 bytes. Empty if the envelope is of another version.
+
+  [[nodiscard]] bool is_whole() const { return bytes.size() == envelope.message_bytes; }
+};
+
+// Takes the first datagram off `received`, where the kernel may have joined several. A malformed one empties
+// `received`. May overwrite the envelope that it takes.
+std::optional<Piece> take_piece(std::span<std::byte>& received);
+
+template <typename T>
+Bytes bytes_of(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return std::as_bytes(std::span(&value, 1));
+}
+
+}  // namespace farfence::net

@@ -1,0 +1,48 @@
+#include "net/inbox.h"
+
+#include <algorithm>
+
+namespace farfence::net {
+namespace {
+
+// So that a flood of rubbish cannot keep a thread from its other work.
+constexpr int kMaxReadsPerCall = 64;
+
+}  // namespace
+
+std::optional<Delivery> Inbox::receive(Gate& gate) {
+  for (int reads = 0; reads < kMaxReadsPerCall; ++reads) {
+    if (!delay_line_.empty()) {
+      if (auto released = delay_line_.release(clock_now())) return released;
+    }
+    if (unread_.empty()) unread_ = socket_.receive(*received_, from_);
+    if (unread_.empty()) break;
+    while (const std::optional<Piece> piece = take_piece(unread_)) {
+      if (auto delivery = examine(*piece, gate)) return delivery;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
+  if (!gate.screen(piece, from_)) return std::nullopt;
+  Bytes message = piece.bytes;
+  if (!piece.is_whole()) {
+    if (!reassembly_.add(piece, assembled_)) return std::nullopt;
+    message = {assembled_->data(), piece.envelope.message_bytes};
+  }
+  std::optional<Delivery> delivery = gate.admit(piece.envelope, message, from_);
+  if (!delivery || (!has_link_ && piece.envelope.delay_ns == 0)) return delivery;
+
+  // The delay line takes a whole buffer, and received_ cannot be spared while more datagrams lie in it.
+  const bool in_received = piece.is_whole() && unread_.empty();
+  if (piece.is_whole() && !in_received) {
+    std::ranges::copy(message, assembled_->data());
+    delivery->message = {assembled_->data(), message.size()};
+  }
+  delay_line_.hold(*delivery, in_received ? received_ : assembled_,
+                   clock_now() + Duration(piece.envelope.delay_ns));
+  return std::nullopt;
+}
+
+}  // namespace farfence::net

@@ -1,0 +1,123 @@
+#include "net/listener.h"
+
+#include "net/inbox.h"
+#include "net/outbound.h"
+#include "net/session_table.h"
+
+namespace farfence::net {
+namespace {
+
+// A sender's pieces leave together, so only those of different senders mingle. At most 32 MiB a socket.
+constexpr size_t kMaxPartialRequests = 512;
+
+// One of the listener's two sockets.
+struct Entrance {
+  UdpSocket socket;
+  Traffic traffic;
+  Reassembly reassembly{kMaxPartialRequests};
+};
+
+class UdpListenerPort final : public ListenerPort, Gate {
+ public:
+  UdpListenerPort(Entrance& entrance, SessionTable& table, InjectedLink* link)
+      : entrance_(entrance), table_(table), link_(link), inbox_(entrance.socket, entrance.reassembly, link) {}
+
+  std::optional<Request> receive() override {
+    const std::optional<Delivery> got = inbox_.receive(*this);
+    if (!got) return std::nullopt;
+    return Request{got->caller, {got->session, got->lane, got->from}, got->message};
+  }
+
+  void reply(const ReturnPath& path, Bytes head, Bytes payload) override {
+    ListenerSession* session = find(path.session);
+    if (session == nullptr) return;
+    const auto lane = static_cast<uint16_t>(path.lane);
+    transmit(entrance_.socket, link_, *session,
+             {path.to, Purpose::reply, lane, session->next_reply_counter(lane), path.to.port, head, payload});
+  }
+
+  [[nodiscard]] int fd() const override { return entrance_.socket.fd(); }
+  [[nodiscard]] Instant next_due() const override { return inbox_.next_due(); }
+
+ private:
+  // Never answers an answer, so that two listeners cannot be set on each other.
+  bool screen(const Piece& piece, Address from) override {
+    const Envelope& envelope = piece.envelope;
+    const auto answer = [&](const HandshakeDatagram& datagram) {
+      entrance_.socket.send(from, datagram.bytes());
+    };
+    if (envelope.version != kProtocolVersion) {
+      if (envelope.purpose != Purpose::wrong_version) answer(refusal(Purpose::wrong_version, envelope.token));
+    } else if (envelope.purpose == Purpose::request) {
+      screened_ = find(envelope.token);
+      if (screened_ != nullptr && screened_->ip == from.ip)
+        return traffic_of(envelope.lane) == entrance_.traffic;
+      if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
+    } else if (envelope.purpose == Purpose::hello || envelope.purpose == Purpose::proof) {
+      if (entrance_.traffic == Traffic::urgent) answer(table_.answer(piece, from.ip, clock_now()));
+    }
+    return false;
+  }
+
+  std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address from) override {
+    if (!screened_->verify(envelope, from.port, message) ||
+        !screened_->admit(envelope.lane, envelope.counter)) {
+      return std::nullopt;
+    }
+    return Delivery{message, from, envelope.token, envelope.lane, screened_->caller};
+  }
+
+  // Valid until the next call.
+  ListenerSession* find(uint64_t id) {
+    if (const uint64_t generation = table_.generation(); generation != known_generation_) {
+      known_.clear();
+      known_generation_ = generation;
+    }
+    if (const auto found = known_.find(id); found != known_.end()) return found->second.get();
+    auto session = table_.find(id);
+    return session ? (known_[id] = std::move(session)).get() : nullptr;
+  }
+
+  Entrance& entrance_;
+  SessionTable& table_;
+  InjectedLink* link_;
+  Inbox inbox_;
+  // This thread's copy of the table, which spares it the table's lock.
+  absl::flat_hash_map<uint64_t, std::shared_ptr<ListenerSession>> known_;
+  uint64_t known_generation_ = 0;
+  ListenerSession* screened_ = nullptr;
+};
+
+class UdpListener final : public Listener {
+ public:
+  UdpListener(const Options& options, UdpSocket urgent, UdpSocket bulk)
+      : urgent_{std::move(urgent), Traffic::urgent},
+        bulk_{std::move(bulk), Traffic::bulk},
+        table_(options.cluster_key, bulk_.socket.address().port),
+        link_(options.link) {}
+
+  [[nodiscard]] Address address() const override { return urgent_.socket.address(); }
+
+  std::unique_ptr<ListenerPort> open_port(Traffic traffic) override {
+    return std::make_unique<UdpListenerPort>(traffic == Traffic::urgent ? urgent_ : bulk_, table_,
+                                             link_.get());
+  }
+
+ private:
+  Entrance urgent_;
+  Entrance bulk_;
+  SessionTable table_;
+  std::shared_ptr<InjectedLink> link_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> Listener::create(const Options& options) {
+  auto urgent = UdpSocket::bind(options.address);
+  FARFENCE_TRY(urgent);
+  auto bulk = UdpSocket::bind({options.address.ip, 0});
+  FARFENCE_TRY(bulk);
+  return std::make_unique<UdpListener>(options, std::move(*urgent), std::move(*bulk));
+}
+
+}  // namespace farfence::net

@@ -1,0 +1,23 @@
+// The way out for a session's messages: through the injected link, signed, and cut to fit the path.
+#pragma once
+
+#include "net/injected_link.h"
+#include "net/session.h"
+#include "net/udp_socket.h"
+
+namespace farfence::net {
+
+struct Outbound {
+  Address to;
+  Purpose purpose{};
+  uint16_t lane = 0;
+  uint64_t counter = 0;
+  uint32_t callers_port = 0;
+  Bytes head;
+  Bytes payload;
+};
+
+// One system call for nearly any message, and no copy. `link` may be null.
+void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message);
+
+}  // namespace farfence::net

@@ -1,0 +1,63 @@
+// The caller's half of the handshake with one listener. Safe for any thread.
+//
+// Every port that lacks the session sends next_step and feeds the answers back, so none waits on another's
+// thread. They all work on the same handshake, and end with the same session.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "net/handshake.h"
+#include "net/session.h"
+
+namespace farfence::net {
+
+struct CallerKeys {
+  Key cluster{};
+  Key identity{};
+  CallerId id{};
+};
+
+struct CallerSession : Session {
+  CallerSession(const Handshake& challenge, const Key& key)
+      : Session(challenge.session, key), bulk_port(static_cast<uint16_t>(challenge.bulk_port)) {}
+
+  uint32_t bulk_port;
+  std::atomic<bool> ended = false;
+};
+
+class Peer {
+ public:
+  explicit Peer(const CallerKeys& keys) : keys_(keys) {}
+
+  // Null until a handshake completes, and again once the listener has said that it lost the session.
+  [[nodiscard]] std::shared_ptr<CallerSession> session() const;
+  // Why the listener last refused, unless it has accepted since.
+  [[nodiscard]] std::optional<std::string> problem() const;
+
+  // With a session, this asks whether the listener still has it.
+  [[nodiscard]] HandshakeDatagram next_step() const;
+  // Takes an answer to next_step. True if the next step should be sent at once.
+  bool advance(const Piece& answer);
+
+ private:
+  struct Offer {
+    Handshake challenge;
+    SessionSecrets secrets;
+  };
+
+  bool on_challenge(const Handshake& challenge);
+  void on_welcome(const Handshake& welcome);
+  void start_afresh();
+
+  const CallerKeys keys_;
+  mutable std::mutex mutex_;
+  uint64_t token_ =
+      random_value<uint64_t>();  // New for each handshake, so that old answers count for nothing.
+  std::optional<Offer> offer_;
+  std::shared_ptr<CallerSession> session_;
+  std::optional<std::string> problem_;
+};
+
+}  // namespace farfence::net

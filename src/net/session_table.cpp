@@ -1,0 +1,93 @@
+#include "net/session_table.h"
+
+#include "crypto/key_agreement.h"
+
+namespace farfence::net {
+
+LaneCounters& ListenerSession::Lanes::at(uint16_t lane) {
+  const size_t index = port_index_of(lane);
+  if (index >= by_port.size()) by_port.resize(index + 1);
+  return by_port[index];
+}
+
+bool ListenerSession::admit(uint16_t lane, uint64_t counter) {
+  if (port_index_of(lane) >= kMaxPortsPerCaller) return false;
+  Lanes& lanes = lanes_of(lane);
+  const std::scoped_lock lock(lanes.mutex);
+  if (!lanes.at(lane).received.admit(counter)) return false;
+  if (!used_.load(std::memory_order_relaxed)) used_ = true;
+  return true;
+}
+
+uint64_t ListenerSession::next_reply_counter(uint16_t lane) {
+  Lanes& lanes = lanes_of(lane);
+  const std::scoped_lock lock(lanes.mutex);
+  return ++lanes.at(lane).sent;
+}
+
+SessionTable::SessionTable(const Key& cluster_key, uint32_t bulk_port)
+    : cluster_key_(cluster_key), public_key_(public_key_of(private_key_)), bulk_port_(bulk_port) {}
+
+HandshakeDatagram SessionTable::answer(const Piece& piece, uint32_t from_ip, Instant now) {
+  const uint64_t token = piece.envelope.token;
+  const std::optional<Handshake> body = verify_handshake(cluster_key_, piece);
+  if (!body) return refusal(Purpose::wrong_key, token);
+  return piece.envelope.purpose == Purpose::proof ? on_proof(token, *body, from_ip, now)
+                                                  : on_hello(token, *body, from_ip, now);
+}
+
+std::shared_ptr<ListenerSession> SessionTable::find(uint64_t id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : found->second;
+}
+
+HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, uint32_t ip,
+                                         Instant now) const {
+  const auto known = find(hello.session);
+  const bool still_good = known && known->ip == ip && known->caller == hello.caller;
+  Handshake challenge{.caller = hello.caller,
+                      .session = still_good ? hello.session : random_value<uint64_t>() | 1,
+                      .listener = public_key_,
+                      .bulk_port = bulk_port_,
+                      .issued_ns = Duration(now.time_since_epoch()).count()};
+  if (!still_good) challenge.cookie = cookie_for(token, challenge, ip);
+  return sign_handshake(cluster_key_, Purpose::challenge, token, challenge);
+}
+
+HandshakeDatagram SessionTable::on_proof(uint64_t token, Handshake proof, uint32_t ip, Instant now) {
+  if (!same_tag(proof.cookie, cookie_for(token, proof, ip)) ||
+      now - Instant(Duration(proof.issued_ns)) > kChallengeLife) {
+    return refusal(Purpose::unknown_session, token);
+  }
+  auto session = find(proof.session);
+  if (!session) {
+    const auto secrets = agree_on_secrets(cluster_key_, private_key_, proof.caller, token, proof);
+    if (!secrets || !same_tag(proof.confirmation, secrets->proof)) return refusal(Purpose::wrong_key, token);
+    session = insert(std::make_shared<ListenerSession>(proof, *secrets, ip), now);
+    if (!session) return refusal(Purpose::too_many_sessions, token);
+  }
+  proof.confirmation = session->welcome;
+  return sign_handshake(cluster_key_, Purpose::welcome, token, proof);
+}
+
+Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, uint32_t ip) const {
+  challenge.cookie = challenge.confirmation = {};
+  return derive_tag(cookie_key_, "cookie", {bytes_of(token), bytes_of(challenge), bytes_of(ip)});
+}
+
+std::shared_ptr<ListenerSession> SessionTable::insert(std::shared_ptr<ListenerSession> session, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  // The table grows only here, so this is often enough.
+  if (now - last_sweep_ >= kIdleLife) {
+    last_sweep_ = now;
+    const size_t before = sessions_.size();
+    absl::erase_if(sessions_, [](const auto& entry) { return !entry.second->take_used(); });
+    if (sessions_.size() != before) ++generation_;
+  }
+  if (sessions_.size() >= kMaxSessions) return nullptr;
+  const uint64_t id = session->id();
+  return sessions_.try_emplace(id, std::move(session)).first->second;
+}
+
+}  // namespace farfence::net

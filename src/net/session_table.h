@@ -1,0 +1,86 @@
+// The listener's half of the handshake, and the sessions that come of it. Safe for any thread.
+//
+// Nothing is kept for a caller until it has proved the cluster key, its own key, and its IP address.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/time.h"
+#include "net/handshake.h"
+#include "net/session.h"
+
+namespace farfence::net {
+
+class ListenerSession : public Session {
+ public:
+  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, uint32_t callers_ip)
+      : Session(proof.session, secrets.key), caller(proof.caller), ip(callers_ip), welcome(secrets.welcome) {}
+
+  // Whether an authenticated request is new.
+  bool admit(uint16_t lane, uint64_t counter);
+  uint64_t next_reply_counter(uint16_t lane);
+  // Whether it has been used since the last call.
+  bool take_used() { return used_.exchange(false); }
+
+  const CallerId caller;
+  const uint32_t ip;
+  const Tag welcome;
+
+ private:
+  // One for each class of traffic, so that urgent threads never wait for bulk ones.
+  struct alignas(64) Lanes {
+    std::mutex mutex;
+    std::vector<LaneCounters> by_port;
+
+    LaneCounters& at(uint16_t lane);
+  };
+
+  Lanes& lanes_of(uint16_t lane) { return lanes_[static_cast<size_t>(traffic_of(lane))]; }
+
+  std::array<Lanes, 2> lanes_;
+  std::atomic<bool> used_ = true;
+};
+
+class SessionTable {
+ public:
+  static constexpr size_t kMaxSessions = 16384;
+  static constexpr Duration kChallengeLife = 10s;
+  // A session ends after one to two of these without a request. It outlives its challenge, so a recorded
+  // proof cannot bring it back with its replay windows empty.
+  static constexpr Duration kIdleLife = 30s;
+  static_assert(kIdleLife > kChallengeLife);
+
+  SessionTable(const Key& cluster_key, uint32_t bulk_port);
+
+  // Answers a hello or a proof. The answer is no longer than the question.
+  HandshakeDatagram answer(const Piece& piece, uint32_t from_ip, Instant now);
+
+  [[nodiscard]] std::shared_ptr<ListenerSession> find(uint64_t id) const;
+  // Changes when sessions end, so that those who keep them let go.
+  [[nodiscard]] uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
+
+ private:
+  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, uint32_t ip,
+                                           Instant now) const;
+  HandshakeDatagram on_proof(uint64_t token, Handshake proof, uint32_t ip, Instant now);
+  [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, uint32_t ip) const;
+  // Returns the session that has this id from now on, or null if there is no room.
+  std::shared_ptr<ListenerSession> insert(std::shared_ptr<ListenerSession> session, Instant now);
+
+  const Key cluster_key_;
+  const Key private_key_ = random_value<Key>();
+  const Key public_key_;
+  const Key cookie_key_ = random_value<Key>();
+  const uint32_t bulk_port_;
+
+  std::atomic<uint64_t> generation_ = 0;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<ListenerSession>> sessions_;
+  Instant last_sweep_{};
+};
+
+}  // namespace farfence::net

@@ -1,0 +1,160 @@
+// Callers and listeners on real sockets, with nothing in their way.
+#include <thread>
+
+#include "crypto/key_agreement.h"
+#include "net/test_cluster.h"
+
+namespace farfence::net {
+namespace {
+
+TEST(Transport, CarriesEverySizeOnBothSocketsFromTheFirstSend) {
+  EchoServer server;
+  TestCaller client;
+  for (const Traffic traffic : {Traffic::bulk, Traffic::urgent}) {
+    for (const size_t size : {size_t{0}, size_t{1}, size_t{47}, size_t{4168}, kMaxMessageBytes}) {
+      ASSERT_TRUE(client.call(server, make_message(size), traffic)) << size;
+      EXPECT_EQ(server.heard.back().traffic, traffic);
+      EXPECT_EQ(server.heard.back().caller, public_key_of(client.identity));
+    }
+  }
+}
+
+TEST(Transport, DropsAnOversizeMessageAndCarriesOn) {
+  EchoServer server;
+  TestCaller client;
+  client.port->send(server.address(), Traffic::urgent, {}, make_message(kMaxMessageBytes + 1));
+  EXPECT_TRUE(client.call(server, make_message(8)));
+  EXPECT_EQ(server.heard.size(), 1U);
+}
+
+TEST(Transport, PortsShareOneSessionAndGetTheirOwnReplies) {
+  EchoServer server;
+  TestCaller client;
+  std::vector<std::unique_ptr<CallerPort>> ports;
+  for (uint32_t i = 0; i < 20; ++i) {
+    ports.push_back(client.caller->open_port().value());
+    ports.back()->send(server.address(), Traffic::urgent, make_message(16, i), {});
+  }
+  size_t answered = 0;
+  ASSERT_TRUE(eventually([&] {
+    server.serve();
+    for (uint32_t i = 0; i < ports.size(); ++i) {
+      const auto reply = ports[i]->receive();
+      if (!reply) continue;
+      ++answered;
+      EXPECT_EQ(reply->from, server.address());
+      EXPECT_TRUE(std::ranges::equal(reply->message, make_message(16, i)));
+    }
+    return answered == ports.size();
+  }));
+  for (const Heard& heard : server.heard) EXPECT_EQ(heard.path.session, server.heard[0].path.session);
+}
+
+TEST(Transport, ANewPortTakesOverTheLaneOfAClosedOne) {
+  EchoServer server;
+  TestCaller client;
+  for (int i = 0; i < 50; ++i) {
+    ASSERT_TRUE(client.call(server, make_message(8)));
+    EXPECT_EQ(server.heard.back().path.lane, 0U);
+    client.port.reset();
+    client.port = client.caller->open_port().value();
+  }
+}
+
+TEST(Transport, AReturnPathServesAgainFromAnyPort) {
+  EchoServer server;
+  TestCaller client;
+  ASSERT_TRUE(client.call(server, make_message(8)));
+  server.bulk->reply(server.heard[0].path, make_message(8, 2), {});
+  server.urgent->reply(server.heard[0].path, make_message(8, 3), {});
+  EXPECT_TRUE(eventually([&] {
+    client.collect();
+    return client.replies.size() == 3;
+  }));
+}
+
+TEST(Transport, AWrongKeyIsRefusedAndNamed) {
+  EchoServer server;
+  TestCaller client({}, Key{9});
+  client.port->send(server.address(), Traffic::urgent, make_message(8), {});
+  ASSERT_TRUE(eventually([&] {
+    server.serve();
+    client.collect();
+    return client.caller->problem(server.address()).has_value();
+  }));
+  EXPECT_NE(client.caller->problem(server.address())->find("cluster key"), std::string::npos);
+  EXPECT_TRUE(server.heard.empty());
+}
+
+TEST(Transport, ARestartedListenerCostsOneRequest) {
+  auto server = std::make_unique<EchoServer>();
+  const Address address = server->address();
+  TestCaller client;
+  ASSERT_TRUE(client.call(*server, make_message(8)));
+  server.reset();
+  server = std::make_unique<EchoServer>(address);
+
+  client.port->send(address, Traffic::urgent, make_message(8), {});
+  // The refusal, the challenge and the welcome.
+  for (int answer = 0; answer < 3; ++answer) {
+    ASSERT_NE(wait_readable({server->urgent->fd()}, clock_now() + 20s), 0U);
+    server->serve();
+    ASSERT_NE(wait_readable({client.port->fd()}, clock_now() + 20s), 0U);
+    client.collect();
+  }
+  EXPECT_TRUE(client.call(*server, make_message(4096), Traffic::bulk));
+}
+
+TEST(Transport, TheLatestRequestsWaitForAListenerThatStartsLate) {
+  auto server = std::make_unique<EchoServer>();
+  const Address address = server->address();
+  TestCaller client;
+  for (uint32_t i = 0; i < 100; ++i) client.port->send(address, Traffic::urgent, make_message(8, i), {});
+  server.reset();
+  server = std::make_unique<EchoServer>(address);
+  EXPECT_NE(client.port->next_due(), kNever);
+  ASSERT_TRUE(eventually([&] {
+    server->serve();
+    client.collect();
+    return !client.replies.empty() && client.replies.back() == make_message(8, 99);
+  }));
+  EXPECT_EQ(client.replies.size(), 16U);
+}
+
+TEST(Transport, ThreadsShareACallerAndABulkSocket) {
+  EchoServer server;
+  TestCaller client;
+  const auto echo = [&](const std::stop_token& stop, Traffic traffic) {
+    const auto port = server.listener->open_port(traffic);
+    while (!stop.stop_requested()) {
+      wait_readable({port->fd()}, clock_now() + 5ms);
+      while (const auto request = port->receive()) port->reply(request->path, request->message, {});
+    }
+  };
+  const auto call = [&](uint32_t seed) {
+    const auto port = client.caller->open_port().value();
+    for (uint32_t i = 0; i < 200; ++i) {
+      const Message message = make_message(5000, seed + i);
+      port->send(server.address(), Traffic::bulk, message, {});
+      std::optional<Reply> reply;
+      ASSERT_TRUE(eventually([&] {
+        wait_readable({port->fd()}, clock_now() + 5ms);
+        return (reply = port->receive()).has_value();
+      }));
+      ASSERT_TRUE(std::ranges::equal(reply->message, message));
+    }
+  };
+  const std::array servers{std::jthread(echo, Traffic::urgent), std::jthread(echo, Traffic::bulk),
+                           std::jthread(echo, Traffic::bulk)};
+  const std::array callers{std::jthread(call, 0), std::jthread(call, 1000), std::jthread(call, 2000)};
+}
+
+TEST(Transport, ABusyAddressIsNamed) {
+  const EchoServer server;
+  const auto second = Listener::create({kTestClusterKey, server.address()});
+  ASSERT_FALSE(second);
+  EXPECT_NE(second.error().find(to_string(server.address())), std::string::npos);
+}
+
+}  // namespace
+}  // namespace farfence::net

@@ -1,0 +1,92 @@
+#include "net/udp_socket.h"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "net/address.h"
+
+namespace farfence::net {
+namespace {
+
+// 10 ms of a 25 Gbit/s link, so that a thread may lose its processor for a while. A limit, not an allocation.
+constexpr int kSocketBufferBytes = 32 << 20;
+
+bool set_option(const Fd& fd, int level, int option, int value) {
+  return setsockopt(fd.get(), level, option, &value, sizeof value) == 0;
+}
+
+// Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max cap the size.
+bool enlarge_buffer(const Fd& fd, int privileged_option, int option) {
+  return set_option(fd, SOL_SOCKET, privileged_option, kSocketBufferBytes) ||
+         set_option(fd, SOL_SOCKET, option, kSocketBufferBytes);
+}
+
+Fd open_bound(Address address) {
+  Fd fd(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in name = to_sockaddr(address);
+  if (fd && bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0) return fd;
+  return {};
+}
+
+}  // namespace
+
+Result<UdpSocket> UdpSocket::bind(Address address) {
+  Fd fd = open_bound(address);
+  if (!fd) return fail_errno("cannot open a UDP socket at {}", address);
+  sockaddr_in name{};
+  socklen_t size = sizeof name;
+  if (!enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) || !enlarge_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) ||
+      !set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) || !set_option(fd, SOL_UDP, UDP_GRO, 1) ||
+      getsockname(fd.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0) {
+    return fail_errno("cannot set up the UDP socket at {}", address);
+  }
+  return UdpSocket(std::move(fd), from_sockaddr(name));
+}
+
+std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from) const {
+  sockaddr_in name{};
+  socklen_t size = sizeof name;
+  const ssize_t received =
+      recvfrom(fd(), buffer.data(), buffer.size(), 0, reinterpret_cast<sockaddr*>(&name), &size);
+  if (received <= 0) return {};
+  from = from_sockaddr(name);
+  return buffer.first(received);
+}
+
+bool UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
+  sockaddr_in name = to_sockaddr(to);
+  msghdr message{
+      .msg_name = &name, .msg_namelen = sizeof name, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof segment_bytes)> control{};
+  if (segment_bytes != 0) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    const cmsghdr header{
+        .cmsg_len = CMSG_LEN(sizeof segment_bytes), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    std::memcpy(control.data(), &header, sizeof header);
+    std::memcpy(control.data() + CMSG_LEN(0), &segment_bytes, sizeof segment_bytes);
+  }
+  // Older kernels say EINVAL of a segment that is too large.
+  return sendmsg(fd(), &message, 0) >= 0 || (errno != EMSGSIZE && errno != EINVAL);
+}
+
+void UdpSocket::send(Address to, Bytes datagram) const {
+  const sockaddr_in name = to_sockaddr(to);
+  sendto(fd(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&name), sizeof name);
+}
+
+std::optional<uint32_t> UdpSocket::largest_datagram_to(Address to) const {
+  const Fd probe = open_bound({address_.ip, 0});
+  const sockaddr_in name = to_sockaddr(to);
+  uint32_t mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (!probe || connect(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0 ||
+      getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
+    return std::nullopt;
+  }
+  return mtu - kIpAndUdpHeaderBytes;
+}
+
+}  // namespace farfence::net

@@ -1,0 +1,44 @@
+// A bound UDP socket that never blocks and never lets IP fragment. Safe for any thread.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "wire/transport.h"
+
+namespace farfence::net {
+
+class UdpSocket {
+ public:
+  // The kernel's limit on the datagrams of one send.
+  static constexpr size_t kMaxSegments = 64;
+
+  static Result<UdpSocket> bind(Address address);
+
+  [[nodiscard]] int fd() const { return fd_.get(); }
+  [[nodiscard]] Address address() const { return address_; }
+
+  // The kernel may join datagrams from one sender. Empty if there is none.
+  std::span<std::byte> receive(std::span<std::byte> buffer, Address& from) const;
+
+  // Sends the parts joined together, and cut into datagrams of `segment_bytes` unless that is zero.
+  // False if a datagram is too large for the path. Any other failure is a loss like those on the way.
+  [[nodiscard]] bool send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
+  void send(Address to, Bytes datagram) const;
+
+  // The largest datagram that the kernel would now send there.
+  [[nodiscard]] std::optional<uint32_t> largest_datagram_to(Address to) const;
+
+ private:
+  UdpSocket(Fd fd, Address address) : fd_(std::move(fd)), address_(address) {}
+
+  Fd fd_;
+  Address address_;
+};
+
+inline constexpr uint32_t kIpAndUdpHeaderBytes = 28;
+
+}  // namespace farfence::net
