@@ -1,0 +1,30 @@
+# These programs stand for users' own. A sanitizer would bring its own malloc and hide the preloaded one.
+add_compile_options(-fno-sanitize=all)
+add_link_options(-fno-sanitize=all)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/programs)
+
+add_library(behaviour_support STATIC behaviour/support/memory.cpp behaviour/support/pattern.cpp)
+target_include_directories(behaviour_support PUBLIC behaviour)
+
+add_executable(behaviour
+  behaviour/support/paged.cpp
+  behaviour/fork_test.cpp
+  behaviour/kernel_access_test.cpp
+  behaviour/madvise_test.cpp
+  behaviour/malloc_test.cpp
+  behaviour/mmap_test.cpp
+  behaviour/model_test.cpp
+  behaviour/mremap_test.cpp
+  behaviour/process_test.cpp
+  behaviour/protection_test.cpp
+  behaviour/raw_call_test.cpp
+  behaviour/thread_test.cpp)
+target_link_libraries(behaviour PRIVATE behaviour_support GTest::gtest_main uring)
+# The compiler may otherwise drop a malloc and free, or a store before free.
+target_compile_options(behaviour PRIVATE -fno-builtin)
+
+add_executable(sweeper behaviour/sweeper.cpp)
+target_link_libraries(sweeper PRIVATE behaviour_support)
+
+add_executable(static_sweeper behaviour/sweeper.cpp)
+target_link_libraries(static_sweeper PRIVATE behaviour_support -static)

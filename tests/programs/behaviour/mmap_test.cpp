@@ -1,0 +1,149 @@
+// mmap and munmap.
+#include <unistd.h>
+
+#include <vector>
+
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+PAGED_SUITE(Mmap);
+
+TEST(NewMapping, IsZeroAndPagedWithAnyFlag) {
+  for (const int flags : {0, MAP_POPULATE, MAP_NORESERVE}) {
+    SCOPED_TRACE(flags);
+    expect_paged(map(kMiB, kReadWrite, flags), kZeros);
+  }
+}
+
+TEST(NewMapping, MayBePopulatedBeyondTheQuota) {
+  const Bytes block = map(kBeyondQuota, kReadWrite, MAP_POPULATE);
+  if (runs_far()) {
+    EXPECT_LE(resident_pages(block) * kPage, quota_bytes());
+  }
+  EXPECT_HOLDS(block, kZeros);
+}
+
+TEST(NewMapping, ReadOnlyIsZero) {
+  const Bytes block = map(kMiB, PROT_READ);
+  EXPECT_HOLDS(block, kZeros);
+  EXPECT_TRUE(write_faults(block));
+}
+
+TEST(NewMapping, BadArgumentsFail) {
+  std::byte* block = map(kMiB).data();
+  EXPECT_FAILS(mmap(nullptr, 0, kReadWrite, kAnonymous, -1, 0), EINVAL);
+  EXPECT_FAILS(mmap(nullptr, SIZE_MAX, kReadWrite, kAnonymous, -1, 0), ENOMEM);
+  EXPECT_FAILS(mmap(nullptr, size_t{1} << 60, kReadWrite, kAnonymous, -1, 0), ENOMEM);
+  EXPECT_FAILS(mmap(block + 1, kPage, kReadWrite, kAnonymous | MAP_FIXED, -1, 0), EINVAL);
+  EXPECT_FAILS(munmap(block + 1, kPage), EINVAL);
+  EXPECT_FAILS(munmap(block, 0), EINVAL);
+  EXPECT_FAILS(mprotect(block + 1, kPage, PROT_READ), EINVAL);
+  EXPECT_FAILS(madvise(block + 1, kPage, MADV_DONTNEED), EINVAL);
+  EXPECT_FAILS(mremap(block + 1, kPage, kMiB, MREMAP_MAYMOVE), EINVAL);
+  EXPECT_FAILS(mremap(block, kPage, 0, MREMAP_MAYMOVE), EINVAL);
+}
+
+TEST(NewMapping, ChurnLeavesNoMappingsBehind) {
+  const size_t before = mapping_count();
+  std::vector<Bytes> blocks(2000);
+  for (Bytes& block : blocks) block = map_filled(2 * kPage, 1);
+  for (size_t i = 0; i < blocks.size(); i += 2) unmap(blocks[i]);
+  for (size_t i = 1; i < blocks.size(); i += 2) {
+    ASSERT_HOLDS(blocks[i], 1);
+    unmap(blocks[i]);
+  }
+  EXPECT_LE(mapping_count(), before + 16);
+}
+
+// As a JVM manages its heap. The donors hold far less than the reservation.
+TEST_P(Mmap, HugeReservationIsCommittedPieceByPiece) {
+  constexpr size_t kStride = size_t{25} << 30;
+  const Bytes reservation = map(4 * kStride, PROT_NONE, MAP_NORESERVE);
+  for (size_t offset = kStride - kMiB; offset < reservation.size(); offset += kStride) {
+    const Bytes piece = reservation.subspan(offset, kMiB);
+    EXPECT_TRUE(read_faults(piece));
+    protect(piece, kReadWrite);
+    ASSERT_HOLDS(piece, kZeros);
+    fill(piece, 1);
+    place(piece);
+    map_over(piece, PROT_NONE);
+    EXPECT_TRUE(read_faults(piece));
+    map_over(piece);
+    ASSERT_HOLDS(piece, kZeros);
+  }
+  expect_paged(reservation.last(kMiB), kZeros);
+  unmap(reservation);
+}
+
+TEST_P(Mmap, FixedReplacesOnlyItsRange) {
+  const Bytes block = placed_block(1);
+  map_over(pages(block, 10, 200));
+  EXPECT_HOLDS(pages(block, 0, 10), 1);
+  EXPECT_HOLDS(pages(block, 210, 46), 1);
+  expect_paged(pages(block, 10, 200), kZeros);
+}
+
+TEST_P(Mmap, FailedFixedChangesNothing) {
+  const Bytes block = placed_block(1);
+  EXPECT_FAILS(mmap(block.data(), kMiB, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0), EEXIST);
+  EXPECT_FAILS(mmap(block.data(), kMiB, kReadWrite, MAP_PRIVATE | MAP_FIXED, -1, 0), EBADF);
+  expect_paged(block, 1);
+}
+
+TEST_P(Mmap, HintNeverReplaces) {
+  const Bytes block = placed_block(1);
+  EXPECT_NE(mmap(block.data(), kMiB, kReadWrite, kAnonymous, -1, 0), block.data());
+  EXPECT_HOLDS(block, 1);
+}
+
+TEST_P(Mmap, FileGoesOverFarMemoryAndBack) {
+  const Bytes contents = map_filled(100 * kPage, 2);
+  const int file = file_holding(contents);
+  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
+    const Bytes block = placed_block(1);
+    const Bytes middle = pages(block, 50, 100);
+    ASSERT_EQ(mmap(middle.data(), middle.size(), kReadWrite, sharing | MAP_FIXED, file, 0), middle.data());
+    EXPECT_HOLDS(middle, 2, contents.data());
+    fill(middle, 3);
+    press();
+    EXPECT_HOLDS(middle, 3);
+    map_over(middle);
+    expect_paged(middle, kZeros);
+    EXPECT_HOLDS(pages(block, 150, 106), 1);
+  }
+}
+
+TEST_P(Mmap, SharedMappingOverFarMemoryIsShared) {
+  const Bytes block = placed_block(1);
+  ASSERT_EQ(mmap(block.data(), kMiB, kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+            block.data());
+  EXPECT_HOLDS(block, kZeros);
+  EXPECT_TRUE(succeeds(start_child([&] { fill(block, 2); })));
+  EXPECT_HOLDS(block, 2);
+}
+
+TEST_P(Mmap, PartialUnmapLeavesAHole) {
+  const Bytes block = placed_block(1);
+  const Bytes hole = pages(block, 20, 7);
+  ASSERT_EQ(munmap(hole.data(), hole.size() - 1), 0);
+  EXPECT_TRUE(read_faults(hole));
+  EXPECT_TRUE(read_faults(pages(hole, 6)));
+  EXPECT_FAILS(mprotect(hole.data(), hole.size(), PROT_READ), ENOMEM);
+  EXPECT_FAILS(madvise(hole.data(), hole.size(), MADV_DONTNEED), ENOMEM);
+  EXPECT_FAILS(mremap(hole.data(), hole.size(), kMiB, MREMAP_MAYMOVE), EFAULT);
+  EXPECT_EQ(munmap(hole.data(), hole.size()), 0);
+  ASSERT_EQ(mmap(hole.data(), hole.size(), kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0), hole.data());
+  EXPECT_HOLDS(pages(block, 0, 20), 1);
+  EXPECT_HOLDS(pages(block, 27, 229), 1);
+  expect_paged(hole, kZeros);
+}
+
+TEST_P(Mmap, ReusedAddressesAreZero) {
+  unmap(placed_block(1));
+  expect_paged(map(kBlockPages * kPage), kZeros);
+}
+
+}  // namespace
+}  // namespace behaviour

@@ -1,0 +1,98 @@
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+PAGED_SUITE(Mremap);
+
+Bytes remap(Bytes from, size_t size, int flags, void* to = nullptr) {
+  void* start = mremap(from.data(), from.size(), size, flags, to);
+  must(reinterpret_cast<long>(start));
+  return bytes_at(start, size);
+}
+
+TEST_P(Mremap, GrowsByMoving) {
+  const Bytes block = placed_block(1);
+  const Bytes head = pages(block, 0, 200);
+  EXPECT_FAILS(mremap(head.data(), head.size(), 9 * kMiB, 0), ENOMEM);
+  const Bytes grown = remap(head, 9 * kMiB, MREMAP_MAYMOVE);
+  EXPECT_TRUE(read_faults(head));
+  EXPECT_HOLDS(pages(grown, 200, 56), kZeros);
+  expect_paged(grown.first(head.size()), 1, head.data());
+  expect_paged(grown.last(kMiB), kZeros);
+  EXPECT_HOLDS(pages(block, 200, 56), 1);
+}
+
+TEST_P(Mremap, ShrinksAndGrowsInPlace) {
+  const Bytes block = placed_block(1);
+  const Bytes head = remap(block, 100 * kPage, 0);
+  ASSERT_EQ(head.data(), block.data());
+  EXPECT_TRUE(read_faults(pages(block, 100)));
+  ASSERT_EQ(remap(head, block.size(), 0).data(), block.data());
+  EXPECT_HOLDS(head, 1);
+  expect_paged(pages(block, 100, 156), kZeros);
+}
+
+TEST_P(Mremap, FixedReplacesTheTarget) {
+  const Bytes target = placed_block(2);
+  const Bytes source = pages(placed_block(1), 3, 100);
+  const Bytes moved = remap(source, 120 * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, pages(target, 50).data());
+  ASSERT_EQ(moved.data(), pages(target, 50).data());
+  EXPECT_HOLDS(pages(target, 0, 50), 2);
+  EXPECT_HOLDS(pages(moved, 100, 20), kZeros);
+  EXPECT_HOLDS(pages(target, 170, 86), 2);
+  expect_paged(pages(moved, 0, 100), 1, source.data());
+}
+
+TEST_P(Mremap, OverlappingTargetFails) {
+  const Bytes block = placed_block(1);
+  EXPECT_FAILS(mremap(block.data(), 8 * kPage, 8 * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, &block[kPage]),
+               EINVAL);
+  EXPECT_HOLDS(block, 1);
+}
+
+TEST_P(Mremap, DontUnmapLeavesZeros) {
+  const Bytes block = placed_block(1);
+  const Bytes moved = remap(block, block.size(), MREMAP_MAYMOVE | MREMAP_DONTUNMAP);
+  EXPECT_HOLDS(block, kZeros);
+  expect_paged(moved, 1, block.data());
+}
+
+TEST_P(Mremap, KeepsProtection) {
+  for (const int protection : {PROT_READ, PROT_NONE}) {
+    const Bytes block = pages(placed_block(1), 0, 200);
+    protect(block, protection);
+    const Bytes moved = remap(block, 2 * kMiB, MREMAP_MAYMOVE);
+    EXPECT_TRUE(write_faults(moved));
+    EXPECT_EQ(read_faults(moved), protection == PROT_NONE);
+    protect(moved, PROT_READ);
+    EXPECT_HOLDS(moved.first(block.size()), 1, block.data());
+  }
+}
+
+TEST_P(Mremap, MovesOutOfFarMemory) {
+  const Bytes local = map(kBlockPages * kPage, PROT_NONE, MAP_32BIT);
+  const Bytes block = placed_block(1);
+  remap(block, block.size(), MREMAP_MAYMOVE | MREMAP_FIXED, local.data());
+  press();
+  EXPECT_HOLDS(local, 1, block.data());
+}
+
+TEST_P(Mremap, MovesIntoFarMemory) {
+  const Bytes local = map(kBlockPages * kPage, kReadWrite, MAP_32BIT);
+  fill(pages(local, 0, 100), 2);
+  const Bytes block = placed_block(1);
+  remap(local, local.size(), MREMAP_MAYMOVE | MREMAP_FIXED, block.data());
+  press();
+  EXPECT_HOLDS(pages(block, 0, 100), 2, local.data());
+  EXPECT_HOLDS(pages(block, 100, 156), kZeros);
+}
+
+TEST(LargeMremap, MovesMoreThanTheQuota) {
+  const Bytes block = map_filled(kBeyondQuota + kPage, 1).first(kBeyondQuota);
+  const Bytes moved = remap(block, 2 * kBeyondQuota, MREMAP_MAYMOVE);
+  EXPECT_HOLDS(moved.first(kBeyondQuota), 1, block.data());
+}
+
+}  // namespace
+}  // namespace behaviour

@@ -1,0 +1,155 @@
+// What daemons do to their own process: descriptors, signals and privileges.
+#include <grp.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+PAGED_SUITE(Process);
+
+constexpr int kNobody = 65534;
+
+// Paging, mapping and forking all still work.
+void expect_served(Bytes block) {
+  EXPECT_TRUE(succeeds(start_child([&] { expect_paged(block, 1); })));
+  expect_paged(block, 1);
+  unmap(map_filled(8 * kMiB, 2));
+}
+
+TEST_P(Process, ClosesEveryDescriptor) {
+  const Bytes block = placed_block(1);
+  must(close_range(3, ~0U, 0));
+  for (int fd = 3; fd < 1024; ++fd) syscall(SYS_close, fd);
+  for (int fd = 3; fd < 256; ++fd) must(dup2(STDERR_FILENO, fd));
+  expect_served(block);
+}
+
+TEST(Descriptors, NoHiddenCopyKeepsAPipeOpen) {
+  std::array<int, 2> ends{};
+  must(pipe(ends.data()));
+  const pid_t child = start_child([&] {
+    close(ends[1]);
+    pollfd reader{ends[0], POLLIN, 0};
+    EXPECT_EQ(poll(&reader, 1, 10'000), 1);
+  });
+  close(ends[1]);
+  EXPECT_TRUE(succeeds(child));
+}
+
+TEST(Descriptors, ProgramSeesOnlyItsOwn) {
+  const auto count = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); };
+  EXPECT_EQ(count(), 4);
+  EXPECT_TRUE(succeeds(start_child([&] { EXPECT_EQ(count(), 4); })));
+}
+
+sigset_t every_signal() {
+  sigset_t signals;
+  sigfillset(&signals);
+  return signals;
+}
+
+TEST_P(Process, BlocksEverySignal) {
+  const sigset_t signals = every_signal();
+  must(sigprocmask(SIG_BLOCK, &signals, nullptr));
+  const Bytes block = placed_block(1);
+  must(kill(getpid(), SIGTERM));
+  EXPECT_EQ(sigwaitinfo(&signals, nullptr), SIGTERM);
+  expect_served(block);
+}
+
+TEST_P(Process, HandlesEverySignalAndGetsNone) {
+  for (int number = 1; number < NSIG; ++number) {
+    if (number != SIGCHLD) signal(number, [](int caught) { _exit(128 + caught); });
+  }
+  expect_served(placed_block(1));
+}
+
+Bytes handlers_block;
+std::atomic<size_t> signals_handled;
+
+void rewrite_next_page(int) { fill(pages(handlers_block, signals_handled++ * 37 % kBlockPages), 1); }
+
+TEST_P(Process, PagesUnderAStormOfSignalsOnAFarStack) {
+  const Bytes stack = placed_block(3);
+  const stack_t alternate{stack.data(), 0, stack.size()};
+  must(sigaltstack(&alternate, nullptr));
+  const Bytes block = placed_block(1);
+  handlers_block = placed_block(1);
+  struct sigaction action{};
+  action.sa_handler = rewrite_next_page;
+  action.sa_flags = SA_ONSTACK;
+  const itimerval each_millisecond{{0, 1000}, {0, 1000}};
+  for (const auto& [number, timer] : {std::pair{SIGPROF, ITIMER_PROF}, std::pair{SIGALRM, ITIMER_REAL}}) {
+    must(sigaction(number, &action, nullptr));
+    must(setitimer(timer, &each_millisecond, nullptr));
+  }
+  expect_served(block);
+  while (signals_handled == 0) press();
+  EXPECT_HOLDS(handlers_block, 1);
+}
+
+TEST(Signals, StopAndContinueDuringFaults) {
+  const pid_t child = start_child([] { EXPECT_HOLDS(map_filled(kBeyondQuota, 1), 1); });
+  siginfo_t event{};
+  do {
+    usleep(2000);
+    kill(child, SIGSTOP);
+    must(waitid(P_PID, child, &event, WSTOPPED | WEXITED | WNOWAIT));
+    kill(child, SIGCONT);
+  } while (event.si_code == CLD_STOPPED);
+  EXPECT_TRUE(succeeds(child));
+}
+
+TEST(Children, NoneButTheProgramsOwn) {
+  EXPECT_FAILS(waitpid(-1, nullptr, __WALL), ECHILD);
+  EXPECT_TRUE(succeeds(start_child([] { EXPECT_FAILS(waitpid(-1, nullptr, __WALL), ECHILD); })));
+  EXPECT_FAILS(waitpid(-1, nullptr, __WALL), ECHILD);
+}
+
+void drop_privileges() {
+  must(setgroups(0, nullptr));
+  must(setgid(kNobody));
+  must(setuid(kNobody));
+}
+
+TEST_P(Process, DropsPrivileges) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  const Bytes block = placed_block(1);
+  drop_privileges();
+  expect_served(block);
+}
+
+TEST(Privileges, NoThreadKeepsThem) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  drop_privileges();
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::ifstream status(task.path() / "status");
+    std::string line;
+    while (std::getline(status, line) && !line.starts_with("Uid:")) continue;
+    EXPECT_EQ(line, "Uid:\t65534\t65534\t65534\t65534");
+  }
+}
+
+TEST(Privileges, ForkAfterChrootWorksOrFailsOrStopsLoudly) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  const Bytes block = map_filled(kMiB, 1);
+  evict(block);
+  must(chroot("."));
+  const pid_t child = fork();
+  if (child == 0) _exit(mismatch(block, 1).empty() ? 0 : 1);
+  EXPECT_TRUE(child < 0 || succeeds(child));
+  expect_paged(block, 1);
+}
+
+}  // namespace
+}  // namespace behaviour

@@ -1,0 +1,137 @@
+// mprotect and mlock: the kernel will not move a page that is read-only, executable or locked.
+#include <sys/uio.h>
+
+#include <array>
+#include <cstring>
+
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+PAGED_SUITE(Mprotect);
+PAGED_SUITE(Mlock);
+
+TEST_P(Mprotect, UnwritablePagesStillLeaveAndReturn) {
+  for (const int protection : {PROT_READ, PROT_NONE, PROT_READ | PROT_EXEC}) {
+    SCOPED_TRACE(protection);
+    const Bytes block = placed_block(1);
+    protect(block, protection);
+    EXPECT_TRUE(write_faults(pages(block, 100)));
+    EXPECT_EQ(read_faults(pages(block, 200)), protection == PROT_NONE);
+    evict(block);
+    protect(block, PROT_READ);
+    EXPECT_HOLDS(block, 1);
+  }
+}
+
+TEST_P(Mprotect, WritesAreSeenOnceAccessReturns) {
+  const Bytes block = placed_block(1);
+  protect(pages(block, 30, 100), PROT_READ);
+  EXPECT_HOLDS(block, 1);
+  protect(block, kReadWrite);
+  fill(block, 2);
+  evict(block);
+  EXPECT_HOLDS(block, 2);
+}
+
+TEST_P(Mprotect, GeneratedCodeRuns) {
+  const Bytes block = placed_block(1);
+  protect(block, kReadWrite | PROT_EXEC);
+  for (uint8_t value = 1; value <= 2; ++value) {
+    const std::array<uint8_t, 6> return_value = {0xb8, value, 0, 0, 0, 0xc3};
+    memcpy(block.data(), return_value.data(), return_value.size());
+    press();
+    EXPECT_EQ(reinterpret_cast<int (*)()>(block.data())(), value);
+  }
+  EXPECT_HOLDS(block.subspan(kPage), 1);
+}
+
+TEST_P(Mprotect, AlternatePagesDiffer) {
+  const Bytes block = placed_block(1);
+  for (size_t page = 0; page < kBlockPages; page += 2) protect(pages(block, page), PROT_READ);
+  for (size_t page = 1; page < kBlockPages; page += 2) fill(pages(block, page), 2);
+  evict(block);
+  for (size_t page = 0; page < kBlockPages; ++page) ASSERT_HOLDS(pages(block, page), 1 + page % 2);
+}
+
+TEST(ConcurrentMprotect, LosesNoWrite) {
+  const Pressure pressure;
+  const Bytes block = map(16 * kPage);
+  std::array<Version, 16> written{};
+  std::jthread flipper([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      protect(block, PROT_READ);
+      protect(block, kReadWrite);
+    }
+  });
+  // The kernel makes the writes, so that one which meets protection fails instead of raising a signal.
+  const Bytes source = map(kPage);
+  for (Version version = 1; version <= 2000; ++version) {
+    const size_t page = version % written.size();
+    iovec to{pages(block, page).data(), kPage};
+    iovec from{source.data(), kPage};
+    fill(source, version);
+    if (process_vm_writev(getpid(), &from, 1, &to, 1, 0) > 0) written.at(page) = version;
+  }
+  flipper = {};
+  evict(block);
+  for (size_t page = 0; page < written.size(); ++page) {
+    EXPECT_HOLDS(pages(block, page), written.at(page), source.data());
+  }
+}
+
+TEST_P(Mlock, LockedPagesStayWhileTheirNeighboursLeave) {
+  const Bytes block = placed_block(1);
+  const Bytes locked = pages(block, 100, 50);
+  ASSERT_EQ(mlock(locked.data(), locked.size()), 0);
+  evict(pages(block, 0, 100));
+  evict(pages(block, 150, 106));
+  EXPECT_EQ(resident_pages(locked), 50);
+  EXPECT_FAILS(madvise(locked.data(), locked.size(), MADV_DONTNEED), EINVAL);
+  ASSERT_EQ(munlock(locked.data(), locked.size()), 0);
+  expect_paged(block, 1);
+}
+
+TEST_P(Mlock, OnFaultKeepsWhatIsTouched) {
+  const Bytes block = placed_block(1);
+  ASSERT_EQ(mlock2(block.data(), block.size(), MLOCK_ONFAULT), 0);
+  EXPECT_HOLDS(block, 1);
+  press();
+  EXPECT_EQ(resident_pages(block), kBlockPages);
+}
+
+TEST_P(Mlock, EndsWithTheMapping) {
+  const Bytes block = placed_block(1);
+  ASSERT_EQ(mlock(block.data(), block.size()), 0);
+  map_over(block);
+  expect_paged(block, kZeros);
+}
+
+TEST(LockedMapping, StaysResident) {
+  const Bytes block = map(kMiB, kReadWrite, MAP_LOCKED);
+  fill(block, 1);
+  press();
+  EXPECT_EQ(resident_pages(block), page_count(block));
+  EXPECT_HOLDS(block, 1);
+}
+
+TEST(LockedMapping, BeyondTheQuotaWorksOrFailsOrStopsLoudly) {
+  const Bytes block = map_filled(kBeyondQuota, 1);
+  if (mlock(block.data(), block.size()) == 0) {
+    EXPECT_EQ(resident_pages(block), page_count(block));
+  }
+  EXPECT_HOLDS(block, 1);
+}
+
+TEST_P(Mlock, AllWorksOrFailsOrStopsLoudly) {
+  const Bytes block = placed_block(1);
+  if (mlockall(MCL_CURRENT | MCL_FUTURE) == 0) {
+    EXPECT_EQ(resident_pages(block), kBlockPages);
+    ASSERT_EQ(munlockall(), 0);
+  }
+  expect_paged(block, 1);
+}
+
+}  // namespace
+}  // namespace behaviour

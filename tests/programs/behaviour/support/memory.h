@@ -1,0 +1,36 @@
+// Making mappings, and asking the kernel about them.
+#pragma once
+
+#include <sys/mman.h>
+
+#include "support/pattern.h"
+
+namespace behaviour {
+
+inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+
+// Returns `result`, or throws if it is negative. For calls that are not the subject of a case.
+long must(long result);
+
+// These throw on failure.
+Bytes map(size_t size, int protection = kReadWrite, int flags = 0);
+Bytes map_filled(size_t size, Version version);
+void map_over(Bytes bytes, int protection = kReadWrite);
+void unmap(Bytes bytes);
+void protect(Bytes bytes, int protection);
+void advise(Bytes bytes, int advice);
+
+// An unnamed file in the working directory, holding a copy of `contents`.
+int file_holding(Bytes contents, int flags = 0);
+
+size_t resident_pages(Bytes bytes);
+size_t mapping_count();
+// Whether a userfaultfd serves the address.
+bool is_far(const void* address);
+
+// Whether the access raises SIGSEGV. A write that succeeds changes nothing.
+bool read_faults(Bytes bytes);
+bool write_faults(Bytes bytes);
+
+}  // namespace behaviour

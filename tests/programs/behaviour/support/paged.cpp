@@ -1,0 +1,120 @@
+#include "support/paged.h"
+
+#include <sys/wait.h>
+
+#include <array>
+#include <atomic>
+#include <cstdlib>
+#include <stdexcept>
+#include <vector>
+
+namespace behaviour {
+namespace {
+
+constexpr size_t kBallastPages = kBeyondQuota / kPage;
+constexpr size_t kPagesPerPush = 64;
+constexpr size_t kPushesPerSweep = kBallastPages / kPagesPerPush;
+constexpr size_t kSweepsBeforeGivingUp = 16;
+
+const Bytes ballast = map(kBeyondQuota);
+
+// The order is scattered, since a scan would only push out its own pages.
+void push() {
+  static std::atomic<size_t> touched;
+  for (size_t i = 0; i < kPagesPerPush; ++i) {
+    const size_t step = touched++;
+    touch(pages(ballast, step * (step + 1) / 2 % kBallastPages));
+  }
+}
+
+void push_until_resident(Bytes bytes, size_t at_most) {
+  if (!runs_far()) return;
+  for (size_t pushes = 0; resident_pages(bytes) > at_most; ++pushes) {
+    if (pushes == kSweepsBeforeGivingUp * kPushesPerSweep) {
+      throw std::runtime_error(std::to_string(resident_pages(bytes)) + " pages are never evicted");
+    }
+    push();
+  }
+}
+
+void read_through(Bytes bytes) {
+  for (size_t page = 0; page < page_count(bytes); ++page) touch(pages(bytes, page));
+}
+
+}  // namespace
+
+size_t quota_bytes() {
+  const char* text = getenv("QUOTA_BYTES");
+  return text == nullptr ? 0 : std::stoul(text);
+}
+
+void evict(Bytes bytes) { push_until_resident(bytes, 0); }
+
+void expect_paged(Bytes bytes, Version version, const void* filled_at) {
+  constexpr Version kRewritten = 0x7777;
+  EXPECT_HOLDS(bytes, version, filled_at);
+  evict(bytes);
+  EXPECT_HOLDS(bytes, version, filled_at) << "after eviction";
+  fill(bytes, kRewritten);
+  evict(bytes);
+  EXPECT_HOLDS(bytes, kRewritten) << "after a write and eviction";
+}
+
+void press() {
+  for (size_t i = 0; i < kPushesPerSweep; ++i) push();
+}
+
+Pressure::Pressure()
+    : thread_([](const std::stop_token& stop) {
+        while (runs_far() && !stop.stop_requested()) push();
+      }) {}
+
+void in_threads(unsigned count, const std::function<void(unsigned)>& body) {
+  std::vector<std::jthread> threads;
+  for (unsigned index = 0; index < count; ++index) threads.emplace_back(body, index);
+}
+
+pid_t start_child(const std::function<void()>& body, pid_t (*fork_call)()) {
+  const auto child = static_cast<pid_t>(must(fork_call()));
+  if (child != 0) return child;
+  EXPECT_NO_THROW(body());
+  _exit(testing::Test::HasFailure() ? 1 : 0);
+}
+
+testing::AssertionResult succeeds(pid_t child) {
+  int status = 0;
+  must(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)));
+  return testing::AssertionResult(status == 0) << "wait status " << status;
+}
+
+void Paged::place(Bytes bytes) {
+  switch (GetParam()) {
+    case State::dirty:
+      break;
+    case State::clean:
+      evict(bytes);
+      read_through(bytes);
+      break;
+    case State::evicted:
+      evict(bytes);
+      break;
+    case State::moving:
+      // Returns while the link still carries write-backs, and the read-ahead that a short scan starts.
+      push_until_resident(bytes, page_count(bytes) * 3 / 4);
+      if (!pressure_) pressure_.emplace();
+      read_through(bytes.first(bytes.size() / 16));
+      break;
+  }
+}
+
+Bytes Paged::placed_block(Version version) {
+  const Bytes block = map_filled(kBlockPages * kPage, version);
+  place(block);
+  return block;
+}
+
+std::string state_name(const testing::TestParamInfo<State>& info) {
+  return std::array{"dirty", "clean", "evicted", "moving"}.at(static_cast<size_t>(info.param));
+}
+
+}  // namespace behaviour
