@@ -1,0 +1,118 @@
+#include "client/attachment.h"
+
+#include <mutex>
+#include <new>
+
+#include "client/fork.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr std::array kServedCalls{SYS_mmap,    SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect,
+                                  SYS_madvise, SYS_mlock,  SYS_mlock2, SYS_munlock,  SYS_munlockall,
+                                  SYS_mincore, SYS_msync,  SYS_clone};
+
+// Never destroyed: far memory is in use until the last instruction.
+alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
+Attachment* unfinished = nullptr;
+
+bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
+  return address < arena.address_of(kArenaPages) &&
+         (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
+}
+
+// Calls that may block for long, on files or on locking, do not take the mutex unless they must.
+std::optional<long> handle_range_call(Attachment& attachment, const SystemCall& call) {
+  const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
+  if (!may_touch_arena(attachment.arena, address, bytes)) {
+    return sys(call.number, address, bytes, third, fourth);
+  }
+  const std::lock_guard lock(attachment.host.mutex);
+  MemoryCalls& calls = attachment.calls;
+  const auto option = static_cast<int>(third);
+  switch (call.number) {
+    case SYS_munmap:
+      return calls.munmap(address, bytes);
+    case SYS_pkey_mprotect:
+      if (static_cast<int>(fourth) > 0) return -EINVAL;  // The kernel would not move such pages.
+      [[fallthrough]];
+    case SYS_mprotect:
+      return calls.mprotect(address, bytes, option);
+    case SYS_madvise:
+      return calls.madvise(address, bytes, option);
+    case SYS_mlock:
+      return calls.mlock(address, bytes, 0);
+    case SYS_mlock2:
+      return calls.mlock(address, bytes, option);
+    case SYS_munlock:
+      return calls.munlock(address, bytes);
+    case SYS_msync:
+      return calls.msync(address, bytes, option);
+    default:
+      return calls.mincore(address, bytes, third);
+  }
+}
+
+}  // namespace
+
+constinit std::atomic<Attachment*> farfence_attachment_1 = nullptr;
+
+MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls) {
+  if (unfinished == nullptr) {
+    std::array<int, kServedCalls.size() + 8> numbers{};
+    const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
+    if (auto failure = detour_libc({numbers.begin(), end}, handler)) return failure;
+    unfinished = new (&storage) Attachment;
+  }
+  Attachment& attachment = *unfinished;
+  const std::lock_guard lock(attachment.host.mutex);
+  attachment.invitation = invitation;
+  attachment.invitation.hello.purpose = channel::Purpose::attach;
+  if (auto failure = attachment.arena.claim_addresses()) return failure;
+  if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0)))
+    return failure;
+  // The thread is running now, so there can be no second attempt.
+  if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
+  farfence_attachment_1.store(&attachment, std::memory_order_release);
+  return std::nullopt;
+}
+
+std::optional<long> handle_system_call(SystemCall& call) {
+  Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return std::nullopt;
+  const auto [first, second, third, fourth, fifth, sixth] = call.arguments;
+  const auto locked = [&](auto serve) {
+    const std::lock_guard lock(attachment->host.mutex);
+    return serve(attachment->calls);
+  };
+  switch (call.number) {
+    case SYS_fork:
+    case SYS_clone:
+      return handle_fork(*attachment, call);
+    case SYS_mmap:
+      return locked([&](MemoryCalls& calls) {
+        return calls.mmap(first, second, static_cast<int>(third), static_cast<int>(fourth),
+                          static_cast<int>(fifth), sixth);
+      });
+    case SYS_mremap:
+      return locked([&](MemoryCalls& calls) {
+        return calls.mremap(first, second, third, static_cast<int>(fourth), fifth);
+      });
+    case SYS_munlockall:
+      return locked([](MemoryCalls& calls) { return calls.munlockall(); });
+    case SYS_munmap:
+    case SYS_mprotect:
+    case SYS_pkey_mprotect:
+    case SYS_madvise:
+    case SYS_mlock:
+    case SYS_mlock2:
+    case SYS_munlock:
+    case SYS_mincore:
+    case SYS_msync:
+      return handle_range_call(*attachment, call);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,100 @@
+#include "client/evictor/daemon_socket.h"
+
+namespace farfence::client {
+namespace {
+
+// One message, and the descriptors that go with it.
+struct Packet {
+  Packet(const void* data, size_t size, size_t descriptor_count) : body{const_cast<void*>(data), size} {
+    rights.header.cmsg_len = CMSG_LEN(descriptor_count * sizeof(int));
+    header.msg_controllen = descriptor_count == 0 ? 0 : rights.header.cmsg_len;
+  }
+
+  struct {
+    struct {
+      size_t cmsg_len;
+      int cmsg_level = SOL_SOCKET;
+      int cmsg_type = SCM_RIGHTS;
+    } header;
+    std::array<int, 4> descriptors{};
+  } rights;
+  iovec body;
+  msghdr header{.msg_iov = &body, .msg_iovlen = 1, .msg_control = &rights};
+};
+
+template <typename... Args>
+long sys_uninterrupted(long number, Args... args) {
+  long result = -EINTR;
+  while (result == -EINTR) result = sys(number, args...);
+  return result;
+}
+
+Failure unreachable(std::string_view path, long result) {
+  const bool absent = result == -ENOENT || result == -ECONNREFUSED;
+  return {absent ? FARFENCE_ERROR_UNREACHABLE : FARFENCE_ERROR_SYSTEM,
+          Message({"cannot reach the host daemon at ", path, ": ", cause_of(result),
+                   absent ? " (is it running?)" : ""})};
+}
+
+}  // namespace
+
+MaybeFailure Invitation::make(const char* socket_path, const channel::RunSpec& spec) {
+  std::array<char, PATH_MAX> directory{};
+  const bool relative = socket_path[0] != '/';
+  if (const long result = relative ? sys(SYS_getcwd, directory.data(), directory.size()) : 0; result < 0) {
+    return kernel_failure("find the current directory", result);
+  }
+  const Message path({directory.data(), relative ? "/" : "", socket_path});
+  if (path.view().size() >= sizeof socket.sun_path) {
+    return Failure{FARFENCE_ERROR_INVALID,
+                   Message({"a socket's path can have 107 bytes at most: ", path.view()})};
+  }
+  std::ranges::copy(path.view(), socket.sun_path);
+  hello.spec = spec;
+  const long result = sys_uninterrupted(SYS_getrandom, &hello.token, sizeof hello.token, 0);
+  if (result < 0) return kernel_failure("get random bytes", result);
+  return std::nullopt;
+}
+
+DaemonSocket::~DaemonSocket() {
+  if (fd_ >= 0) sys(SYS_close, fd_);
+}
+
+MaybeFailure DaemonSocket::greet(const Invitation& invitation, std::span<int> received) {
+  fd_ = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  if (fd_ < 0) return kernel_failure("make a socket", fd_);
+  const long result = sys_uninterrupted(SYS_connect, fd_, &invitation.socket, sizeof invitation.socket);
+  if (result < 0) return unreachable(invitation.socket.sun_path, result);
+  return ask(std::as_bytes(std::span(&invitation.hello, 1)), {}, received);
+}
+
+MaybeFailure DaemonSocket::confirm(const channel::Ready& ready, std::span<const int> descriptors) {
+  return ask(std::as_bytes(std::span(&ready, 1)), descriptors, {});
+}
+
+MaybeFailure DaemonSocket::ask(std::span<const std::byte> question, std::span<const int> sent,
+                               std::span<int> received) {
+  Packet out(question.data(), question.size(), sent.size());
+  std::ranges::copy(sent, out.rights.descriptors.begin());
+  channel::Answer answer;
+  Packet in(&answer, sizeof answer, received.size());
+
+  long result = sys_uninterrupted(SYS_sendmsg, fd_, &out.header, MSG_NOSIGNAL);
+  if (result >= 0) result = sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC);
+  if (result == 0 || result == -EPIPE || result == -ECONNRESET) {
+    return Failure{FARFENCE_ERROR_UNREACHABLE, Message({"the host daemon hung up"})};
+  }
+  if (result < 0) return kernel_failure("talk to the host daemon", result);
+  if (answer.refusal != channel::Refusal::none) {
+    return Failure{error_of(answer.refusal), Message({"the host daemon refuses: ", answer.reason.view()})};
+  }
+  if (result != sizeof answer) return kernel_failure("understand the host daemon", -EPROTO);
+  if (!received.empty() &&
+      (in.header.msg_controllen == 0 || in.rights.header.cmsg_len != CMSG_LEN(received.size_bytes()))) {
+    return kernel_failure("receive descriptors from the host daemon", -EMFILE);
+  }
+  std::copy_n(in.rights.descriptors.begin(), received.size(), received.begin());
+  return std::nullopt;
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,143 @@
+#include "client/evictor/evictor.h"
+
+#include <linux/audit.h>
+#include <linux/close_range.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include "base/linux.h"
+
+namespace farfence::client {
+namespace {
+
+// Orders come in bursts, and waking a sleeping CPU costs about this much.
+constexpr uint64_t kSpinMicroseconds = 50;
+
+// libc changes the identity only of the threads that it made, so this one stays root if the program drops
+// its privileges. Hence it gives up every system call that it does not need.
+void confine_this_thread() {
+  constexpr std::array<uint32_t, 6> kNeeded{SYS_futex,   SYS_ioctl,           SYS_write,
+                                            SYS_madvise, SYS_process_madvise, SYS_sched_yield};
+  constexpr uint8_t kCount = kNeeded.size();
+  std::array<sock_filter, kCount + 5> code{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, kCount + 1),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+  }};
+  for (uint8_t i = 0; i < kCount; ++i) {
+    code[3 + i] = BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kNeeded[i], static_cast<uint8_t>(kCount - i), 0);
+  }
+  code[kCount + 3] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM);
+  code[kCount + 4] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  const sock_fprog program{code.size(), code.data()};
+  sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program);
+}
+
+}  // namespace
+
+MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
+  invitation_ = invitation;
+  ready_.arena_address = arena_address;
+  phase_ = joining;
+  constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
+  const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
+  if (clone(entry, stack_.end(), kThread, this, nullptr, nullptr, &phase_) < 0) {
+    return kernel_failure("start the evictor thread", -errno);
+  }
+  while (phase_ == joining) sleep_while(phase_, joining);
+  return failure_;
+}
+
+long Evictor::register_faults(uintptr_t address, size_t bytes) {
+  registration_address_ = address;
+  registration_bytes_ = bytes;
+  phase_ = registering;
+  ring();
+  while (phase_ == registering) sleep_while(phase_, registering);
+  return registration_result_;
+}
+
+void Evictor::ring() {
+  channel_->evictor_bell.fetch_add(1);
+  wake(channel_->evictor_bell);
+}
+
+int Evictor::run() {
+  sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
+  failure_ = join_daemon();
+  if (failure_) return 0;
+  sys(SYS_chdir, "/");  // Keeps no file system busy.
+  publish(phase_, serving);
+  if (sys(SYS_getuid) == 0 || sys(SYS_geteuid) == 0) confine_this_thread();
+  serve();
+}
+
+MaybeFailure Evictor::join_daemon() {
+  if (const long result = sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE); result < 0) {
+    return kernel_failure("give the evictor thread a descriptor table", result);
+  }
+  DaemonSocket socket;
+  std::array<int, 3> received{};
+  if (auto failure = socket.greet(invitation_, received)) return failure;
+  ready_.userfaultfd = received[0];
+  ready_.channel = received[1];
+  ready_.doorbell = received[2];
+  if (invitation_.hello.purpose == channel::Purpose::attach) {
+    ready_.userfaultfd =
+        static_cast<int>(sys(SYS_ioctl, received[0], USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
+    sys(SYS_close, received[0]);
+    if (ready_.userfaultfd < 0) return kernel_failure("make a userfaultfd", ready_.userfaultfd);
+  }
+
+  const auto pidfd = static_cast<int>(sys(SYS_pidfd_open, sys(SYS_gettid), kernel::kPidfdThread));
+  if (pidfd < 0) return kernel_failure("open the evictor thread's pidfd", pidfd);
+  if (auto failure = socket.confirm(ready_, std::array{ready_.userfaultfd, pidfd})) return failure;
+  sys(SYS_close, pidfd);
+
+  const long address = sys_mmap(0, sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
+  if (address < 0) return kernel_failure("map the channel", address);
+  sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
+  sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
+  channel_ = reinterpret_cast<channel::Channel*>(address);
+  if (const long result = remover_.open(ready_.arena_address, ready_.userfaultfd); result < 0) {
+    return kernel_failure("prepare to evict pages", result);
+  }
+  return std::nullopt;
+}
+
+void Evictor::serve() {
+  channel::Channel& channel = *channel_;
+  const auto ring_doorbell = [&] {
+    const uint64_t one = 1;
+    sys(SYS_write, ready_.doorbell, &one, sizeof one);
+  };
+  uint32_t announced = channel.mailbox.answered;
+  for (;;) {
+    const uint32_t bell = channel.evictor_bell;
+    if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
+      announced = asked;
+      ring_doorbell();
+    }
+    if (const uint32_t issued = channel.order.issued; issued != channel.order.done) {
+      remover_.carry_out(channel);
+      channel.order.done = issued;
+      ring_doorbell();
+    }
+    if (phase_ == registering) {
+      uffdio_register registration{.range = {registration_address_, registration_bytes_},
+                                   .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+      registration_result_ = sys(SYS_ioctl, ready_.userfaultfd, UFFDIO_REGISTER, &registration);
+      publish(phase_, serving);
+    }
+    // Yields, because the thread that will ring next may want this very CPU.
+    for (const SpinBudget spin(kSpinMicroseconds); channel.evictor_bell == bell && spin.pause();) {
+      sys(SYS_sched_yield);
+    }
+    if (channel.evictor_bell == bell) sleep_while(channel.evictor_bell, bell);
+  }
+}
+
+}  // namespace farfence::client

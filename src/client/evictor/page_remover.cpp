@@ -1,0 +1,121 @@
+#include "client/evictor/page_remover.h"
+
+#include "base/linux.h"
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+namespace {
+
+using channel::Action;
+using channel::Outcome;
+
+constexpr size_t kStagingBytes = channel::kOrderPages * kPageBytes;
+
+// Not memcpy, which a sanitizer may have replaced with one that needs a thread of libc's.
+void copy_page(void* to, uintptr_t from) {
+  size_t bytes = kPageBytes;
+  asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(bytes) : : "memory");
+}
+
+void report(std::span<channel::OrderedPage> pages, Outcome outcome) {
+  for (channel::OrderedPage& page : pages) page.outcome = outcome;
+}
+
+// Old contents must not come back where zeros are due. This thread has no stderr, so it can only trap.
+void empty_or_trap(uintptr_t address, size_t bytes) {
+  if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
+}
+
+}  // namespace
+
+long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
+  arena_ = arena_address;
+  userfaultfd_ = userfaultfd;
+  own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
+  if (own_pidfd_ < 0) return own_pidfd_;
+  const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
+  if (staging < 0) return staging;
+  staging_ = staging;
+  sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
+  sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
+  // A move's destination must be registered. With write-protect alone, nothing here can ever wait.
+  uffdio_register registration{.range = {staging_, kStagingBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
+  return sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration);
+}
+
+void PageRemover::carry_out(channel::Channel& channel) {
+  channel::Order& order = channel.order;
+  size_t drop_count = 0;
+  size_t staged_bytes = 0;
+  Pages remaining = order.pages;
+  for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
+    const uintptr_t address = address_of(step.pages.first);
+    const size_t bytes = size_t{step.pages.count} * kPageBytes;
+    if (step.action == Action::discard) return empty_or_trap(address, bytes);
+
+    const Pages pages = remaining.first(step.pages.count);
+    remaining = remaining.subspan(pages.size());
+    if (step.action == Action::drop) {
+      drops_[drop_count] = {reinterpret_cast<void*>(address), bytes};
+      drop_outcomes_[drop_count++] = pages.data();
+      continue;
+    }
+    move(address, staging_ + staged_bytes, pages);
+    for (const channel::OrderedPage& page : pages) {
+      if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staging_ + staged_bytes);
+      staged_bytes += kPageBytes;
+    }
+  }
+  drop(drop_count);
+  if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
+}
+
+// One call, and so one TLB flush, for all the ranges. It stops at a range that holds a locked page.
+void PageRemover::drop(size_t range_count) {
+  const auto pages_of = [&](size_t i) { return Pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes); };
+  size_t next = 0;
+  while (next < range_count) {
+    long dropped = sys(SYS_process_madvise, own_pidfd_, &drops_[next], range_count - next, MADV_DONTNEED, 0);
+    for (; next < range_count && dropped >= static_cast<long>(drops_[next].iov_len); ++next) {
+      dropped -= static_cast<long>(drops_[next].iov_len);
+      report(pages_of(next), Outcome::gone);
+    }
+    if (next == range_count) break;
+
+    auto address = reinterpret_cast<uintptr_t>(drops_[next].iov_base);
+    for (channel::OrderedPage& page : pages_of(next++)) {
+      const bool gone = sys(SYS_madvise, address, kPageBytes, MADV_DONTNEED) == 0;
+      page.outcome = gone ? Outcome::gone : Outcome::stayed;
+      address += kPageBytes;
+    }
+  }
+}
+
+void PageRemover::move(uintptr_t source, uintptr_t staged, Pages pages) const {
+  size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
+  size_t unshared_end = 0;
+  for (size_t next = 0; next < pages.size();) {
+    const size_t offset = next * kPageBytes;
+    const size_t count = std::min(stride, pages.size() - next);
+    kernel::UffdioMove request{.dst = staged + offset, .src = source + offset, .len = count * kPageBytes};
+    const long result = sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
+    if (request.moved > 0) {
+      const size_t moved = request.moved / kPageBytes;
+      report(pages.subspan(next, moved), Outcome::gone);
+      next += moved;
+      stride = pages.size();
+    } else if (result == -EAGAIN) {
+      sys(SYS_sched_yield);
+    } else if (result == -EBUSY && next >= unshared_end) {
+      // A page that was ever shared by fork looks pinned until it is written.
+      sys(SYS_madvise, request.src, request.len, MADV_POPULATE_WRITE);
+      unshared_end = next + count;
+    } else if (result != -EBUSY && count > 1) {
+      stride = count / 2;
+    } else {
+      pages[next++].outcome = Outcome::stayed;
+    }
+  }
+}
+
+}  // namespace farfence::client

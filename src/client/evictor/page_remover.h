@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+
+#include "channel/channel.h"
+
+namespace farfence::client {
+
+// Carries out the daemon's orders (see channel/channel.h). It has no policy, and never reads the arena.
+// Used only by the evictor thread, whose descriptors it opens.
+class PageRemover {
+ public:
+  // Returns a negative errno on failure.
+  long open(uintptr_t arena_address, int userfaultfd);
+
+  // Fills in the outcomes and the outbox, and leaves `done` to the caller.
+  void carry_out(channel::Channel& channel);
+
+ private:
+  using Pages = std::span<channel::OrderedPage>;
+
+  [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + (size_t{page} * kPageBytes); }
+  void drop(size_t range_count);
+  void move(uintptr_t source, uintptr_t staged, Pages pages) const;
+
+  uintptr_t arena_ = 0;
+  uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
+  int userfaultfd_ = -1;
+  long own_pidfd_ = -1;
+  // The order's drop steps, and where each one's outcomes go.
+  std::array<iovec, channel::kOrderSteps> drops_;
+  std::array<channel::OrderedPage*, channel::kOrderSteps> drop_outcomes_;
+};
+
+}  // namespace farfence::client

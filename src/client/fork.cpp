@@ -1,0 +1,91 @@
+#include "client/fork.h"
+
+#include <sched.h>
+#include <sys/wait.h>
+
+#include <mutex>
+
+namespace farfence::client {
+namespace {
+
+// Shared between parent and child.
+struct Birth {
+  enum State : uint32_t { under_way, adopted, failed };
+
+  Word state = under_way;
+  Message reason;
+};
+
+void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
+  attachment.invitation.hello.purpose = channel::Purpose::adopt;
+  attachment.invitation.hello.ticket = ticket;
+  if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0))) {
+    birth.reason = failure->reason;
+    publish(birth.state, Birth::failed);
+    sys(SYS_exit_group, EXIT_FAILURE);
+  }
+  publish(birth.state, Birth::adopted);
+  attachment.arena.settle_in_child();
+}
+
+bool has_ended(long child) {
+  siginfo_t status{};
+  return sys(SYS_waitid, P_PID, child, &status, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) < 0 ||
+         status.si_pid != 0;
+}
+
+void await_adoption(HostLink& host, long child, const Birth& birth) {
+  while (birth.state == Birth::under_way) {
+    if (sleep_while(birth.state, Birth::under_way, &kPatience)) continue;
+    if (has_ended(child)) return;
+    host.mutex.admit_unhandled_signals();
+  }
+}
+
+// Returns nothing if it must be tried again.
+std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments, Birth& birth) {
+  HostLink& host = attachment.host;
+  const uint64_t incarnation = host.evictor.channel().daemon_incarnation;
+  if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
+  const uint64_t ticket = host.evictor.channel().mailbox.value;
+
+  const long child =
+      attachment.arena.set_inherited(true) < 0 ? -ENOMEM : raw_system_call(SYS_clone, arguments);
+  if (const long result = attachment.arena.set_inherited(false); result < 0) {
+    stop_program({"cannot keep far memory from children: ", cause_of(result)});
+  }
+  if (child == 0) {
+    adopt_or_exit(attachment, ticket, birth);
+    return 0;
+  }
+  if (child > 0) await_adoption(host, child, birth);
+  host.call(channel::Call::fork_end);
+  if (child < 0 || birth.state == Birth::adopted) return child;
+
+  const bool daemon_restarted = host.evictor.channel().daemon_incarnation != incarnation;
+  if (birth.state == Birth::under_way && !daemon_restarted) return child;  // Somebody killed it.
+  sys(SYS_wait4, child, nullptr, __WALL, nullptr);
+  if (daemon_restarted) return std::nullopt;
+  complain({"cannot fork: ", birth.reason.view()});
+  return -ENOMEM;
+}
+
+}  // namespace
+
+std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
+  Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
+  // With the last three the child could not be awaited, or could not run this code. It gets no far memory.
+  if ((arguments[0] & (CLONE_VM | CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return std::nullopt;
+  const uintptr_t childs_stack = std::exchange(arguments[1], 0);
+
+  const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  if (shared < 0) return shared;
+  const std::lock_guard lock(attachment.host.mutex);
+  std::optional<long> child;
+  while (!child) child = fork_once(attachment, arguments, *new (reinterpret_cast<void*>(shared)) Birth);
+  sys(SYS_munmap, shared, sizeof(Birth));
+  if (child == 0 && childs_stack != 0) call.stack = childs_stack;
+  return child;
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,21 @@
+// Fork
+//
+// 1. fork_begin: the daemon stops orders and commits a snapshot, or refuses, and fork fails with ENOMEM.
+// 2. The real fork, the only time at which children inherit the arena. The kernel hands the child's
+//    userfaultfd to the daemon alone, which serves the child's faults from its first instruction.
+// 3. The child starts its evictor, which adopts the snapshot and so gets that descriptor. The parent waits.
+// 4. fork_end.
+//
+// If the daemon dies between 2 and 3 the descriptor closes, and the child's absent pages read as zeros. All
+// this happens inside the system call as libc sees it, so such a child has run none of the program's code: it
+// exits, and the parent forks again once a daemon is back.
+#pragma once
+
+#include "client/attachment.h"
+
+namespace farfence::client {
+
+// For fork and clone. Declines threads and vfork, which share the address space.
+std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);
+
+}  // namespace farfence::client

@@ -1,0 +1,104 @@
+// The hints of farfence.h. They take no lock, and change nothing that the program can read.
+#include "client/attachment.h"
+#include "farfence.h"
+
+namespace farfence::client {
+namespace {
+
+using Addresses = std::span<const void* const>;
+
+// Several misses long. Past it something is slow, and sleeping in a fault is the better way to wait.
+constexpr uint64_t kSpinMicroseconds = 200;
+// Leaves most of the ring to the other threads.
+constexpr size_t kBatchAddresses = 64;
+
+class Fetcher {
+ public:
+  Fetcher(const Attachment& attachment, bool for_write)
+      : arena_(attachment.arena), channel_(attachment.host.evictor.channel()), for_write_(for_write) {}
+
+  [[nodiscard]] bool is_absent(const void* address) const {
+    const uint64_t page = page_of(address);
+    return page < kArenaPages && !channel_.resident.test(page);
+  }
+
+  // Returns how many were absent.
+  [[gnu::noinline]] size_t fetch(Addresses addresses) const {
+    size_t absent = 0;
+    while (!addresses.empty()) {
+      const Addresses batch = addresses.first(std::min(addresses.size(), kBatchAddresses));
+      addresses = addresses.subspan(batch.size());
+      absent += ask_for(batch);
+      await(batch);
+    }
+    return absent;
+  }
+
+ private:
+  [[nodiscard]] uint64_t page_of(const void* address) const {
+    return arena_.page_of(reinterpret_cast<uintptr_t>(address));
+  }
+
+  [[nodiscard]] size_t ask_for(Addresses batch) const {
+    std::array<uint32_t, kBatchAddresses> hints;
+    uint32_t count = 0;
+    size_t absent = 0;
+    for (const void* address : batch) {
+      if (!is_absent(address)) continue;
+      ++absent;
+      const uint32_t hint = (page_of(address) + 1) | (for_write_ ? channel::kHintForWrite : 0);
+      if (count == 0 || hints[count - 1] != hint) hints[count++] = hint;
+    }
+    uint32_t slot = channel_.hints.claimed.fetch_add(count);
+    for (const uint32_t hint : std::span(hints).first(count)) {
+      channel_.hints.slots[slot++ % channel::kHintSlots].store(hint, std::memory_order_release);
+    }
+    return absent;
+  }
+
+  void await(Addresses batch) const {
+    const SpinBudget spin(kSpinMicroseconds);
+    for (const void* address : batch) {
+      while (is_absent(address)) {
+        if (channel_.hints.polling.load(std::memory_order_relaxed) == 0) {
+          // The fault wakes the daemon, and unlike a touch it cannot raise a signal.
+          sys(SYS_madvise, arena_.address_of(page_of(address)), kPageBytes,
+              for_write_ ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
+          break;
+        }
+        if (!spin.pause()) return;
+      }
+    }
+  }
+
+  const Arena& arena_;
+  channel::Channel& channel_;
+  bool for_write_;
+};
+
+[[gnu::always_inline]] inline size_t fetch(Addresses addresses, bool for_write) {
+  const Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return 0;
+  const Fetcher fetcher(*attachment, for_write);
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    if (fetcher.is_absent(addresses[i])) [[unlikely]]
+      return fetcher.fetch(addresses.subspan(i));
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace farfence::client
+
+using namespace farfence::client;
+
+size_t farfence_fetch(const void* const* addresses, size_t count) { return fetch({addresses, count}, false); }
+
+size_t farfence_fetch_for_write(const void* const* addresses, size_t count) {
+  return fetch({addresses, count}, true);
+}
+
+bool farfence_is_resident(const void* address) {
+  const Attachment* attachment = current_attachment();
+  return attachment == nullptr || !Fetcher(*attachment, false).is_absent(address);
+}

@@ -1,0 +1,155 @@
+// farfence.h, apart from the hints.
+#include <cstdlib>
+#include <mutex>
+
+#include "client/attachment.h"
+#include "farfence.h"
+
+namespace farfence::client {
+namespace {
+
+constinit Mutex attaching;
+constinit Message attach_failure;
+
+static_assert(FARFENCE_PAGE_BYTES == kPageBytes);
+static_assert(FARFENCE_CLASS_LATENCY == static_cast<int>(channel::Class::latency) &&
+              FARFENCE_CLASS_BATCH == static_cast<int>(channel::Class::batch));
+
+MaybeFailure attach_with(const farfence_options& options) {
+  const std::string_view name = options.name != nullptr ? options.name : program_invocation_short_name;
+  if (options.name != nullptr && name.size() > Name::kCapacity) {
+    return Failure{FARFENCE_ERROR_INVALID, Message({"a name can have 64 bytes at most"})};
+  }
+  const auto run_class = static_cast<channel::Class>(options.run_class);
+  if (run_class > channel::Class::batch)
+    return Failure{FARFENCE_ERROR_INVALID, Message({"there is no such class"})};
+  const char* path = options.socket_path != nullptr ? options.socket_path : secure_getenv("FARFENCE_SOCKET");
+
+  Invitation invitation;
+  const channel::RunSpec spec{.name = Name::from(name),
+                              .reserve_bytes = options.reserve_bytes,
+                              .limit_bytes = options.limit_bytes,
+                              .commit_limit_bytes = options.commit_limit_bytes,
+                              .run_class = run_class};
+  if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
+    return failure;
+  return attach(invitation, handle_system_call);
+}
+
+uint32_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
+
+farfence_error obtain(size_t bytes, int protection, void** address) {
+  Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
+  if (bytes == 0 || address == nullptr) return FARFENCE_ERROR_INVALID;
+  if (bytes > kArenaBytes) return FARFENCE_ERROR_ADDRESS_SPACE;
+  const std::lock_guard lock(attachment->host.mutex);
+  const std::optional<PageRange> pages = attachment->arena.regions().find_free(pages_for(bytes));
+  if (!pages) return FARFENCE_ERROR_ADDRESS_SPACE;
+  if (const farfence_error error = attachment->arena.map(*pages, protection)) return error;
+  *address = reinterpret_cast<void*>(attachment->arena.address_of(pages->first));
+  return FARFENCE_OK;
+}
+
+// Applies `change` to the range, if all of it is far memory that is in use.
+template <typename Change>
+farfence_error change_range(void* pointer, size_t bytes, Change change) {
+  Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
+  Arena& arena = attachment->arena;
+  const auto address = reinterpret_cast<uintptr_t>(pointer);
+  const uint64_t first = arena.page_of(address);
+  if (address % kPageBytes != 0 || first >= kArenaPages || bytes > (kArenaPages - first) * kPageBytes) {
+    return FARFENCE_ERROR_INVALID;
+  }
+  if (bytes == 0) return FARFENCE_OK;
+  const PageRange pages{static_cast<Page>(first), pages_for(bytes)};
+  const std::lock_guard lock(attachment->host.mutex);
+  if (arena.regions().any_of(pages, [](const Region& region) { return !region.usage.is_far(); })) {
+    return FARFENCE_ERROR_INVALID;
+  }
+  return change(arena, pages);
+}
+
+}  // namespace
+}  // namespace farfence::client
+
+using namespace farfence;
+using namespace farfence::client;
+
+const char* farfence_error_message(farfence_error error) {
+  switch (error) {
+    case FARFENCE_OK:
+      return "success";
+    case FARFENCE_ERROR_CAPACITY:
+      return "the donors lack capacity; free some far memory or add a donor";
+    case FARFENCE_ERROR_REPLICAS:
+      return "too few replicas: donors in two failure domains cannot be reached";
+    case FARFENCE_ERROR_LIMIT:
+      return "the process, its run or its user would exceed a limit";
+    case FARFENCE_ERROR_RESERVATION:
+      return "the host's cache cannot hold the reservation";
+    case FARFENCE_ERROR_INVALID:
+      return "invalid argument";
+    case FARFENCE_ERROR_HOST:
+      return "the host daemon is out of some resource; see its log";
+    case FARFENCE_ERROR_UNREACHABLE:
+      return "no host daemon answers on the socket";
+    case FARFENCE_ERROR_NOT_ATTACHED:
+      return "not attached; call farfence_attach first";
+    case FARFENCE_ERROR_ADDRESS_SPACE:
+      return "no free range of far addresses is long enough";
+    case FARFENCE_ERROR_SYSTEM:
+      return "the kernel refused a system call";
+  }
+  return "unknown error";
+}
+
+farfence_error farfence_attach(const farfence_options* options) {
+  const std::lock_guard lock(attaching);
+  if (current_attachment() != nullptr) return FARFENCE_OK;
+  const MaybeFailure failure = attach_with(options != nullptr ? *options : farfence_options{});
+  attach_failure = failure ? failure->reason : Message();
+  return failure ? failure->error : FARFENCE_OK;
+}
+
+const char* farfence_attach_failure() { return attach_failure.c_str(); }
+
+farfence_error farfence_reserve(size_t bytes, void** address) { return obtain(bytes, PROT_NONE, address); }
+
+farfence_error farfence_allocate(size_t bytes, void** address) { return obtain(bytes, kReadWrite, address); }
+
+farfence_error farfence_commit(void* address, size_t bytes) {
+  return change_range(address, bytes,
+                      [](Arena& arena, PageRange pages) { return arena.protect(pages, kReadWrite); });
+}
+
+farfence_error farfence_discard(void* address, size_t bytes) {
+  return change_range(address, bytes, [](Arena& arena, PageRange pages) {
+    arena.discard(pages);
+    return FARFENCE_OK;
+  });
+}
+
+farfence_error farfence_free(void* address, size_t bytes) {
+  return change_range(address, bytes, [](Arena& arena, PageRange pages) {
+    arena.unmap(pages);
+    return FARFENCE_OK;
+  });
+}
+
+farfence_error farfence_get_statistics(farfence_statistics* statistics) {
+  const Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
+  if (statistics == nullptr) return FARFENCE_ERROR_INVALID;
+  const channel::Statistics& now = attachment->host.evictor.channel().statistics;
+  *statistics = {.misses = now.misses,
+                 .faults = now.faults,
+                 .pages_read = now.pages_read,
+                 .pages_written = now.pages_written,
+                 .resident_bytes = now.resident_pages * kPageBytes,
+                 .quota_bytes = now.quota_pages * kPageBytes,
+                 .reserved_bytes = now.reserved_pages * kPageBytes,
+                 .committed_bytes = now.committed_pages * kPageBytes};
+  return FARFENCE_OK;
+}

@@ -1,0 +1,84 @@
+#include "client/launch.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "client/launcher/call_filter.h"
+#include "client/preload/environment.h"
+#include "client/preload/executable.h"
+
+namespace farfence::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<std::string> find_preload_library() {
+  std::error_code error;
+  const fs::path library =
+      fs::read_symlink("/proc/self/exe", error).parent_path().parent_path() / "lib/libfarfence-preload.so";
+  if (access(library.c_str(), R_OK) != 0) return fail_errno("cannot read {}", library.string());
+  if (library.string().find_first_of(": ") != std::string::npos) {
+    return fail("cannot preload {}: install farfence in a path without spaces or colons", library.string());
+  }
+  return library.string();
+}
+
+// As a shell does. If only files that cannot be executed are found, returns one of them.
+std::optional<std::string> find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) return name;
+  const char* search_path = std::getenv("PATH");
+  std::istringstream directories(search_path != nullptr ? search_path : "/usr/bin:/bin");
+  std::optional<std::string> found;
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const fs::path candidate = fs::path(directory.empty() ? "." : directory) / name;
+    if (std::error_code error; !fs::is_regular_file(candidate, error)) continue;
+    found = candidate;
+    if (access(candidate.c_str(), X_OK) == 0) break;
+  }
+  return found;
+}
+
+// Opens the run, and readies this process to become its first program.
+Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
+  const Result<std::string> library = find_preload_library();
+  FARFENCE_TRY(library);
+  Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
+  MaybeFailure failure = invitation.make(socket_path.c_str(), spec);
+  if (!failure) failure = DaemonSocket().greet(invitation, {});
+  if (failure) return fail("{}", failure->reason.view());
+
+  const char* inherited = std::getenv("LD_PRELOAD");
+  std::string preloads = inherited != nullptr ? inherited : "";
+  if (!lists_library(preloads, *library)) preloads += (preloads.empty() ? "" : ":") + *library;
+  setenv("LD_PRELOAD", preloads.c_str(), 1);
+  setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
+  return install_call_filter();
+}
+
+// Sets errno last, as launch.h promises it.
+Result<> fail_with(int error, std::string message) {
+  errno = error;
+  return tl::unexpected(std::move(message));
+}
+
+}  // namespace
+
+Result<> launch(const fs::path& socket_path, const channel::RunSpec& spec,
+                const std::vector<std::string>& command) {
+  if (command.empty()) return fail_with(0, "no command was given");
+  const std::optional<std::string> program = find_program(command.front());
+  if (!program) return fail_with(ENOENT, command.front() + ": command not found");
+  if (const auto reason = why_not_preloadable(program->c_str())) return fail_with(ENOEXEC, reason->c_str());
+  if (const Result<> entered = enter_run(socket_path, spec); !entered) return fail_with(0, entered.error());
+
+  std::vector<char*> argv(command.size() + 1);
+  std::ranges::transform(command, argv.begin(),
+                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  execvp(program->c_str(), argv.data());  // Unlike execv, it hands a script without a #! line to the shell.
+  const int error = errno;
+  return fail_with(error, fail_errno("cannot run {}", *program).value());
+}
+
+}  // namespace farfence::client

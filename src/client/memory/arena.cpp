@@ -1,0 +1,171 @@
+#include "client/memory/arena.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr PageRange kWholeArena{0, kArenaPages};
+
+// Each region is a mapping to the kernel, which allows 65,530. Beyond this many, small holes are left
+// accessible so that they add none: a use after free then goes unnoticed instead of raising SIGSEGV.
+constexpr size_t kGuardedRegions = 8192;
+
+bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0; }
+
+}  // namespace
+
+MaybeFailure Arena::claim_addresses() {
+  if (base_ != 0) return std::nullopt;
+  uint32_t random = 0;
+  sys(SYS_getrandom, &random, sizeof random, 0);
+  const uintptr_t address =
+      kWindowAddress + (random % ((kWindowBytes - kArenaBytes) / kExtentBytes) * kExtentBytes);
+  const long result = sys_mmap(address, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+  if (result < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", result);
+  base_ = address;
+
+  // The kernel merges only pieces that share an anon_vma, and makes one at the first touch: so touch it
+  // whole.
+  if (on_pages(SYS_mprotect, {0, 1}, kReadWrite) == 0) *reinterpret_cast<volatile char*>(base_) = 0;
+  on_pages(SYS_madvise, {0, 1}, MADV_DONTNEED);
+  on_pages(SYS_mprotect, {0, 1}, PROT_NONE);
+  return std::nullopt;
+}
+
+MaybeFailure Arena::serve_faults() {
+  if (const long result = enrol(kWholeArena); result < 0)
+    return kernel_failure("register far memory", result);
+  return std::nullopt;
+}
+
+farfence_error Arena::map(PageRange pages, int protection) {
+  const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
+  if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
+  replace(pages, usage);
+  if (on_pages(SYS_mprotect, pages, protection) < 0) {
+    unmap(pages);
+    return FARFENCE_ERROR_SYSTEM;
+  }
+  if (is_writable(usage)) mark_writable(pages, true);
+  return FARFENCE_OK;
+}
+
+void Arena::unmap(PageRange pages) {
+  replace(pages, {});
+  const PageRange hole = regions_.at(pages.first).pages;
+  if (regions_.size() <= kGuardedRegions || hole.count >= kExtentPages)
+    on_pages(SYS_mprotect, hole, PROT_NONE);
+}
+
+void Arena::cede(PageRange pages) {
+  replace(pages, {});
+  // Read-ahead could install pages until they lost their registration, and an order would then follow them.
+  blank(pages);
+  regions_.assign(pages, {Usage::Kind::foreign});
+  commitment_.empty(pages);
+}
+
+farfence_error Arena::protect(PageRange pages, int protection) {
+  const bool accessible = protection != PROT_NONE;
+  const bool writable = (protection & PROT_WRITE) != 0;
+  if (const farfence_error error = accessible ? commitment_.back(pages) : FARFENCE_OK) return error;
+  // The kernel moves only writable pages, so a dirty one could not leave afterwards.
+  if (!writable && regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
+    mark_writable(pages, false);
+    host_.call(channel::Call::flush, pages);
+  }
+  if (on_pages(SYS_mprotect, pages, protection) < 0) return FARFENCE_ERROR_SYSTEM;
+  regions_.for_each(pages, [&](Region region) {
+    region.usage.protection = protection;
+    region.usage.backed |= accessible;
+    regions_.assign(region.pages, region.usage);
+  });
+  if (writable) mark_writable(pages, true);
+  return FARFENCE_OK;
+}
+
+void Arena::discard(PageRange pages) {
+  regions_.for_each(pages, [&](Region region) {
+    if (!region.usage.backed) return;
+    region.usage.backed = region.usage.protection != PROT_NONE;
+    regions_.assign(region.pages, region.usage);
+    commitment_.empty(region.pages);
+  });
+}
+
+void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
+  regions_.for_each(pages, [&](Region region) {
+    if (!region.usage.is_far()) return;
+    region.usage.*flag = value;
+    regions_.assign(region.pages, region.usage);
+  });
+}
+
+long Arena::set_inherited(bool inherited) {
+  const int advice = inherited ? MADV_DOFORK : MADV_DONTFORK;
+  long result = 0;
+  Page first = 0;
+  const auto advise_up_to = [&](Page end) {
+    result = std::min(result, on_pages(SYS_madvise, {first, end - first}, advice));
+  };
+  regions_.for_each(kWholeArena, [&](const Region& region) {
+    if (!region.usage.is_foreign()) return;
+    advise_up_to(region.pages.first);
+    first = region.pages.end();
+  });
+  advise_up_to(kArenaPages);
+  return result;
+}
+
+void Arena::settle_in_child() {
+  set_flag(kWholeArena, &Usage::locked, false);
+  regions_.for_each(kWholeArena, [&](const Region& region) {
+    if (region.usage.kept_from_child) return unmap(region.pages);
+    if (region.usage.wiped_in_child) discard(region.pages);
+    if (is_writable(region.usage)) mark_writable(region.pages, true);
+  });
+}
+
+// Forgets what the pages held, and records their new usage. Their protection is left to the caller.
+void Arena::replace(PageRange pages, Usage usage) {
+  bool held_anything = false;
+  regions_.for_each(pages, [&](const Region& old) {
+    held_anything |= old.usage.backed || old.usage.is_foreign();
+    if (is_writable(old.usage)) mark_writable(old.pages, false);
+    if (old.usage.locked) on_pages(SYS_munlock, old.pages);
+    if (!old.usage.is_foreign()) return;
+    blank(old.pages);
+    if (const long result = enrol(old.pages); result < 0) {
+      stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
+    }
+  });
+  regions_.assign(pages, usage);
+  if (held_anything) commitment_.empty(pages);
+}
+
+// Puts an inaccessible, unregistered mapping over the pages.
+void Arena::blank(PageRange pages) const {
+  const long result =
+      sys_mmap(address_of(pages.first), size_t{pages.count} * kPageBytes, PROT_NONE, kAnonymous | MAP_FIXED);
+  if (result < 0) stop_program({"cannot replace a mapping in far memory: ", cause_of(result)});
+}
+
+long Arena::enrol(PageRange pages) {
+  on_pages(SYS_madvise, pages, MADV_NOHUGEPAGE);
+  on_pages(SYS_madvise, pages, MADV_DONTDUMP);  // A core file would show absent pages as zeros.
+  if (const long result = on_pages(SYS_madvise, pages, MADV_DONTFORK); result < 0) return result;
+  return host_.evictor.register_faults(address_of(pages.first), size_t{pages.count} * kPageBytes);
+}
+
+void Arena::mark_writable(PageRange pages, bool writable) {
+  channel::PageBits& bits = host_.evictor.channel().writable;
+  for (Page page = pages.first; page < pages.end();) {
+    if (page % 64 == 0 && pages.end() - page >= 64) {
+      bits.words[page / 64].store(writable ? ~uint64_t{0} : 0, std::memory_order_release);
+      page += 64;
+    } else {
+      bits.set(page++, writable);
+    }
+  }
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,60 @@
+// The addresses of far memory: one mapping that is never returned to the kernel, so that a late order cannot
+// hit unrelated memory. Mapping and unmapping inside it are changes of protection and of bookkeeping.
+//
+// - Pages that are not backed hold no data, here or on donors, so they read as zeros once mapped.
+// - The daemon knows of no foreign page, and cannot install one.
+// - Far and free pages stay out of children, except during a fork that the daemon has been told of.
+#pragma once
+
+#include "client/memory/commitment.h"
+#include "client/memory/region_map.h"
+#include "client/memory/window.h"
+
+namespace farfence::client {
+
+// Used under the host link's mutex. Ranges are not empty. A call that fails loses no data.
+class Arena {
+ public:
+  explicit Arena(HostLink& host) : host_(host), commitment_(host, regions_) {}
+
+  // These two come before and after the evictor's start.
+  MaybeFailure claim_addresses();
+  MaybeFailure serve_faults();
+
+  [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + (size_t{page} * kPageBytes); }
+  // kArenaPages or more for an address outside. These two need no mutex.
+  [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
+  [[nodiscard]] const RegionMap& regions() const { return regions_; }
+
+  // Fresh far pages, in place of whatever was there.
+  farfence_error map(PageRange pages, int protection);
+  void unmap(PageRange pages);
+  // Makes way for the caller to map something local over the pages.
+  void cede(PageRange pages);
+
+  // For far pages.
+  farfence_error protect(PageRange pages, int protection);
+  void discard(PageRange pages);
+  void set_flag(PageRange pages, bool Usage::* flag, bool value);
+
+  long set_inherited(bool inherited);
+  // In a child of fork, once its evictor has started.
+  void settle_in_child();
+
+ private:
+  template <typename... Args>
+  long on_pages(long number, PageRange pages, Args... args) const {
+    return sys(number, address_of(pages.first), size_t{pages.count} * kPageBytes, args...);
+  }
+  void replace(PageRange pages, Usage usage);
+  void blank(PageRange pages) const;
+  long enrol(PageRange pages);
+  void mark_writable(PageRange pages, bool writable);
+
+  uintptr_t base_ = 0;
+  HostLink& host_;
+  RegionMap regions_;
+  Commitment commitment_;
+};
+
+}  // namespace farfence::client

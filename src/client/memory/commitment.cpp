@@ -1,0 +1,68 @@
+#include "client/memory/commitment.h"
+
+namespace farfence::client {
+namespace {
+
+using channel::Call;
+
+constexpr uint32_t kSpareExtents = 2;
+
+PageRange pages_of(Extent extent) { return {first_page_of(extent), kExtentPages}; }
+
+}  // namespace
+
+farfence_error Commitment::back(PageRange pages) {
+  const Extents extents = touched_by(pages);
+  if (count_committed(extents) == extents.end - extents.first) return FARFENCE_OK;
+  const farfence_error error = host_.call(Call::commit, pages);
+  if (error == FARFENCE_OK) set_committed(extents, true);
+  return error;
+}
+
+void Commitment::empty(PageRange pages) {
+  Extents idle = touched_by(pages);
+  if (count_committed(idle) == 0) return;
+  const Usage usage = regions_.at(pages.first).usage;
+  if (usage.backed || usage.is_foreign()) idle = {};
+  if (idle.first < idle.end && needed(idle.first)) ++idle.first;
+  if (idle.first < idle.end && needed(idle.end - 1)) --idle.end;
+
+  const bool release = idle.end - idle.first > kSpareExtents;
+  if (release) {
+    const Page first = std::min(pages.first, first_page_of(idle.first));
+    pages = {first, std::max(pages.end(), first_page_of(idle.end)) - first};
+    set_committed(idle, false);
+  }
+  if (const farfence_error error = host_.call(release ? Call::release : Call::discard, pages)) {
+    stop_program({"cannot discard far memory: ", farfence_error_message(error)});
+  }
+  if (!release && idle.first < idle.end) keep_spare(idle);
+}
+
+void Commitment::keep_spare(Extents extents) {
+  const Extents old = std::exchange(spare_, extents);
+  for (Extent extent = old.first; extent < old.end; ++extent) {
+    const bool still_spare = extent >= extents.first && extent < extents.end;
+    if (still_spare || !committed_[extent] || needed(extent)) continue;
+    host_.call(Call::release, pages_of(extent));
+    committed_[extent] = false;
+  }
+}
+
+uint32_t Commitment::count_committed(Extents extents) const {
+  uint32_t count = 0;
+  for (Extent extent = extents.first; extent < extents.end; ++extent) count += committed_[extent] ? 1 : 0;
+  return count;
+}
+
+bool Commitment::needed(Extent extent) const {
+  return regions_.any_of(pages_of(extent), [](const Region& region) {
+    return region.usage.backed || region.usage.is_foreign();
+  });
+}
+
+void Commitment::set_committed(Extents extents, bool committed) {
+  for (Extent extent = extents.first; extent < extents.end; ++extent) committed_[extent] = committed;
+}
+
+}  // namespace farfence::client

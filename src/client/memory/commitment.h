@@ -1,0 +1,44 @@
+#pragma once
+
+#include <bitset>
+
+#include "client/evictor/host_link.h"
+#include "client/memory/region_map.h"
+
+namespace farfence::client {
+
+// Which extents the donors have granted. It spares the calls to the daemon that would change nothing.
+//
+// An extent that holds foreign pages is never released, since releasing it would unmap them.
+class Commitment {
+ public:
+  Commitment(HostLink& host, const RegionMap& regions) : host_(host), regions_(regions) {}
+
+  // Commits every extent that the pages touch, or none.
+  farfence_error back(PageRange pages);
+
+  // Makes the pages read as zeros, and releases those of their extents that the regions no longer need.
+  // The regions give all of these pages the same usage.
+  void empty(PageRange pages);
+
+ private:
+  struct Extents {
+    Extent first = 0;
+    Extent end = 0;
+  };
+
+  static Extents touched_by(PageRange pages) {
+    return {extent_of(pages.first), extent_of(pages.end() - 1) + 1};
+  }
+  [[nodiscard]] uint32_t count_committed(Extents extents) const;
+  [[nodiscard]] bool needed(Extent extent) const;
+  void set_committed(Extents extents, bool committed);
+  void keep_spare(Extents extents);
+
+  HostLink& host_;
+  const RegionMap& regions_;
+  std::bitset<kArenaExtents> committed_;
+  Extents spare_;  // Freed last, and kept so that mapping and unmapping in a loop leaves the donors alone.
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,243 @@
+#include "client/memory/memory_calls.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr int kAllAccess = kReadWrite | PROT_EXEC;
+
+constexpr size_t round_up_to_page(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
+
+// A page that is both cannot be evicted once dirty, so compiled code stays local.
+bool is_for_code(int protection) { return (protection & PROT_WRITE) != 0 && (protection & PROT_EXEC) != 0; }
+
+bool can_be_far(int protection, int flags) {
+  constexpr int kLocalOnly = MAP_STACK | MAP_GROWSDOWN | MAP_HUGETLB | MAP_32BIT;
+  return (flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_ANONYMOUS) != 0 && (flags & kLocalOnly) == 0 &&
+         !is_for_code(protection);
+}
+
+}  // namespace
+
+MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
+  constexpr uintptr_t kUserEnd = uintptr_t{1} << 47;
+  Span span{address, round_up_to_page(bytes),
+            address % kPageBytes == 0 && address < kUserEnd && bytes <= kUserEnd - address};
+  if (!span.valid) return span;
+  const auto clamp = [&](uintptr_t edge) {
+    return static_cast<Page>(
+        arena_.page_of(std::clamp(edge, arena_.address_of(0), arena_.address_of(kArenaPages))));
+  };
+  span.inside = {clamp(address), clamp(address + span.bytes) - clamp(address)};
+  return span;
+}
+
+MemoryCalls::Span MemoryCalls::span_of(PageRange pages) const {
+  return span_of(arena_.address_of(pages.first), size_t{pages.count} * kPageBytes);
+}
+
+// Goes through the span until a part fails: far regions are served, free ones are not mapped, and the rest
+// is the kernel's. So is a span that is not valid, which the kernel then refuses in its own words.
+template <typename Serve, typename Forward>
+long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward) {
+  if (span.outside()) return forward(span.address, span.bytes);
+  const Span inside = span_of(span.inside);
+  long result = inside.address > span.address ? forward(span.address, inside.address - span.address) : 0;
+  arena_.regions().any_of(span.inside, [&](const Region& region) {
+    if (result < 0) return true;
+    const Span part = span_of(region.pages);
+    if (region.usage.is_free()) result = -ENOMEM;
+    if (region.usage.is_far()) result = serve(region);
+    if (region.usage.is_foreign()) result = forward(part.address, part.bytes);
+    return false;
+  });
+  const uintptr_t inside_end = inside.address + inside.bytes;
+  const uintptr_t end = span.address + span.bytes;
+  return result == 0 && end > inside_end ? forward(inside_end, end - inside_end) : result;
+}
+
+long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset) {
+  constexpr int kFixed = MAP_FIXED | MAP_FIXED_NOREPLACE;
+  const bool far = can_be_far(protection, flags) && bytes != 0 && offset % kPageBytes == 0;
+  const Span wanted = span_of(address, bytes);
+  const bool vacant = wanted.wholly_inside() && arena_.regions().all_free(wanted.inside);
+
+  if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) {
+    const auto found = bytes <= kArenaBytes ? arena_.regions().find_free(round_up_to_page(bytes) / kPageBytes)
+                                            : std::nullopt;
+    return found ? map_far(span_of(*found), protection, flags) : -ENOMEM;
+  }
+  if ((flags & kFixed) == 0 ? !vacant : wanted.outside())
+    return sys_mmap(address, bytes, protection, flags, fd, offset);
+  if ((flags & MAP_FIXED_NOREPLACE) != 0 && !vacant) return -EEXIST;
+  if (!wanted.wholly_inside()) return -ENOMEM;
+  if (far) return map_far(wanted, protection, flags);
+
+  // Made elsewhere first, so that a refusal leaves the old contents alone.
+  const long local = sys_mmap(0, bytes, protection, flags & ~kFixed, fd, offset);
+  if (local < 0) return local;
+  const long result = move_local_mapping(span_of(local, bytes), wanted, MREMAP_MAYMOVE | MREMAP_FIXED);
+  if (result < 0) sys(SYS_munmap, local, bytes);
+  return result;
+}
+
+// MAP_POPULATE is a hint, and is not taken.
+long MemoryCalls::map_far(const Span& span, int protection, int flags) {
+  if (arena_.map(span.inside, protection & kAllAccess) != FARFENCE_OK) return -ENOMEM;
+  if ((flags & MAP_LOCKED) != 0 && protection != PROT_NONE && mlock(span.address, span.bytes, 0) < 0) {
+    arena_.unmap(span.inside);
+    return -EAGAIN;
+  }
+  return static_cast<long>(span.address);
+}
+
+long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
+  if (!to.outside()) arena_.cede(to.inside);
+  const long result = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
+  if (result < 0 && !to.outside()) arena_.unmap(to.inside);
+  return result;
+}
+
+long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
+  const Span span = span_of(address, bytes);
+  if (span.outside()) return sys(SYS_munmap, address, bytes);
+  arena_.unmap(span.inside);
+  const uintptr_t arena_end = arena_.address_of(kArenaPages);
+  if (address < arena_.address_of(0)) sys(SYS_munmap, address, arena_.address_of(0) - address);
+  if (address + span.bytes > arena_end) sys(SYS_munmap, arena_end, address + span.bytes - arena_end);
+  return 0;
+}
+
+long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {
+  return for_each_part(
+      span_of(address, bytes), [&](const Region& region) { return protect_far(region, protection); },
+      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_mprotect, part, part_bytes, protection); });
+}
+
+long MemoryCalls::protect_far(const Region& region, int protection) {
+  if ((protection & ~kAllAccess) != 0) return -EINVAL;
+  if (protection == region.usage.protection) return 0;
+  if (is_for_code(protection) && !region.usage.backed) {
+    const Span span = span_of(region.pages);
+    return std::min(0L, mmap(span.address, span.bytes, protection, kAnonymous | MAP_FIXED, -1, 0));
+  }
+  return arena_.protect(region.pages, protection) == FARFENCE_OK ? 0 : -ENOMEM;
+}
+
+long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
+  // Unlike the other calls, this one goes on past a hole.
+  const Span span = span_of(address, bytes);
+  const auto forward = [&](uintptr_t part, size_t part_bytes) {
+    return sys(SYS_madvise, part, part_bytes, advice);
+  };
+  if (!span.wholly_inside()) {
+    return for_each_part(span, [&](const Region& region) { return advise_far(region, advice); }, forward);
+  }
+  long result = 0;
+  arena_.regions().any_of(span.inside, [&](const Region& region) {
+    const long outcome = for_each_part(
+        span_of(region.pages), [&](const Region& far) { return advise_far(far, advice); }, forward);
+    if (outcome < 0) result = outcome;
+    return outcome < 0 && outcome != -ENOMEM;
+  });
+  return result;
+}
+
+long MemoryCalls::advise_far(const Region& region, int advice) {
+  switch (advice) {
+    case MADV_DONTNEED:
+    case MADV_FREE:
+      if (region.usage.locked) return -EINVAL;
+      [[fallthrough]];
+    case MADV_DONTNEED_LOCKED:
+      arena_.discard(region.pages);
+      return 0;
+    case MADV_DONTFORK:
+    case MADV_DOFORK:
+      arena_.set_flag(region.pages, &Usage::kept_from_child, advice == MADV_DONTFORK);
+      return 0;
+    case MADV_WIPEONFORK:
+    case MADV_KEEPONFORK:
+      arena_.set_flag(region.pages, &Usage::wiped_in_child, advice == MADV_WIPEONFORK);
+      return 0;
+    case MADV_POPULATE_READ:
+    case MADV_POPULATE_WRITE: {
+      const Span span = span_of(region.pages);
+      return sys(SYS_madvise, span.address, span.bytes, advice);
+    }
+    case MADV_NORMAL:
+    case MADV_RANDOM:
+    case MADV_SEQUENTIAL:
+    case MADV_WILLNEED:
+    case MADV_COLD:
+    case MADV_PAGEOUT:
+    case MADV_MERGEABLE:
+    case MADV_UNMERGEABLE:
+    case MADV_HUGEPAGE:
+    case MADV_NOHUGEPAGE:
+    case MADV_DONTDUMP:
+    case MADV_DODUMP:
+      return 0;  // None of these changes what the program reads.
+    default:
+      return -EINVAL;
+  }
+}
+
+long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
+  const auto lock = [&](uintptr_t part, size_t part_bytes) {
+    return sys(SYS_mlock2, part, part_bytes, flags);
+  };
+  const auto lock_far = [&](const Region& region) {
+    const Span span = span_of(region.pages);
+    const long result = lock(span.address, span.bytes);
+    if (result == 0) arena_.set_flag(region.pages, &Usage::locked, true);
+    if (result < 0 && !region.usage.locked) sys(SYS_munlock, span.address, span.bytes);
+    return result;
+  };
+  return for_each_part(span_of(address - (address % kPageBytes), bytes + (address % kPageBytes)), lock_far,
+                       lock);
+}
+
+long MemoryCalls::munlock(uintptr_t address, size_t bytes) {
+  const auto unlock = [](uintptr_t part, size_t part_bytes) { return sys(SYS_munlock, part, part_bytes); };
+  const auto unlock_far = [&](const Region& region) {
+    const Span span = span_of(region.pages);
+    arena_.set_flag(region.pages, &Usage::locked, false);
+    return unlock(span.address, span.bytes);
+  };
+  return for_each_part(span_of(address - (address % kPageBytes), bytes + (address % kPageBytes)), unlock_far,
+                       unlock);
+}
+
+long MemoryCalls::munlockall() {
+  arena_.set_flag({0, kArenaPages}, &Usage::locked, false);
+  return sys(SYS_munlockall);
+}
+
+// Programs use these two to ask whether an address is mapped.
+
+long MemoryCalls::mincore(uintptr_t address, size_t bytes, uintptr_t vector) {
+  if (arena_.regions().any_free(span_of(address, bytes).inside)) return -ENOMEM;
+  return sys(SYS_mincore, address, bytes, vector);
+}
+
+long MemoryCalls::msync(uintptr_t address, size_t bytes, int flags) {
+  if (arena_.regions().any_free(span_of(address, bytes).inside)) return -ENOMEM;
+  return sys(SYS_msync, address, bytes, flags);
+}
+
+long MemoryCalls::brk(uintptr_t address) {
+  const uintptr_t bottom = arena_.address_of(0);
+  if (address - bottom <= kArenaBytes) {
+    const auto end = static_cast<Page>(round_up_to_page(break_offset_) / kPageBytes);
+    const auto new_end = static_cast<Page>(round_up_to_page(address - bottom) / kPageBytes);
+    const PageRange gained{end, new_end - end};
+    if (new_end < end) arena_.unmap({new_end, end - new_end});
+    if (new_end <= end ||
+        (arena_.regions().all_free(gained) && arena_.map(gained, kReadWrite) == FARFENCE_OK)) {
+      break_offset_ = address - bottom;
+    }
+  }
+  return static_cast<long>(bottom + break_offset_);
+}
+
+}  // namespace farfence::client

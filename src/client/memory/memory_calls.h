@@ -1,0 +1,64 @@
+// Linux's memory system calls, as they behave on the arena. Results are the kernel's: a negative errno on
+// failure. Whatever lies outside the arena, or is foreign, is passed on to the kernel.
+#pragma once
+
+#include "client/memory/arena.h"
+
+namespace farfence::client {
+
+// Used under the host link's mutex.
+class MemoryCalls {
+ public:
+  explicit MemoryCalls(Arena& arena) : arena_(arena) {}
+
+  // From now on, private anonymous mappings that name no fixed address are far.
+  void place_new_mappings_far() { new_mappings_far_ = true; }
+
+  long mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset);
+  long munmap(uintptr_t address, size_t bytes);
+  long mprotect(uintptr_t address, size_t bytes, int protection);
+  long madvise(uintptr_t address, size_t bytes, int advice);
+  long mlock(uintptr_t address, size_t bytes, int flags);
+  long munlock(uintptr_t address, size_t bytes);
+  long munlockall();
+  long mincore(uintptr_t address, size_t bytes, uintptr_t vector);
+  long msync(uintptr_t address, size_t bytes, int flags);
+  long mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t new_address);
+  // The break starts at the bottom of the arena.
+  long brk(uintptr_t address);
+
+ private:
+  // A range of addresses, rounded out to pages.
+  struct Span {
+    uintptr_t address;
+    size_t bytes;
+    bool valid;        // It starts on a page, and does not wrap around.
+    PageRange inside;  // The part in the arena.
+
+    [[nodiscard]] bool outside() const { return inside.count == 0; }
+    [[nodiscard]] bool wholly_inside() const {
+      return !outside() && size_t{inside.count} * kPageBytes == bytes;
+    }
+  };
+
+  [[nodiscard]] Span span_of(uintptr_t address, size_t bytes) const;
+  [[nodiscard]] Span span_of(PageRange pages) const;
+  template <typename Serve, typename Forward>
+  long for_each_part(const Span& span, Serve serve, Forward forward);
+
+  long map_far(const Span& span, int protection, int flags);
+  long move_local_mapping(const Span& from, const Span& to, int flags);
+  long protect_far(const Region& region, int protection);
+  long advise_far(const Region& region, int advice);
+
+  long remap_far(const Span& from, const Span& to, int flags, Usage usage);
+  long remap_foreign(const Span& from, const Span& to, int flags);
+  void take_on(const Span& span, Usage usage);
+  void move_contents(const Span& from, uintptr_t to, Usage usage);
+
+  Arena& arena_;
+  bool new_mappings_far_ = false;
+  size_t break_offset_ = 0;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,87 @@
+// What each page of the arena is used for. The kernel cannot say: to it, the whole arena is always mapped.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/geometry.h"
+#include "client/memory/node_pool.h"
+
+namespace farfence::client {
+
+struct Usage {
+  enum class Kind : uint8_t {
+    free,
+    far,
+    foreign,  // A file, or other local memory, that the program has mapped at an arena address.
+  };
+
+  Kind kind = Kind::free;
+  // The rest is for far pages only.
+  uint8_t protection = 0;
+  bool backed = false;  // May hold data, so its extents are committed. True of all accessible pages.
+  bool locked = false;
+  bool kept_from_child = false;
+  bool wiped_in_child = false;
+
+  [[nodiscard]] bool is_free() const { return kind == Kind::free; }
+  [[nodiscard]] bool is_far() const { return kind == Kind::far; }
+  [[nodiscard]] bool is_foreign() const { return kind == Kind::foreign; }
+  bool operator==(const Usage&) const = default;
+};
+
+struct Region {
+  PageRange pages;
+  Usage usage;
+};
+
+// Regions cover the arena, and neighbours differ in usage.
+class RegionMap {
+ public:
+  RegionMap();
+  RegionMap(const RegionMap&) = delete;
+
+  [[nodiscard]] Region at(Page page) const;
+  [[nodiscard]] size_t size() const { return regions_.size(); }
+  void assign(PageRange pages, Usage usage);
+
+  // The top of the smallest hole that is long enough. The bottom of the arena so stays free for the program
+  // break, and a whole number of extents is aligned to one where the hole allows.
+  [[nodiscard]] std::optional<PageRange> find_free(uint32_t count) const;
+
+  // Visits the regions in `pages`, clipped to it, until `test` is true. It may assign to the one it is given.
+  template <typename Test>
+  bool any_of(PageRange pages, Test test) const {
+    for (Page page = pages.first; page < pages.end();) {
+      const Region region = at(page);
+      const PageRange part{page, std::min(region.pages.end(), pages.end()) - page};
+      if (test(Region{part, region.usage})) return true;
+      page = part.end();
+    }
+    return false;
+  }
+  template <typename Visit>
+  void for_each(PageRange pages, Visit visit) const {
+    any_of(pages, [&](const Region& region) { return visit(region), false; });
+  }
+  [[nodiscard]] bool all_free(PageRange pages) const {
+    return !any_of(pages, [](const Region& region) { return !region.usage.is_free(); });
+  }
+  [[nodiscard]] bool any_free(PageRange pages) const {
+    return any_of(pages, [](const Region& region) { return region.usage.is_free(); });
+  }
+
+ private:
+  using Hole = std::pair<uint32_t, Page>;  // Length, then first page.
+
+  void insert(const Region& region);
+  void erase(const Region& region);
+
+  NodePool pool_;
+  std::map<Page, Region, std::less<>, NodeAllocator<std::pair<const Page, Region>>> regions_;
+  std::set<Hole, std::less<>, NodeAllocator<Hole>> holes_;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,124 @@
+// mremap. A far page's place on the donors follows from its address, so moving one means copying it.
+#include <cstring>
+
+#include "client/memory/memory_calls.h"
+
+namespace farfence::client {
+namespace {
+
+bool is_zero_page(const std::byte* page) {
+  return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
+}
+
+bool flags_are_valid(int flags, bool resizing) {
+  if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;
+  if (flags != 0 && (flags & MREMAP_MAYMOVE) == 0) return false;
+  return (flags & MREMAP_DONTUNMAP) == 0 || !resizing;
+}
+
+}  // namespace
+
+long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags,
+                         uintptr_t new_address) {
+  const bool fixed = (flags & MREMAP_FIXED) != 0;
+  const Span from = span_of(address, bytes);
+  const Span to = span_of(fixed ? new_address : 0, new_bytes);
+  const bool from_arena = !from.outside() || arena_.page_of(address) < kArenaPages;
+  if (!from_arena && (!fixed || to.outside()))
+    return sys(SYS_mremap, address, bytes, new_bytes, flags, new_address);
+
+  const bool overlapping = fixed && address < to.address + to.bytes && to.address < address + from.bytes;
+  if (!from.valid || !to.valid || to.bytes == 0 || overlapping ||
+      !flags_are_valid(flags, from.bytes != to.bytes)) {
+    return -EINVAL;
+  }
+  if (fixed && !to.outside() && !to.wholly_inside()) return -ENOMEM;
+  if (!from_arena) return move_local_mapping(from, to, flags);
+  if (arena_.page_of(address) >= kArenaPages) return -EFAULT;
+
+  const Usage usage = arena_.regions().at(arena_.page_of(address)).usage;
+  if (usage.is_free()) return -EFAULT;
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0 && to.bytes <= from.bytes) {
+    if (to.bytes < from.bytes) munmap(address + to.bytes, from.bytes - to.bytes);
+    return static_cast<long>(address);
+  }
+  const Span kept = span_of(address, std::min(from.bytes, to.bytes));
+  const bool mixed = arena_.regions().any_of(kept.inside, [&](const Region& region) {
+    return region.usage.kind != usage.kind || region.usage.protection != usage.protection;
+  });
+  if (mixed || (kept.bytes != 0 && !kept.wholly_inside())) return -EFAULT;
+
+  const long result = usage.is_far() ? remap_far(kept, to, flags, usage) : remap_foreign(kept, to, flags);
+  const bool moved = result >= 0 && static_cast<uintptr_t>(result) != address;
+  if (moved && from.bytes != 0 && (flags & MREMAP_DONTUNMAP) == 0) munmap(address, from.bytes);
+  return result;
+}
+
+long MemoryCalls::remap_foreign(const Span& from, const Span& to, int flags) {
+  if ((flags & MREMAP_FIXED) != 0) return move_local_mapping(from, to, flags);
+  // To the kernel the pages above are taken, so it moves the mapping out of the arena or refuses.
+  return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, 0);
+}
+
+long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage usage) {
+  if (from.bytes == 0) return -EINVAL;
+  Span destination = to;
+  if ((flags & MREMAP_FIXED) == 0) {
+    if (to.bytes > kArenaBytes) return -ENOMEM;
+    const Span growth = span_of(from.address + from.bytes, to.bytes - from.bytes);
+    if (growth.wholly_inside() && arena_.regions().all_free(growth.inside)) {
+      if (arena_.map(growth.inside, usage.protection) != FARFENCE_OK) return -ENOMEM;
+      take_on(growth, usage);
+      return static_cast<long>(from.address);
+    }
+    if ((flags & MREMAP_MAYMOVE) == 0) return -ENOMEM;
+    // Leaves room to grow in place, or a block that grows by steps would be copied at each.
+    const auto count = static_cast<uint32_t>(to.bytes / kPageBytes);
+    std::optional<PageRange> room = arena_.regions().find_free(4 * count);
+    if (!room) room = arena_.regions().find_free(count);
+    if (!room) return -ENOMEM;
+    destination = span_of(PageRange{room->first, count});
+  }
+
+  const bool has_contents =
+      arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });
+  const long result = mmap(destination.address, destination.bytes, has_contents ? kReadWrite : PROT_NONE,
+                           kAnonymous | MAP_FIXED, -1, 0);
+  if (result < 0) return result;
+  move_contents(from, destination.address, usage);
+  take_on(destination, usage);
+  return result;
+}
+
+// Gives new pages the attributes of the mapping that they continue.
+void MemoryCalls::take_on(const Span& span, Usage usage) {
+  if (const long result = mprotect(span.address, span.bytes, usage.protection); result < 0) {
+    stop_program({"cannot protect a moved mapping: ", cause_of(result)});
+  }
+  if (usage.locked) mlock(span.address, span.bytes, 0);
+  if (usage.kept_from_child) madvise(span.address, span.bytes, MADV_DONTFORK);
+  if (usage.wiped_in_child) madvise(span.address, span.bytes, MADV_WIPEONFORK);
+}
+
+// Discards as it goes, so that the old pages are neither kept in the cache nor written back.
+void MemoryCalls::move_contents(const Span& from, uintptr_t to, Usage usage) {
+  arena_.regions().for_each(from.inside, [&](const Region& region) {
+    if (!region.usage.backed) return;
+    const Span source = span_of(region.pages);
+    const bool unreadable = (usage.protection & kReadWrite) == 0;
+    if (unreadable) sys(SYS_mprotect, source.address, source.bytes, PROT_READ);
+    for (Page first = region.pages.first; first < region.pages.end(); first += kExtentPages) {
+      const PageRange batch{first, std::min(kExtentPages, region.pages.end() - first)};
+      for (Page page = batch.first; page < batch.end(); ++page) {
+        const uintptr_t address = arena_.address_of(page);
+        const auto* contents = reinterpret_cast<const std::byte*>(address);
+        if (!is_zero_page(contents))
+          std::memcpy(reinterpret_cast<void*>(to + (address - from.address)), contents, kPageBytes);
+      }
+      arena_.discard(batch);
+    }
+    if (unreadable) sys(SYS_mprotect, source.address, source.bytes, usage.protection);
+  });
+}
+
+}  // namespace farfence::client

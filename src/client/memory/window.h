@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace farfence::client {
+
+// Every process puts its arena at a random place in this window, so that one system-call filter guards all
+// the programs of a run. It lies above executables and their break, which may only move up, and below
+// libraries.
+inline constexpr uintptr_t kWindowAddress = uintptr_t{0x68} << 40;
+inline constexpr uintptr_t kWindowBytes = uintptr_t{1} << 40;
+
+}  // namespace farfence::client

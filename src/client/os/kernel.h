@@ -1,0 +1,92 @@
+// System calls without libc. This code runs inside malloc, before libc has started, in a half-made child of
+// fork and on a thread that libc does not know of, so it may not allocate, or touch errno or any other
+// thread-local. Every call returns what the kernel does: a negative errno on failure.
+#pragma once
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <x86intrin.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <climits>
+#include <cstdint>
+#include <ctime>
+
+namespace farfence::client {
+
+// The filter that `farfence run` installs lets a call on far memory through only if it bears this mark in
+// bits that the kernel ignores: mmap's upper half of the descriptor, and every other call's sixth argument.
+inline constexpr uint64_t kOwnCallMark = uint64_t{0x66617266} << 32;
+
+using Arguments = std::array<uint64_t, 6>;
+
+inline long raw_system_call(long number, const Arguments& arguments) {
+  register uint64_t r10 asm("r10") = 0;
+  register uint64_t r8 asm("r8") = 0;
+  register uint64_t r9 asm("r9") = 0;
+  const auto [first, second, third, fourth, fifth, sixth] = arguments;
+  r10 = fourth;
+  r8 = fifth;
+  r9 = sixth;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8), "r"(r9)
+               : "rcx", "r11", "memory");
+  return number;
+}
+
+template <typename... Args>
+  requires(sizeof...(Args) <= 5)
+long sys(long number, Args... args) {
+  Arguments arguments{(uint64_t)args...};
+  arguments[5] = kOwnCallMark;
+  return raw_system_call(number, arguments);
+}
+
+inline long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd = -1,
+                     uint64_t offset = 0) {
+  return raw_system_call(SYS_mmap,
+                         {address, bytes, static_cast<uint32_t>(protection), static_cast<uint32_t>(flags),
+                          kOwnCallMark | static_cast<uint32_t>(fd), offset});
+}
+
+inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+
+// ---- Waiting. The futexes are shared ones, since the daemon and a child of fork are among the wakers.
+
+using Word = std::atomic<uint32_t>;
+
+inline constexpr timespec kPatience{.tv_sec = 0, .tv_nsec = 100'000'000};
+
+// Returns false if the timeout passed.
+inline bool sleep_while(const Word& word, uint32_t value, const timespec* timeout = nullptr) {
+  return sys(SYS_futex, &word, FUTEX_WAIT, value, timeout) != -ETIMEDOUT;
+}
+
+inline void wake(Word& word, int sleepers = INT_MAX) { sys(SYS_futex, &word, FUTEX_WAKE, sleepers); }
+
+inline void publish(Word& word, uint32_t value) {
+  word.store(value, std::memory_order_release);
+  wake(word);
+}
+
+// Bounds a spin, roughly: it takes the time-stamp counter to run at 3 GHz.
+class SpinBudget {
+ public:
+  explicit SpinBudget(uint64_t microseconds) : end_(__rdtsc() + (microseconds * 3000)) {}
+
+  // Returns whether any of the budget is left.
+  [[nodiscard]] bool pause() const {
+    _mm_pause();
+    return __rdtsc() < end_;
+  }
+
+ private:
+  uint64_t end_;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,176 @@
+// libc makes a system call with `mov $number, %eax; syscall`. The five-byte `mov` becomes a jump to a thunk,
+// which repeats it and enters farfence_detour. Only one whole instruction changes, in one store, so other
+// threads may be running. The detour comes back to the `syscall` if the handler declines, or else after it.
+#include "client/os/libc_detours.h"
+
+#include <gnu/libc-version.h>
+#include <link.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/geometry.h"
+
+// In: the call's registers, and the address of its `syscall` in %rcx. Like that instruction, it changes only
+// %rax, %rcx and %r11, and spares the red zone.
+asm(R"(
+  .text
+  .hidden farfence_detour
+  .type farfence_detour, @function
+farfence_detour:
+  .cfi_startproc
+  .cfi_undefined rip
+  mov %rsp, %r11
+  lea -128(%rsp), %rsp
+  .irp register, r11, rcx, r9, r8, r10, rdx, rsi, rdi, rax, rbx
+  push %\register
+  .endr
+  mov %rsp, %rbx
+  .cfi_remember_state
+  .cfi_def_cfa rbx, 208
+  .cfi_offset rbx, -208
+  .cfi_offset rip, -144
+  sub $512, %rsp
+  and $-16, %rsp
+  fxsave64 (%rsp)
+  lea 8(%rbx), %rdi
+  call farfence_handle_detour
+  fxrstor64 (%rsp)
+  mov %rbx, %rsp
+  .cfi_restore_state
+  .irp register, rbx, rax, rdi, rsi, rdx, r10, r8, r9, rcx, rsp
+  pop %\register
+  .endr
+  jmp *%rcx
+  .cfi_endproc
+  .size farfence_detour, . - farfence_detour
+)");
+
+extern "C" void farfence_detour();
+
+namespace farfence::client {
+namespace {
+
+constexpr uint8_t kMoveToEax = 0xb8;
+constexpr uint16_t kSyscall = 0x050f;
+
+struct [[gnu::packed, gnu::may_alias]] Site {
+  uint8_t opcode;
+  int32_t operand;
+  uint16_t syscall;
+  uint8_t next_byte;
+};
+
+struct [[gnu::packed]] Thunk {
+  uint8_t move_to_eax = kMoveToEax;
+  int32_t number;
+  uint16_t move_to_rcx = 0xb948;
+  uintptr_t instruction;
+  uint16_t move_to_r11 = 0xbb49;
+  void (*detour)() = farfence_detour;
+  std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
+};
+
+constexpr size_t kMaxSites = kPageBytes / sizeof(Thunk);
+
+CallHandler installed_handler = nullptr;
+
+std::span<uint8_t> libc_code() {
+  std::span<uint8_t> code;
+  const auto look_in_library = [](dl_phdr_info* library, size_t, void* found) {
+    const auto landmark = reinterpret_cast<uintptr_t>(&gnu_get_libc_version);
+    for (const ElfW(Phdr) & segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
+      const uintptr_t start = library->dlpi_addr + segment.p_vaddr;
+      if (segment.p_type != PT_LOAD || landmark - start >= segment.p_memsz) continue;
+      *static_cast<std::span<uint8_t>*>(found) = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
+      return 1;
+    }
+    return 0;
+  };
+  dl_iterate_phdr(look_in_library, &code);
+  return code;
+}
+
+std::span<Site*> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site*> room) {
+  constexpr size_t kRareByteOffset = 6;  // The second byte of `syscall`.
+  const uint8_t* end = code.data() + code.size() - 1;
+  size_t count = 0;
+  for (uint8_t* at = code.data() + kRareByteOffset; count < room.size(); ++at) {
+    at = static_cast<uint8_t*>(std::memchr(at, kSyscall >> 8, end - at));
+    if (at == nullptr) break;
+    auto* site = reinterpret_cast<Site*>(at - kRareByteOffset);
+    if (site->opcode == kMoveToEax && site->syscall == kSyscall &&
+        std::ranges::count(numbers, int{site->operand}) != 0) {
+      room[count++] = site;
+    }
+  }
+  return room.first(count);
+}
+
+// A page that a 32-bit jump from anywhere in `code` reaches.
+long map_page_near(std::span<uint8_t> code) {
+  constexpr intptr_t kStep = 1 << 20;
+  const intptr_t origin = reinterpret_cast<intptr_t>(code.data()) / kStep * kStep;
+  for (intptr_t distance = 4 * kStep; distance < 2000 * kStep; distance += distance / kStep / 4 * kStep) {
+    for (const intptr_t address : {origin - distance, origin + distance}) {
+      const long page = sys_mmap(address, kPageBytes, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE);
+      if (page != -EEXIST) return page;
+    }
+  }
+  return -ENOMEM;
+}
+
+long protect_sites(std::span<Site*> sites, int protection) {
+  const uintptr_t start = reinterpret_cast<uintptr_t>(sites.front()) / kPageBytes * kPageBytes;
+  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(sites.back() + 1) - start, protection);
+}
+
+void divert(Site* site, const Thunk* thunk) {
+  constexpr uint8_t kJump = 0xe9;
+  const auto after_jump = reinterpret_cast<intptr_t>(site) + static_cast<intptr_t>(offsetof(Site, syscall));
+  const auto distance = static_cast<int32_t>(reinterpret_cast<intptr_t>(thunk) - after_jump);
+  const auto bytes = std::bit_cast<uint64_t>(Site{kJump, distance, kSyscall, site->next_byte});
+  asm volatile("movq %1, %0" : "=m"(*site) : "r"(bytes));
+}
+
+}  // namespace
+
+extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
+  if (const std::optional<long> result = installed_handler(*call)) {
+    call->number = *result;
+    call->instruction += sizeof kSyscall;
+  }
+}
+
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
+  const std::span<uint8_t> code = libc_code();
+  std::array<Site*, kMaxSites> room{};
+  const std::span<Site*> sites = find_sites(code, numbers, room);
+  for (const int number : numbers) {
+    if (std::ranges::none_of(sites, [&](const Site* site) { return site->operand == number; })) {
+      return Failure{FARFENCE_ERROR_SYSTEM,
+                     Message({"this build of glibc ", gnu_get_libc_version(),
+                              " is not supported: its memory system calls were not all found"})};
+    }
+  }
+
+  const long page = map_page_near(code);
+  if (page < 0) return kernel_failure("map a page near the C library", page);
+  auto* thunks = reinterpret_cast<Thunk*>(page);
+  for (size_t i = 0; i < sites.size(); ++i) {
+    thunks[i] = {.number = sites[i]->operand,
+                 .instruction = reinterpret_cast<uintptr_t>(sites[i]) + offsetof(Site, syscall)};
+  }
+  long result = sys(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC);
+  if (result == 0) result = protect_sites(sites, kReadWrite | PROT_EXEC);
+  if (result < 0)
+    return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
+
+  installed_handler = handler;
+  for (size_t i = 0; i < sites.size(); ++i) divert(sites[i], &thunks[i]);
+  protect_sites(sites, PROT_READ | PROT_EXEC);
+  return std::nullopt;
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,29 @@
+// Diverts chosen system calls of the C library, at the instruction that makes them.
+//
+// Replacing symbols would miss the calls that libc makes to itself: malloc's mmap and brk, daemon's fork,
+// posix_spawn's execve. A detour sees them all, with the kernel's own arguments and results.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "client/os/failure.h"
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+
+// The registers at a `syscall` instruction, in the order that the detour saves them.
+struct SystemCall {
+  long number;
+  Arguments arguments;
+  uintptr_t instruction;
+  uintptr_t stack;  // A handler may change it, as clone does for its child.
+};
+
+// Returns the call's result, or nothing to let libc make the call itself.
+using CallHandler = std::optional<long> (*)(SystemCall&);
+
+// Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler);
+
+}  // namespace farfence::client

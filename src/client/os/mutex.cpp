@@ -1,0 +1,45 @@
+#include "client/os/mutex.h"
+
+#include <csignal>
+
+namespace farfence::client {
+namespace {
+
+uint64_t change_mask(int how, uint64_t signals) {
+  uint64_t before = 0;
+  sys(SYS_rt_sigprocmask, how, &signals, &before, sizeof signals);
+  return before;
+}
+
+bool has_handler(int signal) {
+  std::array<uint64_t, 4> action{};  // The kernel's struct sigaction, which starts with the handler.
+  sys(SYS_rt_sigaction, signal, nullptr, &action, sizeof(uint64_t));
+  return action[0] != reinterpret_cast<uint64_t>(SIG_DFL);
+}
+
+}  // namespace
+
+void Mutex::lock() {
+  const uint64_t mask = change_mask(SIG_SETMASK, ~uint64_t{0});
+  if (uint32_t expected = unheld; !state_.compare_exchange_strong(expected, held)) {
+    while (state_.exchange(contended) != unheld) sleep_while(state_, contended);
+  }
+  holders_mask_ = mask;
+}
+
+void Mutex::unlock() {
+  const uint64_t mask = holders_mask_;
+  if (state_.exchange(unheld) == contended) wake(state_, 1);
+  change_mask(SIG_SETMASK, mask);
+}
+
+void Mutex::admit_unhandled_signals() const {
+  uint64_t unhandled = 0;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (!has_handler(signal)) unhandled |= uint64_t{1} << (signal - 1);
+  }
+  change_mask(SIG_UNBLOCK, unhandled & ~holders_mask_);
+  change_mask(SIG_SETMASK, ~uint64_t{0});
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,46 @@
+#include "client/preload/environment.h"
+
+#include <bit>
+
+namespace farfence::client {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789abcdef";
+
+using HelloBytes = std::array<uint8_t, sizeof(channel::Hello)>;
+
+}  // namespace
+
+Message encode_invitation(const Invitation& invitation) {
+  Message entry({kRunVariable});
+  for (const uint8_t byte : std::bit_cast<HelloBytes>(invitation.hello)) {
+    entry.append({{&kDigits[byte / 16], 1}, {&kDigits[byte % 16], 1}});
+  }
+  return entry.append({":", invitation.socket.sun_path});
+}
+
+std::optional<Invitation> decode_invitation(std::string_view entry) {
+  if (!entry.starts_with(kRunVariable)) return std::nullopt;
+  entry.remove_prefix(kRunVariable.size());
+  HelloBytes bytes;
+  if (entry.find_first_not_of(kDigits) != 2 * bytes.size()) return std::nullopt;
+  for (uint8_t& byte : bytes) {
+    byte = (kDigits.find(entry[0]) * 16) + kDigits.find(entry[1]);
+    entry.remove_prefix(2);
+  }
+  Invitation invitation{.hello = std::bit_cast<channel::Hello>(bytes)};
+  if (!entry.starts_with(':') || entry.size() > sizeof invitation.socket.sun_path) return std::nullopt;
+  std::copy(entry.begin() + 1, entry.end(), invitation.socket.sun_path);
+  return invitation;
+}
+
+bool lists_library(std::string_view preloads, std::string_view library) {
+  for (;;) {
+    const size_t end = std::min(preloads.find_first_of(": "), preloads.size());
+    if (std::string_view(preloads.data(), end) == library) return true;
+    if (end == preloads.size()) return false;
+    preloads.remove_prefix(end + 1);
+  }
+}
+
+}  // namespace farfence::client

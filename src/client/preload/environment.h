@@ -1,0 +1,20 @@
+// The variable by which `farfence run` invites its programs: the Hello in hexadecimal, a colon, the socket.
+#pragma once
+
+#include <optional>
+
+#include "client/evictor/daemon_socket.h"
+
+namespace farfence::client {
+
+inline constexpr std::string_view kRunVariable = "FARFENCE_RUN=";
+inline constexpr std::string_view kPreloadVariable = "LD_PRELOAD=";
+
+// With the variable's name.
+Message encode_invitation(const Invitation& invitation);
+std::optional<Invitation> decode_invitation(std::string_view entry);
+
+// Whether a value of LD_PRELOAD names the library.
+bool lists_library(std::string_view preloads, std::string_view library);
+
+}  // namespace farfence::client

@@ -1,0 +1,15 @@
+// Keeps the programs that a run starts inside it.
+#pragma once
+
+#include "client/os/libc_detours.h"
+
+namespace farfence::client {
+
+// `library` is the path by which this library was preloaded.
+void prepare_for_exec(std::string_view run_entry, const char* library);
+
+// For execve and execveat. Puts back the variables that the program has dropped, and fails with EPERM and a
+// message where the new program would run in local memory. It may be in a child of vfork.
+long handle_exec(const SystemCall& call);
+
+}  // namespace farfence::client

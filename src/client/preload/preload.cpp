@@ -1,0 +1,88 @@
+// What `farfence run` adds to the library: it attaches before any other code runs, and from then on new
+// private anonymous mappings and the program break are far. The program keeps its allocator, glibc's or its
+// own.
+#include <dlfcn.h>
+#include <malloc.h>
+
+#include <cstdarg>
+#include <mutex>
+
+#include "client/attachment.h"
+#include "client/preload/environment.h"
+#include "client/preload/exec.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat};
+
+std::optional<long> handle_preloaded_call(SystemCall& call) {
+  Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return std::nullopt;
+  if (call.number == SYS_execve || call.number == SYS_execveat) return handle_exec(call);
+  if (call.number != SYS_brk) return handle_system_call(call);
+  const std::lock_guard lock(attachment->host.mutex);
+  return attachment->calls.brk(call.arguments[0]);
+}
+
+[[noreturn]] void give_up(std::string_view reason) {
+  constexpr int kCannotExecute = 126;
+  complain({reason});
+  sys(SYS_exit_group, kCannotExecute);
+  __builtin_unreachable();
+}
+
+// The daemon answered when the run began, so if it is away now it is being restarted.
+void attach_patiently(const Invitation& invitation) {
+  constexpr int kSilentAttempts = 30;
+  for (int attempt = 0;; ++attempt) {
+    const MaybeFailure failure = attach(invitation, handle_preloaded_call, kExtraCalls);
+    if (!failure) return;
+    if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
+    if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
+    sys(SYS_nanosleep, &kPatience, nullptr);
+  }
+}
+
+// Giving memory back costs a call to the daemon, and touching it again a fault, so glibc starts at the
+// thresholds that it would otherwise grow to. The padding lets the daemon install fresh pages in batches.
+void tune_malloc() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  mallopt(M_TOP_PAD, 1 << 20);
+}
+
+// Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
+[[gnu::constructor]] void start(int /*argc*/, char** /*argv*/, char** environment) {
+  while (*environment != nullptr && !std::string_view(*environment).starts_with(kRunVariable)) ++environment;
+  const auto invitation = *environment != nullptr ? decode_invitation(*environment) : std::nullopt;
+  if (!invitation)
+    give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
+
+  Dl_info self{};
+  dladdr(&kExtraCalls, &self);
+  prepare_for_exec(*environment, self.dli_fname);
+  attach_patiently(*invitation);
+  current_attachment()->calls.place_new_mappings_far();
+  brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
+  tune_malloc();
+}
+
+}  // namespace
+}  // namespace farfence::client
+
+// The one call of libc's whose number is not fixed, and which so has no detour.
+extern "C" [[gnu::visibility("default")]] long syscall(long number, ...) noexcept {
+  using namespace farfence::client;
+  SystemCall call{.number = number};
+  va_list list;
+  va_start(list, number);
+  for (uint64_t& argument : call.arguments) argument = va_arg(list, uint64_t);
+  va_end(list);
+
+  const std::optional<long> served = handle_preloaded_call(call);
+  const long result = served ? *served : raw_system_call(number, call.arguments);
+  if (result >= 0 || result < -4095) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
