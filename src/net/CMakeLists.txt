@@ -4,5 +4,18 @@ add_library(farfence_net STATIC
 target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 
 farfence_unit_test(net_test
-  SOURCES transport_test.cpp
+  SOURCES address_test.cpp injected_link_test.cpp path_mtu_test.cpp security_test.cpp session_table_test.cpp
+          transport_test.cpp waiter_test.cpp
   LIBRARIES farfence_net)
+
+add_executable(transport_bench transport_bench.cpp)
+target_link_libraries(transport_bench PRIVATE farfence_net uring)
+set_target_properties(transport_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+
+option(FARFENCE_FUZZ "Build the libFuzzer targets; needs clang" OFF)
+if(FARFENCE_FUZZ)
+  target_compile_options(farfence_net PUBLIC -fsanitize=fuzzer-no-link,address,undefined -fno-sanitize-recover=all)
+  target_link_options(farfence_net PUBLIC -fsanitize=address,undefined)
+  add_executable(datagram_fuzz datagram_fuzz.cpp)
+  target_link_libraries(datagram_fuzz PRIVATE farfence_net -fsanitize=fuzzer)
+endif()

@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+#include <openssl/evp.h>
+
+#include <fstream>
+#include <random>
+
+#include "crypto/aes_gcm.h"
+#include "crypto/key_agreement.h"
+#include "crypto/key_file.h"
+
+namespace farfence {
+namespace {
+
+namespace fs = std::filesystem;
+using PageBytes = std::array<std::byte, kPageBytes>;
+
+const uint8_t* raw(const void* bytes) { return static_cast<const uint8_t*>(bytes); }
+
+// An independent implementation. The tag covers the ciphertext, so equal tags mean equal ciphertexts.
+Tag openssl_tag(const Key& key, AesGcm::Nonce nonce, Bytes associated, Bytes plain) {
+  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
+  std::vector<uint8_t> cipher(plain.size() + 1);
+  int size = 0;
+  Tag tag{};
+  EVP_EncryptInit(context, EVP_aes_256_gcm(), key.data(), raw(&nonce));
+  EVP_EncryptUpdate(context, nullptr, &size, raw(associated.data()), static_cast<int>(associated.size()));
+  EVP_EncryptUpdate(context, cipher.data(), &size, raw(plain.data()), static_cast<int>(plain.size()));
+  EVP_EncryptFinal(context, cipher.data(), &size);
+  EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, tag.size(), tag.data());
+  EVP_CIPHER_CTX_free(context);
+  return tag;
+}
+
+TEST(AesGcm, GmacAgreesWithOpenSslHoweverTheInputIsSplit) {
+  const auto key = random_value<Key>();
+  const auto bytes = random_value<PageBytes>();
+  const AesGcm cipher(key);
+  std::mt19937 random(1);
+  for (uint32_t i = 0; i < 5000; ++i) {
+    const Bytes all = Bytes(bytes).first(1 + random() % (i % 2 == 0 ? 64 : kPageBytes));
+    const size_t second = random() % all.size();
+    const size_t first = random() % (second + 1);
+    const AesGcm::Nonce nonce{random(), i};
+    ASSERT_EQ(
+        cipher.authenticate(nonce, {all.first(first), all.first(second).subspan(first), all.subspan(second)}),
+        openssl_tag(key, nonce, all, {}));
+  }
+}
+
+TEST(PageSealer, APageOpensOnlyAsItselfAtItsVersion) {
+  const auto key = random_value<Key>();
+  const auto plain = random_value<PageBytes>();
+  const PageSealer sealer(key);
+  const Page page = 7;
+  wire::SealedPage sealed{};
+  sealer.seal(page, 42, plain.data(), sealed);
+  EXPECT_EQ(sealed.seal, openssl_tag(key, {42}, std::as_bytes(std::span(&page, 1)), plain));
+  EXPECT_EQ(sealed.checksum, page_checksum(sealed, 42));
+  EXPECT_NE(sealed.checksum, page_checksum(sealed, 41));
+
+  PageBytes opened{};
+  ASSERT_TRUE(sealer.open(page, 42, sealed, opened.data()));
+  EXPECT_EQ(opened, plain);
+  EXPECT_FALSE(sealer.open(page, 41, sealed, opened.data()));
+  EXPECT_FALSE(sealer.open(page + 1, 42, sealed, opened.data()));
+  EXPECT_FALSE(PageSealer(Key{}).open(page, 42, sealed, opened.data()));
+
+  for (std::byte& byte :
+       std::as_writable_bytes(std::span(&sealed, 1)).first(offsetof(wire::SealedPage, checksum))) {
+    byte ^= std::byte{1};
+    ASSERT_FALSE(sealer.open(page, 42, sealed, opened.data()));
+    ASSERT_NE(sealed.checksum, page_checksum(sealed, 42));
+    byte ^= std::byte{1};
+  }
+}
+
+TEST(KeyAgreement, BothSidesAgreeAndPurposesDiffer) {
+  const auto a = random_value<Key>();
+  const auto b = random_value<Key>();
+  EXPECT_EQ(shared_secret(a, public_key_of(b)).value(), shared_secret(b, public_key_of(a)).value());
+  EXPECT_FALSE(shared_secret(a, Key{}));
+  EXPECT_NE(derive_key(a, "one", {}), derive_key(a, "two", {}));
+}
+
+class KeyFile : public testing::Test {
+ protected:
+  KeyFile() { fs::create_directory(folder_); }
+  ~KeyFile() override { fs::remove_all(folder_); }
+
+  Result<Key> read_text(const std::string& text) {
+    std::ofstream(path_) << text;
+    return read_key_file(path_);
+  }
+
+  const fs::path folder_ = fs::temp_directory_path() / fmt::format("farfence-{:x}", random_value<uint64_t>());
+  const fs::path path_ = folder_ / "key";
+};
+
+TEST_F(KeyFile, IsPrivateAndNeverReplaced) {
+  const Key key = create_key_file(path_).value();
+  EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_FALSE(create_key_file(path_));
+  EXPECT_EQ(read_key_file(path_), key);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_), {}), 1);
+}
+
+TEST_F(KeyFile, MayComeFromWindows) {
+  EXPECT_EQ(read_text("\xEF\xBB\xBF  aB" + std::string(62, '0') + "\r\n\r\n"), Key{0xab});
+}
+
+TEST_F(KeyFile, ErrorsNameTheFileAndShowNothingOfIt) {
+  EXPECT_FALSE(read_key_file(path_));
+  EXPECT_FALSE(read_key_file("/dev/zero"));
+  const std::string digits(62, 'a');
+  for (const std::string& text :
+       {std::string(), digits, digits + "xx", digits + "aaaa", digits + '\0' + 'a'}) {
+    const auto key = read_text(text);
+    ASSERT_FALSE(key);
+    EXPECT_NE(key.error().find(path_.string()), std::string::npos);
+    EXPECT_EQ(key.error().find("aaaaaaaaaa"), std::string::npos);
+  }
+}
+
+}  // namespace
+}  // namespace farfence

@@ -1,0 +1,41 @@
+// Feeds what one read of a socket might return to everything that sees bytes before they are authenticated.
+#include <algorithm>
+
+#include "base/result.h"
+#include "net/peer.h"
+#include "net/reassembly.h"
+#include "net/session_table.h"
+
+namespace farfence::net {
+namespace {
+
+void examine(std::span<std::byte> received) {
+  static SessionTable table(random_value<Key>(), 1);
+  static Peer peer({.cluster = random_value<Key>()});
+  static const Session session(1, random_value<Key>());
+  static Buffer whole = make_buffer();
+  Reassembly reassembly(2);
+
+  while (std::optional<Piece> piece = take_piece(received)) {
+    FARFENCE_CHECK(reinterpret_cast<uintptr_t>(piece->bytes.data()) % 8 == 0);
+    const HandshakeDatagram answer = table.answer(*piece, 1, {});
+    FARFENCE_CHECK(answer.envelope.purpose == Purpose::wrong_key &&
+                   answer.bytes().size() == sizeof(Envelope));
+    if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, whole)) {
+      FARFENCE_CHECK(!session.verify(piece->envelope, 1, {whole->data(), piece->envelope.message_bytes}));
+    }
+    piece->envelope.token = peer.next_step().envelope.token;
+    FARFENCE_CHECK(!peer.advance(*piece) && !peer.session());
+  }
+}
+
+}  // namespace
+}  // namespace farfence::net
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  std::vector<std::byte> received(size);
+  std::ranges::copy(std::as_bytes(std::span(data, size)), received.begin());
+  farfence::net::examine(received);
+  return 0;
+}

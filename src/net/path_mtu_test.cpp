@@ -1,0 +1,58 @@
+// Runs on the loopback device of a private network namespace, whose MTU the test sets.
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include <fstream>
+#include <iterator>
+#include <thread>
+
+#include "base/fd.h"
+#include "net/test_cluster.h"
+
+namespace farfence::net {
+namespace {
+
+void set_loopback_mtu(int mtu) {
+  const Fd control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{.ifr_ifrn = {"lo"}};
+  request.ifr_mtu = mtu;
+  ASSERT_EQ(ioctl(control.get(), SIOCSIFMTU, &request), 0);
+  request.ifr_flags = IFF_UP;
+  ASSERT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
+}
+
+// The file starts with a line of names, and a line of as many values.
+std::string ip_counter(const std::string& name) {
+  std::ifstream file("/proc/thread-self/net/snmp");
+  const std::vector<std::string> words(std::istream_iterator<std::string>(file), {});
+  const auto values = std::find(words.begin() + 1, words.end(), "Ip:");
+  return *(values + (std::ranges::find(words, name) - words.begin()));
+}
+
+void call_while_the_mtu_falls(LinkInjection injection) {
+  set_loopback_mtu(65536);
+  EchoServer server({kLoopbackIp, 0}, injection);
+  TestCaller client(injection);
+  for (const int mtu : {65536, 60000, 9000, 1500, 1283, 576}) {
+    set_loopback_mtu(mtu);
+    std::vector<size_t> sizes{kMaxMessageBytes, 4168, 8};
+    for (int size = mtu - 90; size < std::min<int>(mtu - 70, kMaxMessageBytes); ++size) sizes.push_back(size);
+    for (const size_t size : sizes) {
+      ASSERT_TRUE(client.call(server, make_message(size), Traffic::bulk)) << size << " at MTU " << mtu;
+    }
+  }
+  EXPECT_EQ(ip_counter("FragCreates"), "0");
+}
+
+TEST(PathMtu, MessagesAreCutToFitAndIpNeverFragments) {
+  // A namespace belongs to a thread, so the other tests stay where they are.
+  std::jthread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+    call_while_the_mtu_falls({});
+    call_while_the_mtu_falls({3us, 25'000'000'000});
+  }).join();
+}
+
+}  // namespace
+}  // namespace farfence::net

@@ -1,0 +1,263 @@
+// What a listener and a caller make of datagrams that are altered, repeated, misplaced or cut up. The other
+// end is played by hand, from the same parts as the real one.
+#include "crypto/key_agreement.h"
+#include "net/buffer.h"
+#include "net/outbound.h"
+#include "net/peer.h"
+#include "net/session_table.h"
+#include "net/test_cluster.h"
+
+namespace farfence::net {
+namespace {
+
+constexpr uint32_t kOtherLoopbackIp = kLoopbackIp + 1;
+
+Envelope envelope_of(const Message& datagram) { return *wire::Reader(datagram).take<Envelope>(); }
+Piece piece_of(const Message& datagram) {
+  return {envelope_of(datagram), Bytes(datagram).subspan(sizeof(Envelope))};
+}
+
+struct RawSocket {
+  explicit RawSocket(Address address = {kLoopbackIp, 0}) : socket(UdpSocket::bind(address).value()) {}
+
+  // Loopback has delivered a datagram by the time that its send returns.
+  std::vector<Message> drain() {
+    std::vector<Message> datagrams;
+    const Buffer buffer = make_buffer();
+    for (std::span<std::byte> rest; !(rest = socket.receive(*buffer, last_sender)).empty();) {
+      while (const auto piece = take_piece(rest)) {
+        const Bytes envelope = bytes_of(piece->envelope);
+        Message& datagram = datagrams.emplace_back(envelope.begin(), envelope.end());
+        datagram.insert(datagram.end(), piece->bytes.begin(), piece->bytes.end());
+      }
+    }
+    return datagrams;
+  }
+
+  // The datagrams that `message` would go out as.
+  std::vector<Message> record(Session& session, Outbound message) const {
+    RawSocket recorder;
+    message.to = recorder.socket.address();
+    transmit(socket, nullptr, session, message);
+    return recorder.drain();
+  }
+
+  UdpSocket socket;
+  Address last_sender;
+};
+
+class ListenerSecurity : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int step = 0; step < 2; ++step) {
+      const HandshakeDatagram sent = peer_.next_step();
+      steps_.emplace_back(sent.bytes().begin(), sent.bytes().end());
+      peer_.advance(piece_of(exchange(raw_, steps_.back()).at(0)));
+    }
+    ASSERT_TRUE(peer_.session());
+  }
+
+  std::vector<Message> exchange(RawSocket& from, Bytes datagram) {
+    from.socket.send(server_.address(), datagram);
+    server_.serve();
+    return from.drain();
+  }
+
+  std::vector<Message> request(Bytes message, uint16_t lane = 0) {
+    return raw_.record(*peer_.session(),
+                       {{}, Purpose::request, lane, ++counter_, raw_.socket.address().port, message});
+  }
+
+  EchoServer server_;
+  RawSocket raw_;
+  const Key identity_ = random_value<Key>();
+  Peer peer_{{kTestClusterKey, identity_, public_key_of(identity_)}};
+  std::vector<Message> steps_;
+  uint64_t counter_ = 0;
+};
+
+TEST_F(ListenerSecurity, NoBitOfARequestCanBeChanged) {
+  const Message genuine = request(make_message(40)).at(0);
+  for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
+    Message altered = genuine;
+    altered[bit / 8] ^= std::byte{1} << bit % 8;
+    exchange(raw_, altered);
+    ASSERT_TRUE(server_.heard.empty()) << bit;
+  }
+  exchange(raw_, genuine);
+  EXPECT_EQ(server_.heard.size(), 1U);
+}
+
+TEST_F(ListenerSecurity, ARequestIsServedOnceEvenIfItsHandshakeIsRepeatedToo) {
+  const Message first = request(make_message(8)).at(0);
+  const Message second = request(make_message(8)).at(0);
+  for (const Message& datagram : {second, first, first, steps_[0], steps_[1], second, first})
+    exchange(raw_, datagram);
+  EXPECT_EQ(server_.heard.size(), 2U);
+}
+
+TEST_F(ListenerSecurity, ARequestCountsOnlyFromItsOwnAddress) {
+  const Message genuine = request(make_message(4096)).at(0);
+  RawSocket other_port;
+  RawSocket other_ip({kOtherLoopbackIp, raw_.socket.address().port});
+  exchange(other_port, genuine);
+  exchange(other_ip, genuine);
+  EXPECT_TRUE(server_.heard.empty());
+  exchange(raw_, genuine);
+  EXPECT_EQ(server_.heard.size(), 1U);
+}
+
+TEST_F(ListenerSecurity, AReplyIsNotARequest) {
+  exchange(raw_, request(make_message(8)).at(0));
+  server_.urgent->reply(server_.heard.at(0).path, make_message(8), {});
+  Message reply = raw_.drain().at(0);  // Its counter is one that no request has had.
+  EXPECT_TRUE(exchange(raw_, reply).empty());
+  reply[offsetof(Envelope, purpose)] = static_cast<std::byte>(Purpose::request);
+  exchange(raw_, reply);
+  EXPECT_EQ(server_.heard.size(), 1U);
+}
+
+TEST_F(ListenerSecurity, RepliesOnOnePathNeverShareANonce) {
+  const Message first = exchange(raw_, request(make_message(8)).at(0)).at(0);
+  server_.bulk->reply(server_.heard.at(0).path, make_message(8), {});
+  EXPECT_GT(envelope_of(raw_.drain().at(0)).counter, envelope_of(first).counter);
+}
+
+TEST_F(ListenerSecurity, AStrangerGetsNoMoreThanItSentAndNothingThatWouldBeAnswered) {
+  RawSocket stranger({kOtherLoopbackIp, 0});
+  for (const Message& original : {steps_[0], steps_[1], request(make_message(8)).at(0)}) {
+    for (size_t spoiled = 0; spoiled <= original.size(); ++spoiled) {
+      Message datagram = original;
+      if (spoiled < original.size()) datagram[spoiled] ^= std::byte{0x80};
+      const std::vector<Message> answers = exchange(stranger, datagram);
+      ASSERT_LE(answers.size(), 1U);
+      for (const Message& answer : answers) {
+        EXPECT_LE(answer.size(), datagram.size());
+        EXPECT_NE(envelope_of(answer).purpose, Purpose::welcome);
+        EXPECT_TRUE(exchange(stranger, answer).empty());
+      }
+    }
+  }
+}
+
+TEST_F(ListenerSecurity, AnotherVersionIsToldOurs) {
+  Envelope foreign{.version = kProtocolVersion + 1, .purpose = Purpose::hello, .token = 7};
+  const Envelope answer = envelope_of(exchange(raw_, bytes_of(foreign)).at(0));
+  EXPECT_EQ(answer.purpose, Purpose::wrong_version);
+  EXPECT_EQ(answer.version, kProtocolVersion);
+  EXPECT_EQ(answer.token, 7U);
+  foreign.purpose = Purpose::wrong_version;
+  EXPECT_TRUE(exchange(raw_, bytes_of(foreign)).empty());
+}
+
+TEST_F(ListenerSecurity, LanesPastTheLimitAreRefused) {
+  exchange(raw_, request(make_message(8), lane_of(kMaxPortsPerCaller, Traffic::urgent)).at(0));
+  EXPECT_TRUE(server_.heard.empty());
+}
+
+TEST_F(ListenerSecurity, PiecesMayBeLostRepeatedAndReordered) {
+  server_.echoes = false;
+  peer_.session()->datagram_bytes = 1472;
+  std::mt19937 random(1);
+  std::vector<Message> complete;
+  std::vector<Message> datagrams;
+  for (uint32_t i = 0; i < 60; ++i) {
+    const Message message = make_message(1500 + random() % (kMaxMessageBytes - 1500), i);
+    std::vector<Message> pieces = request(message);
+    std::ranges::shuffle(pieces, random);
+    if (i % 3 == 0) {
+      pieces.back() = pieces.front();
+    } else {
+      pieces.push_back(pieces.front());
+      complete.push_back(message);
+    }
+    datagrams.insert(datagrams.end(), pieces.begin(), pieces.end());
+  }
+  std::ranges::shuffle(datagrams, random);
+  for (const Message& datagram : datagrams) exchange(raw_, datagram);
+
+  std::vector<Message> heard;
+  for (const Heard& one : server_.heard) heard.push_back(one.message);
+  EXPECT_TRUE(std::ranges::is_permutation(heard, complete));
+}
+
+TEST_F(ListenerSecurity, UnfinishedMessagesMakeWayForNewOnes) {
+  peer_.session()->datagram_bytes = 1472;
+  const Message message = make_message(2000);
+  for (int i = 0; i < 1000; ++i) exchange(raw_, request(message).at(0));
+  for (const Message& piece : request(message)) exchange(raw_, piece);
+  EXPECT_EQ(server_.heard.size(), 1U);
+}
+
+class CallerSecurity : public testing::Test {
+ protected:
+  void SetUp() override {
+    client_.port->send(address(), Traffic::urgent, make_message(8), {});
+    for (int step = 0; step < 2; ++step) answer_step();
+    session_ = table_.find(envelope_of(raw_.drain().at(0)).token);
+    ASSERT_TRUE(session_);
+  }
+
+  [[nodiscard]] Address address() const { return raw_.socket.address(); }
+
+  void deliver(Bytes datagram) {
+    raw_.socket.send(raw_.last_sender, datagram);
+    client_.collect();
+  }
+
+  void answer_step() {
+    const std::vector<Message> steps = raw_.drain();
+    answers_.push_back(table_.answer(piece_of(steps.at(0)), kLoopbackIp, clock_now()));
+    deliver(answers_.back().bytes());
+  }
+
+  Message reply(uint64_t counter) {
+    return raw_.record(*session_, {{}, Purpose::reply, 0, counter, raw_.last_sender.port, make_message(40)})
+        .at(0);
+  }
+
+  RawSocket raw_;
+  SessionTable table_{kTestClusterKey, address().port};
+  TestCaller client_;
+  std::vector<HandshakeDatagram> answers_;
+  std::shared_ptr<ListenerSession> session_;
+};
+
+TEST_F(CallerSecurity, AReplyCountsOnceAndOnlyUnchanged) {
+  const Message genuine = reply(1);
+  for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
+    Message altered = genuine;
+    altered[bit / 8] ^= std::byte{1} << bit % 8;
+    deliver(altered);
+    ASSERT_TRUE(client_.replies.empty()) << bit;
+  }
+  deliver(genuine);
+  deliver(genuine);
+  EXPECT_EQ(client_.replies.size(), 1U);
+}
+
+TEST_F(CallerSecurity, FalseRefusalsAndOldAnswersLeaveTheSessionWorking) {
+  deliver(refusal(Purpose::unknown_session, session_->id()).bytes());
+  answer_step();
+  for (const HandshakeDatagram& old : answers_) deliver(old.bytes());
+  deliver(refusal(Purpose::wrong_key, answers_[0].envelope.token).bytes());
+
+  client_.port->send(address(), Traffic::urgent, make_message(8), {});
+  const Envelope next = envelope_of(raw_.drain().at(0));
+  EXPECT_EQ(next.token, session_->id());
+  EXPECT_EQ(next.counter, 2U);
+  EXPECT_FALSE(client_.caller->problem(address()));
+  deliver(reply(1));
+  EXPECT_EQ(client_.replies.size(), 1U);
+}
+
+TEST_F(CallerSecurity, AnUpgradedListenerIsNamed) {
+  Envelope foreign{.version = 99, .purpose = Purpose::wrong_version, .token = session_->id()};
+  deliver(bytes_of(foreign));
+  foreign.token = envelope_of(raw_.drain().at(0)).token;
+  deliver(bytes_of(foreign));
+  EXPECT_NE(client_.caller->problem(address()).value_or("").find("version 99"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace farfence::net
