@@ -1,0 +1,76 @@
+#include "donor/commands.h"
+
+#include <unistd.h>
+
+#include "net/address.h"
+
+namespace farfence::donor {
+
+using admin::Json;
+
+namespace {
+
+Json describe(const HostReport& host, Instant now) {
+  return {{"name", host.name.view()},
+          {"address", host.heard ? Json(net::to_string(host.address)) : Json()},
+          {"copies", host.copies},
+          {"committed_bytes", host.copies * kExtentBytes},
+          {"seconds_since_heard", host.heard ? Json(std::max(0.0, to_seconds(now - *host.heard))) : Json()}};
+}
+
+Json status(const Donor& donor, Instant now) {
+  const Store& store = donor.store();
+  const DonorReport report = donor.report();
+  Json donors = Json::array();
+  for (const auto& [address, name] : report.donors) {
+    donors.push_back({{"name", name.view()}, {"address", net::to_string(address)}});
+  }
+  Json hosts = Json::array();
+  for (const HostReport& host : report.hosts) hosts.push_back(describe(host, now));
+  return {{"name", donor.config().name.view()},
+          {"pid", getpid()},
+          {"identity", fmt::format("{:016x}", store.identity())},
+          {"failure_domain", donor.config().failure_domain.view()},
+          {"state", store.draining() ? "draining" : "up"},
+          {"capacity_bytes", store.capacity_extents() * kExtentBytes},
+          {"committed_bytes", store.committed_extents() * kExtentBytes},
+          {"donors", std::move(donors)},
+          {"hosts", std::move(hosts)},
+          {"syncs_pending", report.syncs_pending},
+          {"counters",
+           {{"pages_read", report.pages_read},
+            {"pages_written", report.pages_written},
+            {"pages_pulled", report.pages_pulled},
+            {"pages_damaged", store.damaged_pages()},
+            {"grants_refused", report.grants_refused},
+            {"malformed_requests", report.malformed_requests}}}};
+}
+
+Json drain(const Donor& donor, const Json& request) {
+  donor.store().set_draining(!request.value("cancel", false));
+  return {{"state", donor.store().draining() ? "draining" : "up"}};
+}
+
+// An operator tells every donor, so one that does not know the name has nothing to complain of.
+Json forget(Donor& donor, const Json& request) {
+  const auto name = request.at("name").get<std::string>();
+  const auto freed = donor.forget_host(name);
+  bool forgotten = freed.has_value();
+  for (const auto& [address, donor_name] : donor.report().donors) {
+    if (name == donor_name.view() || name == net::to_string(address))
+      forgotten |= donor.forget_donor(address);
+  }
+  return {{"forgotten", forgotten}, {"freed_bytes", freed.value_or(0) * kExtentBytes}};
+}
+
+}  // namespace
+
+Json run_command(Donor& donor, const Json& request, Instant now) {
+  const auto command = request.at("command").get<std::string>();
+  if (command == "status") return status(donor, now);
+  if (command == "drain") return drain(donor, request);
+  if (command == "forget") return forget(donor, request);
+  return admin::error(fmt::format("a donor has no command '{}'", command));
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,124 @@
+#include "donor/directory.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace farfence::donor {
+
+namespace {
+
+constexpr Duration kSeedInterval = 1s;  // How soon a seed that restarts has its directory again.
+constexpr Duration kPeerInterval = 10s;
+constexpr Duration kFirstRetry = 50ms;
+constexpr uint32_t kHearsayAttempts = 6;
+
+}  // namespace
+
+Directory::Directory(Address self, std::span<const Address> seeds) : self_(self) {
+  for (const Address seed : seeds) {
+    if (Peer* peer = find_or_add(seed)) peer->seed = true;
+  }
+  update_listing();
+}
+
+Directory::Listing Directory::listing(uint64_t known_digest) const {
+  const std::lock_guard lock(mutex_);
+  return known_digest == listing_.digest ? Listing{.digest = known_digest} : listing_;
+}
+
+std::vector<Directory::Entry> Directory::entries() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Entry> entries;
+  for (const auto& [address, peer] : peers_) {
+    if (peer.listed) entries.push_back({address, peer.name});
+  }
+  return entries;
+}
+
+void Directory::on_heartbeat(const Entry& from, Instant now) {
+  const std::lock_guard lock(mutex_);
+  Peer* peer = find_or_add(from.address);
+  if (peer == nullptr) return;
+  peer->name = from.name;
+  if (peer->listed) return;
+  list(*peer);
+  if (!peer->seed) peer->due = now + kSeedInterval;
+  next_due_ = std::min(next_due_, peer->due);
+}
+
+void Directory::on_reply(const Entry& from, uint64_t their_digest, std::span<const Address> hearsay,
+                         Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = peers_.find(from.address);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.name = from.name;
+  peer.unanswered = 0;
+  peer.digest = their_digest;
+  // Whole seconds, so that an idle donor wakes once for many heartbeats.
+  peer.due = std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval));
+  if (!peer.listed) list(peer);
+
+  const size_t known = peers_.size();
+  for (const Address address : hearsay) find_or_add(address);
+  next_due_ = std::min(next_due_, peers_.size() > known ? now : peer.due);
+}
+
+bool Directory::forget(Address address) {
+  const std::lock_guard lock(mutex_);
+  const bool known = peers_.erase(address) > 0;
+  update_listing();
+  return known;
+}
+
+std::vector<Directory::Call> Directory::take_due(Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Call> calls;
+  if (now < next_due_) return calls;
+  std::erase_if(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return !peer.seed && !peer.listed && peer.unanswered >= kHearsayAttempts && peer.due <= now;
+  });
+  next_due_ = kNever;
+  for (auto& [address, peer] : peers_) {
+    if (peer.due <= now) {
+      calls.push_back({address, peer.digest});
+      const Duration backoff = kFirstRetry * (1 << std::min(peer.unanswered++, 10U));
+      peer.due = now + std::min(backoff, peer.seed ? kSeedInterval : kPeerInterval);
+    }
+    next_due_ = std::min(next_due_, peer.due);
+  }
+  return calls;
+}
+
+Instant Directory::next_due() const {
+  const std::lock_guard lock(mutex_);
+  return next_due_;
+}
+
+Directory::Peer* Directory::find_or_add(Address address) {
+  const bool reachable = address.ip != 0 && address.port != 0 && address.port <= UINT16_MAX;
+  if (!reachable || address == self_ || (peers_.size() >= kMaxDonors && !peers_.contains(address))) {
+    return nullptr;
+  }
+  return &peers_[address];
+}
+
+void Directory::list(Peer& peer) {
+  peer.listed = true;
+  update_listing();
+}
+
+void Directory::update_listing() {
+  auto& addresses = listing_.addresses;
+  addresses.clear();
+  if (self_.ip != 0) addresses.push_back(self_);
+  for (const auto& [address, peer] : peers_) {
+    if (peer.listed) addresses.push_back(address);
+  }
+  std::ranges::sort(addresses);
+  listing_.digest = XXH3_64bits(addresses.data(), std::span(addresses).size_bytes()) | 1;
+}
+
+}  // namespace farfence::donor

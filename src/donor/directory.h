@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/text.h"
+#include "base/time.h"
+#include "wire/transport.h"
+
+namespace farfence::donor {
+
+// The donors that this one knows of, and when to send each a heartbeat.
+//
+// A donor is listed once it has been heard from directly, and until an operator forgets it. Hearsay only
+// earns it a few heartbeats, so gossip cannot bring a dead donor back. Safe for any thread.
+class Directory {
+ public:
+  static constexpr size_t kMaxDonors = 4096;
+
+  struct Listing {
+    uint64_t digest = 0;
+    std::vector<Address> addresses;
+  };
+
+  struct Entry {
+    Address address;
+    Name name;
+  };
+
+  struct Call {
+    Address to;
+    uint64_t their_digest = 0;
+  };
+
+  Directory(Address self, std::span<const Address> seeds);
+
+  // Without the addresses if they are those of `known_digest`.
+  [[nodiscard]] Listing listing(uint64_t known_digest) const;
+  // The listed donors other than this one.
+  [[nodiscard]] std::vector<Entry> entries() const;
+
+  void on_heartbeat(const Entry& from, Instant now);
+  void on_reply(const Entry& from, uint64_t their_digest, std::span<const Address> hearsay, Instant now);
+  // False if it was not known.
+  bool forget(Address address);
+
+  // The heartbeats to send now.
+  std::vector<Call> take_due(Instant now);
+  [[nodiscard]] Instant next_due() const;
+
+ private:
+  struct Peer {
+    Name name;
+    bool seed = false;
+    bool listed = false;
+    uint32_t unanswered = 0;
+    uint64_t digest = 0;
+    Instant due{};
+  };
+
+  Peer* find_or_add(Address address);
+  void list(Peer& peer);
+  void update_listing();
+
+  const Address self_;
+  mutable std::mutex mutex_;
+  std::map<Address, Peer> peers_;
+  Listing listing_;
+  Instant next_due_{};
+};
+
+}  // namespace farfence::donor

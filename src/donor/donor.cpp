@@ -1,0 +1,286 @@
+#include "donor/donor.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace farfence::donor {
+
+using wire::Kind;
+using wire::PageItem;
+using wire::SealedPage;
+using wire::Status;
+
+namespace {
+
+// One copy is scrubbed each time: about 0.2% of a core, and a day and a half for 2 TiB.
+constexpr Duration kUpkeepInterval = 250ms;
+
+using PageItems = absl::InlinedVector<PageItem, wire::kMaxPagesPerMessage>;
+
+template <typename Items>
+size_t count_with(const Items& items, Status status) {
+  return std::ranges::count_if(items, [&](const auto& item) { return item.status == status; });
+}
+
+}  // namespace
+
+// One request being taken apart, and its reply.
+class Donor::Exchange {
+ public:
+  const net::Request& request;
+  const wire::Header& header;
+  wire::Reader rest;
+  Traffic traffic;
+  Instant now;
+  Responder& responder;
+  uint64_t generation;
+  double credit;
+  bool wants_tick = false;
+
+  // The `count` parts that the header announces. Nothing if they are not there, or are too many.
+  template <wire::Part T>
+  std::optional<std::span<const T>> take_counted(size_t limit) {
+    const auto parts = rest.take<T>(header.count);
+    if (header.count > limit || parts.size() != header.count) return std::nullopt;
+    return parts;
+  }
+
+  [[nodiscard]] bool at_end() const { return rest.rest().empty(); }
+
+  // The reply's head is good until this thread begins another.
+  [[nodiscard]] wire::Writer& begin_reply(size_t count, Status status = Status::ok) const {
+    thread_local wire::Writer head;
+    return head.clear().put(wire::Header{.kind = header.kind,
+                                         .status = status,
+                                         .count = static_cast<uint16_t>(count),
+                                         .credit_kib_per_s = to_kib(credit),
+                                         .id = header.id,
+                                         .stamp = generation});
+  }
+
+  Status send(const wire::Writer& head, Bytes payload = {}) const {
+    responder.reply(request.path, head.bytes(), payload);
+    return Status::ok;
+  }
+};
+
+Donor::Donor(DonorConfig config, Store& store)
+    : config_(std::move(config)),
+      store_(store),
+      inbound_(static_cast<double>(config_.link_bits_per_second) / 8),
+      outbound_(static_cast<double>(config_.link_bits_per_second) / 8),
+      directory_(config_.address, config_.seeds),
+      syncer_(store, inbound_) {}
+
+bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder) {
+  wire::Reader reader(request.message);
+  const auto* header = reader.take<wire::Header>();
+  if (header == nullptr) {
+    ++malformed_requests_;
+    return false;
+  }
+  const double credit = (header->kind == Kind::read ? outbound_ : inbound_).share(Flow::paging);
+  Exchange exchange{request, *header, reader, traffic, now, responder, store_.generation(), credit};
+  const Status status = serve(exchange);
+  if (status == Status::malformed) ++malformed_requests_;
+  if (status != Status::ok) exchange.send(exchange.begin_reply(0, status));
+  return exchange.wants_tick;
+}
+
+Status Donor::serve(Exchange& exchange) {
+  const auto if_joined = [&](Status (Donor::*serve_kind)(Exchange&)) {
+    const bool joined = store_.joined(exchange.request.caller, exchange.header.stamp);
+    return joined ? (this->*serve_kind)(exchange) : Status::not_joined;
+  };
+  switch (exchange.header.kind) {
+    case Kind::heartbeat:
+      return serve_heartbeat(exchange);
+    case Kind::read:
+      return serve_read(exchange);
+    case Kind::grant:
+      return if_joined(&Donor::serve_grant);
+    case Kind::free:
+      return if_joined(&Donor::serve_free);
+    case Kind::list:
+      return if_joined(&Donor::serve_list);
+    case Kind::write:
+      return if_joined(&Donor::serve_write);
+    case Kind::sync:
+      return if_joined(&Donor::serve_sync);
+    default:
+      return Status::malformed;
+  }
+}
+
+Status Donor::serve_heartbeat(Exchange& exchange) {
+  const auto* beat = exchange.rest.take<wire::Heartbeat>();
+  if (beat == nullptr || !exchange.at_end()) return Status::malformed;
+  const CallerId& caller = exchange.request.caller;
+  Address address = beat->listens_at;
+  if (address.ip == 0) address.ip = exchange.request.path.to.ip;  // It listens on all its interfaces.
+
+  if (beat->role == wire::Role::host) {
+    const Status status = store_.join(caller, beat->name, beat->boot, exchange.header.stamp);
+    if (status != Status::ok) return status;
+    const std::lock_guard lock(sightings_mutex_);
+    sightings_[caller] = {address, exchange.now};
+  } else if (beat->role == wire::Role::donor) {
+    directory_.on_heartbeat({address, beat->name}, exchange.now);
+  } else {
+    return Status::malformed;
+  }
+
+  const Directory::Listing listing = directory_.listing(beat->directory_digest);
+  const wire::DonorInfo info{.name = config_.name,
+                             .failure_domain = config_.failure_domain,
+                             .identity = store_.identity(),
+                             .directory_digest = listing.digest,
+                             .capacity_extents = store_.capacity_extents(),
+                             .committed_extents = store_.committed_extents(),
+                             .callers_copies = store_.count_copies(caller),
+                             .draining = store_.draining() ? 1U : 0U};
+  return exchange.send(
+      exchange.begin_reply(listing.addresses.size()).put(info).put_all<Address>(listing.addresses));
+}
+
+Status Donor::serve_grant(Exchange& exchange) {
+  const auto* grant = exchange.rest.take<wire::Grant>();
+  const auto asked = exchange.take_counted<wire::GrantItem>(wire::kMaxCopiesPerMessage);
+  if (grant == nullptr || grant->ticket == 0 || !asked || !exchange.at_end()) return Status::malformed;
+  std::vector<wire::GrantItem> items(asked->begin(), asked->end());
+  store_.grant(exchange.request.caller, *grant, items);
+  grants_refused_ += count_with(items, Status::no_room);
+  return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
+}
+
+Status Donor::serve_free(Exchange& exchange) {
+  const auto copies = exchange.take_counted<wire::CopyId>(wire::kMaxCopiesPerMessage);
+  if (!copies || !exchange.at_end()) return Status::malformed;
+  for (const wire::CopyId copy : *copies) store_.free({exchange.request.caller, copy});
+  exchange.wants_tick = true;
+  return exchange.send(exchange.begin_reply(0));
+}
+
+Status Donor::serve_list(Exchange& exchange) {
+  const auto* list = exchange.rest.take<wire::List>();
+  if (list == nullptr || !exchange.at_end()) return Status::malformed;
+  const auto copies = store_.list(exchange.request.caller, list->after, wire::kMaxCopiesPerMessage);
+  return exchange.send(exchange.begin_reply(copies.size()).put_all<wire::CopyId>(copies));
+}
+
+Status Donor::serve_read(Exchange& exchange) {
+  const auto* read = exchange.rest.take<wire::Read>();
+  const auto asked = exchange.take_counted<PageItem>(wire::kMaxPagesPerMessage);
+  if (read == nullptr || !asked || !exchange.at_end()) return Status::malformed;
+  const CallerId& caller = exchange.request.caller;
+  const bool is_pull = read->ticket != 0;
+  if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
+
+  PageItems items(asked->begin(), asked->end());
+  std::array<SealedPage, wire::kMaxPagesPerMessage> pages;
+  size_t found = 0;
+  for (PageItem& item : items) {
+    store_.read(is_pull ? read->owner : caller, read->ticket, item, pages[found]);
+    if (item.status == Status::ok) ++found;
+  }
+  const Bytes payload = std::as_bytes(std::span(pages).first(found));
+  if (exchange.traffic == Traffic::bulk) {
+    exchange.credit =
+        outbound_.spend(caller, is_pull ? Flow::repair : Flow::paging, payload.size(), exchange.now);
+  }
+  exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items), payload);
+  if (exchange.traffic == Traffic::urgent) outbound_.spend_urgent(payload.size());
+  pages_read_ += found;
+  return Status::ok;
+}
+
+Status Donor::serve_write(Exchange& exchange) {
+  const auto asked = exchange.take_counted<PageItem>(wire::kMaxPagesPerMessage);
+  const auto pages = exchange.take_counted<SealedPage>(wire::kMaxPagesPerMessage);
+  if (!asked || !pages || !exchange.at_end()) return Status::malformed;
+  PageItems items(asked->begin(), asked->end());
+  store_.write(exchange.request.caller, items, *pages);
+  pages_written_ += count_with(items, Status::ok);
+  exchange.credit = inbound_.spend(exchange.request.caller, Flow::paging, pages->size_bytes(), exchange.now);
+  return exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items));
+}
+
+Status Donor::serve_sync(Exchange& exchange) {
+  const auto* sync = exchange.rest.take<wire::Sync>();
+  if (sync == nullptr || !exchange.at_end()) return Status::malformed;
+  exchange.wants_tick = syncer_.on_request(exchange.request, exchange.header.id, *sync, exchange.responder);
+  return Status::ok;
+}
+
+void Donor::on_reply(Address from, Bytes message, Instant now) {
+  wire::Reader reader(message);
+  const auto* header = reader.take<wire::Header>();
+  if (header == nullptr) return;
+  if (header->kind == Kind::read) syncer_.on_reply(from, *header, reader, now);
+  if (header->kind == Kind::heartbeat && header->status == Status::ok) {
+    if (const auto* info = reader.take<wire::DonorInfo>()) {
+      directory_.on_reply({from, info->name}, info->directory_digest, reader.take<Address>(header->count),
+                          now);
+    }
+  }
+}
+
+Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
+  send_heartbeats(now, sender);
+  const Instant sync_due = syncer_.tick(now, sender, responder);
+  if (now >= upkeep_due_) keep_up(now);
+  if (store_.reclaim_one()) return now;
+  return std::min({sync_due, directory_.next_due(), upkeep_due_});
+}
+
+void Donor::send_heartbeats(Instant now, Sender& sender) {
+  for (const Directory::Call& call : directory_.take_due(now)) {
+    wire::Writer writer;
+    writer.put(wire::Header{.kind = Kind::heartbeat});
+    writer.put(wire::Heartbeat{.name = config_.name,
+                               .listens_at = config_.address,
+                               .role = wire::Role::donor,
+                               .directory_digest = call.their_digest});
+    sender.send(call.to, Traffic::urgent, writer.bytes(), {});
+  }
+}
+
+void Donor::keep_up(Instant now) {
+  upkeep_due_ = now + kUpkeepInterval;
+  inbound_.tick(now);
+  outbound_.tick(now);
+  store_.renew_claim();
+  store_.scrub_next();
+}
+
+DonorReport Donor::report() const {
+  DonorReport report{.donors = directory_.entries(),
+                     .syncs_pending = syncer_.pending(),
+                     .pages_read = pages_read_,
+                     .pages_written = pages_written_,
+                     .pages_pulled = syncer_.pages_pulled(),
+                     .grants_refused = grants_refused_,
+                     .malformed_requests = malformed_requests_};
+  for (const OwnerSummary& owner : store_.owners()) {
+    HostReport& host = report.hosts.emplace_back(HostReport{.name = owner.name, .copies = owner.copies});
+    const std::lock_guard lock(sightings_mutex_);
+    if (const auto seen = sightings_.find(owner.id); seen != sightings_.end()) {
+      host.address = seen->second.address;
+      host.heard = seen->second.at;
+    }
+  }
+  return report;
+}
+
+std::optional<uint32_t> Donor::forget_host(std::string_view name) {
+  std::optional<uint32_t> freed;
+  for (const OwnerSummary& owner : store_.owners()) {
+    if (owner.name.view() != name) continue;
+    store_.forget(owner.id);
+    freed = freed.value_or(0) + owner.copies;
+    const std::lock_guard lock(sightings_mutex_);
+    sightings_.erase(owner.id);
+  }
+  return freed;
+}
+
+}  // namespace farfence::donor

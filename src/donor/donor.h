@@ -1,0 +1,92 @@
+// Everything that a donor decides, without sockets, threads or a clock. It serves wire/messages.h.
+#pragma once
+
+#include "donor/directory.h"
+#include "donor/syncer.h"
+
+namespace farfence::donor {
+
+struct DonorConfig {
+  Name name;
+  Name failure_domain;
+  Address address;
+  std::vector<Address> seeds;
+  uint64_t link_bits_per_second = 0;
+};
+
+struct HostReport {
+  Name name;
+  uint32_t copies = 0;
+  Address address;
+  std::optional<Instant> heard;  // Like the address, only if it has been heard since this process started.
+};
+
+struct DonorReport {
+  std::vector<Directory::Entry> donors;
+  std::vector<HostReport> hosts;
+  size_t syncs_pending = 0;
+  uint64_t pages_read = 0;
+  uint64_t pages_written = 0;
+  uint64_t pages_pulled = 0;
+  uint64_t grants_refused = 0;
+  uint64_t malformed_requests = 0;
+};
+
+class Donor {
+ public:
+  Donor(DonorConfig config, Store& store);
+
+  // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
+  bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
+
+  // For one thread, which calls `tick` after replies, and at the time that it last returned.
+  void on_reply(Address from, Bytes message, Instant now);
+  Instant tick(Instant now, Sender& sender, Responder& responder);
+
+  // For operators, on any thread.
+  [[nodiscard]] const DonorConfig& config() const { return config_; }
+  [[nodiscard]] Store& store() const { return store_; }
+  [[nodiscard]] DonorReport report() const;
+  // Returns how many copies were freed, or nothing if no host has that name.
+  std::optional<uint32_t> forget_host(std::string_view name);
+  bool forget_donor(Address address) { return directory_.forget(address); }
+
+ private:
+  class Exchange;
+
+  struct Sighting {
+    Address address;
+    Instant at;
+  };
+
+  // Each answers, and returns ok, or returns the status to refuse the request with.
+  wire::Status serve(Exchange& exchange);
+  wire::Status serve_heartbeat(Exchange& exchange);
+  wire::Status serve_grant(Exchange& exchange);
+  wire::Status serve_free(Exchange& exchange);
+  wire::Status serve_list(Exchange& exchange);
+  wire::Status serve_read(Exchange& exchange);
+  wire::Status serve_write(Exchange& exchange);
+  wire::Status serve_sync(Exchange& exchange);
+
+  void send_heartbeats(Instant now, Sender& sender);
+  void keep_up(Instant now);
+
+  const DonorConfig config_;
+  Store& store_;
+  CreditPool inbound_;
+  CreditPool outbound_;
+  Directory directory_;
+  Syncer syncer_;
+  Instant upkeep_due_{};
+
+  mutable std::mutex sightings_mutex_;
+  std::map<CallerId, Sighting> sightings_;
+
+  std::atomic<uint64_t> pages_read_ = 0;
+  std::atomic<uint64_t> pages_written_ = 0;
+  std::atomic<uint64_t> grants_refused_ = 0;
+  std::atomic<uint64_t> malformed_requests_ = 0;
+};
+
+}  // namespace farfence::donor

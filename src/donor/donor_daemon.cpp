@@ -1,0 +1,94 @@
+#include "donor/donor_daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "base/units.h"
+#include "donor/server.h"
+#include "donor/store/tmpfs_medium.h"
+#include "net/address.h"
+
+namespace farfence::donor {
+
+namespace {
+
+constexpr uint64_t kMaxCapacityBytes = uint64_t{32} << 40;
+
+Result<> check(const DonorOptions& options) {
+  if (options.capacity_bytes < kExtentBytes || options.capacity_bytes > kMaxCapacityBytes) {
+    return fail("a donor lends from {} to {}, not {}", format_size(kExtentBytes),
+                format_size(kMaxCapacityBytes), format_size(options.capacity_bytes));
+  }
+  for (const std::string& name : {options.name, options.failure_domain}) {
+    if (name.empty() || name.size() > Name::kCapacity) {
+      return fail("a donor's name and failure domain have 1 to {} bytes; '{}' has {}", Name::kCapacity, name,
+                  name.size());
+    }
+  }
+  if (options.link_bits_per_second == 0) return fail("a donor's link rate cannot be zero");
+  return {};
+}
+
+// Threads started later inherit the mask.
+Result<Fd> catch_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  Fd fd(signalfd(-1, &signals, SFD_CLOEXEC));
+  if (!fd) return fail_errno("cannot catch signals");
+  return fd;
+}
+
+Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
+               const std::function<void(Address)>& on_ready) {
+  const auto link = net::make_link(options.injection);
+  const auto listener = net::Listener::create({options.cluster_key, options.listen, link});
+  FARFENCE_TRY(listener);
+  const auto caller =
+      net::Caller::create({options.cluster_key, random_value<Key>(), options.listen.ip, link});
+  FARFENCE_TRY(caller);
+  const auto port = (*caller)->open_port();
+  FARFENCE_TRY(port);
+
+  const Address address = (*listener)->address();
+  Donor donor({.name = Name::from(options.name),
+               .failure_domain = Name::from(options.failure_domain),
+               .address = address,
+               .seeds = options.seeds,
+               .link_bits_per_second = options.link_bits_per_second},
+              store);
+  Server server(donor, **listener);
+  spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
+               format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));
+  on_ready(address);
+  server.run(**port, stop_fd);
+  return {};
+}
+
+}  // namespace
+
+Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
+  FARFENCE_TRY(check(options));
+  const auto stop_fd = catch_stop_signals();
+  FARFENCE_TRY(stop_fd);
+
+  const auto of_store = [&](const std::string& cause) {
+    return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
+  };
+  const auto extents = static_cast<uint32_t>(options.capacity_bytes / kExtentBytes);
+  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents)).map_error(of_store);
+  FARFENCE_TRY(medium);
+  const auto store =
+      Store::open(**medium, {extents, random_value<uint64_t>() | 1, random_value<uint64_t>() / 2 + 1})
+          .map_error(of_store);
+  FARFENCE_TRY(store);
+
+  const std::jthread mapper([&](const std::stop_token& stop) { (*medium)->map_existing(stop); });
+  return serve(options, **store, stop_fd->get(), on_ready);
+}
+
+}  // namespace farfence::donor

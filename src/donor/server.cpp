@@ -1,0 +1,168 @@
+#include "donor/server.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+
+#include "donor/commands.h"
+#include "net/waiter.h"
+
+namespace farfence::donor {
+
+namespace {
+
+constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
+constexpr Duration kHelpFor = 5ms;
+constexpr size_t kRepliesPerTick = 4;
+
+class PortResponder : public Responder {
+ public:
+  explicit PortResponder(net::ListenerPort& port) : port_(port) {}
+  void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override {
+    port_.reply(path, head, payload);
+  }
+
+ private:
+  net::ListenerPort& port_;
+};
+
+// Spinning saves a read the wake-up. But on a core that another thread wants, a spinner waits out that
+// thread's whole slice, where a sleeper would have preempted it. So it offers the core on every turn, and
+// sleeps for a while if the offer was taken.
+class Spinner {
+ public:
+  void on_read(Instant now) {
+    if (now >= crowded_until_) spin_until_ = now + kSpinFor;
+  }
+
+  // False if the thread should sleep.
+  bool spin_once() {
+    const Instant before = clock_now();
+    if (before >= spin_until_) return false;
+    sched_yield();
+    if (const Instant after = clock_now(); after - before > kTaken) {
+      crowded_until_ = after + kCrowdedFactor * std::min<Duration>(after - before, kSpinFor);
+      spin_until_ = {};
+    }
+    return true;
+  }
+
+ private:
+  static constexpr Duration kSpinFor = 10ms;
+  static constexpr Duration kTaken = 100us;
+  static constexpr int kCrowdedFactor = 200;  // Bounds the time lost to offers at half a percent.
+
+  Instant spin_until_{};
+  Instant crowded_until_{};
+};
+
+Fd make_event() {
+  Fd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  FARFENCE_CHECK(event);
+  return event;
+}
+
+size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+}  // namespace
+
+Server::Server(Donor& donor, net::Listener& listener)
+    : donor_(donor),
+      listener_(listener),
+      admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); }),
+      tick_wanted_(make_event()),
+      stopped_(make_event()),
+      bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
+      urgent_([this] { serve_urgent(); }) {
+  summon(0, kNever);
+}
+
+Server::~Server() {
+  const std::lock_guard lock(summons_mutex_);
+  stopping_ = true;
+  eventfd_write(stopped_.get(), 1);
+  for (BulkThread& bulk : bulk_) bulk.summoned.notify_one();
+}
+
+wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic,
+                            Instant now) {
+  const auto* header = wire::Reader(request.message).take<wire::Header>();
+  const wire::Kind kind = header != nullptr ? header->kind : wire::Kind{};
+  if (kind == wire::Kind::admin) {
+    admin_.answer(port, request);
+  } else if (PortResponder responder(port); donor_.handle(request, traffic, now, responder)) {
+    eventfd_write(tick_wanted_.get(), 1);
+  }
+  return kind;
+}
+
+void Server::serve_urgent() {
+  pthread_setname_np(pthread_self(), "donor-urgent");
+  const auto port = listener_.open_port(Traffic::urgent);
+  Spinner spinner;
+  while (!stopping_) {
+    if (const auto request = port->receive()) {
+      const Instant now = clock_now();
+      if (dispatch(*port, *request, Traffic::urgent, now) == wire::Kind::read) spinner.on_read(now);
+    } else if (!spinner.spin_once()) {
+      net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
+    }
+  }
+}
+
+void Server::serve_bulk(size_t index) {
+  pthread_setname_np(pthread_self(), "donor-bulk");
+  const auto port = listener_.open_port(Traffic::bulk);
+  BulkThread& self = bulk_[index];
+  Instant busy_since = kNever;
+  while (!stopping_) {
+    const auto request = port->receive();
+    const Instant now = clock_now();
+    if (request) {
+      busy_since = std::min(busy_since, now);
+      if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1, now + kHelpFor);
+      dispatch(*port, *request, Traffic::bulk, now);
+      continue;
+    }
+    busy_since = kNever;
+    const Instant needed_until = self.needed_until;
+    if (now < needed_until) {
+      net::wait_readable({port->fd(), stopped_.get()}, std::min(port->next_due(), needed_until));
+    } else if (port->next_due() != kNever) {
+      net::wait_readable({stopped_.get()}, port->next_due());
+    } else {
+      std::unique_lock lock(summons_mutex_);
+      self.summoned.wait(lock, [&] { return stopping_ || self.needed_until.load() != needed_until; });
+    }
+  }
+}
+
+void Server::summon(size_t index, Instant until) {
+  BulkThread& bulk = bulk_[index];
+  const std::lock_guard lock(summons_mutex_);
+  if (stopping_) return;
+  bulk.needed_until = until;
+  bulk.summoned.notify_one();
+  if (!bulk.thread.joinable()) bulk.thread = std::jthread([this, index] { serve_bulk(index); });
+}
+
+void Server::run(net::CallerPort& caller, int stop_fd) {
+  const auto port = listener_.open_port(Traffic::bulk);
+  PortResponder responder(*port);
+  while (true) {
+    size_t replies = 0;
+    for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
+         ++replies) {
+      donor_.on_reply(reply->from, reply->message, clock_now());
+    }
+    const Instant due = donor_.tick(clock_now(), caller, responder);
+    const uint32_t ready =
+        net::wait_readable({stop_fd, tick_wanted_.get(), caller.fd()}, std::min(due, caller.next_due()));
+    if ((ready & 1) != 0) return;
+    if (eventfd_t count = 0; (ready & 2) != 0) eventfd_read(tick_wanted_.get(), &count);
+  }
+}
+
+}  // namespace farfence::donor

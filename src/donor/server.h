@@ -1,0 +1,51 @@
+// The threads that run a Donor on real sockets:
+//   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
+//   - one for the bulk socket, joined by more while it cannot keep up;
+//   - the one that calls `run`, for syncs, heartbeats and upkeep.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "admin/server.h"
+#include "donor/donor.h"
+
+namespace farfence::donor {
+
+class Server {
+ public:
+  // Starts serving requests.
+  Server(Donor& donor, net::Listener& listener);
+  ~Server();
+
+  // Returns when `stop_fd` is readable.
+  void run(net::CallerPort& caller, int stop_fd);
+
+ private:
+  static constexpr size_t kMaxBulkThreads = 6;
+
+  struct BulkThread {
+    std::atomic<Instant> needed_until{};
+    std::condition_variable summoned;
+    std::jthread thread;
+  };
+
+  // Returns the request's kind.
+  wire::Kind dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic, Instant now);
+  void serve_urgent();
+  void serve_bulk(size_t index);
+  void summon(size_t index, Instant until);
+
+  Donor& donor_;
+  net::Listener& listener_;
+  admin::Server admin_;
+  Fd tick_wanted_;
+  Fd stopped_;
+  std::atomic<bool> stopping_ = false;
+  std::mutex summons_mutex_;
+  const size_t bulk_limit_;
+  std::array<BulkThread, kMaxBulkThreads> bulk_;
+  std::jthread urgent_;
+};
+
+}  // namespace farfence::donor

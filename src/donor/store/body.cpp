@@ -1,0 +1,145 @@
+#include "donor/store/body.h"
+
+#include <algorithm>
+
+#include "crypto/page_seal.h"
+
+namespace farfence::donor {
+
+using wire::SealedPage;
+using wire::Version;
+
+Body::Body(BodyPool& pool, uint32_t slot) : pool_(pool), data_(pool.view_.body(slot)), slot_(slot) {}
+
+Body::~Body() { pool_.put(pool_.returned_, slot_); }
+
+std::mutex& Body::lock_of(uint32_t offset) const {
+  return pool_.page_locks_[(size_t{slot_} * kExtentPages + offset) % pool_.page_locks_.size()];
+}
+
+bool Body::seen_intact(uint32_t offset) const { return (seen_intact_[offset / 64] >> offset % 64 & 1) != 0; }
+
+void Body::mark_intact(uint32_t offset) {
+  if (!seen_intact(offset)) seen_intact_[offset / 64] |= uint64_t{1} << offset % 64;
+}
+
+// The checksum is taken over the copy, so what is served is what was checked.
+Version Body::read_locked(uint32_t offset, SealedPage& page) {
+  layout::PageLabel& label = data_.labels[offset];
+  const Version version = label.version;
+  if (version == 0 && !seen_intact(offset)) return 0;
+  if (version != 0) {
+    page.ciphertext = data_.pages[offset];
+    page.seal = label.seal;
+    page.checksum = label.checksum;
+    if (page_checksum(page, version) == page.checksum) {
+      mark_intact(offset);
+      return version;
+    }
+  }
+  label.version = 0;
+  for (auto& word : seen_intact_) word = 0;  // Damage seldom stops at one page.
+  ++pool_.damaged_pages_;
+  pool_.note_loss();
+  return 0;
+}
+
+Version Body::read(uint32_t offset, SealedPage& page) {
+  const std::lock_guard lock(lock_of(offset));
+  return read_locked(offset, page);
+}
+
+Version Body::verify(uint32_t offset) {
+  SealedPage page;
+  return read(offset, page);
+}
+
+Version Body::version(uint32_t offset) {
+  const std::lock_guard lock(lock_of(offset));
+  const Version labelled = data_.labels[offset].version;
+  SealedPage page;
+  return labelled != 0 && seen_intact(offset) ? labelled : read_locked(offset, page);
+}
+
+bool Body::back(uint32_t first, uint32_t count) {
+  for (; count > 0 && seen_intact(first); --count) ++first;
+  return count == 0 ||
+         pool_.medium_.back(std::as_writable_bytes(std::span(data_.pages).subspan(first, count)));
+}
+
+void Body::write(uint32_t offset, Version version, const SealedPage& page) {
+  const std::lock_guard lock(lock_of(offset));
+  layout::PageLabel& label = data_.labels[offset];
+  if (SealedPage held; label.version >= version && read_locked(offset, held) >= version) return;
+  layout::store_in_order(label.version, 0);
+  data_.pages[offset] = page.ciphertext;
+  label.seal = page.seal;
+  label.checksum = page.checksum;
+  layout::store_in_order(label.version, version);
+  mark_intact(offset);
+}
+
+bool Body::fill_from(Body& original) {
+  SealedPage page;
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const Version version = original.read(offset, page);
+    if (version == 0) continue;
+    if (!back(offset, 1)) return false;
+    write(offset, version, page);
+  }
+  return true;
+}
+
+BodyPool::BodyPool(Medium& medium, uint64_t first_generation)
+    : medium_(medium), view_(medium), generation_(first_generation) {}
+
+std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_use) {
+  std::vector<std::shared_ptr<Body>> bodies(view_.slots());
+  uint32_t run = 0;  // Unused bodies that end at this slot, within its group.
+  for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
+    if (in_use[slot]) {
+      bodies[slot] = std::make_shared<Body>(*this, slot);
+      continue;
+    }
+    empty_.push_back(slot);
+    ++run;
+    if ((slot + 1) % layout::kGroupSlots == 0 || in_use[slot + 1]) {
+      medium_.release(std::as_writable_bytes(std::span(&view_.body(slot + 1 - run), run)));
+      run = 0;
+    }
+  }
+  std::ranges::reverse(empty_);
+  return bodies;
+}
+
+std::shared_ptr<Body> BodyPool::allocate() {
+  reclaim_one();  // Memory in use then never grows while some is waiting to be given up.
+  auto slot = take(empty_);
+  while (!slot && reclaim_one()) slot = take(empty_);
+  if (!slot) return nullptr;
+  auto body = std::make_shared<Body>(*this, *slot);
+  return medium_.back(layout::bytes_of(view_.body(*slot).labels)) ? body : nullptr;
+}
+
+bool BodyPool::reclaim_one() {
+  const auto slot = take(returned_);
+  if (!slot) return false;
+  medium_.release(layout::bytes_of(view_.body(*slot)));
+  put(empty_, *slot);
+  return true;
+}
+
+std::optional<uint32_t> BodyPool::take(std::vector<uint32_t>& slots) {
+  const std::lock_guard lock(slots_mutex_);
+  if (slots.empty()) return std::nullopt;
+  const uint32_t slot = slots.back();
+  slots.pop_back();
+  return slot;
+}
+
+void BodyPool::put(std::vector<uint32_t>& slots, uint32_t slot) {
+  const std::lock_guard lock(slots_mutex_);
+  slots.push_back(slot);
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,90 @@
+// A body holds the pages of one copy, or of several clones that have not been written since they parted.
+// Everything here is safe for any thread, and no lock is held for longer than one page takes.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <vector>
+
+#include "donor/store/layout.h"
+
+namespace farfence::donor {
+
+class BodyPool;
+
+// Goes back to its pool when destroyed.
+class Body {
+ public:
+  Body(BodyPool& pool, uint32_t slot);
+  Body(const Body&) = delete;
+  Body& operator=(const Body&) = delete;
+  ~Body();
+
+  [[nodiscard]] uint32_t slot() const { return slot_; }
+
+  // Each returns the version of the intact page at `offset`, or zero, and forgets a damaged page.
+  wire::Version read(uint32_t offset, wire::SealedPage& page);
+  wire::Version verify(uint32_t offset);
+  // Skips the checksum of a page that this process has already seen intact.
+  wire::Version version(uint32_t offset);
+
+  // Must succeed before those pages are written.
+  [[nodiscard]] bool back(uint32_t first, uint32_t count);
+  // Keeps an intact page of that version or a later one instead.
+  void write(uint32_t offset, wire::Version version, const wire::SealedPage& page);
+  [[nodiscard]] bool fill_from(Body& original);
+
+  // The store's: held shared while writing pages, and exclusively while the body gains or loses a clone.
+  std::shared_mutex writers;
+  uint32_t copies = 0;
+
+ private:
+  [[nodiscard]] std::mutex& lock_of(uint32_t offset) const;
+  [[nodiscard]] bool seen_intact(uint32_t offset) const;
+  void mark_intact(uint32_t offset);
+  wire::Version read_locked(uint32_t offset, wire::SealedPage& page);
+
+  BodyPool& pool_;
+  layout::Body& data_;
+  uint32_t slot_;
+  std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
+};
+
+// Hands out empty bodies. Returning one is quick; its memory is given up later, by reclaim_one.
+class BodyPool {
+ public:
+  BodyPool(Medium& medium, uint64_t first_generation);
+
+  // Called once. Returns the bodies in use, by slot, and empties the rest.
+  std::vector<std::shared_ptr<Body>> load(const std::vector<bool>& in_use);
+
+  // Null if the medium is full.
+  std::shared_ptr<Body> allocate();
+  // False if there was nothing to do.
+  bool reclaim_one();
+
+  [[nodiscard]] uint64_t generation() const { return generation_; }
+  [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
+  // Call it once the pages are gone, so that whoever sees the new generation also sees the loss.
+  void note_loss() { ++generation_; }
+
+ private:
+  friend class Body;
+
+  std::optional<uint32_t> take(std::vector<uint32_t>& slots);
+  void put(std::vector<uint32_t>& slots, uint32_t slot);
+
+  Medium& medium_;
+  layout::View view_;
+  std::atomic<uint64_t> generation_;
+  std::atomic<uint64_t> damaged_pages_ = 0;
+  std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.
+
+  std::mutex slots_mutex_;
+  std::vector<uint32_t> empty_;
+  std::vector<uint32_t> returned_;
+};
+
+}  // namespace farfence::donor

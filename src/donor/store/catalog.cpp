@@ -1,0 +1,161 @@
+#include "donor/store/catalog.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace farfence::donor {
+
+namespace {
+
+uint32_t pop(std::vector<uint32_t>& slots) {
+  const uint32_t slot = slots.back();
+  slots.pop_back();
+  return slot;
+}
+
+}  // namespace
+
+Catalog::Catalog(const Medium& medium, BodyPool& pool) : view_(medium) {
+  load_owners();
+  load_copies(pool);
+}
+
+void Catalog::load_owners() {
+  for (uint32_t slot = layout::kMaxOwners; slot-- > 0;) {
+    layout::OwnerRecord& record = view_.front().owners[slot];
+    if (record.check != 0 && record.check == layout::check_of(record)) {
+      Owner& owner = owners_[record.id];
+      if (std::tie(record.incarnation, record.boot) >=
+          std::tie(owner.record.incarnation, owner.record.boot)) {
+        erase_record(owner);
+        owner.record = record;
+        owner.slot = slot;
+        continue;
+      }
+    }
+    record.check = 0;
+    free_owner_slots_.push_back(slot);
+  }
+}
+
+void Catalog::load_copies(BodyPool& pool) {
+  std::vector<bool> in_use(view_.slots());
+  for (uint32_t slot = view_.slots(); slot-- > 0;) {
+    layout::CopyRecord& record = view_.copy(slot);
+    if (!adopt(slot)) {
+      record.check = 0;
+      free_copy_slots_.push_back(slot);
+    } else if (record.body() < view_.slots()) {
+      in_use[record.body()] = true;
+    }
+  }
+  const auto bodies = pool.load(in_use);
+  for (auto& [id, owner] : owners_) {
+    for (auto& [copy_id, copy] : owner.copies) {
+      const uint32_t body = view_.copy(copy.slot).body();
+      attach({id, copy_id}, copy,
+             body < bodies.size() ? bodies[body] : nullptr);  // Past the end if the file was cut.
+    }
+  }
+}
+
+bool Catalog::adopt(uint32_t slot) {
+  const layout::CopyRecord& record = view_.copy(slot);
+  if (record.check == 0 || record.check != layout::check_of(record, record.body())) return false;
+  Owner& owner = owners_[record.owner];
+  if (!owner.slot) owner.record = {.id = record.owner, .boot = std::max(owner.record.boot, record.boot)};
+  if (record.boot < owner.record.boot) return false;
+  return owner.copies.try_emplace(record.copy, Copy{.slot = slot, .ticket = record.ticket}).second;
+}
+
+const Catalog::Owner* Catalog::find(const CallerId& id) const {
+  const auto found = owners_.find(id);
+  return found == owners_.end() ? nullptr : &found->second;
+}
+
+const Catalog::Copy* Catalog::find(const CopyKey& key) const {
+  const Owner* owner = find(key.owner);
+  if (owner == nullptr) return nullptr;
+  const auto found = owner->copies.find(key.copy);
+  return found == owner->copies.end() ? nullptr : &found->second;
+}
+
+std::optional<CopyKey> Catalog::next_after(const CopyKey& key) const {
+  if (copy_count() == 0) return std::nullopt;
+  for (auto owner = owners_.lower_bound(key.owner); owner != owners_.end(); ++owner) {
+    const auto& copies = owner->second.copies;
+    const auto next = owner->first == key.owner ? copies.upper_bound(key.copy) : copies.begin();
+    if (next != copies.end()) return CopyKey{owner->first, next->first};
+  }
+  const auto first = std::ranges::find_if(owners_, [](auto& owner) { return !owner.second.copies.empty(); });
+  return CopyKey{first->first, first->second.copies.begin()->first};
+}
+
+bool Catalog::put_owner(const layout::OwnerRecord& record) {
+  const Owner* known = find(record.id);
+  // The last slot is kept for replacing a record.
+  if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
+  const uint32_t slot = pop(free_owner_slots_);
+  layout::write_record(view_.front().owners[slot], record, layout::check_of(record));
+  Owner& owner = owners_[record.id];
+  erase_record(owner);
+  if (record.boot > owner.record.boot) remove_copies(owner);
+  owner.record = record;
+  owner.slot = slot;
+  return true;
+}
+
+void Catalog::remove_owner(const CallerId& id) {
+  auto node = owners_.extract(id);
+  if (!node) return;
+  remove_copies(node.mapped());
+  erase_record(node.mapped());
+}
+
+void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
+  Owner& owner = owners_.at(key.owner);
+  Copy& copy = owner.copies[key.copy] = {.slot = pop(free_copy_slots_), .ticket = ticket};
+  attach(key, copy, std::move(body));
+}
+
+void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body) {
+  attach(key, owners_.at(key.owner).copies.at(key.copy), std::move(body));
+}
+
+void Catalog::remove_copy(const CopyKey& key) {
+  const Copy* copy = find(key);
+  if (copy == nullptr) return;
+  erase_record(*copy);
+  owners_.at(key.owner).copies.erase(key.copy);
+}
+
+// The record lets go of the old body before the pool can hand that out again.
+void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body) {
+  const layout::CopyRecord record{
+      .owner = key.owner, .boot = owners_.at(key.owner).record.boot, .copy = key.copy, .ticket = copy.ticket};
+  layout::write_record(view_.copy(copy.slot), record,
+                       layout::check_of(record, body ? body->slot() : layout::kNoBody));
+  if (copy.body) --copy.body->copies;
+  if (body) ++body->copies;
+  copy.body = std::move(body);
+}
+
+void Catalog::erase_record(const Copy& copy) {
+  layout::store_in_order(view_.copy(copy.slot).check, 0);
+  free_copy_slots_.push_back(copy.slot);
+  if (copy.body) --copy.body->copies;
+}
+
+void Catalog::erase_record(Owner& owner) {
+  if (!owner.slot) return;
+  layout::store_in_order(view_.front().owners[*owner.slot].check, 0);
+  free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
+}
+
+void Catalog::remove_copies(Owner& owner) {
+  for (const auto& [id, copy] : owner.copies) erase_record(copy);
+  owner.copies.clear();
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,68 @@
+// Which hosts own which copies, and which body each copy has. Every change is in the medium when its call
+// returns. Not safe for several threads: the store locks it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "donor/store/body.h"
+
+namespace farfence::donor {
+
+struct CopyKey {
+  CallerId owner{};
+  wire::CopyId copy = 0;
+
+  auto operator<=>(const CopyKey&) const = default;
+};
+
+class Catalog {
+ public:
+  struct Copy {
+    uint32_t slot = 0;
+    uint64_t ticket = 0;
+    std::shared_ptr<Body> body;  // Null until the first write.
+  };
+
+  struct Owner {
+    layout::OwnerRecord record;    // Incarnation zero: known only from its copies, and not joined.
+    std::optional<uint32_t> slot;  // Of the record.
+    absl::btree_map<wire::CopyId, Copy> copies;
+  };
+
+  // Keeps the intact records, and erases the rest.
+  Catalog(const Medium& medium, BodyPool& pool);
+
+  [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
+  [[nodiscard]] const Owner* find(const CallerId& id) const;
+  [[nodiscard]] const Copy* find(const CopyKey& key) const;
+  [[nodiscard]] uint32_t copy_count() const { return view_.slots() - free_copy_slots_.size(); }
+  // The first copy after `key`, going round.
+  [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
+
+  // A rise in `boot` removes the owner's copies. False if the table of owners is full.
+  [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
+  void remove_owner(const CallerId& id);
+
+  // The owner is known, the copy is not, and there are fewer copies than the capacity.
+  void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
+  void set_body(const CopyKey& key, std::shared_ptr<Body> body);
+  void remove_copy(const CopyKey& key);
+
+ private:
+  void load_owners();
+  void load_copies(BodyPool& pool);
+  bool adopt(uint32_t slot);
+  void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
+  void erase_record(const Copy& copy);
+  void erase_record(Owner& owner);
+  void remove_copies(Owner& owner);
+
+  layout::View view_;
+  std::map<CallerId, Owner> owners_;
+  std::vector<uint32_t> free_owner_slots_;
+  std::vector<uint32_t> free_copy_slots_;
+};
+
+}  // namespace farfence::donor

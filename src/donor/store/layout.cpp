@@ -1,0 +1,27 @@
+#include "donor/store/layout.h"
+
+#include <xxhash.h>
+
+namespace farfence::donor::layout {
+
+static_assert(sizeof(OwnerRecord) == 128 && sizeof(CopyRecord) == 64 && sizeof(PageLabel) == 32);
+static_assert(sizeof(Body) % kPageBytes == 0 && sizeof(Group) % kPageBytes == 0);
+
+namespace {
+
+template <typename Record>
+uint64_t hash_fields(const Record& record, uint64_t seed) {
+  return XXH3_64bits_withSeed(&record, offsetof(Record, check), seed) | uint64_t{1} << 63;
+}
+
+}  // namespace
+
+uint64_t check_of(const Header& header) { return hash_fields(header, 0); }
+
+uint64_t check_of(const OwnerRecord& record) { return hash_fields(record, 0); }
+
+uint64_t check_of(const CopyRecord& record, uint32_t body) {
+  return (hash_fields(record, body) & ~uint64_t{UINT32_MAX}) | body;
+}
+
+}  // namespace farfence::donor::layout

@@ -1,0 +1,278 @@
+#include "donor/store/store.h"
+
+#include "crypto/page_seal.h"
+
+namespace farfence::donor {
+
+using wire::PageItem;
+using wire::SealedPage;
+using wire::Status;
+
+namespace {
+
+Result<> back_tables(Medium& medium) {
+  const layout::View view(medium);
+  bool backed = medium.back(layout::bytes_of(view.front()));
+  for (layout::Group& group : view.groups()) backed = backed && medium.back(layout::bytes_of(group.copies));
+  if (!backed) return fail("its file system has no room for the store's tables");
+  return {};
+}
+
+Status check_page(const PageItem& item, const SealedPage& page) {
+  if (item.offset >= kExtentPages || item.version == 0) return Status::malformed;
+  return page_checksum(page, item.version) == page.checksum ? Status::ok : Status::bad_checksum;
+}
+
+// How many of the leading items are sound, consecutive pages of one copy.
+size_t leading_run(std::span<const PageItem> items) {
+  size_t length = 0;
+  while (length < items.size() && items[length].status == Status::ok && items[length].copy == items[0].copy &&
+         items[length].offset == items[0].offset + length) {
+    ++length;
+  }
+  return length;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& options) {
+  FARFENCE_CHECK(medium.bytes().size() >= layout::bytes_for(options.capacity_extents));
+  FARFENCE_TRY(back_tables(medium));
+  layout::Header& header = layout::View(medium).front().header;
+  if (header.magic != layout::kMagic || header.check != layout::check_of(header)) {
+    medium.release(medium.bytes());
+    FARFENCE_TRY(back_tables(medium));
+    const layout::Header fresh{
+        .magic = layout::kMagic, .format_version = layout::kFormatVersion, .identity = options.identity};
+    layout::write_record(header, fresh, layout::check_of(fresh));
+  }
+  if (header.format_version != layout::kFormatVersion) {
+    return fail(
+        "it has format version {} and this program reads version {}; drain the donor with the program that "
+        "wrote it, then remove the file",
+        header.format_version, layout::kFormatVersion);
+  }
+  return std::unique_ptr<Store>(new Store(medium, options));
+}
+
+Store::Store(Medium& medium, const Options& options)
+    : medium_(medium),
+      header_(layout::View(medium).front().header),
+      identity_(header_.identity),
+      configured_capacity_(options.capacity_extents),
+      capacity_(options.capacity_extents),
+      draining_(header_.draining == layout::kDraining),
+      pool_(medium, options.first_generation),
+      catalog_(medium, pool_) {
+  renew_claim();
+}
+
+uint32_t Store::committed_extents() const {
+  const std::shared_lock lock(catalog_mutex_);
+  return catalog_.copy_count();
+}
+
+void Store::set_draining(bool draining) {
+  const std::lock_guard lock(granting_);
+  layout::store_in_order(header_.draining, draining ? layout::kDraining : 0);
+  draining_ = draining;
+}
+
+Status Store::join(const CallerId& owner, const Name& name, uint64_t boot, uint64_t incarnation) {
+  if (joined(owner, incarnation)) return Status::ok;
+  const std::lock_guard lock(catalog_mutex_);
+  if (const auto* known = catalog_.find(owner)) {
+    if (incarnation < known->record.incarnation || boot < known->record.boot) return Status::not_joined;
+  }
+  const layout::OwnerRecord record{.id = owner, .name = name, .boot = boot, .incarnation = incarnation};
+  return catalog_.put_owner(record) ? Status::ok : Status::no_room;
+}
+
+bool Store::joined(const CallerId& owner, uint64_t incarnation) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* known = catalog_.find(owner);
+  return known != nullptr && known->slot && known->record.incarnation == incarnation;
+}
+
+std::vector<OwnerSummary> Store::owners() const {
+  const std::shared_lock lock(catalog_mutex_);
+  std::vector<OwnerSummary> summaries;
+  for (const auto& [id, owner] : catalog_.owners()) {
+    summaries.push_back({id, owner.record.name, static_cast<uint32_t>(owner.copies.size())});
+  }
+  return summaries;
+}
+
+void Store::forget(const CallerId& owner) {
+  const std::lock_guard lock(catalog_mutex_);
+  catalog_.remove_owner(owner);
+  pool_.note_loss();
+}
+
+// Returns how many extents the medium has room for, up to `extents`.
+uint32_t Store::claim(uint32_t extents) {
+  const layout::View view(medium_);
+  const uint64_t tables = sizeof(layout::Front) + view.slots() * sizeof(layout::CopyRecord);
+  const uint64_t room = medium_.claim(tables + extents * sizeof(layout::Body));
+  return (std::max(room, tables) - tables) / sizeof(layout::Body);
+}
+
+void Store::renew_claim() {
+  const std::lock_guard lock(granting_);
+  const uint32_t committed = committed_extents();
+  // Stepping through a claim for one more finds out when a medium that was full has room again.
+  if (capacity_ < configured_capacity_ && claim(committed + 1) > committed) capacity_ = configured_capacity_;
+  claim(committed);
+}
+
+void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
+  const std::lock_guard lock(granting_);
+  const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
+  const uint64_t allowed = draining_ ? 0 : configured_capacity_ * ceiling / wire::kFullCeiling;
+  const uint32_t committed = committed_extents();
+  const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + items.size());
+  const uint32_t room = claim(wanted);
+  if (room < wanted) capacity_ = std::min(std::max(room, committed), configured_capacity_);
+  for (wire::GrantItem& item : items) {
+    item.status = grant_one(owner, grant.ticket, item, std::min<uint64_t>(allowed, room));
+  }
+}
+
+Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {
+  if (item.copy == 0) return Status::malformed;
+  const CopyKey key{owner, item.copy};
+  const CopyKey original_key{owner, item.clone_of};
+  while (true) {
+    const std::shared_ptr<Body> body = item.clone_of == 0 ? nullptr : binding_of(original_key).body;
+    const auto no_writers = body ? std::unique_lock(body->writers) : std::unique_lock<std::shared_mutex>();
+    const std::lock_guard lock(catalog_mutex_);
+    if (catalog_.find(owner) == nullptr) return Status::not_joined;
+    if (catalog_.find(key) != nullptr) return Status::ok;
+    if (item.clone_of != 0) {
+      const auto* original = catalog_.find(original_key);
+      if (original == nullptr) return Status::no_such_copy;
+      if (original->body != body) continue;
+    }
+    if (catalog_.copy_count() >= limit) return Status::no_room;
+    catalog_.add_copy(key, ticket, body);
+    return Status::ok;
+  }
+}
+
+void Store::free(const CopyKey& key) {
+  const std::lock_guard lock(catalog_mutex_);
+  catalog_.remove_copy(key);
+}
+
+uint32_t Store::count_copies(const CallerId& owner) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* known = catalog_.find(owner);
+  return known == nullptr ? 0 : known->copies.size();
+}
+
+std::vector<wire::CopyId> Store::list(const CallerId& owner, wire::CopyId after, size_t limit) const {
+  const std::shared_lock lock(catalog_mutex_);
+  std::vector<wire::CopyId> ids;
+  if (const auto* known = catalog_.find(owner)) {
+    for (auto it = known->copies.upper_bound(after); it != known->copies.end() && ids.size() < limit; ++it) {
+      ids.push_back(it->first);
+    }
+  }
+  return ids;
+}
+
+// The catalog stays locked throughout: once this copy has left a shared body, a clone may write there.
+void Store::read(const CallerId& owner, uint64_t ticket, PageItem& item, SealedPage& page) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* copy = catalog_.find({owner, item.copy});
+  if (item.offset >= kExtentPages) {
+    item.status = Status::malformed;
+  } else if (copy == nullptr || (ticket != 0 && ticket != copy->ticket)) {
+    item.status = Status::no_such_copy;
+  } else if (const auto held = copy->body ? copy->body->read(item.offset, page) : 0;
+             held == 0 || held < item.version) {
+    item.status = Status::no_such_page;
+  } else {
+    item.status = Status::ok;
+    item.version = held;
+  }
+}
+
+void Store::write(const CallerId& owner, std::span<PageItem> items, std::span<const SealedPage> pages) {
+  for (size_t i = 0; i < items.size(); ++i) items[i].status = check_page(items[i], pages[i]);
+  for (size_t first = 0; first < items.size();) {
+    const auto run = items.subspan(first, leading_run(items.subspan(first)));
+    if (!run.empty()) {
+      const Status status = write_run({owner, run[0].copy}, run, pages.subspan(first));
+      for (PageItem& item : run) item.status = status;
+    }
+    first += std::max<size_t>(run.size(), 1);
+  }
+}
+
+Store::Binding Store::binding_of(const CopyKey& key) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* copy = catalog_.find(key);
+  if (copy == nullptr) return {};
+  return {.exists = true, .shared = copy->body && copy->body->copies > 1, .body = copy->body};
+}
+
+Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
+                        std::span<const SealedPage> pages) {
+  while (true) {
+    const Binding binding = binding_of(key);
+    if (!binding.exists) return Status::no_such_copy;
+    if (!binding.body || binding.shared) {
+      if (!give_own_body(key, binding.body)) return Status::no_room;
+      continue;
+    }
+    const std::shared_lock no_cloning(binding.body->writers);
+    if (const Binding now = binding_of(key); now.body != binding.body || now.shared) continue;
+    if (!binding.body->back(items[0].offset, items.size())) return Status::no_room;
+    for (size_t i = 0; i < items.size(); ++i)
+      binding.body->write(items[i].offset, items[i].version, pages[i]);
+    return Status::ok;
+  }
+}
+
+// Does nothing if another thread came first. False if the medium is full.
+bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
+  std::unique_lock<std::shared_mutex> no_writers;
+  if (old_body) {
+    no_writers = std::unique_lock(old_body->writers);
+    if (const Binding now = binding_of(key); now.body != old_body || !now.shared) return true;
+  }
+  const auto body = pool_.allocate();
+  if (!body || (old_body && !body->fill_from(*old_body))) return false;
+  const std::lock_guard lock(catalog_mutex_);
+  if (const auto* copy = catalog_.find(key); copy != nullptr && copy->body == old_body) {
+    catalog_.set_body(key, body);
+  }
+  return true;
+}
+
+std::optional<PageSet> Store::lacking(const CopyKey& key,
+                                      std::span<const wire::Version, kExtentPages> wanted) const {
+  while (true) {
+    const Binding binding = binding_of(key);
+    if (!binding.exists) return std::nullopt;
+    PageSet lacking;
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+      if (wanted[offset] != 0)
+        lacking[offset] = !binding.body || binding.body->version(offset) < wanted[offset];
+    }
+    if (binding_of(key).body == binding.body) return lacking;
+  }
+}
+
+void Store::scrub_next() {
+  {
+    const std::shared_lock lock(catalog_mutex_);
+    scrubbed_ = catalog_.next_after(scrubbed_).value_or(CopyKey{});
+  }
+  if (const auto body = binding_of(scrubbed_).body) {
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) body->verify(offset);
+  }
+}
+
+}  // namespace farfence::donor

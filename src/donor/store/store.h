@@ -1,0 +1,99 @@
+// A donor's copies and their pages. A process killed at any instruction leaves a store that opens, with
+// every page that a finished call had stored, unless a later version was being written over it.
+//
+// Safe for any thread. A read waits only for a change to the catalog, or for one page to be copied.
+#pragma once
+
+#include <bitset>
+
+#include "base/result.h"
+#include "donor/store/catalog.h"
+
+namespace farfence::donor {
+
+using PageSet = std::bitset<kExtentPages>;
+
+struct OwnerSummary {
+  CallerId id{};
+  Name name;
+  uint32_t copies = 0;
+};
+
+class Store {
+ public:
+  struct Options {
+    uint32_t capacity_extents = 0;
+    uint64_t identity = 0;          // Random. Used if the medium holds no usable store.
+    uint64_t first_generation = 0;  // Random.
+  };
+
+  // The medium has at least layout::bytes_for(capacity_extents) bytes, and outlives the store.
+  static Result<std::unique_ptr<Store>> open(Medium& medium, const Options& options);
+
+  [[nodiscard]] uint64_t identity() const { return identity_; }
+  [[nodiscard]] uint64_t generation() const { return pool_.generation(); }
+  [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
+  // Less than was configured while the medium has no room for more.
+  [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
+  [[nodiscard]] uint32_t committed_extents() const;
+  [[nodiscard]] bool draining() const { return draining_; }
+  void set_draining(bool draining);
+
+  wire::Status join(const CallerId& owner, const Name& name, uint64_t boot, uint64_t incarnation);
+  [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
+  [[nodiscard]] std::vector<OwnerSummary> owners() const;
+  void forget(const CallerId& owner);
+
+  // Sets each item's status.
+  void grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items);
+  void free(const CopyKey& key);
+  [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
+  [[nodiscard]] std::vector<wire::CopyId> list(const CallerId& owner, wire::CopyId after, size_t limit) const;
+
+  // Sets the item's status, and its version if that is ok. A ticket of zero stands for the owner itself.
+  void read(const CallerId& owner, uint64_t ticket, wire::PageItem& item, wire::SealedPage& page) const;
+  // Sets each item's status. There is a page for each item.
+  void write(const CallerId& owner, std::span<wire::PageItem> items, std::span<const wire::SealedPage> pages);
+  // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
+  [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
+                                               std::span<const wire::Version, kExtentPages> wanted) const;
+
+  // Upkeep, for one thread. Each takes about as long as it does to read one copy.
+  void scrub_next();
+  bool reclaim_one() { return pool_.reclaim_one(); }
+  // Brings the claim on the medium in line with what is committed.
+  void renew_claim();
+
+ private:
+  // A copy's body at one moment.
+  struct Binding {
+    bool exists = false;
+    bool shared = false;
+    std::shared_ptr<Body> body;
+  };
+
+  Store(Medium& medium, const Options& options);
+
+  uint32_t claim(uint32_t extents);
+  wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
+  [[nodiscard]] Binding binding_of(const CopyKey& key) const;
+  wire::Status write_run(const CopyKey& key, std::span<const wire::PageItem> items,
+                         std::span<const wire::SealedPage> pages);
+  bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
+
+  Medium& medium_;
+  layout::Header& header_;
+  const uint64_t identity_;
+  const uint32_t configured_capacity_;
+  std::atomic<uint32_t> capacity_;
+  std::atomic<bool> draining_;
+  BodyPool pool_;
+
+  // Lock order: granting_, Body::writers, catalog_mutex_, a page's lock.
+  std::mutex granting_;
+  mutable std::shared_mutex catalog_mutex_;
+  Catalog catalog_;
+  CopyKey scrubbed_;
+};
+
+}  // namespace farfence::donor

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+#include "wire/transport.h"
+
+namespace farfence::donor {
+
+// Spaces out messages to a rate in bytes a second.
+class Pacer {
+ public:
+  [[nodiscard]] Instant ready_at() const { return ready_at_; }
+
+  void spend(size_t bytes, double rate, Instant now) {
+    const std::chrono::duration<double> takes(static_cast<double>(bytes) / std::max(rate, kLeastRate));
+    ready_at_ = std::max(ready_at_, now - kCatchUp) + std::chrono::duration_cast<Duration>(takes);
+  }
+
+ private:
+  static constexpr double kLeastRate = 1 << 20;
+  static constexpr Duration kCatchUp = 100us;  // Makes up for a late wake-up, and bounds a burst.
+
+  Instant ready_at_{};
+};
+
+// How fast, and how patiently, to pull from one other donor.
+class SyncSourceLink {
+ public:
+  // kNever while the window is full.
+  [[nodiscard]] Instant ready_at() const { return in_flight_ < window() ? pacer_.ready_at() : kNever; }
+
+  [[nodiscard]] Duration timeout() const {
+    return heard_ ? std::max(round_trip_ + 4 * deviation_, kLeastTimeout) : kFirstTimeout;
+  }
+
+  // Shared by all syncs, so that only the first of them spends the whole patience on a dead donor.
+  [[nodiscard]] bool silent(Instant now) const {
+    return unanswered_since_ != kNever && now - unanswered_since_ >= std::max(kPatience, 4 * timeout());
+  }
+
+  void on_send(size_t reply_bytes, Instant now) {
+    ++in_flight_;
+    unanswered_since_ = std::min(unanswered_since_, now);
+    if (heard_) pacer_.spend(reply_bytes, credit_, now);
+  }
+
+  // The request was answered, timed out or was abandoned.
+  void on_settled() { --in_flight_; }
+
+  void on_reply(Duration round_trip, double credit) {
+    if (!heard_) round_trip_ = least_round_trip_ = round_trip;
+    deviation_ += (std::chrono::abs(round_trip - round_trip_) - deviation_) / 4;
+    round_trip_ += (round_trip - round_trip_) / 8;
+    least_round_trip_ = std::min(least_round_trip_, round_trip);
+    credit_ = credit;
+    unanswered_since_ = kNever;
+    heard_ = true;
+  }
+
+ private:
+  static constexpr Duration kFirstTimeout = 30ms;
+  static constexpr Duration kLeastTimeout = 10ms;  // A busy machine keeps a thread waiting for about this.
+  static constexpr Duration kPatience = 250ms;
+
+  // Twice what the credit moves in a round trip without queues.
+  [[nodiscard]] uint32_t window() const {
+    if (!heard_) return 2;
+    const double messages = 2 * credit_ * to_seconds(least_round_trip_) / kMaxMessageBytes;
+    return static_cast<uint32_t>(std::clamp(messages, 4.0, 64.0));
+  }
+
+  Pacer pacer_;
+  bool heard_ = false;
+  uint32_t in_flight_ = 0;
+  double credit_ = 0;
+  Duration round_trip_{};
+  Duration least_round_trip_{};
+  Duration deviation_{};
+  Instant unanswered_since_ = kNever;
+};
+
+}  // namespace farfence::donor

@@ -1,0 +1,257 @@
+#include "donor/syncer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace farfence::donor {
+
+using wire::PageItem;
+using wire::Status;
+
+namespace {
+
+constexpr size_t kMaxActive = 8;  // Urgent syncs may take as many places again.
+// Beyond these a sync is not queued, or its outcome not kept. Either way the host's next asking starts it.
+constexpr size_t kMaxJobs = 4096;
+constexpr size_t kMaxOutcomes = 4096;
+constexpr size_t kMaxLinks = 4096;
+constexpr Duration kLongestRoundTrip = 2s;  // A later reply tells of a pause, not of the link.
+
+uint64_t nanoseconds_of(Instant instant) { return Duration(instant.time_since_epoch()).count(); }
+
+bool is_denial(Status status) { return status == Status::no_such_page || status == Status::no_such_copy; }
+
+std::deque<uint16_t> offsets_in(const PageSet& pages) {
+  std::deque<uint16_t> offsets;
+  for (size_t offset = 0, left = pages.count(); left > 0; ++offset) {
+    if (!pages[offset]) continue;
+    offsets.push_back(offset);
+    --left;
+  }
+  return offsets;
+}
+
+bool has_source(const wire::Sync& sync) {
+  return std::ranges::any_of(sync.sources, [](const auto& source) { return source.copy != 0; });
+}
+
+}  // namespace
+
+void Syncer::Outcome::send(const net::ReturnPath& path, Responder& responder) const {
+  responder.reply(path, std::as_bytes(std::span(&header, 1)),
+                  std::as_bytes(std::span(&result, header.status == Status::ok ? 1 : 0)));
+}
+
+// The generation is read before the copy is looked at, so the result is at least as new as its stamp.
+Syncer::Outcome Syncer::outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
+                                   const PageSet& denied) const {
+  Outcome outcome = working(id);
+  const auto lacking = store_.lacking(key, sync.wanted);
+  outcome.header.status = lacking ? Status::ok : Status::no_such_copy;
+  if (!lacking) return outcome;
+  for (const uint16_t offset : offsets_in(*lacking)) {
+    outcome.result.lacking[offset / 64] |= uint64_t{1} << offset % 64;
+  }
+  outcome.result.conclusive = (*lacking & ~denied).none() ? 1 : 0;
+  return outcome;
+}
+
+Syncer::Outcome Syncer::working(uint64_t id) const {
+  return {{.kind = wire::Kind::sync,
+           .status = Status::working,
+           .credit_kib_per_s = to_kib(inbound_.share(Flow::paging)),
+           .id = id,
+           .stamp = store_.generation()}};
+}
+
+bool Syncer::on_request(const net::Request& request, uint64_t id, const wire::Sync& sync,
+                        Responder& responder) {
+  const CopyKey key{request.caller, sync.copy};
+  std::unique_lock lock(mutex_);
+  if (const auto job = jobs_.find(key); job != jobs_.end() && job->second->id == id) {
+    job->second->path = request.path;
+    working(id).send(request.path, responder);
+    return false;
+  }
+  if (const auto known = outcomes_.find(key); known != outcomes_.end() && known->second.header.id == id) {
+    known->second.send(request.path, responder);
+    return false;
+  }
+  drop_job(key);
+  lock.unlock();
+
+  // Conclusive here means that nothing is lacking, or that there is nobody to ask.
+  const Outcome audit = outcome_of(key, id, sync, has_source(sync) ? PageSet() : PageSet().set());
+  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
+    audit.send(request.path, responder);
+    return false;
+  }
+  working(id).send(request.path, responder);
+
+  lock.lock();
+  drop_job(key);
+  if (jobs_.size() >= kMaxJobs * (sync.urgent != 0 ? 2 : 1)) return false;
+  // Not make_shared: the queue's weak pointer would keep a dropped job's memory.
+  const std::shared_ptr<Job> job(new Job{.key = key, .id = id, .path = request.path, .sync = sync});
+  jobs_[key] = job;
+  queued_[sync.urgent != 0 ? 0 : 1].push_back(job);
+  return true;
+}
+
+void Syncer::drop_job(const CopyKey& key) {
+  const auto node = jobs_.extract(key);
+  if (!node) return;
+  std::erase(active_, node.mapped());
+  node.mapped()->dropped = true;
+}
+
+void Syncer::remember(const CopyKey& key, const Outcome& outcome) {
+  if (outcomes_.insert_or_assign(key, outcome).second) outcome_order_.push_back(key);
+  if (outcome_order_.size() > kMaxOutcomes) {
+    outcomes_.erase(outcome_order_.front());
+    outcome_order_.pop_front();
+  }
+}
+
+size_t Syncer::pending() const {
+  const std::lock_guard lock(mutex_);
+  return jobs_.size();
+}
+
+Instant Syncer::tick(Instant now, Sender& sender, Responder& responder) {
+  const std::lock_guard lock(mutex_);
+  expire_pulls(now);
+  advance_jobs(responder);
+  Instant due = send_pulls(now, sender);
+  for (const auto& [id, pull] : pulls_) due = std::min(due, pull.deadline);
+  if (links_.size() > kMaxLinks && pulls_.empty()) links_.clear();
+  return due;
+}
+
+void Syncer::expire_pulls(Instant now) {
+  std::erase_if(pulls_, [&](const auto& entry) {
+    const Pull& pull = entry.second;
+    if (pull.deadline > now) return false;
+    Job& job = *pull.job;
+    settle(pull);
+    job.unasked.insert(job.unasked.end(), pull.offsets.begin(), pull.offsets.end());
+    // Everyone who waits for a silent source moves on, not only the sync that held its window.
+    if (links_[job.source.address].silent(now)) {
+      for (const auto& other : active_) {
+        if (other->source.address == job.source.address) other->unasked.clear();
+      }
+    }
+    return true;
+  });
+}
+
+void Syncer::settle(const Pull& pull) {
+  --pull.job->in_flight;
+  links_[pull.job->source.address].on_settled();
+}
+
+// Reports the jobs that are over, and starts queued ones in their places.
+void Syncer::advance_jobs(Responder& responder) {
+  const auto finish_if_over = [&](const std::shared_ptr<Job>& job) {
+    if (job->in_flight > 0 || !job->unasked.empty() || choose_source(*job)) return false;
+    const Outcome outcome = outcome_of(job->key, job->id, job->sync, job->denied_by_all);
+    outcome.send(job->path, responder);
+    remember(job->key, outcome);
+    jobs_.erase(job->key);
+    return true;
+  };
+  std::erase_if(active_, finish_if_over);
+  for (const bool urgent : {true, false}) {
+    auto& queue = queued_[urgent ? 0 : 1];
+    for (; !queue.empty() && active_.size() < kMaxActive * (urgent ? 2 : 1); queue.pop_front()) {
+      const auto job = queue.front().lock();
+      if (job && !job->dropped && !finish_if_over(job)) active_.push_back(job);
+    }
+  }
+  std::ranges::stable_partition(active_, [](const auto& job) { return job->sync.urgent != 0; });
+}
+
+// False if nothing is lacking or no source is left.
+bool Syncer::choose_source(Job& job) {
+  if (job.source.copy != 0) job.denied_by_all &= std::exchange(job.denied, {});
+  for (job.source = {}; job.source.copy == 0; job.source = job.sync.sources[job.sources_tried++]) {
+    if (job.sources_tried == wire::kMaxSources) return false;
+  }
+  const PageSet lacking = store_.lacking(job.key, job.sync.wanted).value_or(PageSet());
+  job.unasked = offsets_in(lacking);
+  if (lacking.none()) job.denied_by_all.reset();  // The sources left were not asked.
+  return lacking.any();
+}
+
+Instant Syncer::send_pulls(Instant now, Sender& sender) {
+  Instant due = kNever;
+  for (const auto& job : active_) {
+    while (!job->unasked.empty()) {
+      const Instant ready = std::max(receive_pacer_.ready_at(), links_[job->source.address].ready_at());
+      if (ready > now) {
+        due = std::min(due, ready);
+        break;
+      }
+      send_pull(job, now, sender);
+    }
+  }
+  return due;
+}
+
+void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender) {
+  SyncSourceLink& link = links_[job->source.address];
+  const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), wire::kMaxPagesPerMessage));
+  last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
+  const Pull& pull = pulls_[last_pull_id_] = {
+      job, {job->unasked.begin(), job->unasked.begin() + count}, now + link.timeout()};
+  job->unasked.erase(job->unasked.begin(), job->unasked.begin() + count);
+  ++job->in_flight;
+
+  writer_.clear().put(wire::Header{.kind = wire::Kind::read, .count = count, .id = last_pull_id_});
+  writer_.put(wire::Read{.owner = job->key.owner, .ticket = job->sync.ticket});
+  for (const uint16_t offset : pull.offsets) {
+    writer_.put(PageItem{.copy = job->source.copy, .version = job->sync.wanted[offset], .offset = offset});
+  }
+  sender.send(job->source.address, Traffic::bulk, writer_.bytes(), {});
+
+  const size_t bytes = count * sizeof(wire::SealedPage);
+  link.on_send(bytes, now);
+  receive_pacer_.spend(bytes, inbound_.spend({}, Flow::repair, bytes, now), now);
+}
+
+void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto link = links_.find(from);
+  if (link == links_.end() || header.id > last_pull_id_) return;
+  const Duration round_trip(nanoseconds_of(now) - std::min(header.id, nanoseconds_of(now)));
+  if (round_trip > kLongestRoundTrip) return;
+  link->second.on_reply(round_trip, header.credit_kib_per_s * 1024.0);
+
+  const auto found = pulls_.find(header.id);
+  if (found == pulls_.end() || found->second.job->source.address != from) return;
+  Pull pull = std::move(pulls_.extract(found).mapped());
+  settle(pull);
+  if (header.status == Status::ok && header.count == pull.offsets.size()) take_pages(pull, rest);
+}
+
+// A page that is neither stored nor denied is not asked for again, and makes the sync inconclusive.
+void Syncer::take_pages(Pull& pull, wire::Reader rest) {
+  Job& job = *pull.job;
+  const auto items = rest.take<PageItem>(pull.offsets.size());
+  const auto pages = rest.take<wire::SealedPage>(std::ranges::count(items, Status::ok, &PageItem::status));
+  std::vector<PageItem> writes;
+  for (size_t i = 0; i < items.size(); ++i) {
+    const uint16_t offset = pull.offsets[i];
+    if (items[i].offset != offset || items[i].copy != job.source.copy) return;
+    if (is_denial(items[i].status)) job.denied.set(offset);
+    if (items[i].status != Status::ok) continue;
+    if (items[i].version < job.sync.wanted[offset]) return;
+    writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});
+  }
+  if (job.dropped || writes.size() != pages.size()) return;
+  store_.write(job.key.owner, writes, pages);
+  pages_pulled_ += std::ranges::count(writes, Status::ok, &PageItem::status);
+  if (std::ranges::count(writes, Status::no_such_copy, &PageItem::status) > 0) job.unasked.clear();
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,89 @@
+// Carries out syncs: pulls the pages that a copy lacks from other donors, and reports to the host.
+//
+// Safe for any thread. Pulled pages go through Store::write, so a newer write by the host wins.
+#pragma once
+
+#include <deque>
+
+#include "donor/credit.h"
+#include "donor/responder.h"
+#include "donor/store/store.h"
+#include "donor/sync_source.h"
+#include "wire/codec.h"
+
+namespace farfence::donor {
+
+class Syncer {
+ public:
+  Syncer(Store& store, CreditPool& inbound) : store_(store), inbound_(inbound) {}
+
+  // Always answers. True if there is new work for `tick`.
+  bool on_request(const net::Request& request, uint64_t id, const wire::Sync& sync, Responder& responder);
+  // `rest` follows the header of a reply to a read.
+  void on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now);
+  // Returns when to call it again, short of a request or a reply.
+  Instant tick(Instant now, Sender& sender, Responder& responder);
+
+  [[nodiscard]] size_t pending() const;
+  [[nodiscard]] uint64_t pages_pulled() const { return pages_pulled_; }
+
+ private:
+  struct Job {
+    CopyKey key;
+    uint64_t id = 0;
+    net::ReturnPath path;
+    wire::Sync sync;
+    bool dropped = false;  // Replaced by a newer sync of the same copy.
+    size_t sources_tried = 0;
+    wire::SyncSource source;       // The one being tried.
+    std::deque<uint16_t> unasked;  // Offsets still to ask it for.
+    uint32_t in_flight = 0;
+    PageSet denied;                           // By it.
+    PageSet denied_by_all = PageSet().set();  // By all the sources before it.
+  };
+
+  struct Pull {
+    std::shared_ptr<Job> job;
+    std::vector<uint16_t> offsets;
+    Instant deadline;
+  };
+
+  struct Outcome {
+    wire::Header header;
+    wire::SyncResult result;
+
+    void send(const net::ReturnPath& path, Responder& responder) const;
+  };
+
+  [[nodiscard]] Outcome outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
+                                   const PageSet& denied) const;
+  [[nodiscard]] Outcome working(uint64_t id) const;
+  void drop_job(const CopyKey& key);
+  void remember(const CopyKey& key, const Outcome& outcome);
+
+  void expire_pulls(Instant now);
+  void advance_jobs(Responder& responder);
+  bool choose_source(Job& job);
+  Instant send_pulls(Instant now, Sender& sender);
+  void send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender);
+  void settle(const Pull& pull);
+  void take_pages(Pull& pull, wire::Reader rest);
+
+  Store& store_;
+  CreditPool& inbound_;
+  std::atomic<uint64_t> pages_pulled_ = 0;
+
+  mutable std::mutex mutex_;
+  std::map<CopyKey, std::shared_ptr<Job>> jobs_;          // Queued or active.
+  std::array<std::deque<std::weak_ptr<Job>>, 2> queued_;  // Urgent, then the rest.
+  std::vector<std::shared_ptr<Job>> active_;              // Urgent ones first.
+  std::map<uint64_t, Pull> pulls_;  // By id, which is the time of sending: a late reply still times the link.
+  uint64_t last_pull_id_ = 0;
+  std::map<Address, SyncSourceLink> links_;
+  Pacer receive_pacer_;
+  std::map<CopyKey, Outcome> outcomes_;
+  std::deque<CopyKey> outcome_order_;
+  wire::Writer writer_;
+};
+
+}  // namespace farfence::donor
