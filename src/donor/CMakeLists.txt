@@ -4,3 +4,7 @@ add_library(farfence_donor STATIC
 target_link_libraries(farfence_donor
   PUBLIC farfence_admin absl::btree
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})
+
+farfence_unit_test(donor_test
+  SOURCES credit_test.cpp donor_test.cpp store/store_test.cpp
+  LIBRARIES farfence_donor)

@@ -1,0 +1,301 @@
+#include "donor/store/store.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/time.h"
+#include "donor/store/memory_medium.h"
+#include "donor/store/tmpfs_medium.h"
+#include "donor/test_pages.h"
+
+namespace farfence::donor {
+namespace {
+
+using wire::CopyId;
+using wire::Status;
+using wire::Version;
+
+constexpr CallerId kHost{1};
+constexpr uint32_t kCapacity = 8;
+
+// A store with one host joined.
+struct Rig {
+  explicit Rig(Medium& on) : medium(on) {
+    restart();
+    store->join(kHost, Name::from("host"), 1, 1);
+  }
+
+  void restart() {
+    store.reset();
+    ++starts;
+    store = Store::open(medium, {kCapacity, starts, starts << 32}).value();
+  }
+
+  Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
+    wire::GrantItem item{.copy = copy, .clone_of = clone_of};
+    store->grant(kHost, {.ticket = 7, .ceiling_millionths = ceiling}, {&item, 1});
+    return item.status;
+  }
+
+  Status write(CopyId copy, uint16_t offset, Version version) const {
+    wire::PageItem item{.copy = copy, .version = version, .offset = offset};
+    const auto page = make_page(version);
+    store->write(kHost, {&item, 1}, {&page, 1});
+    return item.status;
+  }
+
+  [[nodiscard]] Version read(CopyId copy, uint16_t offset) const {
+    wire::PageItem item{.copy = copy, .offset = offset};
+    wire::SealedPage page;
+    store->read(kHost, 0, item, page);
+    EXPECT_TRUE(item.status != Status::ok || is_page(page, item.version));
+    return item.version;
+  }
+
+  Medium& medium;
+  uint64_t starts = 0;
+  std::unique_ptr<Store> store;
+};
+
+class StoreTest : public testing::Test {
+ protected:
+  MemoryMedium medium{kCapacity};
+  layout::View view{medium};
+  Rig rig{medium};
+};
+
+class TmpfsTest : public testing::Test {
+ protected:
+  ~TmpfsTest() override { std::filesystem::remove_all(directory); }
+
+  std::unique_ptr<TmpfsMedium> open(const std::string& name = "store") const {
+    std::filesystem::create_directory(directory);
+    return TmpfsMedium::open(directory / name, layout::bytes_for(kCapacity)).value();
+  }
+
+  std::filesystem::path directory = fmt::format("/dev/shm/farfence-store-test-{}", getpid());
+};
+
+TEST_F(StoreTest, KeepsTheNewestVersion) {
+  rig.grant(1);
+  EXPECT_EQ(rig.write(1, 3, 20), Status::ok);
+  EXPECT_EQ(rig.write(1, 3, 10), Status::ok);
+  EXPECT_EQ(rig.read(1, 3), 20);
+  EXPECT_EQ(rig.write(2, 3, 30), Status::no_such_copy);
+  EXPECT_EQ(rig.write(1, kExtentPages, 30), Status::malformed);
+}
+
+TEST_F(StoreTest, GrantsStopAtTheCeilingAndWhileDraining) {
+  for (CopyId copy = 1; copy <= 4; ++copy) EXPECT_EQ(rig.grant(copy, 0, 500'000), Status::ok);
+  EXPECT_EQ(rig.grant(5, 0, 500'000), Status::no_room);
+  EXPECT_EQ(rig.grant(4, 0, 0), Status::ok);
+  rig.store->set_draining(true);
+  rig.restart();
+  EXPECT_EQ(rig.grant(5), Status::no_room);
+  rig.store->set_draining(false);
+  for (CopyId copy = 5; copy <= kCapacity; ++copy) EXPECT_EQ(rig.grant(copy, 1, UINT32_MAX), Status::ok);
+  EXPECT_EQ(rig.grant(99, 0, UINT32_MAX), Status::no_room);
+}
+
+TEST_F(StoreTest, AFullMediumRefusesGrantsAndWritesUntilItHasRoom) {
+  medium.room = medium.backed().size() * kPageBytes + sizeof(layout::Body);
+  EXPECT_EQ(rig.grant(1), Status::ok);
+  EXPECT_EQ(rig.grant(2), Status::no_room);
+  EXPECT_EQ(rig.store->capacity_extents(), 1);
+  medium.room = 0;
+  EXPECT_EQ(rig.write(1, 0, 1), Status::no_room);
+  medium.room = UINT64_MAX;
+  rig.store->renew_claim();
+  EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
+  EXPECT_EQ(rig.write(1, 0, 1), Status::ok);
+}
+
+TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  rig.write(1, 1, 2);
+  const size_t backed = medium.backed().size();
+  EXPECT_EQ(rig.grant(2, 1), Status::ok);
+  EXPECT_EQ(rig.grant(3, 9), Status::no_such_copy);
+  EXPECT_EQ(medium.backed().size(), backed);
+  rig.restart();
+  rig.write(1, 0, 3);
+  rig.write(2, 1, 4);
+  EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(1, 1), rig.read(2, 0), rig.read(2, 1)),
+            std::tuple(3, 2, 1, 4));
+}
+
+TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
+  const size_t empty = medium.backed().size();
+  for (CopyId copy = 1; copy < 200; ++copy) {
+    ASSERT_EQ(rig.grant(copy), Status::ok);
+    ASSERT_EQ(rig.write(copy, copy, copy), Status::ok);
+    ASSERT_EQ(rig.read(copy, copy - 1), 0);
+    rig.store->free({kHost, copy});
+  }
+  EXPECT_TRUE(rig.store->reclaim_one());
+  EXPECT_EQ(medium.backed().size(), empty);
+}
+
+TEST_F(StoreTest, OlderIncarnationsStayOutAndARebootFreesCopies) {
+  rig.grant(1);
+  EXPECT_EQ(rig.store->join(kHost, {}, 1, 2), Status::ok);
+  rig.restart();
+  EXPECT_EQ(rig.store->join(kHost, {}, 1, 1), Status::not_joined);
+  EXPECT_TRUE(rig.store->joined(kHost, 2));
+  EXPECT_EQ(rig.store->committed_extents(), 1);
+  EXPECT_EQ(rig.store->join(kHost, {}, 3, 3), Status::ok);
+  EXPECT_EQ(rig.store->committed_extents(), 0);
+}
+
+TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
+  rig.grant(1);
+  for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 10);
+  view.body(0).pages[0][5] ^= std::byte{1};
+  view.body(0).labels[1].version = 0;
+  const uint64_t before = rig.store->generation();
+  view.body(0).labels[2].version = UINT64_MAX;
+  EXPECT_EQ(rig.write(1, 2, 11), Status::ok);
+  EXPECT_NE(rig.store->generation(), before);
+  const std::array<Version, kExtentPages> wanted{10, 10, 11};
+  EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(0b011));
+}
+
+TEST_F(StoreTest, TheScrubFindsDamageThatNobodyReads) {
+  for (CopyId copy = 1; copy <= 3; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 9, copy);
+  }
+  view.body(1).labels[9] = {};
+  view.body(2).pages[9][0] ^= std::byte{1};
+  for (int i = 0; i < 3; ++i) rig.store->scrub_next();
+  EXPECT_EQ(rig.store->damaged_pages(), 2);
+}
+
+TEST_F(StoreTest, AnUnusableHeaderStartsEmptyButAnotherFormatIsRefused) {
+  rig.grant(1);
+  layout::Header& header = view.front().header;
+  header.identity ^= 1 << 20;
+  rig.restart();
+  EXPECT_EQ(std::tuple(rig.store->identity(), rig.store->committed_extents()), std::tuple(2, 0));
+  header.format_version = 2;
+  header.check = layout::check_of(header);
+  EXPECT_NE(Store::open(medium, {kCapacity}).error().find("format version 2"), std::string::npos);
+}
+
+TEST_F(StoreTest, CopiesOutliveTheirOwnersRecord) {
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  view.front().owners[0].name = {};
+  rig.restart();
+  EXPECT_FALSE(rig.store->joined(kHost, 0));
+  EXPECT_EQ(rig.store->join(kHost, {}, 1, 1), Status::ok);
+  EXPECT_EQ(rig.read(1, 0), 5);
+}
+
+TEST(Store, RandomDamageLosesPagesButNeverChangesOne) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Dice dice(seed);
+    MemoryMedium medium(kCapacity);
+    Rig rig(medium);
+    for (CopyId copy = 1; copy <= kCapacity; ++copy) {
+      rig.grant(copy);
+      rig.write(copy, 0, copy);
+    }
+    for (std::byte* page : medium.backed()) {
+      if (dice.chance(0.2)) page[dice.below(512)] = static_cast<std::byte>(dice.next());
+    }
+    rig.restart();
+    for (CopyId copy = 1; copy <= kCapacity; ++copy) {
+      const Version version = rig.read(copy, 0);
+      ASSERT_TRUE(version == 0 || version == copy) << seed;
+    }
+  }
+}
+
+// Each clone must be a snapshot, and no write may be lost to a body that its copy was just leaving.
+TEST_F(StoreTest, WritesRacingWithClonesAreKept) {
+  rig.grant(1);
+  std::atomic<bool> stop = false;
+  std::vector<std::jthread> writers;
+  for (uint16_t offset = 0; offset < 3; ++offset) {
+    rig.write(1, offset, 1);
+    writers.emplace_back([&, offset] {
+      for (Version version = 2; !stop; ++version) {
+        EXPECT_EQ(rig.write(1, offset, version), Status::ok);
+        EXPECT_EQ(rig.read(1, offset), version);
+        std::this_thread::yield();
+      }
+    });
+  }
+  for (CopyId clone = 2; clone < 500; ++clone) {
+    const Version before = rig.read(1, 0);
+    EXPECT_EQ(rig.grant(clone, 1), Status::ok);
+    const Version snapshot = rig.read(clone, 0);
+    rig.write(clone, 1, UINT64_MAX);
+    EXPECT_GE(snapshot, before);
+    EXPECT_EQ(rig.read(clone, 0), snapshot);
+    rig.store->free({kHost, clone});
+  }
+  stop = true;
+}
+
+TEST_F(TmpfsTest, RefusesOtherFileSystemsAndASecondDonor) {
+  EXPECT_NE(TmpfsMedium::open("/proc/store", kPageBytes).error().find("not on tmpfs"), std::string::npos);
+  const auto first = open();
+  EXPECT_EQ(TmpfsMedium::open(directory / "store", kPageBytes).error(), "another donor is using it");
+}
+
+TEST_F(TmpfsTest, ATruncatedFileKeepsWhatIsLeft) {
+  {
+    const auto medium = open();
+    const Rig rig(*medium);
+    for (CopyId copy = 1; copy <= 2; ++copy) {
+      rig.grant(copy);
+      rig.write(copy, 0, copy);
+    }
+  }
+  std::filesystem::resize_file(directory / "store", sizeof(layout::Front) + sizeof(layout::Body) + 40'000);
+  const auto medium = open();
+  const Rig rig(*medium);
+  EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(2, 0)), std::tuple(1, 0));
+}
+
+// The child writes rising versions round the pages of a copy, and keeps moving that copy to a new body.
+TEST_F(TmpfsTest, AKillAtAnyMomentLosesOnlyThePageBeingOverwritten) {
+  constexpr Version kPages = 16;
+  const auto medium = open();
+  const auto progress = open("progress");
+  auto& finished = *reinterpret_cast<std::atomic<Version>*>(progress->bytes().data());
+  Dice dice(1);
+  for (int kill_count = 0; kill_count < 100; ++kill_count) {
+    const Version before = finished;
+    const pid_t child = fork();
+    if (child == 0) {
+      const Rig rig(*medium);
+      rig.grant(1);
+      for (Version version = finished + 1;; finished = version++) {
+        if (version % 50 == 0) rig.grant(2, 1);
+        if (rig.write(1, version % kPages, version) != Status::ok) _exit(1);
+        rig.store->free({kHost, 2});
+      }
+    }
+    while (finished < before + kPages) ASSERT_EQ(waitpid(child, nullptr, WNOHANG), 0);
+    std::this_thread::sleep_for(dice.below(300) * 1us);
+    kill(child, SIGKILL);
+    waitpid(child, nullptr, 0);
+
+    const Rig rig(*medium);
+    for (Version version = finished + 2 - kPages; version <= finished; ++version) {
+      ASSERT_EQ(rig.read(1, version % kPages), version);
+    }
+    static_cast<void>(rig.read(1, (finished + 1) % kPages));
+    ASSERT_EQ(rig.store->damaged_pages(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace farfence::donor
