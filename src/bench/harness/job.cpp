@@ -1,0 +1,86 @@
+#include "bench/harness/job.h"
+
+#include <sys/mman.h>
+
+#include <fstream>
+
+#include "base/geometry.h"
+#include "bench/harness/pace.h"
+#include "bench/must.h"
+
+namespace farfence::bench {
+namespace {
+
+constexpr int kChildMeterFd = 3;
+
+Fd new_meter_file() {
+  Fd file(must(memfd_create("meter", MFD_CLOEXEC), "make a meter"));
+  must(ftruncate(file.get(), sizeof(Meter)), "size a meter");
+  return file;
+}
+
+Command command_for(const Cluster& cluster, const JobSpec& spec) {
+  return cluster.run(spec.name, spec.reserve_bytes) + Command{sibling_program("farfence-bench"), "workload"} +
+         spec.workload.arguments() + Command{fmt::format("--meter-fd={}", kChildMeterFd)};
+}
+
+}  // namespace
+
+Job::Job(const Cluster& cluster, JobSpec spec)
+    : spec_(std::move(spec)),
+      meter_file_(new_meter_file()),
+      meter_(must(Mapping::shared(meter_file_.get(), sizeof(Meter)))),
+      process_(command_for(cluster, spec_), meter_file_.get(), kChildMeterFd) {}
+
+uint64_t Job::resident_bytes() const {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process_.pid())) >> mapped >> resident >> shared;
+  return (resident - shared) * kPageBytes;
+}
+
+bool Job::has_ended() {
+  const auto ending = process_.wait(0s);
+  if (meter().wrong_reads > 0) give_up("{} read a WRONG VALUE", spec_.name);
+  if (ending && !ending->empty()) give_up("{} {}", spec_.name, *ending);
+  return ending.has_value();
+}
+
+void Job::check() {
+  if (has_ended()) give_up("{} ended early", spec_.name);
+}
+
+void Job::await_end() {
+  await(spec_.name + " to end", [&] { return has_ended(); });
+}
+
+void Jobs::start(const std::vector<JobSpec>& specs) {
+  for (JobSpec spec : specs) {
+    spec.workload.seed = seed_ + jobs_.size();
+    jobs_.emplace_back(cluster_, spec);
+  }
+  await("the workloads to warm up", [&] {
+    check();
+    return std::ranges::all_of(jobs_, [](const Job& job) { return job.meter().warm.load(); });
+  });
+}
+
+void Jobs::run_for(Duration duration) {
+  const Instant end = clock_now() + duration;
+  for (Instant now = clock_now(); now < end; now = clock_now()) {
+    pause_for(std::min<Duration>(end - now, 100ms));
+    check();
+  }
+}
+
+void Jobs::check() {
+  for (Job& job : jobs_) job.check();
+}
+
+void Jobs::stop() {
+  for (const Job& job : jobs_) job.ask_to_stop();
+  for (Job& job : jobs_) job.await_end();
+}
+
+}  // namespace farfence::bench

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <list>
+
+#include "base/mapping.h"
+#include "bench/harness/cluster.h"
+#include "bench/meter.h"
+
+namespace farfence::bench {
+
+struct JobSpec {
+  std::string name;
+  WorkloadOptions workload;
+  uint64_t reserve_bytes = 0;
+};
+
+// One workload, in a process of its own under `farfence run`, and the meter that it writes.
+class Job {
+ public:
+  Job(const Cluster& cluster, JobSpec spec);
+
+  [[nodiscard]] const JobSpec& spec() const { return spec_; }
+  [[nodiscard]] const Meter& meter() const { return *meter_.as<Meter>(); }
+  // Anonymous memory, as the kernel counts it.
+  [[nodiscard]] uint64_t resident_bytes() const;
+
+  // Throws if the workload has read a wrong value, or has ended.
+  void check();
+  void ask_to_stop() const { process_.terminate(); }
+  // Throws unless the workload ends well.
+  void await_end();
+
+ private:
+  bool has_ended();
+
+  JobSpec spec_;
+  Fd meter_file_;
+  Mapping meter_;
+  Process process_;
+};
+
+// The jobs on one host.
+class Jobs {
+ public:
+  Jobs(const Cluster& cluster, uint64_t seed) : cluster_(cluster), seed_(seed) {}
+
+  // Gives each its own seed, and returns when all are in their steady state.
+  void start(const std::vector<JobSpec>& specs);
+  // Lets them run, and throws as soon as one fails.
+  void run_for(Duration duration);
+  void check();
+  void stop();
+
+  [[nodiscard]] const Cluster& cluster() const { return cluster_; }
+  [[nodiscard]] const std::list<Job>& all() const { return jobs_; }
+
+ private:
+  const Cluster& cluster_;
+  uint64_t seed_;
+  std::list<Job> jobs_;
+};
+
+}  // namespace farfence::bench

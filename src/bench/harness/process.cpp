@@ -1,0 +1,91 @@
+#include "bench/harness/process.h"
+
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "bench/must.h"
+#include "net/waiter.h"
+
+namespace farfence::bench {
+namespace {
+
+constexpr Duration kCommandPatience = 2min;
+
+std::string describe_ending(int status) {
+  if (WIFSIGNALED(status)) return fmt::format("was killed by SIG{}", sigabbrev_np(WTERMSIG(status)));
+  return status == 0 ? "" : fmt::format("exited with status {}", WEXITSTATUS(status));
+}
+
+}  // namespace
+
+Process::Process(const Command& command, int fd, int child_fd) {
+  std::vector<char*> argv;
+  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
+  argv.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, fd, child_fd);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  const int error = posix_spawnp(&pid_, argv[0], &actions, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) give_up("cannot start {}: {}", command[0], std::generic_category().message(error));
+  pidfd_ = Fd(must(syscall(SYS_pidfd_open, pid_, 0), "watch a child"));
+}
+
+Process::~Process() {
+  if (ending_) return;
+  kill(pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+void Process::terminate() const {
+  if (!ending_) kill(pid_, SIGTERM);
+}
+
+std::optional<std::string> Process::wait(Duration patience) {
+  const Instant deadline = clock_now() + patience;
+  while (!ending_) {
+    int status = 0;
+    if (must(waitpid(pid_, &status, WNOHANG), "wait for a child") == pid_) {
+      ending_ = describe_ending(status);
+    } else if (clock_now() < deadline) {
+      net::wait_readable({pidfd_.get()}, deadline);
+    } else {
+      break;
+    }
+  }
+  return ending_;
+}
+
+std::string output_of(const Command& command, bool any_status) {
+  const Fd file(must(memfd_create("output", MFD_CLOEXEC), "capture a command's output"));
+  const auto ending = Process(command, file.get(), STDOUT_FILENO).wait(kCommandPatience);
+  if (!ending || (!ending->empty() && !any_status)) {
+    give_up("`{}` {}", fmt::join(command, " "), ending.value_or("did not finish"));
+  }
+  std::string output(lseek(file.get(), 0, SEEK_END), '\0');
+  must(pread(file.get(), output.data(), output.size(), 0), "read a command's output");
+  return output;
+}
+
+Duration time_of(const Command& command) {
+  const Instant start = clock_now();
+  output_of(command);
+  return clock_now() - start;
+}
+
+std::string sibling_program(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+}  // namespace farfence::bench

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/time.h"
+
+namespace farfence::bench {
+
+using Command = std::vector<std::string>;
+
+inline Command operator+(Command first, const Command& rest) {
+  first.insert(first.end(), rest.begin(), rest.end());
+  return first;
+}
+
+// A child, killed with this object. It has its own process group, so Ctrl-C reaches only the benchmark.
+class Process {
+ public:
+  // The child has `fd` under the number `child_fd`.
+  Process(const Command& command, int fd, int child_fd);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process();
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  void terminate() const;
+  // How it ended ("exited with status 3"), which is empty for success. Nothing if it is still running.
+  std::optional<std::string> wait(Duration patience);
+
+ private:
+  pid_t pid_ = 0;
+  Fd pidfd_;
+  std::optional<std::string> ending_;
+};
+
+// Runs a command to its end, even through an interrupt, and gives its output. Its exit status must be zero,
+// unless `any_status` is set.
+std::string output_of(const Command& command, bool any_status = false);
+// How long a command takes to succeed.
+Duration time_of(const Command& command);
+
+// A program installed beside this one.
+std::string sibling_program(const std::string& name);
+
+}  // namespace farfence::bench

@@ -1,0 +1,46 @@
+// What a benchmark found, as tables for people or as one JSON document.
+#pragma once
+
+#include "bench/harness/trial.h"
+
+namespace farfence::bench {
+
+enum class Unit : uint8_t { seconds, per_second, gib_per_second, cores };
+
+struct Target {
+  enum Bound : bool { at_most, at_least };
+
+  Bound bound{};
+  double ratio = 1;
+};
+
+// One number, beside the reference that it is judged by.
+struct Figure {
+  std::string row;  // Selects it on the command line.
+  std::string measure;
+  Unit unit{};
+  double value = 0;
+  std::string reference_name;  // Empty if it has none.
+  double reference = 0;
+  std::optional<Target> target;  // For value / reference.
+  std::optional<double> daemon_cores;
+
+  [[nodiscard]] double ratio() const { return value / reference; }
+  [[nodiscard]] bool met() const {
+    return target->bound == Target::at_most ? ratio() <= target->ratio : ratio() >= target->ratio;
+  }
+};
+
+struct Results {
+  uint64_t seed = 0;
+  std::vector<Trial> trials;
+  std::vector<Figure> figures;
+};
+
+nlohmann::ordered_json results_as_json(const Results& results);
+// A column for each trial.
+std::string trials_table(const std::vector<Trial>& trials);
+// A line for each figure.
+std::string figures_table(const std::vector<Figure>& figures);
+
+}  // namespace farfence::bench

@@ -1,0 +1,21 @@
+#include "bench/interrupt.h"
+
+#include <atomic>
+#include <csignal>
+
+namespace farfence::bench {
+namespace {
+
+std::atomic<bool> signalled = false;
+
+}  // namespace
+
+void catch_interrupts() {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    std::signal(number, [](int) { signalled = true; });
+  }
+}
+
+bool interrupted() { return signalled.load(std::memory_order_relaxed); }
+
+}  // namespace farfence::bench

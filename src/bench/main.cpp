@@ -1,0 +1,329 @@
+// The command line of `farfence bench`. Later versions are compared with earlier ones through it, so options
+// may be added, but neither their meanings nor their defaults changed.
+#include <sys/prctl.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/geometry.h"
+#include "base/units.h"
+#include "bench/harness/pace.h"
+#include "bench/interrupt.h"
+#include "bench/scenarios/failure.h"
+#include "bench/scenarios/speed.h"
+#include "bench/workloads/calls.h"
+#include "bench/workloads/driver.h"
+#include "bench/workloads/memory.h"
+
+namespace farfence::bench {
+namespace {
+
+// ---- Kinds of option
+
+template <typename T, typename Format>
+CLI::Option* add_quantity(CLI::App& app, const std::string& name, T& value, const std::string& help,
+                          Result<T> (*parse)(std::string_view), Format format, T least, T most) {
+  const auto assign = [=, &value](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error());
+    if (*parsed < least || *parsed > most) {
+      throw CLI::ValidationError(name, fmt::format("must be from {} to {}", format(least), format(most)));
+    }
+    value = *parsed;
+  };
+  CLI::Option* option = app.add_option_function<std::string>(name, assign, help);
+  return value < least ? option : option->default_str(format(value));
+}
+
+CLI::Option* add_size(CLI::App& app, const std::string& name, uint64_t& bytes, const std::string& help,
+                      uint64_t least = kMiB, uint64_t most = kArenaBytes) {
+  return add_quantity(app, name, bytes, help, parse_size, format_size, least, most)->type_name("SIZE");
+}
+
+CLI::Option* add_time(CLI::App& app, const std::string& name, Duration& time, const std::string& help,
+                      Duration least) {
+  return add_quantity<Duration>(app, name, time, help, parse_duration, format_duration, least, 24h * 365)
+      ->type_name("TIME");
+}
+
+// ---- Groups of options
+
+// What every benchmark is told, and how it answers.
+struct Invocation {
+  Setup setup{.seed = std::random_device()()};
+  bool json = false;
+
+  void add_options(CLI::App& app, Duration duration) {
+    setup.duration = duration;
+    add_time(app, "--duration", setup.duration, "How long each measurement lasts", 100ms);
+    app.add_option("--seed", setup.seed, "Default: a fresh one");
+    app.add_flag("--json", json, "Print JSON instead of a table");
+  }
+
+  void print(const Results& results, bool with_trials = true) const {
+    if (json) {
+      fmt::print("{}\n", results_as_json(results).dump(2));
+      return;
+    }
+    if (with_trials && !results.trials.empty()) fmt::print("\n{}", trials_table(results.trials));
+    if (!results.figures.empty()) fmt::print("\n{}", figures_table(results.figures));
+  }
+};
+
+void add_link_options(CLI::App& app, ClusterOptions& cluster) {
+  add_time(app, "--latency", cluster.latency, "Injected each way", 0s);
+  add_quantity<uint64_t>(app, "--link", cluster.link_bits_per_second, "Each node's rate", parse_rate,
+                         format_rate, 1'000'000, 10'000'000'000'000)
+      ->type_name("RATE");
+}
+
+void add_cluster_options(CLI::App& app, ClusterOptions& cluster) {
+  CLI::App& own = *app.add_option_group("A cluster of the benchmark's own");
+  add_link_options(own, cluster);
+  own.add_option("--donors", cluster.donors)->check(CLI::Range(2, 1000))->capture_default_str();
+  add_size(own, "--donor-size", cluster.donor_bytes, "What each donor lends");
+  add_size(own, "--cache", cluster.cache_bytes, "The host's cache");
+  own.add_flag_callback(
+      "--no-fence", [&] { cluster.fence = false; }, "One queue for all, and no link scheduling");
+
+  CLI::App& running = *app.add_option_group("Or a running cluster");
+  CLI::Option* dir = running.add_option("--dir", cluster.dir, "As given to `farfence up`");
+  running.add_option("--host", cluster.host, "Which of its hosts, from 0")->needs(dir);
+  CLI::Option* socket =
+      running.add_option("--socket", cluster.socket, "A host daemon's socket")->excludes(dir);
+  own.set_help_flag();
+  for (CLI::Option* option : own.get_options()) option->excludes(dir, socket);
+}
+
+void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
+  add_size(app, "--size", workload.bytes, "Of its memory");
+  app.add_option("--writes", workload.writes, "The share of accesses that change what they read")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  app.add_option("--rate", workload.rate, "Queries a second; 0 is as many as it can")
+      ->check(CLI::Range(0.0, 1e9))
+      ->capture_default_str();
+  app.add_option("--warm-up", workload.warm_up, "Accesses for each page before measuring")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+  app.add_flag("--sleep", workload.sleep, "Sleep between queries instead of spinning");
+  app.add_flag("--reread", workload.reread, "Check all of the memory once more at the end");
+  if (workload.kind == Kind::scan) {
+    const auto assign = [&](const std::string& name) {
+      workload.order = static_cast<Order>(std::ranges::find(kOrderNames, name) - kOrderNames.begin());
+    };
+    app.add_option_function<std::string>("--order", assign)
+        ->check(CLI::IsMember(std::vector<std::string>(kOrderNames.begin(), kOrderNames.end())));
+    app.add_flag_callback(
+           "--rewrite", [&] { workload.writes = 1; }, "The same as --writes 1")
+        ->excludes("--writes");
+  } else {
+    app.add_flag("--hints", workload.hints, "Call farfence_fetch before touching pages");
+  }
+  if (workload.kind == Kind::random) {
+    app.add_option("--threads", workload.threads)->check(CLI::Range(1U, kMaxThreads))->capture_default_str();
+  }
+}
+
+// ---- Commands. Each owns its options, and adds itself to its parent when constructed.
+
+constexpr std::array<const char*, 3> kKindHelp = {
+    "A graph service with open-loop queries", "A scan, pass after pass", "Uniformly random page accesses"};
+
+CLI::App& add_command(CLI::App& parent, Kind kind) {
+  const auto index = static_cast<size_t>(kind);
+  return *parent.add_subcommand(std::string(kKindNames.at(index)), kKindHelp.at(index));
+}
+
+// Runs a benchmark that has processes to tidy up after.
+template <typename Body>
+void on_run(CLI::App& app, const Invocation& invocation, Body body) {
+  app.callback([&invocation, body] {
+    catch_interrupts();
+    show_progress(fmt::format("seed {}", invocation.setup.seed));
+    body();
+  });
+}
+
+class TrialCommand {
+ public:
+  TrialCommand(CLI::App& parent, Kind kind) : workload_(WorkloadOptions::defaults(kind)) {
+    CLI::App& app = add_command(parent, kind);
+    invocation_.add_options(app, 5s);
+    add_workload_options(app, workload_);
+    add_size(app, "--reserve", reserve_bytes_, "Also its limit. Default: a quarter of a graph, else none");
+    app.add_option("--scans", scans_, "Scans beside it; every second one rewrites")
+        ->check(CLI::Range(0, 100));
+    add_size(app, "--scan-size", scan_bytes_, "Of each of those");
+    app.add_flag("--storm", storm_, "A 64-thread random reader beside it");
+    add_cluster_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this, &app] { run(app.get_name()); });
+  }
+
+ private:
+  void run(const std::string& name) const {
+    JobSpec subject = workload_.kind == Kind::graph ? graph_service(workload_) : JobSpec{name, workload_};
+    if (reserve_bytes_ > 0) subject.reserve_bytes = reserve_bytes_;
+    std::vector<JobSpec> neighbours = scans(scans_, scan_bytes_);
+    if (storm_) neighbours.push_back(random_reader(kStormThreads));
+    const Setup& setup = invocation_.setup;
+    invocation_.print(
+        {setup.seed, {run_trial(setup, neighbours.empty() ? "alone" : "shared", subject, neighbours)}});
+  }
+
+  Invocation invocation_;
+  WorkloadOptions workload_;
+  uint64_t reserve_bytes_ = 0;
+  unsigned scans_ = 0;
+  uint64_t scan_bytes_ = kNeighbourScanBytes;
+  bool storm_ = false;
+};
+
+class DemoCommand {
+ public:
+  explicit DemoCommand(CLI::App& parent) {
+    CLI::App& app =
+        *parent.add_subcommand("demo", "A graph service alone, and beside scans without and with the fence");
+    invocation_.add_options(app, 8s);
+    app.add_flag("--hints", graph_.hints, "The service calls farfence_fetch");
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_,
+           [this] { invocation_.print(run_demo(invocation_.setup, graph_service(graph_))); });
+  }
+
+ private:
+  Invocation invocation_;
+  WorkloadOptions graph_ = WorkloadOptions::defaults(Kind::graph);
+};
+
+class FailureCommand {
+ public:
+  explicit FailureCommand(CLI::App& parent) {
+    CLI::App& app =
+        *parent.add_subcommand("failure", "Donors paused and killed under load; new reservations");
+    invocation_.add_options(app, 4s);
+    add_size(app, "--size", bytes_, "Of all the workloads together", 64 * kMiB);
+    app.add_option("--only", only_, "One part")->check(CLI::IsMember({"donors", "reservation"}));
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this] { run(); });
+  }
+
+ private:
+  void run() const {
+    Results results{.seed = invocation_.setup.seed};
+    if (only_ != "reservation") results = run_donor_failures(invocation_.setup, bytes_);
+    if (only_ != "donors")
+      std::ranges::copy(time_reservations(invocation_.setup), std::back_inserter(results.figures));
+    invocation_.print(results);
+  }
+
+  Invocation invocation_;
+  uint64_t bytes_ = 3 * kGiB;
+  std::string only_;
+};
+
+class SpeedCommand {
+ public:
+  explicit SpeedCommand(CLI::App& parent) {
+    CLI::App& app = *parent.add_subcommand("speed", "Every speed figure, beside its floor and its target");
+    invocation_.add_options(app, 3s);
+    app.add_option("--only", only_, "These rows")->delimiter(',')->check(CLI::IsMember(speed_row_names()));
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_,
+           [this] { invocation_.print(run_speed(invocation_.setup, only_), /*with_trials=*/false); });
+  }
+
+ private:
+  Invocation invocation_;
+  std::vector<std::string> only_;
+};
+
+class WorkloadCommand {
+ public:
+  WorkloadCommand(CLI::App& parent, Kind kind) : workload_(WorkloadOptions::defaults(kind)) {
+    CLI::App& app = add_command(parent, kind);
+    invocation_.add_options(app, 10s);
+    add_workload_options(app, workload_);
+    app.add_option("--meter-fd", meter_fd_)->group("");
+    app.callback([this, &app] {
+      workload_.seed = invocation_.setup.seed;
+      meter_fd_ < 0 ? run_alone(app.get_name()) : run_for_harness();
+    });
+  }
+
+ private:
+  void run_alone(const std::string& name) const {
+    const MappedArray<Meter> meter(1, Place::local);
+    const Report report = run_workload(workload_, invocation_.setup.duration, meter[0]);
+    if (invocation_.json) {
+      nlohmann::ordered_json json = {{"workload", name}, {"seed", workload_.seed}};
+      json.update(nlohmann::ordered_json(report));
+      fmt::print("{}\n", json.dump());
+    } else {
+      fmt::print("{}",
+                 trials_table({{fmt::format("seed {}", workload_.seed), {{{name, workload_}, report}}}}));
+    }
+    if (report.wrong_reads > 0) throw CLI::RuntimeError(1);
+  }
+
+  void run_for_harness() const {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    const Mapping meter = must(Mapping::shared(meter_fd_, sizeof(Meter)));
+    run_workload(workload_, Duration::max(), *meter.as<Meter>());
+  }
+
+  Invocation invocation_;
+  WorkloadOptions workload_;
+  int meter_fd_ = -1;
+};
+
+class CallsCommand {
+ public:
+  explicit CallsCommand(CLI::App& parent) {
+    CLI::App& app =
+        *parent.add_subcommand("calls", "The seconds that malloc, mmap, fork and exit take, as JSON");
+    add_size(app, "--size", bytes_, "Of the memory involved");
+    app.callback([this] { fmt::print("{}\n", time_calls(bytes_).dump()); });
+  }
+
+ private:
+  uint64_t bytes_ = kMiB;
+};
+
+int parse_and_run(int argc, char** argv) {
+  CLI::App app("Benchmarks that check every value they read.", "farfence bench");
+  app.require_subcommand(1);
+  DemoCommand demo(app);
+  TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
+  SpeedCommand speed(app);
+  FailureCommand failure(app);
+
+  CLI::App& alone =
+      *app.add_subcommand("workload", "One workload in this process, under `farfence run` or not");
+  alone.require_subcommand(1);
+  WorkloadCommand workloads[] = {{alone, Kind::graph}, {alone, Kind::scan}, {alone, Kind::random}};
+  CallsCommand calls(alone);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace farfence::bench
+
+int main(int argc, char** argv) {
+  try {
+    return farfence::bench::parse_and_run(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "farfence bench: {}\n", error.what());
+    return farfence::bench::interrupted() ? 130 : 1;
+  }
+}

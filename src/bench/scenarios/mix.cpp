@@ -1,0 +1,74 @@
+#include "bench/scenarios/mix.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include "base/units.h"
+#include "bench/harness/pace.h"
+
+namespace farfence::bench {
+namespace {
+
+// With fewer CPUs than this, a service that spun between queries would take one that the daemons need.
+constexpr unsigned kCpusToSpin = 8;
+
+}  // namespace
+
+unsigned usable_cpus() {
+  cpu_set_t cpus;
+  sched_getaffinity(0, sizeof cpus, &cpus);
+  return CPU_COUNT(&cpus);
+}
+
+JobSpec graph_service(WorkloadOptions workload) {
+  if (usable_cpus() < kCpusToSpin) workload.sleep = true;
+  return {.name = "graph", .workload = workload, .reserve_bytes = workload.bytes / 4};
+}
+
+std::vector<JobSpec> scans(unsigned count, uint64_t bytes) {
+  std::vector<JobSpec> specs;
+  for (unsigned i = 0; i < count; ++i) {
+    WorkloadOptions workload = WorkloadOptions::defaults(Kind::scan);
+    workload.bytes = bytes;
+    workload.writes = i % 2;
+    specs.push_back({fmt::format("scan-{}", i), workload});
+  }
+  return specs;
+}
+
+JobSpec random_reader(unsigned threads) {
+  WorkloadOptions workload = WorkloadOptions::defaults(Kind::random);
+  workload.threads = threads;
+  return {"random", workload};
+}
+
+Trial run_trial(const Setup& setup, const std::string& name, const JobSpec& subject,
+                const std::vector<JobSpec>& neighbours) {
+  show_progress(fmt::format("{}: filling {} and warming up", name, format_size(subject.workload.bytes)));
+  const Cluster cluster(setup.cluster);
+  Jobs jobs(cluster, setup.seed);
+  jobs.start({subject});
+  if (!neighbours.empty()) {
+    show_progress(fmt::format("{}: starting the neighbours", name));
+    jobs.start(neighbours);
+  }
+  jobs.run_for(std::min<Duration>(setup.duration / 4, 2s));
+
+  show_progress(fmt::format("{}: measuring for {}", name, format_duration(setup.duration)));
+  Watch watch(jobs);
+  jobs.run_for(setup.duration);
+  Trial trial = watch.finish(name);
+  jobs.stop();
+  return trial;
+}
+
+Results run_demo(const Setup& setup, const JobSpec& service) {
+  Setup unfenced = setup;
+  unfenced.cluster.fence = false;
+  return {.seed = setup.seed,
+          .trials = {run_trial(setup, "alone", service),
+                     run_trial(unfenced, "scans, fence off", service, scans(2)),
+                     run_trial(setup, "scans, fence on", service, scans(2))}};
+}
+
+}  // namespace farfence::bench

@@ -1,0 +1,112 @@
+#include "bench/workloads/driver.h"
+
+#include <sys/prctl.h>
+
+#include <latch>
+#include <thread>
+
+#include "bench/interrupt.h"
+#include "bench/workloads/graph.h"
+#include "bench/workloads/random_reader.h"
+#include "bench/workloads/scan.h"
+
+namespace farfence::bench {
+namespace {
+
+// Lives on the stack, as the workload does, so that the only far memory in use is the workload's data.
+class Driver {
+ public:
+  Driver(Workload& workload, const WorkloadOptions& options, Meter& meter)
+      : workload_(workload), options_(options), meter_(meter), warming_(options.threads) {}
+
+  Report run(Duration duration) {
+    catch_interrupts();
+    meter_.thread_count = options_.threads;
+    std::vector<std::jthread> threads;
+    threads.reserve(options_.threads);
+    for (uint32_t index = 0; index < options_.threads; ++index)
+      threads.emplace_back(&Driver::work, this, index);
+    warming_.wait();
+    meter_.warm = true;
+    Report report = record(duration);
+    finished_ = true;
+    threads.clear();
+    if (options_.reread) {
+      Worker worker(meter_, 0, options_.seed);
+      workload_.reread(worker);
+    }
+    report.wrong_reads = meter_.wrong_reads;
+    return report;
+  }
+
+ private:
+  static constexpr Duration kTick = 20ms;
+
+  [[nodiscard]] bool running() const { return !finished_ && !interrupted() && meter_.wrong_reads == 0; }
+
+  Report record(Duration duration) {
+    const Instant start = clock_now();
+    Recording recording(meter_, start);
+    while (running() && clock_now() - start < duration) {
+      std::this_thread::sleep_for(kTick);
+      recording.tick(clock_now());
+    }
+    return recording.report(clock_now());
+  }
+
+  void work(uint32_t index) {
+    prctl(PR_SET_TIMERSLACK, 1);  // Or a sleeping service would start every query 50 us late.
+    Worker worker(meter_, index, options_.seed);
+    const double warm_up =
+        options_.warm_up * static_cast<double>(options_.bytes) / kPageBytes / options_.threads;
+    while (running() && static_cast<double>(worker.accesses()) < warm_up) workload_.query(worker);
+    warming_.count_down();
+
+    for (Instant arrival = clock_now(); running();) {
+      arrival = options_.rate > 0 ? arrival + draw_gap(worker.dice()) : clock_now();
+      wait_until(arrival);
+      workload_.query(worker);
+      worker.record_query(clock_now() - arrival);
+    }
+  }
+
+  // Arrivals are a Poisson process, and take no notice of how far behind the service is.
+  Duration draw_gap(Dice& dice) const {
+    const std::chrono::duration<double> gap(-std::log1p(-dice.fraction()) * options_.threads / options_.rate);
+    return std::chrono::duration_cast<Duration>(std::min<decltype(gap)>(gap, 24h));
+  }
+
+  void wait_until(Instant arrival) const {
+    for (Instant now = clock_now(); now < arrival && running(); now = clock_now()) {
+      if (options_.sleep) std::this_thread::sleep_for(std::min(arrival - now, kTick));
+    }
+  }
+
+  Workload& workload_;
+  const WorkloadOptions& options_;
+  Meter& meter_;
+  std::latch warming_;
+  std::atomic<bool> finished_ = false;
+};
+
+template <typename Chosen>
+Report drive(const WorkloadOptions& options, Duration duration, Meter& meter) {
+  Chosen workload(options);
+  return Driver(workload, options, meter).run(duration);
+}
+
+}  // namespace
+
+Report run_workload(const WorkloadOptions& options, Duration duration, Meter& meter) {
+  switch (options.kind) {
+    case Kind::graph:
+      return drive<Graph>(options, duration, meter);
+    case Kind::scan:
+      return drive<Scan>(options, duration, meter);
+    case Kind::random:
+      break;
+  }
+  return drive<RandomReader>(options, duration, meter);
+}
+
+}  // namespace farfence::bench

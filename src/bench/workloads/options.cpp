@@ -1,0 +1,39 @@
+#include "bench/workloads/options.h"
+
+#include <fmt/core.h>
+
+namespace farfence::bench {
+
+WorkloadOptions WorkloadOptions::defaults(Kind kind) {
+  switch (kind) {
+    case Kind::graph:
+      // A query misses 0.4 times, so at 70 us a miss this rate keeps the service about a quarter busy.
+      return {.kind = kind, .bytes = 256 * kMiB, .writes = 0.05, .rate = 6000, .warm_up = 12};
+    case Kind::scan:
+      return {.kind = kind, .bytes = kGiB, .warm_up = 0.125};
+    case Kind::random:
+      break;
+  }
+  return {.kind = kind, .bytes = 512 * kMiB, .writes = 0.05, .warm_up = 0.125};
+}
+
+std::vector<std::string> WorkloadOptions::arguments() const {
+  std::vector<std::string> words = {
+      std::string(kKindNames.at(static_cast<size_t>(kind))),
+      fmt::format("--size={}", bytes),
+      fmt::format("--seed={}", seed),
+      fmt::format("--writes={}", writes),
+      fmt::format("--rate={}", rate),
+      fmt::format("--warm-up={}", warm_up),
+  };
+  if (kind == Kind::scan) {
+    words.push_back(fmt::format("--order={}", kOrderNames.at(static_cast<size_t>(order))));
+  }
+  if (threads != 1) words.push_back(fmt::format("--threads={}", threads));
+  if (hints) words.emplace_back("--hints");
+  if (sleep) words.emplace_back("--sleep");
+  if (reread) words.emplace_back("--reread");
+  return words;
+}
+
+}  // namespace farfence::bench

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace farfence::bench {
+
+inline constexpr uint64_t kMiB = uint64_t{1} << 20;
+inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+
+enum class Kind : uint8_t { graph, scan, random };
+inline constexpr std::array<std::string_view, 3> kKindNames = {"graph", "scan", "random"};
+
+enum class Order : uint8_t { forward, backward, columns, strided };
+inline constexpr std::array<std::string_view, 4> kOrderNames = {"forward", "backward", "columns", "strided"};
+
+// The options of `farfence bench workload`.
+struct WorkloadOptions {
+  Kind kind{};
+  uint64_t bytes = 0;
+  uint64_t seed = 0;
+  uint32_t threads = 1;
+  Order order = Order::forward;
+  double writes = 0;   // The share of accesses that change what they read.
+  double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.
+  double warm_up = 0;  // Accesses for each page, at full speed, before anything is measured.
+  bool hints = false;
+  bool sleep = false;   // Sleep between queries, where the default is to spin.
+  bool reread = false;  // Check all of the memory once more at the end.
+
+  static WorkloadOptions defaults(Kind kind);
+  // The words after `farfence bench workload` that give these options.
+  [[nodiscard]] std::vector<std::string> arguments() const;
+};
+
+}  // namespace farfence::bench

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "bench/workloads/worker.h"
+
+namespace farfence::bench {
+
+// What the item holds after its `version`th write. It differs for every other item and version.
+constexpr uint64_t stamp(uint64_t seed, uint32_t item, uint32_t version) {
+  return scramble(scramble(~seed) + ((uint64_t{item} << 32) | version));
+}
+
+// Filled with known contents when constructed. It keeps the version of each item in local memory, so a stale
+// copy fails its check like any other wrong value.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  // A few accesses that belong together. Each thread calls it with its own worker.
+  virtual void query(Worker& worker) = 0;
+  // Checks everything, untimed, while no query runs.
+  virtual void reread(Worker& worker) const = 0;
+};
+
+}  // namespace farfence::bench
