@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration kCommandPatience = 2min;
 
+Fd open_pidfd(pid_t pid) { return Fd(must(syscall(SYS_pidfd_open, pid, 0), "watch a process")); }
+
 std::string describe_ending(int status) {
   if (WIFSIGNALED(status)) return fmt::format("was killed by SIG{}", sigabbrev_np(WTERMSIG(status)));
   return status == 0 ? "" : fmt::format("exited with status {}", WEXITSTATUS(status));
@@ -39,7 +41,7 @@ Process::Process(const Command& command, int fd, int child_fd) {
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) give_up("cannot start {}: {}", command[0], std::generic_category().message(error));
-  pidfd_ = Fd(must(syscall(SYS_pidfd_open, pid_, 0), "watch a child"));
+  pidfd_ = open_pidfd(pid_);
 }
 
 Process::~Process() {
@@ -82,6 +84,15 @@ Duration time_of(const Command& command) {
   const Instant start = clock_now();
   output_of(command);
   return clock_now() - start;
+}
+
+void kill_together(const std::vector<pid_t>& pids) {
+  std::vector<Fd> dying;
+  for (const pid_t pid : pids) {
+    dying.push_back(open_pidfd(pid));
+    must(kill(pid, SIGKILL), "kill a process");
+  }
+  for (const Fd& pidfd : dying) net::wait_readable({pidfd.get()}, clock_now() + kCommandPatience);
 }
 
 std::string sibling_program(const std::string& name) {

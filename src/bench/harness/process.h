@@ -45,6 +45,9 @@ std::string output_of(const Command& command, bool any_status = false);
 // How long a command takes to succeed.
 Duration time_of(const Command& command);
 
+// Kills processes that need not be children, and returns once they are gone.
+void kill_together(const std::vector<pid_t>& pids);
+
 // A program installed beside this one.
 std::string sibling_program(const std::string& name);
 

@@ -1,5 +1,7 @@
 #include "bench/scenarios/failure.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -12,18 +14,6 @@ namespace {
 
 constexpr Duration kPause = 2s;
 constexpr Duration kStatusPeriod = 200ms;
-
-// A donor that is stopped for as long as this lives.
-class Paused {
- public:
-  explicit Paused(pid_t donor) : donor_(donor) { must(kill(donor_, SIGSTOP), "pause a donor"); }
-  Paused(const Paused&) = delete;
-  Paused& operator=(const Paused&) = delete;
-  ~Paused() { kill(donor_, SIGCONT); }
-
- private:
-  pid_t donor_;
-};
 
 class DonorFailures {
  public:
@@ -63,24 +53,23 @@ class DonorFailures {
 
   std::optional<Duration> pause_one(const std::vector<pid_t>& donors) {
     const Instant start = clock_now();
-    {
-      const Paused paused(donors.back());
-      jobs_.run_for(kPause);
-    }
+    must(kill(donors.back(), SIGSTOP), "pause a donor");
+    absl::Cleanup resume = [&] { kill(donors.back(), SIGCONT); };
+    jobs_.run_for(kPause);
+    std::move(resume).Invoke();
     return await_two_copies() - start;
   }
 
   std::optional<Duration> kill_one(const std::vector<pid_t>& donors) {
     const Instant start = clock_now();
-    must(kill(donors.front(), SIGKILL), "kill a donor");
+    kill_together({donors.front()});
     await("status to show single copies", [&] { return single_copy_bytes() > 0; });
     return await_two_copies() - start;
   }
 
   std::optional<Duration> restart_all(const std::vector<pid_t>& donors) {
     const Instant start = clock_now();
-    for (const pid_t donor : donors) must(kill(donor, SIGKILL), "kill a donor");
-    await("the donors to die", [&] { return cluster_.pids("donors").empty(); });
+    kill_together(donors);
     cluster_.start();
     return await_two_copies() - start;
   }

@@ -1,5 +1,6 @@
 #include "bench/workloads/driver.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/prctl.h>
 
 #include <latch>
@@ -22,15 +23,7 @@ class Driver {
   Report run(Duration duration) {
     catch_interrupts();
     meter_.thread_count = options_.threads;
-    std::vector<std::jthread> threads;
-    threads.reserve(options_.threads);
-    for (uint32_t index = 0; index < options_.threads; ++index)
-      threads.emplace_back(&Driver::work, this, index);
-    warming_.wait();
-    meter_.warm = true;
-    Report report = record(duration);
-    finished_ = true;
-    threads.clear();
+    Report report = measure(duration);
     if (options_.reread) {
       Worker worker(meter_, 0, options_.seed);
       workload_.reread(worker);
@@ -44,7 +37,16 @@ class Driver {
 
   [[nodiscard]] bool running() const { return !finished_ && !interrupted() && meter_.wrong_reads == 0; }
 
-  Report record(Duration duration) {
+  Report measure(Duration duration) {
+    std::vector<std::jthread> threads;
+    const absl::Cleanup finish = [this] { finished_ = true; };
+    threads.reserve(options_.threads);
+    for (uint32_t index = 0; index < options_.threads; ++index) {
+      threads.emplace_back(&Driver::work, this, index);
+    }
+    warming_.wait();
+    meter_.warm = true;
+
     const Instant start = clock_now();
     Recording recording(meter_, start);
     while (running() && clock_now() - start < duration) {
