@@ -28,7 +28,8 @@ void DelayLine::hold(const Delivery& delivery, Buffer& buffer, Instant lands_at)
 std::optional<Delivery> DelayLine::release(Instant now) {
   while (!in_flight_.empty() && in_flight_.front().due <= now) {
     Held& held = in_flight_.front();
-    const auto through = link_ != nullptr ? link_->arrive(held.delivery.message.size(), held.due) : held.due;
+    const auto through =
+        link_ != nullptr ? link_->arrive(held.delivery.message.size(), held.due, now) : held.due;
     if (through) {
       held.due = *through;
       queued_.splice(queued_.end(), in_flight_, in_flight_.begin());

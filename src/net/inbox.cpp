@@ -1,6 +1,6 @@
 #include "net/inbox.h"
 
-#include <algorithm>
+#include <cstring>
 
 namespace farfence::net {
 namespace {
@@ -37,7 +37,7 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
   // The delay line takes a whole buffer, and received_ cannot be spared while more datagrams lie in it.
   const bool in_received = piece.is_whole() && unread_.empty();
   if (piece.is_whole() && !in_received) {
-    std::ranges::copy(message, assembled_->data());
+    std::memcpy(assembled_->data(), message.data(), message.size());
     delivery->message = {assembled_->data(), message.size()};
   }
   delay_line_.hold(*delivery, in_received ? received_ : assembled_,

@@ -21,8 +21,9 @@ class InjectedLink {
   // Joins the sending queue. Returns how long from now the last bit reaches the other node; empty if dropped.
   std::optional<Duration> depart(size_t message_bytes, Instant now);
   // Joins the receiving queue. Returns when the message is through; empty if dropped. With no queue that is
-  // `last_bit`, since the message came in while it was being sent.
-  std::optional<Instant> arrive(size_t message_bytes, Instant last_bit);
+  // `last_bit`, since the message came in while it was being sent. A port that looks late finds the
+  // queue as it is `now`.
+  std::optional<Instant> arrive(size_t message_bytes, Instant last_bit, Instant now);
 
  private:
   struct alignas(64) Queue {
@@ -30,7 +31,7 @@ class InjectedLink {
   };
 
   [[nodiscard]] Duration time_on_wire(size_t message_bytes) const;
-  std::optional<Instant> book(Queue& queue, Instant earliest_start, Duration length) const;
+  std::optional<Instant> book(Queue& queue, Instant earliest_start, Duration length, Instant now) const;
 
   const LinkInjection injection_;
   const Duration queue_limit_;

@@ -18,7 +18,7 @@ Duration least_time(size_t bytes, uint64_t bits_per_second) {
 TEST(InjectedLink, ALoneMessagePaysLatencyAndItsLengthOnce) {
   InjectedLink link({3us, kBytePerNanosecond});
   EXPECT_EQ(link.depart(kThousandOnTheWire, kStart), 4us);
-  EXPECT_EQ(link.arrive(kThousandOnTheWire, kStart + 4us), kStart + 4us);
+  EXPECT_EQ(link.arrive(kThousandOnTheWire, kStart + 4us, kStart + 4us), kStart + 4us);
 }
 
 TEST(InjectedLink, MessagesQueueEachWayUpToTheLimitAndIdleTimeIsNotSaved) {
@@ -26,11 +26,20 @@ TEST(InjectedLink, MessagesQueueEachWayUpToTheLimitAndIdleTimeIsNotSaved) {
   for (const Instant now : {kStart, kStart + 1s}) {
     for (Duration queued{}; queued <= InjectedLink::kQueueLimit; queued += 1us) {
       ASSERT_EQ(link.depart(kThousandOnTheWire, now), queued + 1us);
-      ASSERT_EQ(link.arrive(kThousandOnTheWire, now), now + queued);
+      ASSERT_EQ(link.arrive(kThousandOnTheWire, now + 1us, now), now + queued + 1us);
     }
     EXPECT_FALSE(link.depart(kThousandOnTheWire, now));
-    EXPECT_FALSE(link.arrive(kThousandOnTheWire, now));
+    EXPECT_FALSE(link.arrive(kThousandOnTheWire, now + 1us, now));
   }
+}
+
+TEST(DelayLine, APortThatLostItsProcessorLosesNoMessage) {
+  InjectedLink link({0us, kBytePerNanosecond});
+  DelayLine line(&link);
+  Buffer buffer = make_buffer();
+  line.hold({}, buffer, kStart);
+  ASSERT_TRUE(link.arrive(kThousandOnTheWire, kStart + 1s, kStart + 1s));  // Through another port.
+  EXPECT_TRUE(line.release(kStart + 1s + 1us));
 }
 
 TEST(DelayLine, KeepsEachSendersOrderAndLetsOthersPass) {

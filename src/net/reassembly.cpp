@@ -1,6 +1,7 @@
 #include "net/reassembly.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace farfence::net {
 namespace {
@@ -18,7 +19,8 @@ bool Reassembly::add(const Piece& piece, Buffer& whole) {
   auto arrived = partial.arrived[piece.envelope.piece_offset / kMinPieceBytes];
   if (arrived || piece.bytes.size() > partial.missing_bytes) return false;
   arrived = true;
-  std::ranges::copy(piece.bytes, partial.buffer->data() + piece.envelope.piece_offset);
+  // Not std::ranges::copy, which g++ 12 turns into a loop over single bytes.
+  std::memcpy(partial.buffer->data() + piece.envelope.piece_offset, piece.bytes.data(), piece.bytes.size());
   partial.missing_bytes -= piece.bytes.size();
   if (partial.missing_bytes != 0) return false;
 
