@@ -83,8 +83,9 @@ class Exchange {
 
 }  // namespace
 
-Result<Client> Client::create(const Key& cluster_key) {
-  auto caller = net::Caller::create({.cluster_key = cluster_key, .identity_key = random_value<Key>()});
+Result<Client> Client::create(const Key& cluster_key, uint32_t bind_ip) {
+  auto caller = net::Caller::create(
+      {.cluster_key = cluster_key, .identity_key = random_value<Key>(), .bind_ip = bind_ip});
   FARFENCE_TRY(caller);
   auto port = (*caller)->open_port();
   FARFENCE_TRY(port);
@@ -98,7 +99,8 @@ Result<Json> Client::ask(Address node, const Json& request, Duration patience) {
 std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const Json& request,
                                           Duration patience) {
   const std::string text = to_text(request);
-  if (text.size() > kMaxRequestBytes) return {nodes.size(), fail("the request is too large")};
+  if (text.size() > kMaxRequestBytes)
+    return std::vector<Result<Json>>(nodes.size(), fail("the request is too large"));
 
   const uint64_t first_id = next_id_;
   std::vector<Exchange> exchanges;
@@ -125,7 +127,10 @@ std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const 
 
   std::vector<Result<Json>> outcomes;
   outcomes.reserve(exchanges.size());
-  for (Exchange& exchange : exchanges) outcomes.push_back(exchange.take_outcome());
+  for (Exchange& exchange : exchanges) {
+    outcomes.push_back(exchange.take_outcome().map_error(
+        [&](const std::string& cause) { return caller_->problem(exchange.node()).value_or(cause); }));
+  }
   return outcomes;
 }
 

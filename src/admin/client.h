@@ -16,7 +16,7 @@ class Client {
   // How long a node may stay silent. One that says it is working is given longer.
   static constexpr Duration kPatience = 1500ms;
 
-  static Result<Client> create(const Key& cluster_key);
+  static Result<Client> create(const Key& cluster_key, uint32_t bind_ip);
 
   // An object, or an error for silence and for an {"error"} reply.
   Result<Json> ask(Address node, const Json& request, Duration patience = kPatience);
