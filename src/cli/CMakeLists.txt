@@ -1,0 +1,45 @@
+find_package(CLI11 REQUIRED)
+find_package(tomlplusplus REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+
+add_library(farfence_operator STATIC
+  fleet/fleet.cpp
+  fleet/health.cpp
+  fleet/metrics.cpp
+  fleet/survey.cpp
+  local/cluster.cpp
+  local/layout.cpp
+  local/process.cpp
+  local/startup.cpp
+  machine.cpp
+  settings/config_file.cpp
+  settings/daemon_settings.cpp
+  settings/settings.cpp
+  terminal.cpp)
+target_link_libraries(farfence_operator
+  PUBLIC farfence_admin absl::strings
+  PRIVATE PkgConfig::prometheus tomlplusplus::tomlplusplus)
+
+if(NOT TARGET farfence_host OR NOT TARGET farfence_donor)
+  return()
+endif()
+
+add_executable(farfence_cli
+  commands/daemons.cpp
+  commands/doctor.cpp
+  commands/explain_set.cpp
+  commands/maintenance.cpp
+  commands/metrics.cpp
+  commands/run.cpp
+  commands/status.cpp
+  commands/top.cpp
+  commands/up_down.cpp
+  main.cpp)
+set_target_properties(farfence_cli PROPERTIES OUTPUT_NAME farfence)
+target_compile_definitions(farfence_cli PRIVATE FARFENCE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(farfence_cli PRIVATE
+  farfence farfence_donor farfence_host farfence_launch farfence_operator
+  CLI11::CLI11 PkgConfig::httplib PkgConfig::systemd)

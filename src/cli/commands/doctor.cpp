@@ -1,0 +1,113 @@
+// doctor: checks a machine from the kernel up to a page's round trip.
+#include <farfence.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/fd.h"
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/fleet/fleet.h"
+#include "cli/fleet/health.h"
+#include "cli/machine.h"
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr size_t kTestBytes = 16 << 20;
+constexpr size_t kTestCacheBytes = 2 << 20;
+constexpr unsigned kPagingSeconds = 20;
+
+Result<std::string> check_fleet(const Settings& settings) {
+  auto fleet = Fleet::open(settings);
+  FARFENCE_TRY(fleet);
+  const Survey survey = fleet->survey();
+  const Json problems = report_on(survey).at("problems");
+  if (problems.empty()) {
+    return fmt::format("{} donors answer, in {} failure domains", survey.donors.size(),
+                       failure_domains_of(survey.donors));
+  }
+  std::vector<std::string> lines;
+  for (const Json& problem : problems)
+    lines.push_back(text_of(problem, "what") + ". " + text_of(problem, "action"));
+  return fail("{}", fmt::join(lines, " Also, "));
+}
+
+Result<std::string> write_and_read_back(const std::filesystem::path& socket) {
+  const farfence_options options{
+      .socket_path = socket.c_str(), .name = "doctor", .limit_bytes = kTestCacheBytes};
+  if (farfence_attach(&options) != FARFENCE_OK) return fail("{}", farfence_attach_failure());
+  void* memory = nullptr;
+  if (const farfence_error error = farfence_allocate(kTestBytes, &memory); error != FARFENCE_OK) {
+    return fail("cannot allocate {}: {}; see `farfence status`", format_size(kTestBytes),
+                farfence_error_message(error));
+  }
+  const std::span words(static_cast<volatile uint64_t*>(memory), kTestBytes / sizeof(uint64_t));
+  for (size_t i = 0; i < words.size(); ++i) words[i] = ~i;
+  for (size_t i = 0; i < words.size(); ++i) {
+    if (words[i] != ~i) return fail("a page came back wrong; stop using this host, and report it as a bug");
+  }
+  farfence_statistics statistics{};
+  if (farfence_get_statistics(&statistics) != FARFENCE_OK || statistics.pages_read == 0) {
+    return fail("no page left the cache, so the donors were not tested; is the host running with no-fence?");
+  }
+  return fmt::format("{} pages went to donors and came back right", statistics.pages_read);
+}
+
+// In a child, since paging without donors waits for ever.
+Result<std::string> check_paging(const Settings& settings) {
+  const auto socket = chosen_socket(settings);
+  FARFENCE_TRY(socket);
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0) return fail_errno("cannot make a pipe");
+  const Fd reading(ends[0]);
+  Fd writing(ends[1]);
+  const pid_t child = fork();
+  if (child < 0) return fail_errno("cannot start a process");
+  if (child == 0) {
+    alarm(kPagingSeconds);
+    const auto outcome = write_and_read_back(*socket);
+    const std::string& text = outcome ? *outcome : outcome.error();
+    _exit(write(writing.get(), text.data(), text.size()) > 0 && outcome ? 0 : kExitFailure);
+  }
+  writing = Fd();
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (WIFSIGNALED(status)) {
+    return WTERMSIG(status) == SIGALRM
+               ? fail("paging hangs; see `farfence status`")
+               : fail("the test died of SIG{}; see the host daemon's log", sigabbrev_np(WTERMSIG(status)));
+  }
+  std::string text(PIPE_BUF, '\0');
+  text.resize(std::max<ssize_t>(read(reading.get(), text.data(), text.size()), 0));
+  if (status != 0) return fail("{}", text);
+  return text;
+}
+
+Result<int> doctor(const Invocation& call) {
+  Json checks = Json::array();
+  bool passed = true;
+  const auto record = [&](const char* name, const Result<std::string>& outcome) {
+    const std::string& detail = outcome ? *outcome : outcome.error();
+    checks.push_back({{"name", name}, {"ok", outcome.has_value()}, {"detail", detail}});
+    passed &= outcome.has_value();
+    if (!call.settings.flag("json"))
+      say(fmt::format("{:<5} {:<12} {}", outcome ? "ok" : "FAIL", name, detail));
+  };
+  record("kernel", check_kernel().map([] { return std::string("new enough"); }));
+  record("userfaultfd", check_userfaultfd().map([] { return std::string("this user can start a host"); }));
+  record("fleet", check_fleet(call.settings));
+  record("paging", check_paging(call.settings));
+  if (call.settings.flag("json")) print_json({{"ok", passed}, {"checks", checks}});
+  return passed ? 0 : kExitFailure;
+}
+
+}  // namespace
+
+Command doctor_command() {
+  return {"doctor", "Check this machine and its donors, and page once for real",
+          operator_options() + socket_options() + Options{kJsonOption}, doctor};
+}
+
+}  // namespace farfence::cli

@@ -1,0 +1,113 @@
+// explain and set: one run's share of its host's cache.
+#include <algorithm>
+#include <cmath>
+
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/fleet/fleet.h"
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr Option kRunOperand{"NAME", Type::name, "The run", "", Form::operand};
+constexpr double kLongestBar = 40;
+
+// Sends `request` to the one host that has the run.
+Result<Json> ask_about_run(const Settings& settings, Json request) {
+  auto fleet = Fleet::open(settings);
+  FARFENCE_TRY(fleet);
+  auto hosts = fleet->chosen_hosts(settings);
+  FARFENCE_TRY(hosts);
+  const std::string name = settings.get("NAME");
+  request["name"] = name;
+  const auto silent = silent_among(*hosts);
+  // A host also knows runs that have no process just now, so the only candidate is simply asked.
+  if (hosts->size() != 1) {
+    std::erase_if(*hosts, [&](const Node& host) {
+      return std::ranges::none_of(list_of(host, "partitions"),
+                                  [&](const Json& partition) { return partition.at("name") == name; });
+    });
+  }
+  if (hosts->empty()) {
+    return fail("no host has a run named '{}'{}", name,
+                silent.empty() ? "" : ", but there is no answer from " + some_of(silent));
+  }
+  if (hosts->size() > 1) {
+    return fail("'{}' runs on {} hosts, {} among them; choose one with --host", name, hosts->size(),
+                hosts->front().name);
+  }
+  auto reply = fleet->ask(hosts->front(), request);
+  if (reply) (*reply)["host"] = hosts->front().name;
+  return reply;
+}
+
+void plot_curve(const Json& curve, uint64_t quota_bytes) {
+  double most = 1;
+  for (const Json& point : curve) most = std::max(most, point.at("misses_per_second").get<double>());
+  Table table({"CACHE", "SLOWDOWN", "MISSES/s", ""}, 4);
+  bool marked = false;
+  for (const Json& point : curve) {
+    const double misses = point.at("misses_per_second");
+    const bool at_quota = !marked && (point.at("bytes") >= quota_bytes || &point == &curve.back());
+    marked |= at_quota;
+    table.add({size_of(point, "bytes"), fmt::format("{:.2f}x", point.at("slowdown").get<double>()),
+               fmt::format("{:.0f}", misses),
+               std::string(std::lround(kLongestBar * std::max(misses, 0.0) / most), '#') +
+                   (at_quota ? " <- quota" : "")});
+  }
+  table.print();
+}
+
+void print_moves(const Json& moves) {
+  Table table({"AGO", "QUOTA", "WHY"}, 3);
+  for (const Json& move : moves) {
+    table.add({fmt::format("{:.1f} s", move.at("seconds_ago").get<double>()),
+               size_of(move, "from_bytes") + " -> " + size_of(move, "to_bytes"), move.at("reason")});
+  }
+  table.print();
+}
+
+Result<int> explain(const Invocation& call) {
+  const auto run = ask_about_run(call.settings, {{"command", "explain"}});
+  FARFENCE_TRY(run);
+  if (call.settings.flag("json")) {
+    print_json(*run);
+    return 0;
+  }
+  say(fmt::format("{} on {}: {} class, {}", text_of(*run, "name"), text_of(*run, "host"),
+                  text_of(*run, "class"), text_of(*run, "behaviour")));
+  say(fmt::format("Quota {}; reserved {}, fair share {}, limit {}", size_of(*run, "quota_bytes"),
+                  size_of(*run, "reserved_bytes"), size_of(*run, "fair_share_bytes"),
+                  run->at("limit_bytes") == 0 ? "none" : size_of(*run, "limit_bytes")));
+  plot_curve(run->value("curve", Json::array()), run->at("quota_bytes"));
+  print_moves(run->value("moves", Json::array()));
+  return 0;
+}
+
+Result<int> set(const Invocation& call) {
+  const Settings& settings = call.settings;
+  Json request{{"command", "set"}};
+  if (settings.has("reserve")) request["reserve_bytes"] = settings.get<uint64_t>("reserve");
+  if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
+  if (settings.has("class")) request["class"] = settings.get("class");
+  if (request.size() == 1) return fail("nothing to set: give --reserve, --limit or --class");
+  const auto reply = ask_about_run(settings, request);
+  FARFENCE_TRY(reply);
+  say(fmt::format("Changed {} on {}.", settings.get("NAME"), text_of(*reply, "host")));
+  return 0;
+}
+
+}  // namespace
+
+Command explain_command() {
+  return {"explain", "Show a run's miss curve, and why its quota moved",
+          operator_options() + Options{kRunOperand, kHostOption, kJsonOption}, explain};
+}
+
+Command set_command() {
+  return {"set", "Change a run's reservation, limit or class while it runs",
+          operator_options() + Options{kRunOperand, kHostOption} + share_options(), set};
+}
+
+}  // namespace farfence::cli

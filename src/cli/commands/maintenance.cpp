@@ -1,0 +1,149 @@
+// drain, ok-to-stop and forget: taking nodes out of a running fleet.
+#include <algorithm>
+#include <thread>
+
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/fleet/fleet.h"
+#include "cli/fleet/health.h"
+#include "cli/terminal.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr Option kDonorOperand{"DONOR", Type::text, "Its name or address", "", Form::operand};
+constexpr Duration kDrainPoll = 200ms;
+constexpr Duration kDrainReport = 2s;
+constexpr Duration kDrainStall = 10s;
+
+using DonorAction = Result<int> (*)(const Settings&, Fleet&, const Survey&, const Node& donor);
+
+template <DonorAction action>
+Result<int> on_donor(const Invocation& call) {
+  auto fleet = Fleet::open(call.settings);
+  FARFENCE_TRY(fleet);
+  const Survey survey = fleet->survey();
+  const auto donor = find_node(survey.donors, call.settings.get("DONOR"), "donor");
+  FARFENCE_TRY(donor);
+  return action(call.settings, *fleet, survey, **donor);
+}
+
+std::string holders_of_copies(const Node& donor) {
+  std::vector<std::string> names;
+  for (const Json& host : list_of(donor, "hosts")) {
+    if (host.at("copies") != 0) names.push_back(host.at("name"));
+  }
+  return some_of(names);
+}
+
+// The hosts move the copies. This only watches, so interrupting it changes nothing.
+Result<int> watch_drain(Fleet& fleet, const Node& donor) {
+  std::vector<Node> watched{donor};
+  const Instant start = clock_now();
+  const uint64_t total = count_of(donor, "committed_bytes");
+  uint64_t least = total;
+  for (Instant reported = start, moved = start;; std::this_thread::sleep_for(kDrainPoll)) {
+    fleet.refresh(watched);
+    const Node& current = watched.front();
+    if (!current.status)
+      return fail("{} stopped answering before it was empty: {}", donor.name, current.status.error());
+    if (current.status->at("state") != "draining") return fail("the drain of {} was cancelled", donor.name);
+    const uint64_t left = count_of(current, "committed_bytes");
+    if (left == 0) break;
+    const Instant now = clock_now();
+    if (left < least) std::tie(least, moved) = std::pair(left, now);
+    if (now - reported < kDrainReport) continue;
+    reported = now;
+    std::string line = fmt::format("{} of {} left", format_size(left), format_size(total));
+    if (now - moved > kDrainStall) {
+      line += fmt::format("; waiting for {}: see `farfence status`", holders_of_copies(current));
+    } else if (left < total) {
+      const double ratio = static_cast<double>(left) / static_cast<double>(total - left);
+      line += ", about " + format_duration(std::chrono::ceil<std::chrono::seconds>((now - start) * ratio));
+    }
+    say(line);
+  }
+  say(donor.name + " is empty, and may be stopped.");
+  return 0;
+}
+
+Result<int> drain(const Settings& settings, Fleet& fleet, const Survey& survey, const Node& donor) {
+  const bool cancel = settings.flag("cancel");
+  if (!donor.status)
+    return fail("{} is down ({}), so hosts are replacing its copies already", donor.name,
+                donor.status.error());
+  if (const auto objections = objections_to_draining(survey, donor); !cancel && !objections.empty()) {
+    return fail("cannot drain {}: {}; add a donor first", donor.name, fmt::join(objections, ", and "));
+  }
+  FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", cancel}}));
+  say(donor.name + (cancel ? " takes new copies again." : " is draining."));
+  return cancel || settings.flag("no-wait") ? 0 : watch_drain(fleet, donor);
+}
+
+Result<int> ok_to_stop(const Settings& settings, Fleet& /*fleet*/, const Survey& survey, const Node& donor) {
+  const auto objections = objections_to_stopping(survey, donor);
+  if (settings.flag("json")) {
+    print_json({{"donor", donor.name}, {"ok_to_stop", objections.empty()}, {"reasons", objections}});
+  } else if (objections.empty()) {
+    say(fmt::format("Yes: {} may be stopped.", donor.name));
+  } else {
+    say(fmt::format("No: {}.", fmt::join(objections, "; ")));
+  }
+  return objections.empty() ? 0 : kExitFailure;
+}
+
+Result<int> forget(const Invocation& call) {
+  auto fleet = Fleet::open(call.settings);
+  FARFENCE_TRY(fleet);
+  Survey survey = fleet->survey();
+  std::vector<Node> nodes = survey.hosts;
+  nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
+  const auto found = find_node(nodes, call.settings.get("NODE"), "host or donor");
+  FARFENCE_TRY(found);
+  const Node& node = **found;
+  const bool is_host = *found < nodes.data() + survey.hosts.size();
+  if (node.status || node.local_pid)
+    return fail("{} is running; only a stopped node can be forgotten", node.name);
+  if (const auto objections = objections_to_forgetting(survey, node, is_host);
+      !objections.empty() && !call.settings.flag("force")) {
+    return fail("{} is not forgotten: {}. If it is gone for good, add --force", node.name,
+                fmt::join(objections, "; "));
+  }
+
+  // Donors first, or they would tell the hosts of it again.
+  std::erase_if(survey.donors, [&](const Node& donor) { return donor.address == node.address; });
+  auto missed = fleet->tell_all(survey.donors, {{"command", "forget"}, {"name", node.name}});
+  if (!is_host) {
+    std::ranges::copy(fleet->tell_all(survey.hosts, {{"command", "forget"}, {"donor", node.name}}),
+                      std::back_inserter(missed));
+  }
+  FARFENCE_TRY(fleet->retire(node));
+  say(node.name + " is forgotten.");
+  if (!missed.empty())
+    complain(fmt::format("not told: {}; forget it again if it reappears in the status", some_of(missed)));
+  return 0;
+}
+
+}  // namespace
+
+Command drain_command() {
+  const Options options{kDonorOperand,
+                        {"no-wait", Type::flag, "Return once the drain has begun"},
+                        {"cancel", Type::flag, "Let the donor take new copies again"}};
+  return {"drain", "Move every copy off a donor, keeping two at all times", operator_options() + options,
+          on_donor<drain>};
+}
+
+Command ok_to_stop_command() {
+  return {"ok-to-stop", "Exit with 0 only if a donor may be stopped now",
+          operator_options() + Options{kDonorOperand, kJsonOption}, on_donor<ok_to_stop>};
+}
+
+Command forget_command() {
+  const Options options{{"NODE", Type::text, "A host's or donor's name or address", "", Form::operand},
+                        {"force", Type::flag, "Even if that destroys pages"}};
+  return {"forget", "Retire a dead host or donor for good", operator_options() + options, forget};
+}
+
+}  // namespace farfence::cli

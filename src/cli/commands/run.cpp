@@ -1,0 +1,82 @@
+// run and bench: the commands that become another program.
+#include <unistd.h>
+
+#include "cli/commands/commands.h"
+#include "cli/local/cluster.h"
+#include "cli/local/process.h"
+#include "cli/machine.h"
+#include "cli/terminal.h"
+#include "client/launch.h"
+
+namespace farfence::cli {
+namespace {
+
+// As env and timeout have them, apart from the program's own statuses.
+constexpr int kExitRefused = 125;
+constexpr int kExitNotExecutable = 126;
+constexpr int kExitNotFound = 127;
+
+channel::RunSpec spec_from(const Invocation& call) {
+  const Settings& settings = call.settings;
+  channel::RunSpec spec{
+      .name = Name::from(
+          settings.get_or("name", std::filesystem::path(call.program.front()).filename().string())),
+      .reserve_bytes = settings.get_or<uint64_t>("reserve", 0),
+      .limit_bytes = settings.get_or<uint64_t>("limit", 0),
+      .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
+  };
+  if (settings.has("class")) {
+    spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
+  }
+  return spec;
+}
+
+Result<int> run(const Invocation& call) {
+  if (call.program.empty()) {
+    complain("run needs a program: farfence run [OPTIONS] -- COMMAND...");
+    return kExitUsage;
+  }
+  const auto socket = chosen_socket(call.settings);
+  if (!socket) {
+    complain(socket.error());
+    return kExitRefused;
+  }
+  const auto failure = client::launch(*socket, spec_from(call), call.program);
+  const int cause = errno;
+  complain(failure.error());
+  if (cause == 0) return kExitRefused;
+  return cause == ENOENT ? kExitNotFound : kExitNotExecutable;
+}
+
+Result<int> bench(const Invocation& call) {
+  std::vector<std::string> words = call.program;
+  words.insert(words.begin(), this_program().replace_filename("farfence-bench"));
+  execv(words.front().c_str(), argv_of(words).data());
+  return fail_errno("cannot run {}", words.front());
+}
+
+}  // namespace
+
+Options share_options() {
+  return {
+      {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
+      {"limit", Type::size, "The most cache to use; 0 for no limit"},
+      {"class", Type::run_class, "Unless stated: latency with a reservation, and batch without"},
+  };
+}
+
+Command run_command() {
+  const Options options{
+      {"dir", Type::path, "A local cluster's directory"},
+      {"name", Type::name, "The run's name (default: the program's)"},
+      {"commit-limit", Type::size, "The most far memory to allocate"},
+  };
+  return {"run", "Become a program whose memory is far", options + share_options() + socket_options(), run,
+          /*takes_program=*/true};
+}
+
+Command bench_command() {
+  return {"bench", "Measure graph services and scans", {}, bench, /*takes_program=*/true};
+}
+
+}  // namespace farfence::cli

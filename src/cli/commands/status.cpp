@@ -1,0 +1,102 @@
+// status: the verdict, then what is wrong, then the nodes.
+#include <absl/strings/ascii.h>
+
+#include <thread>
+
+#include "base/units.h"
+#include "cli/commands/commands.h"
+#include "cli/fleet/fleet.h"
+#include "cli/fleet/health.h"
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr Duration kRepairSample = 250ms;
+constexpr size_t kMostHostsListed = 20;
+
+// Watches the repairing hosts for a moment. Null if there are none.
+Json measure_repair(Fleet& fleet, const Survey& survey) {
+  std::vector<Node> before;
+  std::ranges::copy_if(survey.hosts, std::back_inserter(before),
+                       [](const Node& host) { return count_of(host, "single_copy_bytes") > 0; });
+  if (before.empty()) return {};
+  std::this_thread::sleep_until(survey.taken + kRepairSample);
+  const double seconds = to_seconds(clock_now() - survey.taken);
+  std::vector<Node> after = before;
+  fleet.refresh(after);
+  uint64_t repaired = 0;
+  for (size_t i = 0; i < before.size(); ++i) {
+    const uint64_t start = count_of(before[i], "repaired_bytes_total");
+    repaired += std::max(start, count_of(after[i], "repaired_bytes_total")) - start;
+  }
+  const auto rate = static_cast<uint64_t>(repaired / seconds);
+  return {{"bytes_per_second", rate},
+          {"seconds_left", rate > 0 ? Json(1 + total_of(before, "single_copy_bytes") / rate) : Json()}};
+}
+
+void print_problems(const Json& report) {
+  for (const Json& problem : report.at("problems")) {
+    say("");
+    say(fmt::format("{}: {}", text_of(problem, "code"), text_of(problem, "what")));
+    say("  " + text_of(problem, "meaning"));
+    if (const Json& repair = report.at("repair"); problem.at("code") == "SINGLE_COPY") {
+      say(repair.at("seconds_left").is_null()
+              ? "  Repair is copying nothing just now; it starts a few seconds after a failure."
+              : fmt::format("  Repairing {}/s, with about {} left.", size_of(repair, "bytes_per_second"),
+                            format_duration(1s * repair.at("seconds_left").get<int64_t>())));
+    }
+    say("  " + text_of(problem, "action"));
+  }
+}
+
+void print_nodes(const Json& report) {
+  Table donors({"DONOR", "STATE", "ADDRESS", "DOMAIN", "COMMITTED", "CAPACITY"}, 4);
+  for (const Json& donor : report.at("donors")) {
+    const Json& known = donor.at("state") == "down" ? Json::object() : donor;
+    donors.add({donor.at("name"), donor.at("state"), donor.at("address"), text_of(known, "failure_domain"),
+                size_of(known, "committed_bytes"), size_of(known, "capacity_bytes")});
+  }
+  donors.print();
+
+  const bool list_all = report.at("hosts").size() <= kMostHostsListed;
+  Table hosts({"HOST", "STATE", "ADDRESS", "PROCESSES", "CACHE", "FAR MEMORY", "SINGLE COPY"}, 3);
+  for (const Json& host : report.at("hosts")) {
+    const bool up = host.at("state") == "up";
+    if (!list_all && up) continue;
+    hosts.add({host.at("name"), host.at("state"), host.at("address"),
+               up ? fmt::to_string(host.at("partitions").size()) : "-", size_of(host, "cache_bytes"),
+               size_of(host, "committed_bytes"), size_of(host, "single_copy_bytes")});
+  }
+  hosts.print();
+}
+
+Result<int> status(const Invocation& call) {
+  auto fleet = Fleet::open(call.settings);
+  FARFENCE_TRY(fleet);
+  const Survey survey = fleet->survey();
+  Json report = report_on(survey);
+  report["repair"] = measure_repair(*fleet, survey);
+  if (call.settings.flag("json")) {
+    print_json(report);
+    return 0;
+  }
+  const auto up_of = [](const std::vector<Node>& nodes) {
+    return fmt::format("{} of {}", nodes.size() - silent_among(nodes).size(), nodes.size());
+  };
+  say(fmt::format("{}: {} hosts and {} donors up; {} of {} committed",
+                  absl::AsciiStrToUpper(text_of(report, "health")), up_of(survey.hosts), up_of(survey.donors),
+                  size_of(report, "committed_bytes"), size_of(report, "capacity_bytes")));
+  print_problems(report);
+  print_nodes(report);
+  return 0;
+}
+
+}  // namespace
+
+Command status_command() {
+  return {"status", "Say whether the cluster is healthy, and what to do if not",
+          operator_options() + Options{kJsonOption}, status};
+}
+
+}  // namespace farfence::cli

@@ -1,0 +1,121 @@
+// top: the partitions, and how fast they are paging.
+#include <algorithm>
+#include <thread>
+
+#include "cli/commands/commands.h"
+#include "cli/fleet/fleet.h"
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+struct Rate {
+  const char* counter;
+  const char* key;
+};
+constexpr auto kRates = std::to_array<Rate>({{"faults", "faults_per_second"},
+                                             {"misses", "misses_per_second"},
+                                             {"pages_read", "pages_read_per_second"},
+                                             {"pages_written", "pages_written_per_second"},
+                                             {"stall_seconds", "stall_seconds_per_second"}});
+
+const std::map<std::string, const char*> kSortKeys{
+    {"misses", "misses_per_second"}, {"faults", "faults_per_second"},  {"stall", "stall_seconds_per_second"},
+    {"resident", "resident_bytes"},  {"committed", "committed_bytes"}, {"lost", "lost_bytes"}};
+
+struct Sample {
+  std::map<std::pair<std::string, int>, Json> partitions;  // By host and pid.
+  std::vector<std::string> silent_hosts;
+  Instant taken;
+};
+
+Result<Sample> take_sample(Fleet& fleet, const Settings& settings) {
+  const auto hosts = fleet.chosen_hosts(settings);
+  FARFENCE_TRY(hosts);
+  Sample sample{.silent_hosts = silent_among(*hosts), .taken = clock_now()};
+  for (const Node& host : *hosts) {
+    for (const Json& partition : list_of(host, "partitions"))
+      sample.partitions[{host.name, partition.at("pid")}] = partition;
+  }
+  return sample;
+}
+
+// A partition that is new, or whose counters started over, shows no activity until the next frame.
+std::vector<Json> rows_between(const Sample& before, const Sample& after, const char* sort_key) {
+  std::vector<Json> rows;
+  for (const auto& [id, partition] : after.partitions) {
+    const auto known = before.partitions.find(id);
+    const Json& earlier = known == before.partitions.end() ? partition : known->second;
+    Json& row = rows.emplace_back(partition);
+    row["host"] = id.first;
+    for (const auto& [counter, key] : kRates) {
+      const double rise = partition.value(counter, 0.0) - earlier.value(counter, 0.0);
+      row[key] = std::max(rise, 0.0) / to_seconds(after.taken - before.taken);
+    }
+  }
+  std::ranges::stable_sort(rows, std::greater(), [&](const Json& row) { return row.value(sort_key, 0.0); });
+  return rows;
+}
+
+void print_frame(std::vector<Json> rows, const Sample& sample, const std::string& order) {
+  constexpr size_t kLinesAround = 4;
+  const size_t total = rows.size();
+  if (const auto height = terminal_rows()) {
+    fmt::print("\x1b[H\x1b[J");
+    rows.resize(std::min(total, *height - std::min(*height, kLinesAround)));
+  }
+  say(fmt::format("{} partition(s), by {}{}", total, order,
+                  sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
+  Table table({"HOST", "NAME", "CLASS", "PID", "RESERVED", "QUOTA", "RESIDENT", "COMMITTED", "FAULT/s",
+               "MISS/s", "READ/s", "WRITE/s", "STALL", "LOST"},
+              3);
+  for (const Json& row : rows) {
+    const auto whole = [&](const char* key) { return fmt::format("{:.0f}", row.at(key).get<double>()); };
+    table.add({row.at("host"), row.at("name"), text_of(row, "class"), row.at("pid").dump(),
+               size_of(row, "reserved_bytes"), size_of(row, "quota_bytes"), size_of(row, "resident_bytes"),
+               size_of(row, "committed_bytes"), whole("faults_per_second"), whole("misses_per_second"),
+               whole("pages_read_per_second"), whole("pages_written_per_second"),
+               fmt::format("{:.0f}%", 100 * row.at("stall_seconds_per_second").get<double>()),
+               size_of(row, "lost_bytes")});
+  }
+  table.print();
+}
+
+Result<int> top(const Invocation& call) {
+  const Settings& settings = call.settings;
+  const auto order = kSortKeys.find(settings.get("sort"));
+  if (order == kSortKeys.end()) return settings.blame("sort", "`farfence top --help` lists the orders");
+  auto fleet = Fleet::open(settings);
+  FARFENCE_TRY(fleet);
+  const bool live = terminal_rows() && !settings.flag("json");
+  auto before = take_sample(*fleet, settings);
+  FARFENCE_TRY(before);
+  for (auto frames = settings.get_or<uint64_t>("count", live ? UINT64_MAX : 1); frames > 0; --frames) {
+    std::this_thread::sleep_for(settings.get<Duration>("interval"));
+    auto after = take_sample(*fleet, settings);
+    FARFENCE_TRY(after);
+    std::vector<Json> rows = rows_between(*before, *after, order->second);
+    if (settings.flag("json")) {
+      print_json({{"partitions", rows}, {"silent_hosts", after->silent_hosts}});
+    } else {
+      print_frame(std::move(rows), *after, order->first);
+    }
+    before = std::move(after);
+  }
+  return 0;
+}
+
+}  // namespace
+
+Command top_command() {
+  const Options options{
+      kHostOption,
+      {"sort", Type::text, "misses, faults, stall, resident, committed or lost", "misses"},
+      {"interval", Type::duration, "Between frames", "1s"},
+      {"count", Type::count, "Frames to show (default: until Ctrl-C on a terminal, and one elsewhere)"},
+      kJsonOption,
+  };
+  return {"top", "Show a live table of partitions", operator_options() + options, top};
+}
+
+}  // namespace farfence::cli

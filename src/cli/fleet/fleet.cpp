@@ -1,0 +1,175 @@
+#include "cli/fleet/fleet.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cli/commands/commands.h"
+#include "cli/settings/daemon_settings.h"
+#include "crypto/key_file.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+// By address, the nodes that `witnesses` list, with their names.
+void collect(const std::vector<Node>& witnesses, const char* list,
+             std::map<std::string, std::string>& named) {
+  for (const Node& witness : witnesses) {
+    for (const Json& entry : list_of(witness, list)) {
+      if (!entry.value("name", "").empty()) named.try_emplace(entry.at("address"), entry.at("name"));
+    }
+  }
+}
+
+void add_unknown(std::vector<Node>& nodes, std::map<std::string, std::string> named) {
+  for (Node& node : nodes) {
+    const auto known = named.extract(net::to_string(node.address));
+    if (known && node.name.empty()) node.name = known.mapped();
+  }
+  for (const auto& [text, name] : named) {
+    if (const auto address = net::parse_address(text)) nodes.push_back({name, *address});
+  }
+}
+
+// So that host2 comes before host10.
+void sort_by_name(std::vector<Node>& nodes) {
+  for (Node& node : nodes) {
+    if (node.name.empty()) node.name = net::to_string(node.address);
+  }
+  std::ranges::sort(
+      nodes, [](const Node& a, const Node& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
+}
+
+}  // namespace
+
+Options operator_options() {
+  return Options{{"dir", Type::path, "A local cluster's directory"}, kConfigOption} + fleet_options();
+}
+
+Result<Fleet> Fleet::open(const Settings& settings) {
+  std::optional<LocalCluster> local;
+  const auto seeds = settings.all<Address>("seeds");
+  if (settings.has("dir")) {
+    auto cluster = LocalCluster::load_running(settings.get("dir"));
+    FARFENCE_TRY(cluster);
+    local = std::move(*cluster);
+  } else if (seeds.empty()) {
+    return fail(
+        "which cluster? Give --dir for a local one, or set seeds in the configuration file or with --seeds");
+  }
+  const auto key = read_key_file(local ? local->key_path().string() : settings.get("key-file"));
+  if (!key) return fail("{}; this command needs the cluster key, so run it as the key's owner", key.error());
+  auto client = admin::Client::create(*key, std::ranges::all_of(seeds, is_loopback) ? net::kLoopbackIp : 0);
+  FARFENCE_TRY(client);
+  return Fleet(std::move(*client), seeds, std::move(local));
+}
+
+Survey Fleet::first_nodes() {
+  Survey survey;
+  if (!local_) {
+    for (const Address seed : std::set(seeds_.begin(), seeds_.end()))
+      survey.donors.push_back({.address = seed});
+    return survey;
+  }
+  // The cluster may have been restarted or grown since the last survey.
+  if (auto current = LocalCluster::load_running(local_->dir)) local_ = std::move(*current);
+  for (const LocalNode& node : local_->nodes) {
+    if (!node.forgotten) (node.is_host() ? survey.hosts : survey.donors).push_back({node.name, node.address});
+  }
+  return survey;
+}
+
+Survey Fleet::survey() {
+  Survey survey = first_nodes();
+  for (size_t hosts_asked = 0, donors_asked = 0;;) {
+    std::vector<Node*> unasked;
+    while (hosts_asked < survey.hosts.size()) unasked.push_back(&survey.hosts[hosts_asked++]);
+    while (donors_asked < survey.donors.size()) unasked.push_back(&survey.donors[donors_asked++]);
+    if (unasked.empty()) break;
+    survey.taken = clock_now();
+    ask_status(unasked);
+
+    std::map<std::string, std::string> hosts;
+    std::map<std::string, std::string> donors;
+    collect(survey.donors, "hosts", hosts);
+    collect(survey.donors, "donors", donors);
+    collect(survey.hosts, "donors", donors);
+    add_unknown(survey.hosts, std::move(hosts));
+    add_unknown(survey.donors, std::move(donors));
+  }
+  // A silent seed that no live node knows of was forgotten, or never started.
+  if (silent_among(survey.donors).size() < survey.donors.size()) {
+    std::erase_if(survey.donors, [](const Node& donor) { return donor.name.empty(); });
+  }
+  sort_by_name(survey.hosts);
+  sort_by_name(survey.donors);
+  return survey;
+}
+
+Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
+  std::vector<Node> hosts = survey().hosts;
+  if (!settings.has("host")) return hosts;
+  const std::string name = settings.get("host");
+  const bool is_index = local_ && std::ranges::all_of(name, absl::ascii_isdigit);
+  return find_node(hosts, is_index ? "host" + name : name, "host").map([](const Node* host) {
+    return std::vector{*host};
+  });
+}
+
+void Fleet::refresh(std::vector<Node>& nodes) {
+  std::vector<Node*> all(nodes.size());
+  std::ranges::transform(nodes, all.begin(), [](Node& node) { return &node; });
+  ask_status(all);
+}
+
+void Fleet::ask_status(const std::vector<Node*>& nodes) {
+  std::vector<Node*> asked;
+  std::vector<Address> addresses;
+  for (Node* node : nodes) {
+    if (const LocalNode* local = local_ ? local_->node_at(node->address) : nullptr) {
+      node->local_pid = local_->pid_of(*local);
+      node->status = fail("not running");
+      if (!node->local_pid) continue;
+    }
+    asked.push_back(node);
+    addresses.push_back(node->address);
+  }
+  auto replies = client_.ask_all(addresses, {{"command", "status"}});
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (replies[i]) asked[i]->name = replies[i]->at("name");
+    asked[i]->status = std::move(replies[i]);
+  }
+}
+
+Result<Json> Fleet::ask(const Node& node, const Json& request) {
+  return client_.ask(node.address, request).map_error([&](const std::string& cause) {
+    return node.name + ": " + cause;
+  });
+}
+
+std::vector<std::string> Fleet::tell_all(const std::vector<Node>& nodes, const Json& request) {
+  std::vector<Address> addresses;
+  for (const Node& node : nodes) {
+    if (node.status) addresses.push_back(node.address);
+  }
+  const auto replies = client_.ask_all(addresses, request);
+  auto reply = replies.begin();
+  std::vector<std::string> missed;
+  for (const Node& node : nodes) {
+    const Result<Json>& outcome = node.status ? *reply++ : node.status;
+    if (!outcome) missed.push_back(fmt::format("{} ({})", node.name, outcome.error()));
+  }
+  return missed;
+}
+
+Result<> Fleet::retire(const Node& node) {
+  LocalNode* local = local_ ? local_->node_at(node.address) : nullptr;
+  if (local == nullptr) return {};
+  local->forgotten = true;
+  std::filesystem::remove(local_->runtime_path(*local, ".store"));
+  return local_->save();
+}
+
+}  // namespace farfence::cli

@@ -1,0 +1,46 @@
+// An operator's way to every node. Donors know each other and their hosts, so one live seed is enough.
+#pragma once
+
+#include "admin/client.h"
+#include "cli/fleet/survey.h"
+#include "cli/local/cluster.h"
+
+namespace farfence::cli {
+
+// --dir for a local cluster; for any other, --config, or --seeds and --key-file.
+Options operator_options();
+
+inline constexpr Option kHostOption{"host", Type::text,
+                                    "Only on this host: its name, or K of a local cluster"};
+
+class Fleet {
+ public:
+  static Result<Fleet> open(const Settings& settings);
+
+  // Finds every node, and asks it for its status. Silence is recorded, and is no error.
+  Survey survey();
+  // The hosts of a new survey, or the one that kHostOption names.
+  Result<std::vector<Node>> chosen_hosts(const Settings& settings);
+  // Asks these nodes again.
+  void refresh(std::vector<Node>& nodes);
+
+  Result<Json> ask(const Node& node, const Json& request);
+  // Sends a command to those of `nodes` that answered. Returns the names of all that did not carry it out.
+  std::vector<std::string> tell_all(const std::vector<Node>& nodes, const Json& request);
+
+  // Keeps `up` from starting the node again, if the cluster is local.
+  Result<> retire(const Node& node);
+
+ private:
+  Fleet(admin::Client client, std::vector<Address> seeds, std::optional<LocalCluster> local)
+      : client_(std::move(client)), seeds_(std::move(seeds)), local_(std::move(local)) {}
+
+  Survey first_nodes();
+  void ask_status(const std::vector<Node*>& nodes);
+
+  admin::Client client_;
+  std::vector<Address> seeds_;
+  std::optional<LocalCluster> local_;
+};
+
+}  // namespace farfence::cli

@@ -1,0 +1,206 @@
+#include "cli/fleet/health.h"
+
+#include <algorithm>
+
+#include "base/geometry.h"
+#include "base/units.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+struct Problem {
+  std::string code;
+  std::string severity;
+  std::string what;
+  std::string meaning;
+  std::string action;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, code, severity, what, meaning, action)
+using Problems = std::vector<Problem>;
+
+uint64_t bytes_kept_for(const Survey& survey, const Node& host) {
+  return (testimony(survey.donors, "hosts", host, "copies") + 1) / 2 * kExtentBytes;
+}
+
+// Only its host knows whether a copy is current, so a silent host's memory counts as having one copy.
+uint64_t unverified_bytes(const Survey& survey) {
+  uint64_t bytes = 0;
+  for (const Node& host : survey.hosts) bytes += host.status ? 0 : bytes_kept_for(survey, host);
+  return bytes;
+}
+
+std::vector<std::string> silences(const std::vector<Node>& nodes) {
+  std::vector<std::string> causes;
+  for (const Node& node : nodes) {
+    if (!node.status) causes.push_back(fmt::format("{} ({})", node.name, node.status.error()));
+  }
+  return causes;
+}
+
+void check_pages(const Survey& survey, Problems& problems) {
+  if (const uint64_t lost = total_of(survey.hosts, "lost_bytes"); lost > 0) {
+    problems.push_back({"PAGES_LOST", "error", format_size(lost) + " has no copy left",
+                        "A program that touches those pages gets SIGBUS.",
+                        "Restart the programs that `farfence top` shows with lost pages."});
+  }
+  if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > 0) {
+    problems.push_back({"SINGLE_COPY", "warn", format_size(single) + " lacks two live copies",
+                        "Another donor failure could lose it.",
+                        "Stop no other donor. If repair makes no progress, bring a donor back or add one."});
+  }
+}
+
+void check_hosts(const Survey& survey, Problems& problems) {
+  if (const auto silent = silences(survey.hosts); !silent.empty()) {
+    const bool serious = unverified_bytes(survey) > 0 || silent.size() == survey.hosts.size();
+    problems.push_back(
+        {"HOST_DOWN", serious ? "error" : "warn", "hosts down: " + some_of(silent),
+         "Programs there wait at their next miss, and their copies are neither checked nor repaired.",
+         "Start the daemon again. If the machine is gone for good, `farfence forget NAME`."});
+  }
+  std::vector<std::string> blocked;
+  for (const Node& host : survey.hosts) {
+    if (host.status && host.status->value("blocked_reason", Json()).is_string()) {
+      blocked.push_back(
+          fmt::format("{} ({})", host.name, host.status->at("blocked_reason").get<std::string>()));
+    }
+  }
+  if (!blocked.empty()) {
+    problems.push_back({"HOST_BLOCKED", "error", "hosts blocked: " + some_of(blocked),
+                        "Programs there wait, rather than lose or misread a page.",
+                        "Bring the missing donors back, or add donors."});
+  }
+}
+
+std::vector<std::string> broken_paths(const Survey& survey) {
+  std::map<std::string, std::string> live;
+  for (const Node& donor : survey.donors) {
+    if (donor.status) live[net::to_string(donor.address)] = donor.name;
+  }
+  std::vector<std::string> paths;
+  for (const Node& host : survey.hosts) {
+    for (const Json& view : list_of(host, "donors")) {
+      const auto donor = live.find(view.at("address"));
+      if (view.at("state") == "down" && donor != live.end())
+        paths.push_back(host.name + " to " + donor->second);
+    }
+  }
+  return paths;
+}
+
+void check_donors(const Survey& survey, Problems& problems) {
+  if (const size_t domains = failure_domains_of(accepting_donors(survey)); domains < 2) {
+    problems.push_back({"TOO_FEW_DONORS", "error",
+                        fmt::format("donors in {} failure domain(s) take pages, and two are needed", domains),
+                        "Allocations are refused, and written pages cannot leave the cache.",
+                        "Start a donor in another failure domain, or cancel a drain."});
+  }
+  if (const auto silent = silences(survey.donors); !silent.empty()) {
+    problems.push_back({"DONOR_DOWN", "warn", "donors down: " + some_of(silent),
+                        "Hosts read the other copies, and make new ones elsewhere.",
+                        "Start the daemon again. If the machine is gone for good, `farfence forget NAME`."});
+  }
+  if (const auto paths = broken_paths(survey); !paths.empty()) {
+    problems.push_back(
+        {"PATH_DOWN", "warn", "no contact from " + some_of(paths),
+         "Those hosts treat a running donor as dead.",
+         "Unless the donor has just started, check the network and the firewall between them."});
+  }
+}
+
+Json describe(const Node& node, Json if_silent) {
+  Json entry = node.status.value_or(std::move(if_silent));
+  entry["name"] = node.name;
+  entry["address"] = net::to_string(node.address);
+  if (!node.status) {
+    entry["state"] = "down";
+    entry["cause"] = node.status.error();
+    entry["pid"] = node.local_pid ? Json(*node.local_pid) : Json();
+  }
+  entry.emplace("state", "up");
+  return entry;
+}
+
+void object_to_silent_hosts(const Survey& survey, std::vector<std::string>& objections) {
+  if (const auto silent = silent_among(survey.hosts); !silent.empty()) {
+    objections.push_back("these hosts do not answer, and may depend on it: " + some_of(silent));
+  }
+}
+
+void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+  object_to_silent_hosts(survey, objections);
+  if (const uint64_t sole = testimony(survey.hosts, "donors", donor, "sole_copies"); sole > 0) {
+    objections.push_back(
+        fmt::format("{} has no complete live copy elsewhere", format_size(sole * kExtentBytes)));
+  }
+}
+
+void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+  const auto others = accepting_donors(survey, &donor);
+  if (failure_domains_of(others) < 2)
+    objections.emplace_back("the other donors are in fewer than two failure domains");
+  const uint64_t needed = count_of(donor, "committed_bytes") + total_of(others, "committed_bytes");
+  if (const uint64_t room = total_of(others, "capacity_bytes"); needed > room) {
+    objections.push_back(
+        fmt::format("the other donors are {} short of room for its copies", format_size(needed - room)));
+  }
+}
+
+}  // namespace
+
+Json report_on(const Survey& survey) {
+  Problems problems;
+  check_pages(survey, problems);
+  check_hosts(survey, problems);
+  check_donors(survey, problems);
+  std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
+
+  Json report{
+      {"health", problems.empty() ? "ok" : problems.front().severity},
+      {"problems", problems},
+      {"single_copy_bytes", total_of(survey.hosts, "single_copy_bytes") + unverified_bytes(survey)},
+      {"unverified_bytes", unverified_bytes(survey)},
+      {"lost_bytes", total_of(survey.hosts, "lost_bytes")},
+      {"capacity_bytes", total_of(survey.donors, "capacity_bytes")},
+      {"committed_bytes", total_of(survey.donors, "committed_bytes")},
+      {"hosts", Json::array()},
+      {"donors", Json::array()},
+  };
+  for (const Node& host : survey.hosts)
+    report["hosts"].push_back(describe(host, {{"partitions", Json::array()}}));
+  for (const Node& donor : survey.donors) {
+    Json entry = describe(donor, {{"capacity_bytes", 0}, {"committed_bytes", 0}});
+    entry.erase("donors");
+    report["donors"].push_back(std::move(entry));
+  }
+  return report;
+}
+
+std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
+  std::vector<std::string> objections;
+  object_to_sole_copies(survey, donor, objections);
+  object_to_lack_of_room(survey, donor, objections);
+  const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
+  if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");
+  return objections;
+}
+
+std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor) {
+  std::vector<std::string> objections;
+  object_to_lack_of_room(survey, donor, objections);
+  return objections;
+}
+
+std::vector<std::string> objections_to_forgetting(const Survey& survey, const Node& node, bool is_host) {
+  std::vector<std::string> objections;
+  if (!is_host) {
+    object_to_sole_copies(survey, node, objections);
+  } else if (const uint64_t bytes = bytes_kept_for(survey, node); bytes > 0) {
+    objections.push_back(fmt::format(
+        "donors keep {} for its programs, which may only be waiting for the daemon", format_size(bytes)));
+  }
+  return objections;
+}
+
+}  // namespace farfence::cli

@@ -1,0 +1,118 @@
+#include "cli/fleet/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <span>
+
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+using prometheus::Labels;
+
+// A number in the report. A name that ends in _total is a counter's.
+struct Metric {
+  const char* key;
+  std::string_view name;
+  const char* help;
+};
+
+constexpr auto kFleetMetrics = std::to_array<Metric>({
+    {"single_copy_bytes", "single_copy_bytes", "Far memory not known to have two live copies."},
+    {"lost_bytes", "lost_bytes", "Far memory with no copy left."},
+});
+
+constexpr auto kDonorMetrics = std::to_array<Metric>({
+    {"capacity_bytes", "donor_capacity_bytes", "Memory lent."},
+    {"committed_bytes", "donor_committed_bytes", "Memory promised to hosts."},
+});
+
+constexpr auto kHostMetrics = std::to_array<Metric>({
+    {"cache_bytes", "host_cache_bytes", "Size of the local cache."},
+    {"committed_bytes", "host_committed_bytes", "Far memory allocated."},
+    {"single_copy_bytes", "host_single_copy_bytes", "Far memory without two live copies."},
+    {"repaired_bytes_total", "host_repaired_bytes_total", "Far memory given a new copy."},
+});
+
+constexpr auto kPartitionMetrics = std::to_array<Metric>({
+    {"reserved_bytes", "partition_reserved_bytes", "Cache that no neighbour can take."},
+    {"quota_bytes", "partition_quota_bytes", "Cache allowed now."},
+    {"resident_bytes", "partition_resident_bytes", "Cache in use."},
+    {"committed_bytes", "partition_committed_bytes", "Far memory allocated."},
+    {"lost_bytes", "partition_lost_bytes", "Far memory with no copy left."},
+    {"faults", "partition_faults_total", "Page faults of every kind."},
+    {"misses", "partition_misses_total", "Pages waited for from a donor."},
+    {"stall_seconds", "partition_stall_seconds_total", "Time that threads waited for pages."},
+    {"pages_read", "partition_read_pages_total", "Pages read from donors."},
+    {"pages_written", "partition_written_pages_total", "Pages written to donors."},
+});
+
+class Exposition {
+ public:
+  // Values with the same labels add up, as those of one run's processes do.
+  void add(std::string_view name, const char* help, const Labels& labels, double value) {
+    const std::string full = "farfence_" + std::string(name);
+    if (name.ends_with("_total")) {
+      prometheus::BuildCounter().Name(full).Help(help).Register(registry_).Add(labels).Increment(value);
+    } else {
+      prometheus::BuildGauge().Name(full).Help(help).Register(registry_).Add(labels).Increment(value);
+    }
+  }
+
+  void add(std::span<const Metric> metrics, const Labels& labels, const Json& object) {
+    for (const Metric& metric : metrics) {
+      if (object.contains(metric.key)) add(metric.name, metric.help, labels, object.at(metric.key));
+    }
+  }
+
+  [[nodiscard]] std::string text() const {
+    return prometheus::TextSerializer().Serialize(registry_.Collect());
+  }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+void add_host(Exposition& out, const Json& host) {
+  const std::string name = printable(text_of(host, "name"));
+  const Labels labels{{"host", name}};
+  out.add("host_up", "Whether the host answers.", labels, host.at("state") == "up");
+  if (host.at("state") != "up") return;
+  out.add(kHostMetrics, labels, host);
+  out.add("host_blocked", "Whether programs wait for missing donors.", labels,
+          host.value("blocked_reason", Json()).is_string());
+  for (const auto& [cause, count] : host.at("refusals").items()) {
+    out.add("host_refusals_total", "Allocations refused.", {{"host", name}, {"cause", cause}}, count);
+  }
+  for (const Json& partition : host.at("partitions")) {
+    out.add(kPartitionMetrics, {{"host", name}, {"partition", printable(text_of(partition, "name"))}},
+            partition);
+  }
+}
+
+}  // namespace
+
+std::string to_metrics(const Json& report) {
+  Exposition out;
+  for (const char* verdict : {"ok", "warn", "error"}) {
+    out.add("health", "One for the current verdict.", {{"verdict", verdict}}, report.at("health") == verdict);
+  }
+  for (const Json& problem : report.at("problems")) {
+    out.add("problem", "One for each problem in the status.", {{"code", problem.at("code")}}, 1);
+  }
+  out.add(kFleetMetrics, {}, report);
+  for (const Json& host : report.at("hosts")) add_host(out, host);
+  for (const Json& donor : report.at("donors")) {
+    const Labels labels{{"donor", printable(text_of(donor, "name"))}};
+    out.add("donor_up", "Whether the donor answers.", labels, donor.at("state") != "down");
+    out.add("donor_draining", "Whether the donor is being emptied.", labels, donor.at("state") == "draining");
+    if (donor.at("state") != "down") out.add(kDonorMetrics, labels, donor);
+  }
+  return out.text();
+}
+
+}  // namespace farfence::cli

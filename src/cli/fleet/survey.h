@@ -1,0 +1,55 @@
+// What the nodes of a fleet said about themselves, at about one moment.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/protocol.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "wire/transport.h"
+
+namespace farfence::cli {
+
+using admin::Json;
+
+struct Node {
+  std::string name;  // Its address, if nobody knows its name.
+  Address address;
+  Result<Json> status = fail("not asked");
+  std::optional<int> local_pid;  // Known for a running node of a local cluster, even if it is silent.
+};
+
+struct Survey {
+  std::vector<Node> hosts;
+  std::vector<Node> donors;
+  Instant taken;
+};
+
+// Of a count in a status. Zero if the node is silent.
+inline uint64_t count_of(const Node& node, const char* key) {
+  return node.status ? node.status->value(key, uint64_t{0}) : 0;
+}
+
+// Of a list in a status. Empty if the node is silent.
+inline const Json& list_of(const Node& node, const char* key) {
+  static const Json kNone = Json::array();
+  return node.status && node.status->contains(key) ? node.status->at(key) : kNone;
+}
+
+uint64_t total_of(const std::vector<Node>& nodes, const char* key);
+// Sums `key` over what the `witnesses` list about `subject`: hosts about a donor, or donors about a host.
+uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
+                   const char* key);
+std::vector<std::string> silent_among(const std::vector<Node>& nodes);
+// The donors that take new copies, leaving out `except`.
+std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
+size_t failure_domains_of(const std::vector<Node>& donors);
+
+// By name or by address. `kind` is for the message.
+Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string& name, std::string_view kind);
+// "a, b, c and 7 more"
+std::string some_of(const std::vector<std::string>& names);
+
+}  // namespace farfence::cli

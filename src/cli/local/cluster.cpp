@@ -1,0 +1,149 @@
+#include "cli/local/cluster.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "admin/protocol.h"
+#include "cli/local/process.h"
+#include "crypto/key_file.h"
+#include "net/address.h"
+
+namespace farfence {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
+}  // namespace farfence
+
+namespace farfence::cli {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, flags, forgotten)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, runtime_dir, settings, nodes)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kRuntimePrefix = "/dev/shm/farfence-";
+
+// After a reboot, anyone could have taken the name.
+bool is_our_runtime_dir(const fs::path& path) {
+  struct stat status{};
+  return path.string().starts_with(kRuntimePrefix) &&
+         path.parent_path() == fs::path(kRuntimePrefix).parent_path() && lstat(path.c_str(), &status) == 0 &&
+         S_ISDIR(status.st_mode) && status.st_uid == geteuid();
+}
+
+}  // namespace
+
+bool LocalCluster::exists(const fs::path& dir) { return fs::exists(LocalCluster{.dir = dir}.record_path()); }
+
+Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
+  LocalCluster cluster{.dir = fs::absolute(dir)};
+  std::ifstream file(cluster.record_path());
+  if (!file && errno == ENOENT)
+    return fail("there is no cluster in {0}; start one with `farfence up --dir {0}`", dir.string());
+  if (!file) return fail_errno("cannot read {}", cluster.record_path().string());
+  try {
+    admin::Json::parse(file).get_to(cluster);
+  } catch (const admin::Json::exception& error) {
+    return fail("{} is not a cluster's record: {}", cluster.record_path().string(), error.what());
+  }
+  return cluster;
+}
+
+Result<LocalCluster> LocalCluster::load_running(const fs::path& dir) {
+  auto cluster = load(dir);
+  if (cluster && cluster->nodes.empty())
+    return fail("the cluster in {0} is down; start it with `farfence up --dir {0}`", dir.string());
+  return cluster;
+}
+
+Result<> LocalCluster::save() const {
+  const fs::path draft = record_path().concat(".new");
+  if (!(std::ofstream(draft) << admin::to_text(*this, 1) << std::endl))
+    return fail_errno("cannot write {}",
+                      draft.string());      // NOLINT(performance-avoid-endl): the flush is what is checked.
+  fs::permissions(draft, fs::perms(0644));  // Any user may run programs on the cluster.
+  fs::rename(draft, record_path());
+  return {};
+}
+
+Result<> LocalCluster::prepare() {
+  if (!is_our_runtime_dir(runtime_dir)) {
+    std::string name = fmt::format("{}XXXXXX", kRuntimePrefix);
+    if (mkdtemp(name.data()) == nullptr) return fail_errno("cannot make a directory in /dev/shm");
+    runtime_dir = name;
+    fs::permissions(runtime_dir, fs::perms(0755));
+    if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
+    std::error_code ignored;  // The link is a convenience, and the name may be the user's.
+    fs::create_directory_symlink(runtime_dir, dir / "run", ignored);
+  }
+  if (!fs::exists(key_path())) FARFENCE_TRY(create_key_file(key_path()));
+  return {};
+}
+
+void LocalCluster::dismantle() {
+  if (is_our_runtime_dir(runtime_dir)) fs::remove_all(runtime_dir);
+  if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
+  for (const LocalNode& node : nodes) fs::remove_all(dir / (node.name + ".identity"));
+  fs::remove(key_path());
+  runtime_dir.clear();
+  nodes.clear();
+}
+
+LocalNode* LocalCluster::node_at(Address address) {
+  const auto node = std::ranges::find(nodes, address, &LocalNode::address);
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const {
+  std::vector<std::string> words{node.role, "--config=/dev/null", "--name=" + node.name,
+                                 "--key-file=" + key_path().string(),
+                                 "--listen=" + net::to_string(node.address)};
+  if (node.is_host()) {
+    words.push_back("--socket=" + runtime_path(node, ".sock").string());
+    words.push_back("--state-dir=" + runtime_path(node, ".state").string());
+    words.push_back("--identity-dir=" + (dir / (node.name + ".identity")).string());
+  } else {
+    words.push_back("--store=" + runtime_path(node, ".store").string());
+  }
+  words.insert(words.end(), node.flags.begin(), node.flags.end());
+  for (const LocalNode& other : nodes) {
+    if (!other.is_host() && !other.forgotten && &other != &node)
+      words.push_back("--seeds=" + net::to_string(other.address));
+  }
+  return words;
+}
+
+std::optional<pid_t> LocalCluster::pid_of(const LocalNode& node) const {
+  return holder_of(runtime_path(node, ".lock"));
+}
+
+Options socket_options() {
+  return {
+      {"host", Type::count, "Which of the local cluster's hosts, counting from 0"},
+      {"socket", Type::path,
+       "The host daemon's socket (default: $FARFENCE_SOCKET, or /run/farfence/host.sock)"},
+  };
+}
+
+Result<fs::path> chosen_socket(const Settings& settings) {
+  if (!settings.has("dir")) {
+    if (settings.has("host"))
+      return settings.blame("host", "it chooses a host of a local cluster, so it needs --dir");
+    const char* inherited = std::getenv("FARFENCE_SOCKET");
+    return settings.get_or<std::string>("socket",
+                                        inherited != nullptr ? inherited : channel::kDefaultSocketPath);
+  }
+  if (settings.has("socket")) return settings.blame("socket", "give either this or --dir");
+  const auto cluster = LocalCluster::load_running(settings.get("dir"));
+  FARFENCE_TRY(cluster);
+  const std::string name = fmt::format("host{}", settings.get_or<uint64_t>("host", 0));
+  const auto host = std::ranges::find(cluster->nodes, name, &LocalNode::name);
+  if (host != cluster->nodes.end()) return cluster->runtime_path(*host, ".sock");
+  return fail("there is no {}: the cluster has {} host(s), counted from 0", name,
+              std::ranges::count_if(cluster->nodes, &LocalNode::is_host));
+}
+
+}  // namespace farfence::cli

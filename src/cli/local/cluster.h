@@ -1,0 +1,60 @@
+// A cluster on one machine, as `farfence up` records it in its directory.
+//
+//   DIR/cluster.json, cluster.key, NAME.log, NAME.identity outlast a reboot
+//   DIR/run -> /dev/shm/farfence-XXXXXX                    sockets, locks, page tables and stores
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "cli/settings/settings.h"
+
+namespace farfence::cli {
+
+struct LocalNode {
+  std::string name;
+  std::string role;  // The daemon's subcommand.
+  Address address;
+  std::vector<std::string> flags;  // Its settings, apart from its place in the cluster.
+  bool forgotten = false;          // It keeps its name and address, and is never started again.
+
+  [[nodiscard]] bool is_host() const { return role == "host"; }
+};
+
+struct LocalCluster {
+  std::filesystem::path dir;
+  std::filesystem::path runtime_dir;                         // Empty once the cluster is down.
+  std::map<std::string, std::vector<std::string>> settings;  // Of `up`, as written.
+  std::vector<LocalNode> nodes;
+
+  static bool exists(const std::filesystem::path& dir);
+  static Result<LocalCluster> load(const std::filesystem::path& dir);
+  static Result<LocalCluster> load_running(const std::filesystem::path& dir);
+  [[nodiscard]] Result<> save() const;
+
+  // Makes the runtime directory and the key, unless they are there.
+  Result<> prepare();
+  // Removes what prepare made and the nodes kept. Logs and settings stay. No node may be running.
+  void dismantle();
+
+  LocalNode* node_at(Address address);  // Null if there is none.
+  // The daemon's arguments.
+  [[nodiscard]] std::vector<std::string> command_line(const LocalNode& node) const;
+  [[nodiscard]] std::optional<pid_t> pid_of(const LocalNode& node) const;
+
+  [[nodiscard]] std::filesystem::path record_path() const { return dir / "cluster.json"; }
+  [[nodiscard]] std::filesystem::path key_path() const { return dir / "cluster.key"; }
+  [[nodiscard]] std::filesystem::path log_path(const LocalNode& node) const {
+    return dir / (node.name + ".log");
+  }
+  [[nodiscard]] std::filesystem::path runtime_path(const LocalNode& node, const char* extension) const {
+    return runtime_dir / (node.name + extension);
+  }
+};
+
+// --host and --socket, which with --dir choose the host daemon that a program attaches to.
+Options socket_options();
+Result<std::filesystem::path> chosen_socket(const Settings& settings);
+
+}  // namespace farfence::cli

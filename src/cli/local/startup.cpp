@@ -1,0 +1,137 @@
+#include "cli/local/startup.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "admin/client.h"
+#include "base/units.h"
+#include "cli/local/process.h"
+#include "cli/terminal.h"
+#include "crypto/key_file.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr Duration kLongestStart = 60s;
+constexpr Duration kPatience = 100ms;  // For one round of questions.
+// A node that was running already may be paused, cut off or dying, so it is not waited for any longer.
+constexpr Duration kLongestWaitForOthers = 2s;
+
+std::string last_line_of(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last = "its log is empty";
+  for (std::string line; std::getline(file, line);) last = line;
+  constexpr std::string_view kPrefix = "farfence: ";
+  return last.starts_with(kPrefix) ? last.substr(kPrefix.size()) : last;
+}
+
+class Startup {
+ public:
+  Startup(const LocalCluster& cluster, admin::Client client, bool empty, const sigset_t& interrupts)
+      : cluster_(cluster), client_(std::move(client)), empty_(empty), interrupts_(interrupts) {}
+
+  // Donors go first, so that a host's first call reaches them.
+  Result<> run() {
+    FARFENCE_TRY(bring_up("donor"));
+    return bring_up("host");
+  }
+
+  [[nodiscard]] std::vector<pid_t> children() const {
+    std::vector<pid_t> pids;
+    pids.reserve(children_.size());
+    for (const auto& [node, pid] : children_) pids.push_back(pid);
+    return pids;
+  }
+
+ private:
+  Result<> bring_up(std::string_view role) {
+    std::vector<const LocalNode*> waiting;
+    for (const LocalNode& node : cluster_.nodes) {
+      if (node.role == role && !node.forgotten) waiting.push_back(&node);
+    }
+    const Instant start = clock_now();
+    while (!waiting.empty()) {
+      for (const LocalNode* node : waiting) FARFENCE_TRY(keep_running(*node));
+      waiting = unready_among(waiting);
+      const timespec pause{.tv_nsec = Duration(waiting.empty() ? 0ms : 10ms).count()};
+      if (sigtimedwait(&interrupts_, nullptr, &pause) > 0) return fail("interrupted");
+      const Duration waited = clock_now() - start;
+      if (waited > kLongestWaitForOthers)
+        std::erase_if(waiting, [&](auto* node) { return give_up_on(*node); });
+      if (waited > kLongestStart && !waiting.empty()) {
+        return fail("{} is not ready after {}: {}", waiting.front()->name, format_duration(kLongestStart),
+                    last_line_of(cluster_.log_path(*waiting.front())));
+      }
+    }
+    return {};
+  }
+
+  Result<> keep_running(const LocalNode& node) {
+    if (const auto child = children_.find(&node); child != children_.end()) {
+      if (waitpid(child->second, nullptr, WNOHANG) == 0) return {};
+      children_.erase(child);
+      return fail("{} did not start: {}", node.name, last_line_of(cluster_.log_path(node)));
+    }
+    if (cluster_.pid_of(node)) return {};
+    if (empty_) std::filesystem::remove(cluster_.runtime_path(node, ".store"));
+    const auto pid = spawn_daemon(cluster_.command_line(node), cluster_.runtime_path(node, ".lock"),
+                                  cluster_.log_path(node));
+    FARFENCE_TRY(pid);
+    children_[&node] = *pid;
+    return {};
+  }
+
+  std::vector<const LocalNode*> unready_among(const std::vector<const LocalNode*>& nodes) {
+    std::vector<Address> addresses(nodes.size());
+    std::ranges::transform(nodes, addresses.begin(), &LocalNode::address);
+    const auto replies = client_.ask_all(addresses, {{"command", "status"}}, kPatience);
+    std::vector<const LocalNode*> unready;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if (replies[i]) answered_.insert(nodes[i]);
+      if (replies[i] && !nodes[i]->is_host()) live_donors_.insert(net::to_string(nodes[i]->address));
+      if (!replies[i] || (nodes[i]->is_host() && !sees_every_donor(*replies[i]))) unready.push_back(nodes[i]);
+    }
+    return unready;
+  }
+
+  [[nodiscard]] bool sees_every_donor(const Json& host) const {
+    std::set<std::string> seen;
+    for (const Json& donor : host.at("donors")) {
+      if (donor.at("state") != "down") seen.insert(donor.at("address"));
+    }
+    return std::ranges::includes(seen, live_donors_);
+  }
+
+  [[nodiscard]] bool give_up_on(const LocalNode& node) const {
+    if (children_.contains(&node) || answered_.contains(&node)) return false;
+    complain(fmt::format("{} is running, but does not answer", node.name));
+    return true;
+  }
+
+  const LocalCluster& cluster_;
+  admin::Client client_;
+  bool empty_;
+  const sigset_t& interrupts_;
+  std::map<const LocalNode*, pid_t> children_;
+  std::set<const LocalNode*> answered_;
+  std::set<std::string> live_donors_;
+};
+
+}  // namespace
+
+Result<size_t> start_nodes(const LocalCluster& cluster, bool empty, const sigset_t& interrupts) {
+  const auto key = read_key_file(cluster.key_path());
+  FARFENCE_TRY(key);
+  auto client = admin::Client::create(*key, net::kLoopbackIp);
+  FARFENCE_TRY(client);
+  Startup startup(cluster, std::move(*client), empty, interrupts);
+  const Result<> outcome = startup.run();
+  if (!outcome) FARFENCE_TRY(stop_processes(startup.children()));
+  return outcome.map([&] { return startup.children().size(); });
+}
+
+}  // namespace farfence::cli

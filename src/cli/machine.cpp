@@ -1,0 +1,36 @@
+#include "cli/machine.h"
+
+#include <fcntl.h>
+#include <sys/utsname.h>
+
+#include <sstream>
+
+#include "base/fd.h"
+
+namespace farfence::cli {
+
+Result<> check_kernel() {
+  utsname machine{};
+  uname(&machine);
+  std::pair<int, int> version;
+  char dot = 0;
+  std::istringstream(machine.release) >> version.first >> dot >> version.second;
+  if (version >= std::pair(6, 13)) return {};
+  return fail("this is Linux {}, and a host needs 6.13 or later: install a newer kernel and reboot",
+              machine.release);
+}
+
+Result<> check_userfaultfd() {
+  if (Fd(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC))) return {};
+  if (errno == ENOENT) {
+    return fail(
+        "there is no /dev/userfaultfd: boot a kernel with CONFIG_USERFAULTFD, or pass the device into this "
+        "container");
+  }
+  return fail("{}: start the host as root (with sudo); programs that use it need no privilege",
+              fail_errno("cannot open /dev/userfaultfd").value());
+}
+
+std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+}  // namespace farfence::cli

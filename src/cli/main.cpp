@@ -1,0 +1,146 @@
+// Turns the command line into an Invocation. CLI11 is slow to compile, so it stays in this file.
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "cli/commands/commands.h"
+#include "cli/settings/config_file.h"
+#include "cli/terminal.h"
+
+namespace farfence::cli {
+namespace {
+
+std::vector<Command> all_commands() {
+  return {up_command(),         down_command(),    run_command(),    status_command(),
+          top_command(),        explain_command(), set_command(),    drain_command(),
+          ok_to_stop_command(), forget_command(),  doctor_command(), metrics_command(),
+          host_command(),       donor_command(),   keygen_command(), bench_command()};
+}
+
+std::string placeholder(Type type) {
+  switch (type) {
+    case Type::name:
+      return "NAME";
+    case Type::path:
+      return "PATH";
+    case Type::count:
+      return "N";
+    case Type::size:
+      return "SIZE";
+    case Type::rate:
+      return "RATE";
+    case Type::duration:
+      return "TIME";
+    case Type::address:
+      return "HOST:PORT";
+    case Type::run_class:
+      return "latency|batch";
+    case Type::reservation:
+      return "NAME=SIZE";
+    default:
+      return "TEXT";
+  }
+}
+
+std::string spelling(const Option& option) {
+  return fmt::format("{}{}", option.form == Form::operand ? "" : "--", option.name);
+}
+
+void declare(CLI::App& app, const Command& command) {
+  CLI::App* parser = app.add_subcommand(std::string(command.name), std::string(command.summary));
+  for (const Option& option : command.options) {
+    std::string help(option.help);
+    if (!option.fallback.empty()) help += fmt::format(" (default: {})", option.fallback);
+    if (option.type == Type::flag) {
+      parser->add_flag(spelling(option))->description(help);
+      continue;
+    }
+    CLI::Option* added =
+        parser->add_option(spelling(option))->description(help)->type_name(placeholder(option.type));
+    added->required(option.form == Form::required || option.form == Form::operand);
+    if (option.form == Form::list) added->take_all();
+    if (option.form == Form::single) added->take_last();
+  }
+  if (command.takes_program)
+    parser->footer("The program and its arguments follow the options, after an optional --.");
+}
+
+// Splits off the program, so that its own flags are never taken for the command's.
+std::vector<std::string> take_program(const Command& command, std::vector<std::string>& words) {
+  size_t end = 1;
+  while (end < words.size() && words[end].starts_with('-') && words[end] != "--") {
+    end += words[end].starts_with("--") && find_option(command.options, words[end].substr(2)) ? 2 : 1;
+  }
+  if (end >= words.size()) return {};
+  std::vector program(words.begin() + end + (words[end] == "--" ? 1 : 0), words.end());
+  words.resize(end);
+  return program;
+}
+
+// A local cluster describes itself, so --dir leaves the machine's configuration unread.
+Result<Settings> configured(const Command& command, const Settings& flags) {
+  if (flags.has("config")) return read_config_file(flags.get("config"), command.name);
+  std::error_code ignored;
+  const bool use_default = find_option(command.options, "config") != nullptr && !flags.has("dir") &&
+                           std::filesystem::exists(kDefaultConfigPath, ignored);
+  return use_default ? read_config_file(kDefaultConfigPath, command.name) : Settings();
+}
+
+Result<> gather(const CLI::App& parser, const Command& command, Invocation& invocation) {
+  for (const Option& option : command.options) {
+    for (const std::string& text : parser.get_option(spelling(option))->results()) {
+      FARFENCE_TRY(invocation.given.add(option, text, spelling(option)));
+    }
+  }
+  const auto file = configured(command, invocation.given);
+  FARFENCE_TRY(file);
+  invocation.given.fill_from(*file);
+  invocation.settings = invocation.given;
+  invocation.settings.fill_defaults(command.options);
+  return {};
+}
+
+int finish(const Result<int>& status) {
+  if (!status) complain(status.error());
+  return status.value_or(kExitFailure);
+}
+
+int dispatch(std::vector<std::string> words) {
+  const std::vector<Command> commands = all_commands();
+  const auto command = std::ranges::find(commands, words.empty() ? "" : words.front(), &Command::name);
+  Invocation invocation;
+  if (command != commands.end() && command->takes_program) {
+    // Without options of its own, a command passes on every word, --help too.
+    if (command->options.empty()) return finish(command->run({.program = {words.begin() + 1, words.end()}}));
+    invocation.program = take_program(*command, words);
+  }
+
+  CLI::App app("Far memory with a fenced local cache.", "farfence");
+  app.set_version_flag("--version", "farfence " FARFENCE_VERSION);
+  app.require_subcommand(0, 1);
+  for (const Command& each : commands) declare(app, each);
+  try {
+    app.parse(std::vector(words.rbegin(), words.rend()));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitUsage;
+  }
+  if (command == commands.end()) {
+    fmt::print(stderr, "{}", app.help());
+    return kExitUsage;
+  }
+  if (const auto gathered = gather(*app.get_subcommands().front(), *command, invocation); !gathered) {
+    complain(gathered.error());
+    return kExitUsage;
+  }
+  return finish(command->run(invocation));
+}
+
+}  // namespace
+}  // namespace farfence::cli
+
+int main(int argc, char** argv) {
+  try {
+    return farfence::cli::dispatch({argv + 1, argv + argc});
+  } catch (const std::exception& error) {  // Of the file system, or of a reply that lacks a field.
+    return farfence::cli::finish(farfence::fail("{}", error.what()));
+  }
+}

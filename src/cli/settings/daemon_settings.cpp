@@ -1,0 +1,155 @@
+#include "cli/settings/daemon_settings.h"
+
+#include <sys/utsname.h>
+
+#include <set>
+
+#include "base/geometry.h"
+#include "base/units.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr uint64_t kLeastCacheBytes = 1 << 20;
+constexpr uint64_t kLeastLinkRate = 1'000'000;
+
+Options node_options() {
+  return {
+      {"name", Type::name, "This node's name (default: the machine's)"},
+      {"link", Type::rate, "What this machine's network link carries", "25Gbit"},
+      {"inject-latency", Type::duration, "For tests: delay every message by this much", "0"},
+      {"inject-link", Type::rate, "For tests: cap the sending and receiving rate", "0"},
+  };
+}
+
+std::string machine_name() {
+  utsname machine{};
+  uname(&machine);
+  return machine.nodename;
+}
+
+Result<> check_addresses(const Settings& settings) {
+  const auto listen = settings.get<Address>("listen");
+  if (listen.ip == 0)
+    return settings.blame("listen", "give the address by which the other nodes reach this one");
+  for (const Address seed : settings.all<Address>("seeds")) {
+    if (seed.ip == 0 || seed.port == 0)
+      return settings.blame("seeds", fmt::format("no donor can be at {}", seed));
+    if (is_loopback(listen) && !is_loopback(seed)) {
+      return settings.blame(
+          "seeds",
+          fmt::format("{} cannot be reached from {}; set listen to this machine's address", seed, listen));
+    }
+  }
+  return {};
+}
+
+template <typename NodeOptions>
+Result<NodeOptions> node_from(const Settings& settings) {
+  FARFENCE_TRY(check_addresses(settings));
+  if (settings.get<uint64_t>("link") < kLeastLinkRate) {
+    return settings.blame("link", "the least is " + format_rate(kLeastLinkRate));
+  }
+  NodeOptions node;
+  node.name = settings.get_or("name", machine_name());
+  node.listen = settings.get<Address>("listen");
+  node.seeds = settings.all<Address>("seeds");
+  node.link_bits_per_second = settings.get<uint64_t>("link");
+  node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
+  return node;
+}
+
+Result<uint64_t> required_size(const Settings& settings, std::string_view name, uint64_t least) {
+  if (!settings.has(name)) return settings.blame(name, "give it as a flag, or in the configuration file");
+  const auto bytes = settings.get<uint64_t>(name);
+  if (bytes >= least) return bytes;
+  return settings.blame(
+      name, fmt::format("{} is too small; the least is {}", format_size(bytes), format_size(least)));
+}
+
+Result<host::CacheOptions> cache_from(const Settings& settings) {
+  const auto bytes = required_size(settings, "cache", kLeastCacheBytes);
+  FARFENCE_TRY(bytes);
+  const host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
+                                 settings.all<host::StandingReservation>("reservations")};
+  std::set<std::string> names;
+  uint64_t left = cache.bytes;
+  for (const auto& [name, reserved] : cache.standing) {
+    if (!names.insert(name).second) return settings.blame("reservations", name + " is named twice");
+    if (reserved >= left) {
+      return settings.blame("reservations",
+                            "together they leave nothing of the cache of " + format_size(cache.bytes));
+    }
+    left -= reserved;
+  }
+  return cache;
+}
+
+}  // namespace
+
+bool is_loopback(Address address) { return address.ip >> 24 == IN_LOOPBACKNET; }
+
+Options fleet_options() {
+  return {
+      {"key-file", Type::path, "The cluster key", "/etc/farfence/cluster.key"},
+      {"seeds", Type::address, "Some donors, through which the rest are found", "", Form::list},
+  };
+}
+
+Options host_options() {
+  return Options{
+             {"cache", Type::size, "Local memory to share among programs"},
+             {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
+             {"reservations", Type::reservation, "Cache kept for the run of that name, running or not", "",
+              Form::list},
+             {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
+             {"state-dir", Type::path, "Page tables, on tmpfs", "/dev/shm/farfence-host"},
+             {"identity-dir", Type::path, "This host's identity, on disk", "/var/lib/farfence"},
+             {"process-commit-limit", Type::size, "The most far memory for one process", "128GiB"},
+             {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
+             {"polling-cores", Type::count, "Cores that may spin for replies (default: a quarter of them)"},
+             {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
+         } +
+         node_options();
+}
+
+Options donor_options() {
+  return Options{
+             {"size", Type::size, "Memory to lend"},
+             {"listen", Type::address, "This donor's address", "127.0.0.1:7400"},
+             {"failure-domain", Type::name,
+              "Donors that fail together share one (default: the machine's name)"},
+             {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
+         } +
+         node_options();
+}
+
+Result<host::HostOptions> host_from(const Settings& settings) {
+  auto host = node_from<host::HostOptions>(settings);
+  FARFENCE_TRY(host);
+  const auto cache = cache_from(settings);
+  FARFENCE_TRY(cache);
+  if (host->seeds.empty()) return settings.blame("seeds", "a host needs the address of at least one donor");
+  host->cache = *cache;
+  host->socket_path = settings.get("socket");
+  host->state_dir = settings.get("state-dir");
+  host->identity_dir = settings.get("identity-dir");
+  host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");
+  host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
+  host->polling_cores = settings.get_or<uint64_t>("polling-cores", 0);
+  return host;
+}
+
+Result<donor::DonorOptions> donor_from(const Settings& settings) {
+  auto donor = node_from<donor::DonorOptions>(settings);
+  FARFENCE_TRY(donor);
+  const auto capacity = required_size(settings, "size", kExtentBytes);
+  FARFENCE_TRY(capacity);
+  donor->capacity_bytes = *capacity;
+  donor->failure_domain = settings.get_or("failure-domain", machine_name());
+  donor->store_path = settings.get("store");
+  return donor;
+}
+
+}  // namespace farfence::cli

@@ -1,0 +1,21 @@
+// What the daemons can be told, and which combinations make sense.
+#pragma once
+
+#include "cli/settings/settings.h"
+#include "donor/donor_daemon.h"
+#include "host/daemon/host_daemon.h"
+
+namespace farfence::cli {
+
+// How to reach the fleet: for daemons and operators alike.
+Options fleet_options();
+Options host_options();
+Options donor_options();
+
+// These touch neither the machine nor the key file, and leave the cluster key unset.
+Result<host::HostOptions> host_from(const Settings& settings);
+Result<donor::DonorOptions> donor_from(const Settings& settings);
+
+bool is_loopback(Address address);
+
+}  // namespace farfence::cli

@@ -1,0 +1,141 @@
+#include "cli/settings/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "base/units.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+constexpr uint64_t kMaxCount = 1'000'000;
+
+Result<bool> parse_flag(const std::string& text) {
+  bool value = false;
+  if (!absl::SimpleAtob(text, &value)) return fail("'{:.64}' is neither true nor false", text);
+  return value;
+}
+
+Result<uint64_t> parse_count(const std::string& text) {
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(text, &value) || value > kMaxCount) {
+    return fail("'{:.64}' is not a whole number from 0 to {}", text, kMaxCount);
+  }
+  return value;
+}
+
+Result<std::string> parse_name(const std::string& text) {
+  if (text.empty() || text.size() > Name::kCapacity || text.find('\0') != std::string::npos) {
+    return fail("a name has 1 to {} bytes, none of them zero", Name::kCapacity);
+  }
+  return text;
+}
+
+Result<std::string> parse_path(const std::string& text) {
+  if (text.empty() || text.find('\0') != std::string::npos) return fail("'{:.64}' is not a path", text);
+  return text;
+}
+
+Result<std::string> parse_class(const std::string& text) {
+  if (text != "latency" && text != "batch") return fail("'{:.64}' is neither latency nor batch", text);
+  return text;
+}
+
+Result<host::StandingReservation> parse_reservation(const std::string& text) {
+  const size_t equals = text.rfind('=');
+  if (equals == std::string::npos) return fail("'{:.64}' is not NAME=SIZE", text);
+  const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
+  FARFENCE_TRY(name);
+  const auto bytes = parse_size(text.substr(equals + 1));
+  FARFENCE_TRY(bytes);
+  return host::StandingReservation{*name, *bytes};
+}
+
+Result<Parsed> parse(Type type, const std::string& text) {
+  switch (type) {
+    case Type::flag:
+      return parse_flag(text);
+    case Type::text:
+      return text;
+    case Type::name:
+      return parse_name(text);
+    case Type::path:
+      return parse_path(text);
+    case Type::count:
+      return parse_count(text);
+    case Type::size:
+      return parse_size(text);
+    case Type::rate:
+      return parse_rate(text);
+    case Type::duration:
+      return parse_duration(text);
+    case Type::address:
+      return net::parse_address(text);
+    case Type::run_class:
+      return parse_class(text);
+    case Type::reservation:
+      return parse_reservation(text);
+  }
+  std::abort();
+}
+
+std::vector<std::string> split_list(std::string_view text) {
+  std::vector<std::string> items = absl::StrSplit(std::string(text), ',', absl::SkipWhitespace());
+  for (std::string& item : items) absl::StripAsciiWhitespace(&item);
+  return items;
+}
+
+}  // namespace
+
+Options operator+(Options first, const Options& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+const Option* find_option(const Options& options, std::string_view name) {
+  const auto option = std::ranges::find(options, name, &Option::name);
+  return option == options.end() ? nullptr : &*option;
+}
+
+Result<> Settings::add(const Option& option, std::string_view text, const std::string& origin) {
+  // Sizes are never split, since "1,5G" would pass for two of them.
+  const bool split = option.form == Form::list && option.type != Type::size;
+  for (const std::string& item : split ? split_list(text) : std::vector{std::string(text)}) {
+    auto value = parse(option.type, item);
+    if (!value) return fail("{}: {}", origin, value.error());
+    Entry& entry = entries_[std::string(option.name)];
+    entry.origin = origin;
+    entry.texts.push_back(item);
+    entry.values.push_back(std::move(*value));
+  }
+  return {};
+}
+
+void Settings::fill_from(const Settings& other) {
+  entries_.insert(other.entries_.begin(), other.entries_.end());
+}
+
+void Settings::fill_defaults(const Options& options) {
+  for (const Option& option : options) {
+    if (has(option.name) || option.fallback.empty()) continue;
+    FARFENCE_CHECK(
+        add(option, option.fallback, fmt::format("--{} (default {})", option.name, option.fallback))
+            .has_value());
+  }
+}
+
+std::vector<std::string> Settings::texts(std::string_view name) const {
+  return has(name) ? entries_.find(name)->second.texts : std::vector<std::string>();
+}
+
+tl::unexpected<std::string> Settings::blame(std::string_view name, const std::string& cause) const {
+  return has(name) ? fail("{}: {}", entries_.find(name)->second.origin, cause)
+                   : fail("--{}: {}", name, cause);
+}
+
+}  // namespace farfence::cli
