@@ -20,6 +20,7 @@ find_package(absl REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
 enable_testing()
+include(cmake/fuzz.cmake)
 
 # One GoogleTest program for a component, registered with CTest under the label "unit".
 function(farfence_unit_test name)

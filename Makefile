@@ -11,12 +11,18 @@ all:
 demo: all
 	build/bin/farfence bench demo
 
-test: all
-	ctest --test-dir build --output-on-failure
+test: all lint
+	@scripts/install-packages test package
+	scripts/test
 
 lint:
 	@scripts/install-packages build lint
 	scripts/lint
 
+package: all
+	@scripts/install-packages package
+	cpack --config build/CPackConfig.cmake -B build/package
+	mkdir -p dist && cp build/package/*.deb dist/
+
 clean:
-	rm -rf build build-* dist
+	rm -rf build dist

@@ -1,0 +1,30 @@
+"""Fixtures for every test on real processes."""
+
+import pytest
+
+from local_cluster import Cluster
+
+
+@pytest.fixture
+def make_cluster():
+    """Starts clusters, given the options of `farfence up`, and ends them with the test.
+
+    The ends of the nodes' logs are shown if the test fails.
+    """
+    clusters = []
+
+    def make(**options):
+        clusters.append(Cluster(**options))
+        return clusters[-1]
+
+    yield make
+    for made in clusters:
+        with made:
+            for name, log in made.logs().items():
+                print(f"--- {name}", *log.splitlines()[-20:], sep="\n")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """One host with 64 MiB of cache, and three donors of 1 GiB."""
+    return make_cluster(cache="64M", donor_size="1G")

@@ -1,0 +1,171 @@
+"""Drives a real cluster through the `farfence` command. Needs no pytest, so that scripts can use it too."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("FARFENCE_BUILD", ROOT / "build"))
+FARFENCE = BUILD / "bin" / "farfence"
+MiB = 1 << 20
+GiB = 1 << 30
+
+
+def flags(**options):
+    """cache="64M", no_fence=True, donor_size=["1G", "2G"] as command-line words."""
+    words = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        for item in value if isinstance(value, (list, tuple)) else [value]:
+            if item is not None and item is not False:
+                words += [flag] if item is True else [flag, str(item)]
+    return words
+
+
+def execute(argv, check=True, timeout=120, **popen):
+    """Runs a command to its end, with its output captured as text."""
+    result = subprocess.run([word if isinstance(word, bytes) else str(word) for word in argv],
+                            capture_output=True, text=True, errors="replace", timeout=timeout, **popen)
+    assert not check or result.returncode == 0, f"{argv} gave {result.returncode}:\n{result.stdout}{result.stderr}"
+    return result
+
+
+def farfence(*words, **how):
+    return execute([FARFENCE, *words], **how)
+
+
+def wait_until(condition, timeout=30, what=None):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what or condition}"
+        time.sleep(0.05)
+    return value
+
+
+def process_state(pid):
+    """The letter that ps shows, or None once every thread has ended."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0].decode()
+        return None if state == "Z" and len(os.listdir(f"/proc/{pid}/task")) == 1 else state
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+class Cluster:
+    """A context manager. Options are those of `farfence up`; nodes are named host0, donor0 and so on."""
+
+    def __init__(self, **options):
+        self.dir = Path(tempfile.mkdtemp(prefix="farfence-test-"))
+        self.dir.chmod(0o755)
+        self._programs = []
+        self._pids = {}
+        try:
+            self.up(**options)
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.close()
+
+    def close(self):
+        for program in self._programs:
+            try:
+                os.killpg(program.pid, signal.SIGKILL)
+            except ProcessLookupError:
+                pass
+            program.__exit__(None, None, None)
+        self.cli("down", check=False)
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def cli(self, command, *words, **how):
+        """Runs `farfence COMMAND --dir DIR WORDS...`."""
+        return farfence(command, "--dir", self.dir, *words, **how)
+
+    def up(self, **options):
+        """Starts the nodes that are not running, and any that the options add."""
+        self.cli("up", *flags(**options))
+        self._pids = {}
+
+    # Programs. Their options are those of `farfence run`.
+
+    def prefix(self, **options):
+        return [str(FARFENCE), "run", "--dir", str(self.dir), *flags(**options), "--"]
+
+    def run(self, argv, check=True, timeout=120, env=None, input=None, **options):
+        return execute(self.prefix(**options) + list(argv), check=check, timeout=timeout, env=env, input=input)
+
+    def start(self, argv, env=None, **options):
+        """Starts a program under `farfence run`, as spawn does."""
+        return self.spawn(self.prefix(**options) + list(argv), env=env)
+
+    def spawn(self, argv, **popen):
+        """Starts a process with pipes for stdin and stdout. It is killed, with its children, at the end."""
+        popen = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, **popen}
+        self._programs.append(subprocess.Popen([str(word) for word in argv], start_new_session=True, **popen))
+        return self._programs[-1]
+
+    def socket(self, host=0):
+        return self.dir / "run" / f"host{host}.sock"
+
+    def env(self, host=0):
+        """The environment in which a program linked to libfarfence attaches to this cluster."""
+        return {**os.environ, "FARFENCE_SOCKET": str(self.socket(host))}
+
+    # Observing.
+
+    def status(self):
+        status = json.loads(self.cli("status", "--json").stdout)
+        self._pids = {node["name"]: node["pid"] for node in status["hosts"] + status["donors"]}
+        return status
+
+    def node(self, name):
+        status = self.status()
+        return next(node for node in status["hosts"] + status["donors"] if node["name"] == name)
+
+    def partitions(self, name=None):
+        return [partition for host in self.status()["hosts"] for partition in host["partitions"]
+                if name in (None, partition["name"])]
+
+    def wait_for(self, condition, timeout=30):
+        """Returns the first status for which condition(status) holds."""
+        return wait_until(lambda: condition(status := self.status()) and status, timeout, what=condition)
+
+    def logs(self):
+        return {log.stem: log.read_text(errors="replace") for log in sorted(self.dir.glob("*.log"))}
+
+    # Faults.
+
+    def pid(self, name):
+        if not self._pids.get(name):
+            self.status()
+        assert self._pids[name], f"{name} is not running"
+        return self._pids[name]
+
+    def kill(self, name, signal_number=signal.SIGKILL):
+        pid = self.pid(name)
+        os.kill(pid, signal_number)
+        wait_until(lambda: process_state(pid) is None, what=f"{name} to end")
+        del self._pids[name]
+
+    def pause(self, name):
+        pid = self.pid(name)
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: process_state(pid) == "T", what=f"{name} to stop")
+
+    def resume(self, name):
+        os.kill(self.pid(name), signal.SIGCONT)
+
+    def restart(self, name, empty=False):
+        """Kills the node, then starts every node that is not running."""
+        self.kill(name)
+        self.up(empty=empty)
