@@ -26,9 +26,14 @@ farfence_loaded_code(farfence_client)
 farfence_loaded_library(farfence)
 target_include_directories(farfence PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
-farfence_loaded_library(farfence-preload preload/exec.cpp preload/preload.cpp)
+farfence_loaded_library(farfence-preload preload/exec.cpp preload/preload.cpp preload/trapped_calls.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
 add_library(farfence_launch STATIC launcher/call_filter.cpp launcher/launch.cpp $<TARGET_OBJECTS:farfence_invitation>)
 target_link_libraries(farfence_launch PUBLIC farfence_base PRIVATE seccomp)
 add_dependencies(farfence_launch farfence-preload)
+
+farfence_unit_test(client_test
+  SOURCES evictor/page_remover_test.cpp memory/region_map_test.cpp os/libc_detours_test.cpp
+          preload/environment_test.cpp preload/executable_test.cpp
+  LIBRARIES farfence_base farfence_client farfence_invitation)

@@ -1,6 +1,5 @@
 #include "client/fork.h"
 
-#include <sched.h>
 #include <sys/wait.h>
 
 #include <mutex>
@@ -74,8 +73,8 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
-  // With the last three the child could not be awaited, or could not run this code. It gets no far memory.
-  if ((arguments[0] & (CLONE_VM | CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return std::nullopt;
+  if ((arguments[0] & kDeclinedCloneFlags) != 0) return std::nullopt;
+  arguments[5] = kOwnCallMark;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);

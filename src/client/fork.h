@@ -11,11 +11,17 @@
 // exits, and the parent forks again once a daemon is back.
 #pragma once
 
+#include <sched.h>
+
 #include "client/attachment.h"
 
 namespace farfence::client {
 
-// For fork and clone. Declines threads and vfork, which share the address space.
+// Threads and vfork share the address space, and need nothing. With the other flags the child could not be
+// awaited, or could not run this code: it gets no far memory, and touching that raises SIGSEGV.
+inline constexpr uint64_t kDeclinedCloneFlags = CLONE_VM | CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS;
+
+// For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);
 
 }  // namespace farfence::client

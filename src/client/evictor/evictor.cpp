@@ -41,6 +41,7 @@ void confine_this_thread() {
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
   invitation_ = invitation;
   ready_.arena_address = arena_address;
+  process_id_ = sys(SYS_getpid);
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };

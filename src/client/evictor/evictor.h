@@ -25,6 +25,7 @@ class Evictor {
 
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
+  [[nodiscard]] long process_id() const { return process_id_; }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, registering };
@@ -35,6 +36,7 @@ class Evictor {
   [[noreturn]] void serve();
 
   channel::Channel* channel_ = nullptr;
+  long process_id_ = 0;
   Word phase_ = ended;  // The kernel sets it to `ended` when the thread has gone.
   Invitation invitation_;
   channel::Ready ready_;

@@ -2,11 +2,11 @@
 
 #include <seccomp.h>
 #include <sys/shm.h>
-#include <unistd.h>
 
 #include <memory>
 #include <vector>
 
+#include "client/fork.h"
 #include "client/memory/window.h"
 #include "client/os/kernel.h"
 
@@ -25,17 +25,19 @@ scmp_arg_cmp in_window(unsigned argument) {
 scmp_arg_cmp has_flag(unsigned argument, uint64_t flag) { return {argument, SCMP_CMP_MASKED_EQ, flag, flag}; }
 
 std::vector<Rule> rules() {
-  constexpr uint32_t kStop = SCMP_ACT_KILL_PROCESS;  // A handler for SIGSYS would let the program go on.
+  constexpr uint32_t kTrap = SCMP_ACT_TRAP;
   constexpr scmp_arg_cmp kUnmarked{5, SCMP_CMP_NE, kOwnCallMark};
   return {
-      {kStop, SYS_mmap, {in_window(0), has_flag(3, MAP_FIXED), {4, SCMP_CMP_LT, kOwnCallMark}}},
-      {kStop, SYS_mmap, {in_window(0), has_flag(3, MAP_FIXED), {4, SCMP_CMP_GT, kOwnCallMark | UINT32_MAX}}},
-      {kStop, SYS_munmap, {in_window(0), kUnmarked}},
-      {kStop, SYS_mprotect, {in_window(0), kUnmarked}},
-      {kStop, SYS_pkey_mprotect, {in_window(0), kUnmarked}},
-      {kStop, SYS_madvise, {in_window(0), kUnmarked}},
-      {kStop, SYS_mremap, {in_window(0), kUnmarked}},
-      {kStop, SYS_mremap, {in_window(4), has_flag(3, MREMAP_FIXED), kUnmarked}},
+      {kTrap, SYS_mmap, {in_window(0), has_flag(3, MAP_FIXED), {4, SCMP_CMP_LT, kOwnCallMark}}},
+      {kTrap, SYS_mmap, {in_window(0), has_flag(3, MAP_FIXED), {4, SCMP_CMP_GT, kOwnCallMark | UINT32_MAX}}},
+      {kTrap, SYS_munmap, {in_window(0), kUnmarked}},
+      {kTrap, SYS_mprotect, {in_window(0), kUnmarked}},
+      {kTrap, SYS_pkey_mprotect, {in_window(0), kUnmarked}},
+      {kTrap, SYS_madvise, {in_window(0), kUnmarked}},
+      {kTrap, SYS_mremap, {in_window(0), kUnmarked}},
+      {kTrap, SYS_mremap, {in_window(4), has_flag(3, MREMAP_FIXED), kUnmarked}},
+      {kTrap, SYS_fork, {}},
+      {kTrap, SYS_clone, {{0, SCMP_CMP_MASKED_EQ, kDeclinedCloneFlags, 0}, kUnmarked}},
       // These have no far form, and programs expect that they may fail.
       {SCMP_ACT_ERRNO(EINVAL), SYS_shmat, {in_window(1), has_flag(2, SHM_REMAP)}},
       {SCMP_ACT_ERRNO(EINVAL), SYS_process_madvise, {kUnmarked}},

@@ -56,6 +56,17 @@ inline long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags,
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
+// The kernel's struct sigaction, which differs from libc's.
+struct SignalAction {
+  static constexpr uintptr_t kDefault = 0;
+  static constexpr uintptr_t kIgnore = 1;
+
+  uintptr_t handler = kDefault;
+  uint64_t flags = 0;
+  uintptr_t restorer = 0;
+  uint64_t mask = 0;
+};
+
 // ---- Waiting. The futexes are shared ones, since the daemon and a child of fork are among the wakers.
 
 using Word = std::atomic<uint32_t>;

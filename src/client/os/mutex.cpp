@@ -12,9 +12,9 @@ uint64_t change_mask(int how, uint64_t signals) {
 }
 
 bool has_handler(int signal) {
-  std::array<uint64_t, 4> action{};  // The kernel's struct sigaction, which starts with the handler.
-  sys(SYS_rt_sigaction, signal, nullptr, &action, sizeof(uint64_t));
-  return action[0] != reinterpret_cast<uint64_t>(SIG_DFL);
+  SignalAction action;
+  sys(SYS_rt_sigaction, signal, nullptr, &action, sizeof action.mask);
+  return action.handler != SignalAction::kDefault;
 }
 
 }  // namespace

@@ -10,16 +10,18 @@
 #include "client/attachment.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
+#include "client/preload/trapped_calls.h"
 
 namespace farfence::client {
 namespace {
 
-constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat};
+constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat, SYS_rt_sigaction};
 
 std::optional<long> handle_preloaded_call(SystemCall& call) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return std::nullopt;
   if (call.number == SYS_execve || call.number == SYS_execveat) return handle_exec(call);
+  if (call.number == SYS_rt_sigaction) return handle_sigaction(*attachment, call);
   if (call.number != SYS_brk) return handle_system_call(call);
   const std::lock_guard lock(attachment->host.mutex);
   return attachment->calls.brk(call.arguments[0]);
@@ -65,6 +67,7 @@ void tune_malloc() {
   attach_patiently(*invitation);
   current_attachment()->calls.place_new_mappings_far();
   brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
+  serve_trapped_calls();
   tune_malloc();
 }
 

@@ -1,0 +1,96 @@
+// On the real kernel. No daemon is needed: the source of a move need not be registered.
+#include "client/evictor/page_remover.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <string>
+
+#include "base/fd.h"
+#include "base/linux.h"
+#include "base/mapping.h"
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+namespace {
+
+using channel::Action;
+
+class PageRemoverTest : public testing::Test {
+ protected:
+  static constexpr Page kPages = 8;
+
+  void SetUp() override {
+    uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
+    ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_API, &api), 0);
+    ASSERT_EQ(remover_.open(reinterpret_cast<uintptr_t>(page(0)), userfaultfd_.get()), 0);
+    for (Page i = 0; i < kPages; ++i) std::memset(page(i), 'a' + static_cast<int>(i), kPageBytes);
+  }
+
+  [[nodiscard]] char* page(Page index) const { return arena_.as<char>() + (index * kPageBytes); }
+  // Sanitizers make mlock do nothing.
+  void lock(Page index) const { ASSERT_EQ(sys(SYS_mlock, page(index), kPageBytes), 0); }
+
+  // Returns, for each page in order: '=' if it stayed, else what its outbox slot holds ('.' for nothing).
+  std::string carry_out(std::initializer_list<channel::Step> steps) {
+    auto& channel = *channel_.as<channel::Channel>();
+    channel.order.step_count = steps.size();
+    std::ranges::copy(steps, channel.order.steps.begin());
+    for (uint32_t i = 0; i < kPages; ++i) channel.order.pages.at(i) = {.slot = 100 - i};
+    remover_.carry_out(channel);
+    std::string report;
+    for (const channel::OrderedPage& ordered : channel.order.pages) {
+      const auto copied = static_cast<char>(channel.outbox.at(ordered.slot).back());
+      if (ordered.outcome == channel::Outcome::stayed) report += '=';
+      if (ordered.outcome == channel::Outcome::gone) report += copied == 0 ? '.' : copied;
+    }
+    return report;
+  }
+
+  [[nodiscard]] std::string contents() const {
+    std::string text;
+    for (Page i = 0; i < kPages; ++i) text += *page(i) == 0 ? '.' : *page(i);
+    return text;
+  }
+
+ private:
+  Fd userfaultfd_{static_cast<int>(sys(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
+  Mapping arena_ = Mapping::zeroed(kPages * kPageBytes);
+  Mapping channel_ = Mapping::zeroed(sizeof(channel::Channel));
+  PageRemover remover_;
+};
+
+TEST_F(PageRemoverTest, DropsAndMovesInOneOrder) {
+  EXPECT_EQ(carry_out({{Action::move, {6, 2}}, {Action::drop, {0, 2}}, {Action::move, {3, 1}}}), "gh..d");
+  EXPECT_EQ(contents(), "..c.ef..");
+}
+
+TEST_F(PageRemoverTest, ALockedPageStopsNoOtherDrop) {
+  lock(3);
+  EXPECT_EQ(carry_out({{Action::drop, {0, 1}}, {Action::drop, {2, 3}}, {Action::drop, {6, 2}}}), "..=...");
+  EXPECT_EQ(contents(), ".b.d.f..");
+}
+
+TEST_F(PageRemoverTest, MovesAroundLockedAndReadOnlyPages) {
+  lock(2);
+  ASSERT_EQ(mprotect(page(5), kPageBytes, PROT_READ), 0);
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=de=gh");
+  EXPECT_EQ(contents(), "..c..f..");
+}
+
+TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "abcdefgh");
+}
+
+TEST_F(PageRemoverTest, DiscardsLockedPagesToo) {
+  lock(2);
+  carry_out({{Action::discard, {1, 3}}});
+  EXPECT_EQ(contents(), "a...efgh");
+}
+
+}  // namespace
+}  // namespace farfence::client
