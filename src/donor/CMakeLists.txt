@@ -8,3 +8,4 @@ target_link_libraries(farfence_donor
 farfence_unit_test(donor_test
   SOURCES credit_test.cpp donor_test.cpp store/store_test.cpp
   LIBRARIES farfence_donor)
+farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

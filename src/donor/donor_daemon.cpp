@@ -82,6 +82,7 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   const auto extents = static_cast<uint32_t>(options.capacity_bytes / kExtentBytes);
   const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents)).map_error(of_store);
   FARFENCE_TRY(medium);
+  (*medium)->survive_truncation();
   const auto store =
       Store::open(**medium, {extents, random_value<uint64_t>() | 1, random_value<uint64_t>() / 2 + 1})
           .map_error(of_store);

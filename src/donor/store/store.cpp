@@ -120,7 +120,7 @@ uint32_t Store::claim(uint32_t extents) {
 void Store::renew_claim() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
-  // Stepping through a claim for one more finds out when a medium that was full has room again.
+  // A medium that was full may have room again.
   if (capacity_ < configured_capacity_ && claim(committed + 1) > committed) capacity_ = configured_capacity_;
   claim(committed);
 }
@@ -136,6 +136,7 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   for (wire::GrantItem& item : items) {
     item.status = grant_one(owner, grant.ticket, item, std::min<uint64_t>(allowed, room));
   }
+  if (committed_extents() < wanted) claim(committed_extents());
 }
 
 Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {

@@ -1,9 +1,11 @@
 #include "donor/store/store.h"
 
 #include <gtest/gtest.h>
+#include <sys/mount.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "base/time.h"
@@ -262,6 +264,44 @@ TEST_F(TmpfsTest, ATruncatedFileKeepsWhatIsLeft) {
   const auto medium = open();
   const Rig rig(*medium);
   EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(2, 0)), std::tuple(1, 0));
+}
+
+TEST_F(TmpfsTest, TruncationUnderARunningDonorOnlyLosesPages) {
+  const auto medium = open();
+  const Rig rig(*medium);
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  const auto outlives_it = [&] {
+    medium->survive_truncation();
+    std::filesystem::resize_file(directory / "store", 0);
+    return rig.read(1, 0) == 0 && rig.store->damaged_pages() == 1 && rig.write(1, 0, 2) == Status::ok;
+  };
+  EXPECT_EXIT(_exit(outlives_it() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(TmpfsTest, DonorsOnOneFileSystemDoNotPromiseTheSameRoom) {
+  std::filesystem::create_directory(directory);
+  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0 ||
+      mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=16M") != 0) {
+    GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
+  }
+  const auto first_medium = open("first");
+  const auto second_medium = open("second");
+  const Rig first(*first_medium);
+  const Rig second(*second_medium);
+  EXPECT_EQ(first.grant(1), Status::ok);
+  EXPECT_EQ(first.grant(2), Status::ok);
+  EXPECT_EQ(second.grant(1), Status::ok);
+  EXPECT_EQ(second.grant(2), Status::no_room);
+  first.store->free({kHost, 2});
+  first.store->renew_claim();
+  EXPECT_EQ(second.grant(2), Status::ok);
+
+  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
+  EXPECT_EQ(first.write(1, 0, 1), Status::no_room);
+  std::filesystem::remove(directory / "stranger");
+  EXPECT_EQ(first.write(1, 0, 1), Status::ok);
+  umount2(directory.c_str(), MNT_DETACH);
 }
 
 // The child writes rising versions round the pages of a copy, and keeps moving that copy to a new body.

@@ -8,6 +8,7 @@
 #include <sys/statfs.h>
 #include <sys/sysinfo.h>
 
+#include <csignal>
 #include <vector>
 
 #include "base/geometry.h"
@@ -59,6 +60,21 @@ uint64_t others_debt_pages(int ledger) {
   return pages;
 }
 
+// For the signal handler.
+int guarded_file = -1;
+std::span<std::byte> guarded_bytes;
+
+// Returning runs the faulting instruction again.
+void regrow_file(int signal, siginfo_t* info, void* /*context*/) {
+  const auto offset =
+      reinterpret_cast<uintptr_t>(info->si_addr) - reinterpret_cast<uintptr_t>(guarded_bytes.data());
+  if (info->si_code != BUS_ADRERR || offset >= guarded_bytes.size() ||
+      ftruncate(guarded_file, static_cast<off_t>(guarded_bytes.size())) != 0) {
+    std::signal(signal, SIG_DFL);
+    std::raise(signal);
+  }
+}
+
 Result<> keep_from_swap(std::span<std::byte> bytes) {
   if (mlock2(bytes.data(), bytes.size(), MLOCK_ONFAULT) == 0) return {};
   if (struct sysinfo machine{}; sysinfo(&machine) == 0 && machine.totalswap == 0) return {};
@@ -100,7 +116,18 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
 
 // Unlike a touch, this reports a full file system instead of raising SIGBUS.
 bool TmpfsMedium::back(std::span<std::byte> range) {
-  return madvise(range.data(), range.size(), MADV_POPULATE_WRITE) == 0;
+  const auto populate = [&] { return madvise(range.data(), range.size(), MADV_POPULATE_WRITE) == 0; };
+  // The first try also fails if the range was cut off the file.
+  return populate() || (ftruncate(file_.get(), static_cast<off_t>(bytes().size())) == 0 && populate());
+}
+
+void TmpfsMedium::survive_truncation() const {
+  guarded_file = file_.get();
+  guarded_bytes = bytes();
+  struct sigaction action{};
+  action.sa_sigaction = regrow_file;
+  action.sa_flags = SA_SIGINFO;
+  sigaction(SIGBUS, &action, nullptr);
 }
 
 void TmpfsMedium::release(std::span<std::byte> range) {

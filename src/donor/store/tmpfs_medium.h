@@ -24,6 +24,10 @@ class TmpfsMedium : public Medium {
   void release(std::span<std::byte> range) override;
   uint64_t claim(uint64_t wanted) override;
 
+  // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
+  // is for one medium, kept until the process ends.
+  void survive_truncation() const;
+
   // Maps what an earlier process left in the file, which locks it in memory and spares reads a fault.
   void map_existing(const std::stop_token& stop);
 
