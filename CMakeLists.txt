@@ -52,4 +52,6 @@ add_subdirectory(src/bench)
 
 add_subdirectory(src/cli)
 
+add_subdirectory(examples)
+
 add_subdirectory(tests)

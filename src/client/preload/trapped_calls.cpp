@@ -21,7 +21,8 @@ long set_action(const SignalAction& action) {
 bool serve(const siginfo_t& info, greg_t* registers) {
   const auto value = [&](int name) { return static_cast<uint64_t>(registers[name]); };
   SystemCall call{.number = info.si_syscall,
-                  .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8), value(REG_R9)},
+                  .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
+                                value(REG_R9)},
                   .stack = value(REG_RSP)};
   const std::optional<long> result = handle_system_call(call);
   if (!result) return false;
@@ -31,7 +32,8 @@ bool serve(const siginfo_t& info, greg_t* registers) {
 }
 
 void on_sigsys(int signal, siginfo_t* info, void* context) {
-  if (info->si_code == kFromSeccomp && serve(*info, static_cast<ucontext_t*>(context)->uc_mcontext.gregs)) return;
+  if (info->si_code == kFromSeccomp && serve(*info, static_cast<ucontext_t*>(context)->uc_mcontext.gregs))
+    return;
   const SignalAction action = programs_action;
   if (action.handler == SignalAction::kIgnore && info->si_code != kFromSeccomp) return;
   if (action.handler <= SignalAction::kIgnore) {

@@ -1,0 +1,236 @@
+// libfarfence as a program sees it. Each case runs in a process of its own, on three donors of 1 GiB.
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <functional>
+#include <numeric>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "farfence.hpp"
+
+namespace farfence {
+namespace {
+
+constexpr size_t kPage = FARFENCE_PAGE_BYTES;
+constexpr size_t kMiB = size_t{1} << 20;
+constexpr size_t kGiB = size_t{1} << 30;
+constexpr size_t kLimit = 8 * kMiB;
+constexpr size_t kBeyondLimit = 8 * kLimit;
+
+using Words = std::span<uint64_t>;
+
+Words words(const Region& region, size_t offset = 0, size_t bytes = 0) {
+  return {region.data<uint64_t>() + (offset / 8), (bytes == 0 ? region.size() - offset : bytes) / 8};
+}
+
+// Version 0 is zeros.
+uint64_t value_of(const uint64_t& word, uint64_t version) {
+  return reinterpret_cast<uintptr_t>(&word) * version;
+}
+
+void fill(Words range, uint64_t version) {
+  for (uint64_t& word : range) word = value_of(word, version);
+}
+
+bool holds(Words range, uint64_t version) {
+  return std::ranges::all_of(range, [&](const uint64_t& word) { return word == value_of(word, version); });
+}
+
+Region filled_region(uint64_t version) {
+  Region region = Region::allocate(kBeyondLimit);
+  fill(words(region), version);
+  return region;
+}
+
+pid_t start_child(const std::function<bool()>& body) {
+  const pid_t child = fork();
+  if (child == 0) _exit(body() ? 0 : 1);
+  return child;
+}
+
+int status_of(pid_t child) {
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+bool touch_raises_sigsegv(const void* address) {
+  const int status = status_of(start_child([&] { return *static_cast<const volatile char*>(address) == 0; }));
+  return WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV;
+}
+
+class Library : public testing::Test {
+  void SetUp() override { attach({.name = "cases", .limit_bytes = kLimit}); }
+};
+
+TEST(Unattached, CallsFailAndHintsDoNothing) {
+  void* address = nullptr;
+  EXPECT_EQ(farfence_allocate(kPage, &address), FARFENCE_ERROR_NOT_ATTACHED);
+  EXPECT_EQ(farfence_free(&address, kPage), FARFENCE_ERROR_NOT_ATTACHED);
+  EXPECT_EQ(farfence_fetch(&address, 1), 0);
+  EXPECT_THROW(statistics(), Error);
+}
+
+TEST(Unattached, AFailedAttachNamesItsCauseAndMayBeTriedAgain) {
+  const auto error_of = [](const farfence_options& options) { return farfence_attach(&options); };
+  EXPECT_EQ(error_of({.socket_path = "no-such.sock"}), FARFENCE_ERROR_UNREACHABLE);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "no-such.sock", farfence_attach_failure());
+  EXPECT_EQ(error_of({.name = std::string(65, 'x').c_str()}), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(error_of({.reserve_bytes = 100 * kGiB}), FARFENCE_ERROR_RESERVATION);
+  attach({.reserve_bytes = kLimit});
+  EXPECT_TRUE(holds(words(filled_region(1)), 1));
+  EXPECT_EQ(statistics().reserved_bytes, kLimit);
+}
+
+TEST(Unattached, TheCommitLimitHolds) {
+  attach({.commit_limit_bytes = 16 * kMiB});
+  void* address = nullptr;
+  EXPECT_EQ(farfence_allocate(32 * kMiB, &address), FARFENCE_ERROR_LIMIT);
+  EXPECT_EQ(farfence_allocate(16 * kMiB, &address), FARFENCE_OK);
+}
+
+TEST_F(Library, PagesLeaveAndReturn) {
+  const Region region = filled_region(1);
+  EXPECT_TRUE(holds(words(region), 1));
+  const farfence_statistics now = statistics();
+  EXPECT_GE(now.pages_written, (kBeyondLimit - (2 * kLimit)) / kPage);
+  EXPECT_GE(now.pages_read, (kBeyondLimit - (2 * kLimit)) / kPage);
+  EXPECT_EQ(now.committed_bytes, kBeyondLimit);
+}
+
+TEST_F(Library, AHugeRegionIsCommittedPieceByPiece) {
+  const Region region = Region::reserve(120 * kGiB);
+  EXPECT_EQ(statistics().committed_bytes, 0);
+  const std::array offsets{size_t{0}, (50 * kGiB) + kPage, (120 * kGiB) - kLimit};
+  for (const size_t offset : offsets) {
+    region.commit(offset, kLimit);
+    fill(words(region, offset, kLimit), 1);
+  }
+  region.commit(0, 2 * kLimit);
+  for (const size_t offset : offsets) EXPECT_TRUE(holds(words(region, offset, kLimit), 1));
+  EXPECT_TRUE(touch_raises_sigsegv(region.data() + (50 * kGiB)));
+}
+
+TEST_F(Library, ARefusalLosesNothing) {
+  const Region region = Region::reserve(100 * kGiB);
+  region.commit(0, kBeyondLimit);
+  fill(words(region, 0, kBeyondLimit), 1);
+  EXPECT_EQ(farfence_commit(region.data(), region.size()), FARFENCE_ERROR_CAPACITY);
+  EXPECT_THROW(std::ignore = MemoryResource().allocate(100 * kGiB), std::bad_alloc);
+  EXPECT_EQ(statistics().committed_bytes, kBeyondLimit);
+  EXPECT_TRUE(holds(words(region, 0, kBeyondLimit), 1));
+}
+
+TEST_F(Library, BadArgumentsAreRefused) {
+  const Region region = Region::allocate(kPage);
+  void* address = nullptr;
+  EXPECT_EQ(farfence_allocate(0, &address), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(farfence_allocate(kPage, nullptr), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(farfence_reserve(SIZE_MAX, &address), FARFENCE_ERROR_ADDRESS_SPACE);
+  EXPECT_EQ(farfence_discard(region.data() + 1, 1), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(farfence_discard(region.data(), SIZE_MAX), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(farfence_free(region.data() - kPage, 2 * kPage), FARFENCE_ERROR_INVALID);
+  EXPECT_EQ(farfence_commit(nullptr, kPage), FARFENCE_ERROR_INVALID);
+  EXPECT_THROW(region.discard(kPage, 1), Error);
+}
+
+TEST_F(Library, DiscardingByEitherCallGivesZeros) {
+  const Region region = filled_region(1);
+  region.discard(kPage, kLimit);
+  ASSERT_EQ(madvise(region.data() + kPage + kLimit, kLimit, MADV_DONTNEED), 0);
+  EXPECT_TRUE(holds(words(region, 0, kPage), 1));
+  EXPECT_TRUE(holds(words(region, kPage, 2 * kLimit), 0));
+  EXPECT_TRUE(holds(words(region, kPage + (2 * kLimit)), 1));
+}
+
+TEST_F(Library, FreeingGivesBackRoomAndLeavesNoData) {
+  const void* freed = filled_region(1).data();
+  EXPECT_EQ(statistics().committed_bytes, 0);
+  EXPECT_TRUE(touch_raises_sigsegv(freed));
+  EXPECT_TRUE(holds(words(Region::allocate(kBeyondLimit)), 0));
+}
+
+TEST_F(Library, ManySmallBlocksKeepLittleRoomOnceFreed) {
+  std::vector<Region> blocks(kBeyondLimit / (16 * kPage));
+  for (Region& block : blocks) block = Region::allocate(16 * kPage);
+  blocks.clear();
+  EXPECT_LE(statistics().committed_bytes, 8 * kMiB);
+}
+
+TEST_F(Library, HintsChangeNothingAndTakeAnyAddress) {
+  const Region region = filled_region(1);
+  const Region reserved = Region::reserve(kGiB);
+  std::vector<const void*> addresses{nullptr, &region, reserved.data()};
+  EXPECT_EQ(farfence_fetch(addresses.data(), addresses.size()), 1);
+  for (size_t page = 0; page < kBeyondLimit / kPage; page += 7)
+    addresses.push_back(region.data() + (page * kPage));
+  EXPECT_GT(farfence_fetch(addresses.data(), addresses.size()), addresses.size() / 2);
+  farfence_fetch_for_write(addresses.data(), addresses.size());
+  EXPECT_TRUE(holds(words(region), 1));
+}
+
+TEST_F(Library, AHintBringsThePageIn) {
+  const Region region = filled_region(1);
+  const void* address = region.data() + (kBeyondLimit / 2);
+  ASSERT_FALSE(farfence_is_resident(address));
+  while (farfence_fetch(&address, 1) != 0) continue;
+  const uint64_t misses = statistics().misses;
+  EXPECT_TRUE(holds(words(region, kBeyondLimit / 2, kPage), 1));
+  EXPECT_EQ(statistics().misses, misses);
+}
+
+TEST_F(Library, WritesAfterHintsAreKept) {
+  const Region region = filled_region(1);
+  constexpr size_t kThreads = 4;
+  std::vector<std::jthread> threads;
+  for (size_t thread = 0; thread < kThreads; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (size_t step = thread; step < kBeyondLimit / kPage; step += kThreads) {
+        const Words page = words(region, step * 7919 * kPage % kBeyondLimit, kPage);
+        const void* address = page.data();
+        (thread % 2 == 0 ? farfence_fetch : farfence_fetch_for_write)(&address, 1);
+        fill(page, 2);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_TRUE(holds(words(region), 2));
+}
+
+TEST_F(Library, EachSideOfAForkHasItsOwnMemory) {
+  const Region region = filled_region(1);
+  const pid_t child = start_child([&] {
+    const bool inherited = holds(words(region), 1);
+    fill(words(region), 2);
+    return inherited && holds(words(filled_region(4)), 4) && holds(words(region), 2);
+  });
+  fill(words(region), 3);
+  EXPECT_EQ(status_of(child), 0);
+  EXPECT_TRUE(holds(words(region), 3));
+}
+
+TEST_F(Library, AForkThatCannotBeBackedFails) {
+  const Region region = filled_region(1);
+  std::vector<void*> ballast(1);
+  while (farfence_allocate(kBeyondLimit, &ballast.back()) == FARFENCE_OK) ballast.emplace_back();
+  EXPECT_EQ(start_child([] { return true; }), -1);
+  EXPECT_EQ(errno, ENOMEM);
+  for (void* block : ballast) farfence_free(block, kBeyondLimit);
+  EXPECT_TRUE(holds(words(region), 1));
+}
+
+TEST_F(Library, ContainersLiveInFarMemory) {
+  MemoryResource far;
+  std::pmr::vector<uint64_t> numbers(&far);
+  constexpr uint64_t kCount = kBeyondLimit / 16;
+  for (uint64_t i = 0; i < kCount; ++i) numbers.push_back(i);
+  EXPECT_EQ(std::reduce(numbers.begin(), numbers.end()), kCount * (kCount - 1) / 2);
+  EXPECT_GT(statistics().pages_read, 0);
+}
+
+}  // namespace
+}  // namespace farfence

@@ -1,0 +1,92 @@
+"""libfarfence, from C, C++ and Python, on a real cluster."""
+
+import re
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BUILD, ROOT, execute, wait_until
+
+LIBRARY = BUILD / "lib" / "libfarfence.so"
+CASES = re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", (ROOT / "tests/system/library/library_cases.cpp").read_text(), re.M)
+
+# Leaves 96 MiB of far memory in `memory`, more than the cache holds.
+PYTHON_PRELUDE = f"""
+import ctypes, os, sys
+library = ctypes.CDLL({str(LIBRARY)!r})
+assert library.farfence_attach(None) == 0
+size, address = 96 << 20, ctypes.c_void_p()
+assert library.farfence_allocate(ctypes.c_size_t(size), ctypes.byref(address)) == 0
+memory = memoryview((ctypes.c_char * size).from_address(address.value)).cast("B")
+marks = bytes(1 + page % 251 for page in range(size // 4096))
+memory[::4096] = marks
+"""
+
+
+def python(script):
+    return [sys.executable, "-u", "-c", PYTHON_PRELUDE + script]
+
+
+@pytest.mark.parametrize("case", [".".join(case) for case in CASES])
+def test_case(cluster, case):
+    result = execute([BUILD / "tests" / "library_cases", f"--gtest_filter={case}"], env=cluster.env())
+    assert "PASSED  ] 1 test" in result.stdout
+
+
+def test_examples(cluster):
+    assert execute([BUILD / "examples" / "squares"], env=cluster.env()).stdout == f"{5_000_000 ** 2}\n"
+    assert execute([BUILD / "examples" / "word_count"], env=cluster.env(), input="b a b").stdout == "1 a\n2 b\n"
+
+
+@pytest.mark.parametrize("library, others", [("libfarfence.so", []), ("libfarfence-preload.so", ["syscall"])])
+def test_needs_only_libc_and_exports_only_its_interface(library, others):
+    path = BUILD / "lib" / library
+    assert re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout) == ["libc.so.6"]
+    exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
+    assert [name for name in exported if not name.startswith("farfence_")] == others
+
+
+def test_python_loads_it(cluster):
+    execute(python("assert memory[::4096] == marks"), env=cluster.env())
+
+
+def test_one_attachment_under_run(cluster):
+    program = cluster.start(python("print(memory[::4096] == marks); input()"), name="both")
+    assert program.stdout.readline() == "True\n"
+    assert [partition["name"] for partition in cluster.partitions()] == ["both"]
+
+
+def test_forks_are_right_while_the_host_daemon_restarts(cluster):
+    program = cluster.spawn(python("""
+import select
+print("ready")
+while not select.select([sys.stdin], [], [], 0)[0]:
+    child = os.fork()
+    if child == 0:
+        os._exit(memory[::4096 * 509] != marks[::509])
+    assert os.waitpid(child, 0)[1] == 0
+assert memory[::4096] == marks
+"""), env=cluster.env())
+    assert program.stdout.readline() == "ready\n"
+    for _ in range(5):
+        cluster.restart("host0")
+    program.stdin.close()
+    assert program.wait(timeout=60) == 0
+
+
+def test_a_call_that_waits_for_the_daemon_can_be_interrupted(cluster):
+    program = cluster.spawn(python("""
+print("ready")
+input()
+print("calling")
+library.farfence_discard(address, ctypes.c_size_t(size))
+"""), env=cluster.env())
+    assert program.stdout.readline() == "ready\n"
+    cluster.kill("host0")
+    print(file=program.stdin, flush=True)
+    assert program.stdout.readline() == "calling\n"
+    wait_until(lambda: "SigBlk:\tffff" in Path(f"/proc/{program.pid}/status").read_text(), what="the call")
+    program.terminate()
+    assert program.wait(timeout=10) == -signal.SIGTERM
