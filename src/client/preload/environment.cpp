@@ -37,7 +37,7 @@ std::optional<Invitation> decode_invitation(std::string_view entry) {
 bool lists_library(std::string_view preloads, std::string_view library) {
   for (;;) {
     const size_t end = std::min(preloads.find_first_of(": "), preloads.size());
-    if (std::string_view(preloads.data(), end) == library) return true;
+    if (end == library.size() && preloads.starts_with(library)) return true;
     if (end == preloads.size()) return false;
     preloads.remove_prefix(end + 1);
   }
