@@ -165,10 +165,11 @@ void Syncer::advance_jobs(Responder& responder) {
     auto& queue = queued_[urgent ? 0 : 1];
     for (; !queue.empty() && active_.size() < kMaxActive * (urgent ? 2 : 1); queue.pop_front()) {
       const auto job = queue.front().lock();
-      if (job && !job->dropped && !finish_if_over(job)) active_.push_back(job);
+      if (!job || job->dropped || finish_if_over(job)) continue;
+      const auto goes_before = [&](const auto& other) { return urgent && other->sync.urgent == 0; };
+      active_.insert(std::ranges::find_if(active_, goes_before), job);
     }
   }
-  std::ranges::stable_partition(active_, [](const auto& job) { return job->sync.urgent != 0; });
 }
 
 // False if nothing is lacking or no source is left.
