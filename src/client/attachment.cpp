@@ -21,8 +21,21 @@ bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
          (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
 }
 
-// Calls that may block for long, on files or on locking, do not take the mutex unless they must.
-std::optional<long> handle_range_call(Attachment& attachment, const SystemCall& call) {
+// These two leave the mutex alone for local memory, where a call may block for long on a file.
+
+long handle_mmap(Attachment& attachment, const SystemCall& call) {
+  const auto [address, bytes, third, fourth, fifth, offset] = call.arguments;
+  const auto protection = static_cast<int>(third);
+  const auto flags = static_cast<int>(fourth);
+  const auto fd = static_cast<int>(fifth);
+  if (!may_touch_arena(attachment.arena, address, bytes) && !attachment.calls.would_place_far(protection, flags)) {
+    return sys_mmap(address, bytes, protection, flags, fd, offset);
+  }
+  const std::lock_guard lock(attachment.host.mutex);
+  return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
+}
+
+long handle_range_call(Attachment& attachment, const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
   if (!may_touch_arena(attachment.arena, address, bytes)) {
     return sys(call.number, address, bytes, third, fourth);
@@ -80,26 +93,21 @@ MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span
 std::optional<long> handle_system_call(SystemCall& call) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return std::nullopt;
-  const auto [first, second, third, fourth, fifth, sixth] = call.arguments;
-  const auto locked = [&](auto serve) {
-    const std::lock_guard lock(attachment->host.mutex);
-    return serve(attachment->calls);
-  };
+  const Arguments& arguments = call.arguments;
   switch (call.number) {
     case SYS_fork:
     case SYS_clone:
       return handle_fork(*attachment, call);
     case SYS_mmap:
-      return locked([&](MemoryCalls& calls) {
-        return calls.mmap(first, second, static_cast<int>(third), static_cast<int>(fourth),
-                          static_cast<int>(fifth), sixth);
-      });
-    case SYS_mremap:
-      return locked([&](MemoryCalls& calls) {
-        return calls.mremap(first, second, third, static_cast<int>(fourth), fifth);
-      });
-    case SYS_munlockall:
-      return locked([](MemoryCalls& calls) { return calls.munlockall(); });
+      return handle_mmap(*attachment, call);
+    case SYS_mremap: {
+      const std::lock_guard lock(attachment->host.mutex);
+      return attachment->calls.mremap(arguments[0], arguments[1], arguments[2], static_cast<int>(arguments[3]), arguments[4]);
+    }
+    case SYS_munlockall: {
+      const std::lock_guard lock(attachment->host.mutex);
+      return attachment->calls.munlockall();
+    }
     case SYS_munmap:
     case SYS_mprotect:
     case SYS_pkey_mprotect:

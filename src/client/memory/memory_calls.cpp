@@ -38,21 +38,28 @@ MemoryCalls::Span MemoryCalls::span_of(PageRange pages) const {
 // Goes through the span until a part fails: far regions are served, free ones are not mapped, and the rest
 // is the kernel's. So is a span that is not valid, which the kernel then refuses in its own words.
 template <typename Serve, typename Forward>
-long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward) {
+long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, AtHole at_hole) {
   if (span.outside()) return forward(span.address, span.bytes);
+  long result = 0;
+  const auto attempt = [&](auto step) {
+    if (result < 0 && (result != -ENOMEM || at_hole == AtHole::stop)) return;
+    if (const long outcome = step(); outcome < 0) result = outcome;
+  };
   const Span inside = span_of(span.inside);
-  long result = inside.address > span.address ? forward(span.address, inside.address - span.address) : 0;
-  arena_.regions().any_of(span.inside, [&](const Region& region) {
-    if (result < 0) return true;
-    const Span part = span_of(region.pages);
-    if (region.usage.is_free()) result = -ENOMEM;
-    if (region.usage.is_far()) result = serve(region);
-    if (region.usage.is_foreign()) result = forward(part.address, part.bytes);
-    return false;
+  if (inside.address > span.address) attempt([&] { return forward(span.address, inside.address - span.address); });
+  arena_.regions().for_each(span.inside, [&](const Region& region) {
+    attempt([&]() -> long {
+      if (region.usage.is_free()) return -ENOMEM;
+      const Span part = span_of(region.pages);
+      return region.usage.is_far() ? serve(region) : forward(part.address, part.bytes);
+    });
   });
-  const uintptr_t inside_end = inside.address + inside.bytes;
-  const uintptr_t end = span.address + span.bytes;
-  return result == 0 && end > inside_end ? forward(inside_end, end - inside_end) : result;
+  if (span.end() > inside.end()) attempt([&] { return forward(inside.end(), span.end() - inside.end()); });
+  return result;
+}
+
+bool MemoryCalls::would_place_far(int protection, int flags) const {
+  return new_mappings_far_ && can_be_far(protection, flags);
 }
 
 long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset) {
@@ -103,7 +110,7 @@ long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
   arena_.unmap(span.inside);
   const uintptr_t arena_end = arena_.address_of(kArenaPages);
   if (address < arena_.address_of(0)) sys(SYS_munmap, address, arena_.address_of(0) - address);
-  if (address + span.bytes > arena_end) sys(SYS_munmap, arena_end, address + span.bytes - arena_end);
+  if (span.end() > arena_end) sys(SYS_munmap, arena_end, span.end() - arena_end);
   return 0;
 }
 
@@ -124,22 +131,9 @@ long MemoryCalls::protect_far(const Region& region, int protection) {
 }
 
 long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
-  // Unlike the other calls, this one goes on past a hole.
-  const Span span = span_of(address, bytes);
-  const auto forward = [&](uintptr_t part, size_t part_bytes) {
-    return sys(SYS_madvise, part, part_bytes, advice);
-  };
-  if (!span.wholly_inside()) {
-    return for_each_part(span, [&](const Region& region) { return advise_far(region, advice); }, forward);
-  }
-  long result = 0;
-  arena_.regions().any_of(span.inside, [&](const Region& region) {
-    const long outcome = for_each_part(
-        span_of(region.pages), [&](const Region& far) { return advise_far(far, advice); }, forward);
-    if (outcome < 0) result = outcome;
-    return outcome < 0 && outcome != -ENOMEM;
-  });
-  return result;
+  return for_each_part(
+      span_of(address, bytes), [&](const Region& region) { return advise_far(region, advice); },
+      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_madvise, part, part_bytes, advice); }, AtHole::go_on);
 }
 
 long MemoryCalls::advise_far(const Region& region, int advice) {

@@ -13,6 +13,8 @@ class MemoryCalls {
 
   // From now on, private anonymous mappings that name no fixed address are far.
   void place_new_mappings_far() { new_mappings_far_ = true; }
+  // Needs no mutex.
+  [[nodiscard]] bool would_place_far(int protection, int flags) const;
 
   long mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset);
   long munmap(uintptr_t address, size_t bytes);
@@ -35,16 +37,19 @@ class MemoryCalls {
     bool valid;        // It starts on a page, and does not wrap around.
     PageRange inside;  // The part in the arena.
 
+    [[nodiscard]] uintptr_t end() const { return address + bytes; }
     [[nodiscard]] bool outside() const { return inside.count == 0; }
     [[nodiscard]] bool wholly_inside() const {
       return !outside() && size_t{inside.count} * kPageBytes == bytes;
     }
   };
 
+  enum class AtHole { stop, go_on };
+
   [[nodiscard]] Span span_of(uintptr_t address, size_t bytes) const;
   [[nodiscard]] Span span_of(PageRange pages) const;
   template <typename Serve, typename Forward>
-  long for_each_part(const Span& span, Serve serve, Forward forward);
+  long for_each_part(const Span& span, Serve serve, Forward forward, AtHole at_hole = AtHole::stop);
 
   long map_far(const Span& span, int protection, int flags);
   long move_local_mapping(const Span& from, const Span& to, int flags);

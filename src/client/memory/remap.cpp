@@ -27,7 +27,7 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   if (!from_arena && (!fixed || to.outside()))
     return sys(SYS_mremap, address, bytes, new_bytes, flags, new_address);
 
-  const bool overlapping = fixed && address < to.address + to.bytes && to.address < address + from.bytes;
+  const bool overlapping = fixed && address < to.end() && to.address < from.end();
   if (!from.valid || !to.valid || to.bytes == 0 || overlapping ||
       !flags_are_valid(flags, from.bytes != to.bytes)) {
     return -EINVAL;
@@ -65,7 +65,7 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
   Span destination = to;
   if ((flags & MREMAP_FIXED) == 0) {
     if (to.bytes > kArenaBytes) return -ENOMEM;
-    const Span growth = span_of(from.address + from.bytes, to.bytes - from.bytes);
+    const Span growth = span_of(from.end(), to.bytes - from.bytes);
     if (growth.wholly_inside() && arena_.regions().all_free(growth.inside)) {
       if (arena_.map(growth.inside, usage.protection) != FARFENCE_OK) return -ENOMEM;
       take_on(growth, usage);
