@@ -1,7 +1,6 @@
 // Times the transport beside bare sockets: the round trip of a one-page read, and a stream of 15-page reads.
 // Two spinning threads. The rivals take turns, so that drift in the machine's speed hits them alike.
 #include <fcntl.h>
-#include <liburing.h>
 #include <netinet/tcp.h>
 #include <sched.h>
 
@@ -9,6 +8,7 @@
 #include <cstring>
 #include <functional>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/fd.h"
@@ -100,7 +100,7 @@ class Transport final : public Rival {
 };
 
 // Leaves it to IP to fragment what exceeds the MTU.
-class BareUdp : public Rival {
+class BareUdp final : public Rival {
  public:
   explicit BareUdp(const Setup& setup) {
     setup.on_servers_side([&] { server_ = UdpSocket::bind({setup.server_ip, 0}).value(); });
@@ -121,48 +121,11 @@ class BareUdp : public Rival {
     if (!question.empty()) server_->send(from, Question::from(question).answer());
   }
 
- protected:
+ private:
   UdpSocket caller_ = UdpSocket::bind({}).value();
   std::optional<UdpSocket> server_;
   Buffer question_ = make_buffer();
   Buffer answer_ = make_buffer();
-};
-
-// The caller submits its send and its receive in one call, and then watches the ring.
-class BareUdpOnRing final : public BareUdp {
- public:
-  BareUdpOnRing(const Setup& setup, unsigned flags) : BareUdp(setup) {
-    const sockaddr_in name = to_sockaddr(server_->address());
-    FARFENCE_CHECK(connect(caller_.fd(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0);
-    FARFENCE_CHECK(io_uring_queue_init(64, &ring_, flags) == 0);
-  }
-  ~BareUdpOnRing() override { io_uring_queue_exit(&ring_); }
-
-  void ask(const Question& question) override {
-    const Question& kept = questions_[question.id % questions_.size()] = question;
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    io_uring_prep_send(entry, caller_.fd(), &kept, sizeof kept, 0);
-    entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-  }
-
-  Bytes poll_answer(size_t /*size*/) override {
-    if (!std::exchange(receiving_, true)) {
-      io_uring_prep_recv(io_uring_get_sqe(&ring_), caller_.fd(), answer_->data(), answer_->size(), 0);
-    }
-    if (io_uring_sq_ready(&ring_) != 0) io_uring_submit(&ring_);
-    io_uring_cqe* done = nullptr;
-    if (io_uring_peek_cqe(&ring_, &done) != 0) return {};
-    FARFENCE_CHECK(done->res > 0);
-    const Bytes answer(answer_->data(), done->res);
-    io_uring_cqe_seen(&ring_, done);
-    receiving_ = false;
-    return answer;
-  }
-
- private:
-  io_uring ring_{};
-  std::array<Question, 2 * kStreamWindow> questions_;
-  bool receiving_ = false;
 };
 
 class BareTcp final : public Rival {
@@ -273,18 +236,13 @@ void compare(const Setup& setup) {
     std::unique_ptr<Rival> rival;
     Figures figures;
   };
-  std::array entries{
-      Entry{"bare UDP", std::make_unique<BareUdp>(setup)},
-      Entry{"bare UDP, io_uring", std::make_unique<BareUdpOnRing>(setup, 0)},
-      Entry{"bare UDP, io_uring, deferred",
-            std::make_unique<BareUdpOnRing>(
-                setup, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_TASKRUN_FLAG)},
-      Entry{"bare TCP", std::make_unique<BareTcp>(setup)},
-      Entry{"transport", std::make_unique<Transport>(setup, LinkInjection{})},
-      Entry{"transport, 3 us, 25 Gbit/s",
-            std::make_unique<Transport>(setup, LinkInjection{3us, 25'000'000'000})},
-      Entry{"transport, 3 us, 100 Gbit/s",
-            std::make_unique<Transport>(setup, LinkInjection{3us, 100'000'000'000})}};
+  std::array entries{Entry{"bare UDP", std::make_unique<BareUdp>(setup)},
+                     Entry{"bare TCP", std::make_unique<BareTcp>(setup)},
+                     Entry{"transport", std::make_unique<Transport>(setup, LinkInjection{})},
+                     Entry{"transport, 3 us, 25 Gbit/s",
+                           std::make_unique<Transport>(setup, LinkInjection{3us, 25'000'000'000})},
+                     Entry{"transport, 3 us, 100 Gbit/s",
+                           std::make_unique<Transport>(setup, LinkInjection{3us, 100'000'000'000})}};
   pin_to(setup.caller_cpu);
   for (int round = 0; round < kRounds; ++round) {
     for (Entry& entry : entries) {
