@@ -21,6 +21,9 @@ constexpr Duration kMaxWait = 1s;
 // A port repeats its handshake step on a send, but no sooner than the first; without sends, after the second.
 constexpr Duration kLeastStepGap = 2ms;
 constexpr Duration kStepRetry = 50ms;
+// A restarted listener has a new bulk socket, so bulk requests get no refusal. After this much silence the
+// urgent socket is asked instead.
+constexpr Duration kProbeAfter = 3ms;
 
 struct WaitingRequest {
   Traffic traffic;
@@ -37,6 +40,7 @@ struct Route {
   uint64_t step_token = 0;
   Instant step_sent_at{};
   std::deque<WaitingRequest> waiting;
+  Instant probe_at = kNever;
 };
 
 // What a port inherits from the last one that had its index: the lanes' counters must go on rising.
@@ -90,6 +94,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     for (auto& [address, route] : seat_.by_address) {
       route->waiting.clear();
       route->step_sent_at = {};
+      route->probe_at = kNever;
     }
     caller_.vacate(std::move(seat_));
   }
@@ -104,14 +109,13 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   std::optional<Reply> receive() override {
-    if (retry_at_ != kNever && clock_now() >= retry_at_) retry_handshakes();
-    const std::optional<Delivery> got = inbox_.receive(*this);
-    if (!got) return std::nullopt;
-    return Reply{got->from, got->message};
+    if (const std::optional<Delivery> got = inbox_.receive(*this)) return Reply{got->from, got->message};
+    if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
+    return std::nullopt;
   }
 
   [[nodiscard]] int fd() const override { return socket_.fd(); }
-  [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), retry_at_); }
+  [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), chase_at_); }
 
  private:
   Route& route_to(Address listener) {
@@ -142,6 +146,10 @@ class UdpCallerPort final : public CallerPort, Gate {
     transmit(socket_, link_, *route.session,
              {to, Purpose::request, lane_of(seat_.index, traffic), counter, socket_.address().port, head,
               payload});
+    if (traffic == Traffic::bulk && route.probe_at == kNever) {
+      route.probe_at = clock_now() + kProbeAfter;
+      chase_at_ = std::min(chase_at_, route.probe_at);
+    }
   }
 
   void wait_for_session(Route& route, Traffic traffic, Bytes head, Bytes payload) {
@@ -150,19 +158,30 @@ class UdpCallerPort final : public CallerPort, Gate {
     std::vector<std::byte> message(head.begin(), head.end());
     message.insert(message.end(), payload.begin(), payload.end());
     route.waiting.push_back({traffic, std::move(message), now + kMaxWait});
-    retry_at_ = std::min(retry_at_, now + kStepRetry);
+    chase_at_ = std::min(chase_at_, now + kStepRetry);
     send_step_unless_recent(route);
   }
 
-  void retry_handshakes() {
+  void chase_silent_listeners() {
     const Instant now = clock_now();
-    retry_at_ = kNever;
+    chase_at_ = kNever;
     for (auto& [address, route] : seat_.by_address) {
-      std::erase_if(route->waiting, [&](const WaitingRequest& request) { return request.expires_at <= now; });
-      if (route->waiting.empty() || join_session(*route)) continue;
-      send_step_unless_recent(*route);
-      retry_at_ = now + kStepRetry;
+      if (route->probe_at <= now) probe(*route);
+      retry_handshake(*route, now);
+      chase_at_ = std::min(chase_at_, route->probe_at);
     }
+  }
+
+  void probe(Route& route) {
+    socket_.send(route.listener, bytes_of(Envelope{.purpose = Purpose::probe, .token = route.session->id()}));
+    route.probe_at = kNever;
+  }
+
+  void retry_handshake(Route& route, Instant now) {
+    std::erase_if(route.waiting, [&](const WaitingRequest& request) { return request.expires_at <= now; });
+    if (route.waiting.empty() || join_session(route)) return;
+    send_step_unless_recent(route);
+    chase_at_ = std::min(chase_at_, now + kStepRetry);
   }
 
   void send_step_unless_recent(Route& route) {
@@ -202,6 +221,7 @@ class UdpCallerPort final : public CallerPort, Gate {
         !window.admit(envelope.counter)) {
       return std::nullopt;
     }
+    screened_->probe_at = kNever;
     return Delivery{message, screened_->listener, envelope.token, envelope.lane};
   }
 
@@ -212,7 +232,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   Reassembly reassembly_{kMaxPartialReplies};
   Inbox inbox_{socket_, reassembly_, link_};
   Route* screened_ = nullptr;
-  Instant retry_at_ = kNever;
+  Instant chase_at_ = kNever;
 };
 
 Result<std::unique_ptr<CallerPort>> UdpCaller::open_port() {

@@ -26,6 +26,7 @@ enum class Purpose : uint8_t {
   // Messages of a session.
   request,
   reply,
+  probe,  // A bare envelope. Answered only if the listener does not know the session.
 };
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram

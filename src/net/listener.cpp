@@ -48,10 +48,11 @@ class UdpListenerPort final : public ListenerPort, Gate {
     };
     if (envelope.version != kProtocolVersion) {
       if (envelope.purpose != Purpose::wrong_version) answer(refusal(Purpose::wrong_version, envelope.token));
-    } else if (envelope.purpose == Purpose::request) {
+    } else if (envelope.purpose == Purpose::request || envelope.purpose == Purpose::probe) {
       screened_ = find(envelope.token);
-      if (screened_ != nullptr && screened_->ip == from.ip)
-        return traffic_of(envelope.lane) == entrance_.traffic;
+      if (screened_ != nullptr && screened_->ip == from.ip) {
+        return envelope.purpose == Purpose::request && traffic_of(envelope.lane) == entrance_.traffic;
+      }
       if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
     } else if (envelope.purpose == Purpose::hello || envelope.purpose == Purpose::proof) {
       if (entrance_.traffic == Traffic::urgent) answer(table_.answer(piece, from.ip, clock_now()));

@@ -176,9 +176,9 @@ TEST_F(ListenerSecurity, PiecesMayBeLostRepeatedAndReordered) {
   std::ranges::shuffle(datagrams, random);
   for (const Message& datagram : datagrams) exchange(raw_, datagram);
 
-  std::vector<Message> heard;
-  for (const Heard& one : server_.heard) heard.push_back(one.message);
-  EXPECT_TRUE(std::ranges::is_permutation(heard, complete));
+  EXPECT_EQ(server_.heard.size(), complete.size());
+  for (const Message& message : complete)
+    EXPECT_EQ(std::ranges::count(server_.heard, message, &Heard::message), 1);
 }
 
 TEST_F(ListenerSecurity, UnfinishedMessagesMakeWayForNewOnes) {

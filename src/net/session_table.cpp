@@ -76,7 +76,8 @@ Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, uint32_t ip) c
   return derive_tag(cookie_key_, "cookie", {bytes_of(token), bytes_of(challenge), bytes_of(ip)});
 }
 
-std::shared_ptr<ListenerSession> SessionTable::insert(std::shared_ptr<ListenerSession> session, Instant now) {
+std::shared_ptr<ListenerSession> SessionTable::insert(const std::shared_ptr<ListenerSession>& session,
+                                                      Instant now) {
   const std::scoped_lock lock(mutex_);
   // The table grows only here, so this is often enough.
   if (now - last_sweep_ >= kIdleLife) {
@@ -86,8 +87,7 @@ std::shared_ptr<ListenerSession> SessionTable::insert(std::shared_ptr<ListenerSe
     if (sessions_.size() != before) ++generation_;
   }
   if (sessions_.size() >= kMaxSessions) return nullptr;
-  const uint64_t id = session->id();
-  return sessions_.try_emplace(id, std::move(session)).first->second;
+  return sessions_.try_emplace(session->id(), session).first->second;
 }
 
 }  // namespace farfence::net

@@ -69,7 +69,7 @@ class SessionTable {
   HandshakeDatagram on_proof(uint64_t token, Handshake proof, uint32_t ip, Instant now);
   [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, uint32_t ip) const;
   // Returns the session that has this id from now on, or null if there is no room.
-  std::shared_ptr<ListenerSession> insert(std::shared_ptr<ListenerSession> session, Instant now);
+  std::shared_ptr<ListenerSession> insert(const std::shared_ptr<ListenerSession>& session, Instant now);
 
   const Key cluster_key_;
   const Key private_key_ = random_value<Key>();

@@ -86,7 +86,7 @@ TEST(Transport, AWrongKeyIsRefusedAndNamed) {
   EXPECT_TRUE(server.heard.empty());
 }
 
-TEST(Transport, ARestartedListenerCostsOneRequest) {
+void restart_and_send(Traffic traffic) {
   auto server = std::make_unique<EchoServer>();
   const Address address = server->address();
   TestCaller client;
@@ -94,7 +94,8 @@ TEST(Transport, ARestartedListenerCostsOneRequest) {
   server.reset();
   server = std::make_unique<EchoServer>(address);
 
-  client.port->send(address, Traffic::urgent, make_message(8), {});
+  client.port->send(address, traffic, make_message(8), {});
+  while (traffic == Traffic::bulk && client.port->next_due() != kNever) client.collect();
   // The refusal, the challenge and the welcome.
   for (int answer = 0; answer < 3; ++answer) {
     ASSERT_NE(wait_readable({server->urgent->fd()}, clock_now() + 20s), 0U);
@@ -104,6 +105,9 @@ TEST(Transport, ARestartedListenerCostsOneRequest) {
   }
   EXPECT_TRUE(client.call(*server, make_message(4096), Traffic::bulk));
 }
+
+TEST(Transport, ARestartedListenerCostsOneUrgentRequest) { restart_and_send(Traffic::urgent); }
+TEST(Transport, ARestartedListenerCostsOneBulkRequest) { restart_and_send(Traffic::bulk); }
 
 TEST(Transport, TheLatestRequestsWaitForAListenerThatStartsLate) {
   auto server = std::make_unique<EchoServer>();
