@@ -28,7 +28,8 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
   const auto protection = static_cast<int>(third);
   const auto flags = static_cast<int>(fourth);
   const auto fd = static_cast<int>(fifth);
-  if (!may_touch_arena(attachment.arena, address, bytes) && !attachment.calls.would_place_far(protection, flags)) {
+  if (!may_touch_arena(attachment.arena, address, bytes) &&
+      !attachment.calls.would_place_far(protection, flags)) {
     return sys_mmap(address, bytes, protection, flags, fd, offset);
   }
   const std::lock_guard lock(attachment.host.mutex);
@@ -102,7 +103,8 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return handle_mmap(*attachment, call);
     case SYS_mremap: {
       const std::lock_guard lock(attachment->host.mutex);
-      return attachment->calls.mremap(arguments[0], arguments[1], arguments[2], static_cast<int>(arguments[3]), arguments[4]);
+      return attachment->calls.mremap(arguments[0], arguments[1], arguments[2],
+                                      static_cast<int>(arguments[3]), arguments[4]);
     }
     case SYS_munlockall: {
       const std::lock_guard lock(attachment->host.mutex);

@@ -46,7 +46,8 @@ long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, 
     if (const long outcome = step(); outcome < 0) result = outcome;
   };
   const Span inside = span_of(span.inside);
-  if (inside.address > span.address) attempt([&] { return forward(span.address, inside.address - span.address); });
+  if (inside.address > span.address)
+    attempt([&] { return forward(span.address, inside.address - span.address); });
   arena_.regions().for_each(span.inside, [&](const Region& region) {
     attempt([&]() -> long {
       if (region.usage.is_free()) return -ENOMEM;
@@ -133,7 +134,8 @@ long MemoryCalls::protect_far(const Region& region, int protection) {
 long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
   return for_each_part(
       span_of(address, bytes), [&](const Region& region) { return advise_far(region, advice); },
-      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_madvise, part, part_bytes, advice); }, AtHole::go_on);
+      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_madvise, part, part_bytes, advice); },
+      AtHole::go_on);
 }
 
 long MemoryCalls::advise_far(const Region& region, int advice) {
