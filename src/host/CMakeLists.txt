@@ -1,1 +1,24 @@
 add_subdirectory(cache)
+
+# The logic: no clocks, threads or sockets. The simulator links it too.
+add_library(farfence_pager STATIC
+  link/link_scheduler.cpp
+  paging/calls.cpp
+  paging/eviction.cpp
+  paging/faults.cpp
+  paging/loader.cpp
+  paging/loader_delivery.cpp
+  paging/outbox.cpp
+  paging/page_table.cpp
+  paging/partition.cpp
+  paging/snapshot.cpp
+  replicas/commitment.cpp
+  replicas/copy_register.cpp
+  replicas/extent_map.cpp
+  replicas/fleet.cpp
+  replicas/fleet_watch.cpp
+  replicas/grants.cpp
+  replicas/placement.cpp
+  replicas/repair.cpp)
+target_link_libraries(farfence_pager PUBLIC
+  farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)

@@ -1,0 +1,84 @@
+#include "host/link/link_scheduler.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+struct Pace {
+  double share;    // Of the link.
+  Duration burst;  // A flow that overslept may catch up by this much.
+  size_t pages_per_message;
+};
+
+constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::kMaxPagesPerMessage};
+// A demand read waits behind one bulk message at most.
+constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 10us, .pages_per_message = 8};
+
+constexpr Duration kUrgentReadMemory = 20ms;
+constexpr double kLatencyClassShare = 0.5;
+constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
+
+Duration time_for(size_t pages, double bytes_per_second) {
+  return Duration(static_cast<int64_t>(1e9 * static_cast<double>(pages * kBytesPerPage) / bytes_per_second));
+}
+
+}  // namespace
+
+LinkScheduler::LinkScheduler(uint64_t bits_per_second)
+    : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
+
+Instant LinkScheduler::Queue::book(Duration cost, Instant earliest) {
+  Instant before = free_at.load(std::memory_order_relaxed);
+  while (!free_at.compare_exchange_weak(before, std::max(before, earliest) + cost)) {
+  }
+  return std::max(before, earliest) + cost;
+}
+
+Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages, bool latency_class,
+                            Instant now) {
+  if (bytes_per_second_ == 0) return now;
+  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  const Instant earliest = now - pace.burst;
+  Side& side = sides_[static_cast<size_t>(direction)];
+
+  Instant next = side.all.book(time_for(pages, bytes_per_second_ * pace.share), earliest);
+  DonorShare& share = side.donors[donor];
+  if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
+    next = std::max(next, share.queue.book(time_for(pages, credit * 1024.0), earliest));
+  }
+  // The latency class is charged like the rest, but waits only for its own kind.
+  if (latency_class) {
+    const Duration cost = time_for(pages, bytes_per_second_ * kLatencyClassShare);
+    return std::min(next, side.latency_class.book(cost, earliest));
+  }
+  return next;
+}
+
+void LinkScheduler::set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second) {
+  constexpr uint32_t kLeastCredit = 1024;  // So that no donor can book a flow far into the future.
+  if (kib_per_second == 0) return;
+  sides_[static_cast<size_t>(direction)].donors[donor].kib_per_second.store(
+      std::max(kib_per_second, kLeastCredit), std::memory_order_relaxed);
+}
+
+void LinkScheduler::note_urgent_read(Instant now) {
+  if (now - last_urgent_read_.load(std::memory_order_relaxed) > 1ms) {
+    last_urgent_read_.store(now, std::memory_order_relaxed);
+  }
+}
+
+bool LinkScheduler::urgent_reads_about(Instant now) const {
+  return bytes_per_second_ != 0 &&
+         now - last_urgent_read_.load(std::memory_order_relaxed) < kUrgentReadMemory;
+}
+
+size_t LinkScheduler::pages_per_message(Instant now) const {
+  return (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).pages_per_message;
+}
+
+size_t LinkScheduler::pages_in(Duration time) const {
+  return static_cast<size_t>(bytes_per_second_ * to_seconds(time)) / kBytesPerPage;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "base/time.h"
+#include "host/state/records.h"
+
+namespace farfence::host {
+
+enum class Direction : uint8_t { in, out };
+
+// Paces the host's bulk traffic, so that no queue forms in front of demand reads: neither on the host's link
+// nor, by each donor's credit, on the donor's. Demand reads themselves are never held. Safe for any thread.
+//
+// A flow sends one message, books it, and is told when it may send the next. So flows take turns.
+class LinkScheduler {
+ public:
+  // A rate of zero schedules nothing.
+  explicit LinkScheduler(uint64_t bits_per_second);
+
+  [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, bool latency_class,
+                             Instant now);
+  void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
+
+  // A latency-class thread waits for a donor. For a while, bulk traffic leaves it more room.
+  void note_urgent_read(Instant now);
+  [[nodiscard]] size_t pages_per_message(Instant now) const;
+  // How many pages the link carries in this time.
+  [[nodiscard]] size_t pages_in(Duration time) const;
+
+ private:
+  // The time at which everything booked so far has passed.
+  struct Queue {
+    std::atomic<Instant> free_at{};
+    Instant book(Duration cost, Instant earliest);
+  };
+  struct DonorShare {
+    Queue queue;
+    std::atomic<uint32_t> kib_per_second = 0;
+  };
+  struct Side {
+    Queue all;
+    Queue latency_class;
+    std::vector<DonorShare> donors{kMaxDonors};
+  };
+
+  [[nodiscard]] bool urgent_reads_about(Instant now) const;
+
+  double bytes_per_second_;
+  std::array<Side, 2> sides_;
+  std::atomic<Instant> last_urgent_read_{};
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,181 @@
+#include "host/paging/calls.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+
+using channel::Refusal;
+using Kind = channel::Call;
+
+Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction)
+    : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction) {
+  charge_run(context.map.open_extents().size());
+}
+
+Calls::~Calls() { charge_run(0); }
+
+void Calls::charge_run(uint64_t extents) {
+  context_.run.committed_extents += extents - std::exchange(charged_, extents);
+  context_.channel.statistics.committed_pages = extents * kExtentPages;
+}
+
+void Calls::accept() {
+  const channel::Mailbox& mailbox = context_.channel.mailbox;
+  const uint32_t asked = mailbox.asked.load(std::memory_order_acquire);
+  if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
+  call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
+  if (context_.frozen) snapshot_.reset();
+  if ((call_->kind == Kind::discard || call_->kind == Kind::release) && call_->pages.within_arena()) {
+    context_.discarding = call_->pages;
+  }
+}
+
+Instant Calls::step(Outgoing& outgoing, Instant now) {
+  if (!call_) return kNever;
+  const Verdict verdict = carry_out(*call_, outgoing, now);
+  if (!verdict) return now + Commitment::kPollInterval;
+
+  ++refusals_[static_cast<size_t>(*verdict)];
+  context_.discarding = {};
+  charge_run(context_.map.open_extents().size());
+  channel::Mailbox& mailbox = context_.channel.mailbox;
+  mailbox.refusal = *verdict;
+  mailbox.value = snapshot_ ? snapshot_->ticket() : 0;
+  mailbox.answered.store(call_->number, std::memory_order_release);
+  context_.surroundings.wake_caller();
+  call_.reset();
+  return kNever;
+}
+
+bool Calls::holds_orders() const {
+  return context_.discarding.count != 0 || (call_ && call_->kind == Kind::flush && outbox_.has_room()) ||
+         (snapshot_ && snapshot_->holds_orders());
+}
+
+Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
+  if (!call.pages.within_arena()) return Refusal::invalid;
+  switch (call.kind) {
+    case Kind::commit:
+      return commit(call, now);
+    case Kind::discard:
+      return discard(call);
+    case Kind::release: {
+      const Verdict verdict = discard(call);
+      if (verdict) release(call.pages);
+      return verdict;
+    }
+    case Kind::flush:
+      return flush(call);
+    case Kind::fork_begin:
+      return begin_fork(call, outgoing, now);
+    case Kind::fork_end:
+      snapshot_.reset();
+      return Refusal::none;
+  }
+  return Refusal::invalid;
+}
+
+bool Calls::within_limits(uint64_t own_extents, uint64_t more_in_run) const {
+  const RunTerms& run = context_.run;
+  return more_in_run == 0 || (own_extents <= run.process_limit_extents &&
+                              run.committed_extents + more_in_run <= run.run_limit_extents);
+}
+
+Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    std::vector<Extent> missing;
+    for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
+      if (!context_.committed(page)) missing.push_back(extent_of(page));
+    }
+    if (!within_limits(charged_ + missing.size(), missing.size())) return Refusal::limit;
+    charge_run(charged_ + missing.size());
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
+                        now);
+  }
+  const Verdict verdict = commitment_->step(now);
+  if (verdict) commitment_.reset();
+  return verdict;
+}
+
+// The pieces of the range, one for each extent, in which any page may be other than absent zeros.
+std::vector<PageRange> Calls::parts_in_use(PageRange pages) const {
+  std::vector<PageRange> parts;
+  const auto& open = context_.map.open_extents();
+  for (auto at = open.lower_bound(extent_of(pages.first)); at != open.end(); ++at) {
+    const Page first = std::max(pages.first, first_page_of(*at));
+    if (first >= pages.end()) break;
+    if (context_.table.holds_any(*at) || context_.table.written(*at)) {
+      parts.push_back({first, std::min(pages.end(), first_page_of(*at + 1)) - first});
+    }
+  }
+  return parts;
+}
+
+Calls::Verdict Calls::discard(Call& call) {
+  if (eviction_.busy()) return std::nullopt;
+  if (call.begun) return Refusal::none;
+
+  bool mapped = context_.poisoned;
+  bool installing = false;
+  for (const PageRange part : parts_in_use(call.pages)) {
+    for (Page page = part.first; page < part.end(); ++page) {
+      installing |= context_.table.state(page) == PageState::installing;
+      if (context_.table.state(page) == PageState::loading) loader_.cancel(page);
+    }
+  }
+  if (installing) return std::nullopt;
+  for (const PageRange part : parts_in_use(call.pages)) {
+    for (Page page = part.first; page < part.end(); ++page) mapped |= forget(page);
+  }
+  call.begun = true;
+  if (!mapped || call.pages.count == 0) return Refusal::none;
+  eviction_.order_discard(call.pages);
+  return std::nullopt;
+}
+
+// Returns whether the page is still mapped.
+bool Calls::forget(Page page) {
+  PageTable& table = context_.table;
+  const PageState state = table.state(page);
+  table.set_version(page, 0);  // Before the outbox lets go, or a crash would leave a version never stored.
+  if (state == PageState::absent) return false;
+  if (state == PageState::outbox) outbox_.withdraw(page);
+  if (is_queued(state)) context_.policy.forget(page);
+  table.set_state(page, PageState::absent);
+  return is_mapped(state);
+}
+
+void Calls::release(PageRange pages) {
+  const auto& open = context_.map.open_extents();
+  const Extent first = extent_of(pages.first + kExtentPages - 1);
+  for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
+       at = open.lower_bound(first)) {
+    context_.map.close(*at);
+  }
+}
+
+Calls::Verdict Calls::flush(Call& call) {
+  if (eviction_.busy()) return std::nullopt;
+  call.pages = eviction_.order_flush(call.pages);
+  return eviction_.busy() || call.pages.count != 0 ? Verdict() : Refusal::none;
+}
+
+Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    snapshot_.reset();
+    if (!within_limits(0, charged_)) return Refusal::limit;
+    auto child = context_.surroundings.expect_child();
+    if (!child) {
+      spdlog::error("cannot prepare a fork: {}", child.error());
+      return Refusal::host;
+    }
+    snapshot_.emplace(context_, loader_, eviction_, std::move(*child), claim(), now);
+  }
+  const Verdict verdict = snapshot_->step(outgoing, now);
+  if (verdict && verdict != Refusal::none) snapshot_.reset();
+  return verdict;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "host/cache/cache.h"
+#include "host/link/link_scheduler.h"
+#include "host/paging/page_table.h"
+
+namespace farfence::host {
+
+// What the processes of one run have in common, outside the cache.
+struct RunTerms {
+  std::atomic<bool> latency_class = false;
+  std::atomic<uint64_t> process_limit_extents = kArenaExtents;
+  std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
+  std::atomic<uint64_t> committed_extents = 0;
+};
+
+// What a partition is given. All of it outlives the partition.
+struct PartitionParts {
+  Fleet& fleet;
+  LinkScheduler& link;
+  RunTerms& run;
+  Replicas& replicas;
+  channel::Channel& channel;
+  AddressSpace& space;
+  Surroundings& surroundings;
+  FrameAccount& frames;
+  PagePolicy& policy;
+};
+
+// What the parts of one partition share, under its lock.
+struct Context : PartitionParts {
+  explicit Context(const PartitionParts& parts)
+      : PartitionParts(parts),
+        map(replicas.map),
+        table(replicas.record, channel.resident),
+        sealer(replicas.record.key) {}
+
+  [[nodiscard]] uint64_t free_frames() const {
+    const uint64_t allowance = frames.allowance();
+    return allowance > table.held() ? allowance - table.held() : 0;
+  }
+  [[nodiscard]] bool committed(Page page) const {
+    return page < kArenaPages && map.committed(extent_of(page));
+  }
+
+  // Enters a page that is now mapped in the replacement queue.
+  void admit(Page page, bool dirty, Arrival arrival) {
+    table.set_state(page, dirty ? PageState::dirty : PageState::clean);
+    policy.admit(page, arrival);
+    ++usage.total_admitted;
+  }
+
+  ExtentMap& map;
+  PageTable table;
+  const PageSealer sealer;
+  FrameUsage usage;
+  uint64_t faults = 0;
+  uint64_t pages_read = 0;
+  uint64_t pages_written = 0;
+
+  PageRange discarding;  // Faults here wait, and nothing is loaded.
+  // Between the answer to fork_begin and the kernel's report of the fork, only the demand lane changes
+  // what is mapped. So the table, when that lane reads the report, is exactly what the child got.
+  bool frozen = false;
+  bool poisoned = false;  // Some absent page may bear a poison mark.
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,203 @@
+#include "host/paging/faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kRetryWaiting = 2ms;
+constexpr uint64_t kOverdraftStep = 32;
+constexpr uint64_t kFramesLeftForDemand = 8;
+// While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
+constexpr uint64_t kFramesLeftForReads = 48;
+// No page can leave during a fork, and the thread that forks may itself need one.
+constexpr uint64_t kForkOverdraft = 4096;
+constexpr Duration kStopAfter = 2s;
+
+constexpr std::array<std::byte, kPageBytes> kZeros{};
+
+}  // namespace
+
+Instant Faults::serve(std::span<const Fault> faults, Instant now) {
+  context_.faults += faults.size();
+  starved_ = false;
+  const uint64_t admitted = context_.table.held();
+  std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); });
+  for (const Fault& fault : faults) {
+    if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back(fault);
+  }
+  if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
+  if (starved_) starved_since_ = std::min(starved_since_, now);
+  serve_hints(now);
+  return waiting_.empty() ? kNever : now + kRetryWaiting;
+}
+
+void Faults::serve_hints(Instant now) {
+  channel::Hints& hints = context_.channel.hints;
+  const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
+  if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
+  for (; hints_read_ != claimed; ++hints_read_) {
+    // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
+    constexpr int kTries = 64;
+    auto& slot = hints.slots[hints_read_ % channel::kHintSlots];
+    for (int tries = 0; tries < kTries && slot.load(std::memory_order_relaxed) == 0; ++tries)
+      __builtin_ia32_pause();
+    const uint32_t hint = slot.exchange(0, std::memory_order_acquire);
+    if (hint == 0) {
+      hints_read_ = claimed - 1;
+      continue;
+    }
+    const Page page = (hint & ~channel::kHintForWrite) - 1;
+    if (!context_.committed(page) || context_.table.version(page) == kLostVersion) continue;
+    const PageState state = context_.table.state(page);
+    if (state == PageState::absent || state == PageState::loading || state == PageState::outbox) {
+      try_serve({.page = page,
+                 .write = (hint & channel::kHintForWrite) != 0 && context_.channel.writable.test(page)},
+                now);
+    }
+  }
+}
+
+bool Faults::try_serve(const Fault& fault, Instant now) {
+  const Page page = fault.page;
+  if (context_.discarding.contains(page)) return false;
+  switch (context_.table.state(page)) {
+    case PageState::absent:
+      return serve_absent(fault, now);
+    case PageState::loading:
+      if (context_.table.version(page) == 0) {
+        loader_.cancel(page);  // Zeros are quicker made here than waited for.
+        return serve_absent(fault, now);
+      }
+      loader_.expedite(page, fault.write, now);
+      consult_policy(fault, Absence::arriving, now);
+      start_read_ahead();
+      return true;
+    case PageState::outbox:
+      return serve_from_outbox(fault);
+    case PageState::moving:
+      // The evictor itself writes to a page that a fork has shared, to make it movable.
+      return fault.protection && context_.space.unprotect(page);
+    case PageState::installing:
+    case PageState::dropping:
+      return false;
+    default:
+      return serve_mapped(fault);
+  }
+}
+
+bool Faults::serve_mapped(const Fault& fault) {
+  const Page page = fault.page;
+  if (!fault.protection) {
+    // Nearly always the report is merely old. If the page has vanished unseen, its contents are unknown.
+    if (context_.space.poison(page)) {
+      context_.poisoned = true;
+      spdlog::warn("a process dropped a far page without telling farfence; it gets SIGBUS there");
+    }
+    context_.space.wake({page, 1});
+    return true;
+  }
+  if (const PageState state = context_.table.state(page); !is_mapped_dirty(state)) {
+    if (writes_must_wait()) return false;
+    context_.table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
+    context_.policy.on_first_write(page);
+  }
+  // Under the lock: a late call could otherwise unprotect the page's next, clean, life.
+  return context_.space.unprotect(page);
+}
+
+bool Faults::serve_absent(const Fault& fault, Instant now) {
+  const Page page = fault.page;
+  const wire::Version version = context_.table.version(page);
+  if (!context_.committed(page) || version == kLostVersion) {
+    refuse(page);
+    return true;
+  }
+  if (!find_frame(fault.write, now)) return false;
+  consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
+  if (version != 0) {
+    loader_.demand(page, fault.write, now);
+  } else {
+    const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
+    const auto installed = context_.space.install({page, 1}, kZeros.data(), writable);
+    if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
+    if (installed.stop != AddressSpace::Stop::refused) {
+      context_.admit(page, writable || installed.stop == AddressSpace::Stop::present, Arrival::fresh);
+    }
+  }
+  start_read_ahead();
+  return true;
+}
+
+bool Faults::serve_from_outbox(const Fault& fault) {
+  const Page page = fault.page;
+  // It would come back dirty, and could then never leave a mapping that is not writable.
+  if (!fault.write && !context_.channel.writable.test(page) && !outbox_.short_of_replicas()) return false;
+  const auto installed = context_.space.install({page, 1}, outbox_.contents(page), true);
+  if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
+  if (installed.stop != AddressSpace::Stop::refused) {
+    outbox_.withdraw(page);
+    context_.admit(page, true, Arrival::demanded);
+  }
+  return true;
+}
+
+void Faults::refuse(Page page) {
+  context_.poisoned |= context_.space.poison(page);
+  context_.space.wake({page, 1});
+}
+
+bool Faults::writes_must_wait() const {
+  const PageTable& table = context_.table;
+  return !context_.frozen && eviction_.short_of_replicas() &&
+         table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <
+             std::min(kFramesLeftForReads, context_.frames.allowance() / 4) + 1;
+}
+
+bool Faults::find_frame(bool write, Instant now) {
+  if (write && writes_must_wait()) return false;
+  if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
+  if (context_.free_frames() != 0) return true;
+  if (context_.frozen && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
+  if (!context_.frozen && eviction_.is_stuck(now) && !(write && eviction_.short_of_replicas())) {
+    if (context_.frames.overdraw(kOverdraftStep) && context_.free_frames() != 0) return true;
+    const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
+                          context_.table.stuck() != 0;
+    if (for_good && starved_since_ < now - kStopAfter) {
+      context_.surroundings.stop_process("its pinned or locked pages exceed its quota and overdraft");
+    }
+  }
+  starved_ = true;
+  return false;
+}
+
+void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
+  ahead_.ranges.clear();
+  ahead_.for_write = false;
+  context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
+}
+
+void Faults::start_read_ahead() {
+  if (ahead_.ranges.empty() || context_.frozen) return;
+  uint64_t wanted = kFramesLeftForDemand;
+  for (const PageRange range : ahead_.ranges) wanted += range.count;
+  if (context_.free_frames() < wanted) context_.frames.ask(wanted - context_.free_frames());
+
+  const bool may_dirty = !eviction_.short_of_replicas();
+  uint64_t room = context_.free_frames();
+  for (const PageRange range : ahead_.ranges) {
+    for (Page page = range.first; page != range.end() && room > kFramesLeftForDemand; ++page) {
+      if (!context_.committed(page)) break;
+      if (context_.table.state(page) != PageState::absent || context_.discarding.contains(page)) continue;
+      const wire::Version version = context_.table.version(page);
+      if (version == kLostVersion || (version == 0 && !context_.channel.writable.test(page))) continue;
+      loader_.read_ahead(page, may_dirty && (ahead_.for_write || version == 0));
+      queued_read_ahead_ = true;
+      --room;
+    }
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "host/paging/context.h"
+#include "host/paging/lane.h"
+
+namespace farfence::host {
+
+// Pages that a lane has claimed, and seals and sends outside the lock.
+struct Shipment {
+  struct Item {
+    uint32_t slot = 0;
+    Page page = 0;
+    wire::Version version = 0;
+    Copies to;
+  };
+  struct Destination {
+    DonorIndex donor;
+    Address address;
+  };
+  absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;  // All bound for the same donors.
+  absl::InlinedVector<Destination, kMaxCopies> destinations;
+};
+
+// Writes dirty pages back. A page's frame is freed only when its extent's write targets, as they are at that
+// moment, have all acknowledged its version; until then the slot holds it, for the next daemon too.
+class Outbox {
+ public:
+  explicit Outbox(Context& context);
+
+  [[nodiscard]] bool has_room() const { return !free_.empty(); }
+  // A slot is lent to an order, which fills it or hands it back.
+  uint32_t lend();
+  [[nodiscard]] bool lend_exactly(uint32_t slot);
+  void fill(uint32_t slot, Page page, Instant now);
+  void hand_back(uint32_t slot);
+
+  // For a page in the outbox.
+  [[nodiscard]] const std::byte* contents(Page page) const;
+  // The page is wanted back, or was discarded. The caller sets its state.
+  void withdraw(Page page);
+
+  // Resends what is overdue or has new targets. Returns when to call again.
+  Instant review(Instant now);
+  // claim, then send outside the lock, then finish.
+  Shipment claim(Instant now);
+  void send(const Shipment& shipment, Lane& lane) const;
+  void finish(const Shipment& shipment);
+  void on_reply(const wire::Header& header, wire::Reader reader);
+
+  [[nodiscard]] bool has_backlog(Instant now) const { return can_send() && now >= next_turn_; }
+  // Pages that will free their frames soon, as far as can be told.
+  [[nodiscard]] uint64_t expected(Instant now) const {
+    return stalled(now) ? 0 : slot_of_.size() - blocked_.size();
+  }
+  // Nothing has been acknowledged for a while, or nothing can be.
+  [[nodiscard]] bool stalled(Instant now) const;
+  [[nodiscard]] bool short_of_replicas() const { return !blocked_.empty(); }
+
+ private:
+  struct Acknowledgement {
+    wire::CopyId copy;
+    uint64_t generation;  // It stands only as long as the donor's generation does.
+  };
+  struct Slot {
+    enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
+    uint8_t readers = 0;  // Lanes that are sealing it. It is not reused until they have finished.
+    bool sent_before = false;
+    Page page = 0;
+    wire::Version version = 0;  // Zero until first sent.
+    uint64_t posting = 0;       // Tells its current place in a queue from earlier ones.
+    std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
+  };
+  struct Posting {
+    uint32_t slot;
+    uint64_t posting;
+    Instant due;
+  };
+
+  void set_stage(uint32_t slot, Slot::Stage stage);
+  void post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due);
+  [[nodiscard]] bool is_live(const Posting& posting) const;
+  [[nodiscard]] bool can_send() const;
+  // The targets that have not acknowledged. If there is none, frees the frame; if the extent is short of
+  // replicas, sets the page aside. In both cases nothing is returned.
+  Copies settle(uint32_t slot);
+  void free_frame(uint32_t slot);
+
+  Context& context_;
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
+  absl::flat_hash_map<Page, uint32_t> slot_of_;
+  std::deque<Posting> queued_;
+  std::deque<Posting> sent_;
+  absl::btree_set<uint32_t> blocked_;
+  size_t in_flight_ = 0;
+  size_t window_;
+  uint64_t last_posting_ = 0;
+  uint64_t map_revision_ = 0;
+  Instant next_turn_{};
+  Instant waiting_since_{};  // For any page in flight to be acknowledged.
+  bool acknowledged_ = false;
+  Duration round_trip_{};
+};
+
+}  // namespace farfence::host

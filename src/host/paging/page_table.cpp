@@ -1,0 +1,58 @@
+#include "host/paging/page_table.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+
+PageTable::PageTable(PartitionRecord& record, channel::PageBits& resident)
+    : record_(record), resident_(resident) {
+  for (Extent extent = 0; extent < record.extent_limit; ++extent) {
+    if (!written(extent)) continue;
+    for (const auto& version : std::span(record.versions).subspan(first_page_of(extent), kExtentPages)) {
+      if (version.load(std::memory_order_relaxed) == kLostVersion) ++lost_;
+    }
+  }
+}
+
+void PageTable::set_state(Page page, PageState state) {
+  const PageState before = std::exchange(states_.as<PageState>()[page], state);
+  --counts_[static_cast<size_t>(before)];
+  ++counts_[static_cast<size_t>(state)];
+  held_by_extent_.as<uint16_t>()[extent_of(page)] +=
+      int{state != PageState::absent} - int{before != PageState::absent};
+  if (is_mapped(before) != is_mapped(state)) resident_.set(page, is_mapped(state));
+}
+
+void PageTable::set_version(Page page, wire::Version version) {
+  const wire::Version before = this->version(page);
+  if (before == version) return;
+  if (!written(extent_of(page))) record_.extents[extent_of(page)].written = true;
+  record_.versions[page].store(version, std::memory_order_release);
+  lost_ += int{version == kLostVersion} - int{before == kLostVersion};
+}
+
+void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const Page page = first_page_of(extent) + offset;
+    const PageState now = state(page);
+    const bool newer_here = is_mapped_dirty(now) || now == PageState::moving || now == PageState::outbox;
+    versions[offset] = newer_here || version(page) == kLostVersion ? 0 : version(page);
+  }
+}
+
+void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) const {
+  if (!holds_any(extent)) return;
+  for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+    if (is_mapped(state(page))) append_resident(runs, page, is_mapped_dirty(state(page)));
+  }
+}
+
+void PageTable::copy_versions(Extent extent, PartitionRecord& child) const {
+  if (!written(extent)) return;
+  child.extents[extent].written = true;
+  for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+    child.versions[page].store(version(page), std::memory_order_relaxed);
+  }
+}
+
+}  // namespace farfence::host

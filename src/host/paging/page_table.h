@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "host/paging/process.h"
+#include "host/replicas/repair.h"
+
+namespace farfence::host {
+
+// Every state but `absent` holds a frame.
+enum class PageState : uint8_t {
+  absent,       // On the donors; or, by its version, zeros or lost.
+  loading,      // Asked for, or about to be.
+  installing,   // One thread is mapping it, outside the lock.
+  clean,        // Write-protected ever since it was mapped, so the donors have its contents.
+  dirty,        //
+  stuck_clean,  // Chosen, but it could not leave. Out of the replacement queue for a while.
+  stuck_dirty,  //
+  dropping,     // Under an order.
+  moving,       //
+  outbox,       // Waiting for acknowledgements.
+};
+
+// Each page's state and version: nine bytes for each page that was touched.
+class PageTable {
+ public:
+  PageTable(PartitionRecord& record, channel::PageBits& resident);
+
+  [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
+  void set_state(Page page, PageState state);
+
+  [[nodiscard]] wire::Version version(Page page) const {
+    return written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;
+  }
+  void set_version(Page page, wire::Version version);
+
+  [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
+  // False if every page of the extent is absent.
+  [[nodiscard]] bool holds_any(Extent extent) const { return held_by_extent_.as<uint16_t>()[extent] != 0; }
+
+  [[nodiscard]] uint64_t count(PageState state) const { return counts_[static_cast<size_t>(state)]; }
+  [[nodiscard]] uint64_t held() const { return kArenaPages - count(PageState::absent); }
+  [[nodiscard]] uint64_t queued() const { return count(PageState::clean) + count(PageState::dirty); }
+  [[nodiscard]] uint64_t stuck() const {
+    return count(PageState::stuck_clean) + count(PageState::stuck_dirty);
+  }
+  [[nodiscard]] uint64_t mapped() const { return queued() + stuck(); }
+  [[nodiscard]] uint64_t lost() const { return lost_; }
+
+  // See StoredPages.
+  void relied_on(Extent extent, ExtentVersions& versions) const;
+  // Adds the extent's mapped pages. None may be under an order or being installed.
+  void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
+  void copy_versions(Extent extent, PartitionRecord& child) const;
+
+ private:
+  PartitionRecord& record_;
+  channel::PageBits& resident_;
+  Mapping states_ = Mapping::zeroed(kArenaPages);
+  Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
+  std::array<uint64_t, static_cast<size_t>(PageState::outbox) + 1> counts_{kArenaPages};
+  uint64_t lost_ = 0;
+};
+
+constexpr bool is_queued(PageState state) { return state == PageState::clean || state == PageState::dirty; }
+constexpr bool is_mapped(PageState state) {
+  return state >= PageState::clean && state <= PageState::stuck_dirty;
+}
+constexpr bool is_mapped_dirty(PageState state) {
+  return state == PageState::dirty || state == PageState::stuck_dirty;
+}
+
+// Adds a page to the last run if it continues it.
+inline void append_resident(std::vector<ResidentRun>& runs, Page page, bool dirty) {
+  if (!runs.empty() && runs.back().pages.end() == page && runs.back().dirty == dirty) {
+    ++runs.back().pages.count;
+  } else {
+    runs.push_back({.pages = {page, 1}, .dirty = dirty});
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,211 @@
+#include "host/paging/partition.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+// A fork that has used up its overdraft and still has not happened is called off. The process tries again.
+constexpr Duration kLongestFreeze = 1s;
+
+}  // namespace
+
+Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
+                     Instant now)
+    : context_(parts),
+      repair_(context_.map, parts.replicas.grants, parts.fleet, *this, parts.replicas.record.ticket) {
+  context_.channel.daemon_incarnation = parts.fleet.incarnation();
+  if (taking_over) eviction_.restore();
+  for (const auto& [pages, dirty] : resident) {
+    for (Page page = pages.first; page < pages.end(); ++page) {
+      if (!context_.committed(page) || context_.table.state(page) != PageState::absent) continue;
+      context_.admit(page, dirty || context_.table.version(page) == kLostVersion, Arrival::fresh);
+    }
+  }
+  context_.poisoned = taking_over || context_.table.lost() != 0;
+  if (taking_over) take_over(now);
+  publish();
+}
+
+// docs/architecture.md, "Restart".
+void Partition::take_over(Instant now) {
+  for (uint32_t slot = 0; slot < channel::kOutboxSlots; ++slot) {
+    const Page page = context_.channel.outbox_pages[slot] - 1;
+    const bool only_copy = context_.committed(page) && context_.table.state(page) == PageState::absent;
+    if (only_copy && outbox_.lend_exactly(slot)) {
+      outbox_.fill(slot, page, now);
+    } else {
+      context_.channel.outbox_pages[slot] = 0;
+    }
+  }
+  calls_.accept();
+  // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.
+  context_.space.wake({0, kArenaPages});
+  context_.surroundings.ring_evictor();
+  context_.surroundings.wake_caller();
+}
+
+Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
+  Lock lock(mutex_);
+  const Instant retry_faults = faults_.serve(faults, now);
+  const Instant retry_reads = loader_.send_demands(lane, now);
+  const bool bulk_work =
+      faults_.take_read_ahead() || eviction_.is_due(now) || faults_.starved_since() != kNever;
+  const bool wake = bulk_work && !std::exchange(bulk_lane_woken_, true);
+  lock.unlock();
+  lane.outgoing.flush(lane.sender);
+  if (wake) context_.surroundings.wake_bulk_lane();
+  lock.lock();
+  publish();
+  return std::min(retry_faults, retry_reads);
+}
+
+std::optional<Inheritance> Partition::on_fork() {
+  const Lock lock(mutex_);
+  context_.surroundings.wake_bulk_lane();
+  return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
+}
+
+Partition::Next Partition::maintain(Lane& lane, Instant now) {
+  Lock lock(mutex_);
+  bulk_lane_woken_ = false;
+  const auto progress = [&] {
+    return std::tuple(context_.free_frames(), eviction_.busy(), calls_.in_progress());
+  };
+  const auto before = progress();
+
+  context_.map.refresh();
+  const bool settled = eviction_.settle(now);
+  if (!calls_.in_progress() && context_.frozen && faults_.starved_since() < now - kLongestFreeze) {
+    calls_.abandon_fork();
+  }
+  calls_.accept();
+  Instant due = calls_.step(lane.outgoing, now);
+  if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
+  due = std::min(due, loader_.send_read_ahead(lane, now));
+  outbox_.review(now);
+  const Shipment shipment = outbox_.claim(now);
+  due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
+  due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
+  Delivery fresh = loader_.claim_fresh();
+  const bool backlog = loader_.has_backlog(now) || outbox_.has_backlog(now);
+  const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
+  publish();
+  lock.unlock();
+
+  if (unblocked) context_.surroundings.wake_demand_lane();
+  lane.outgoing.flush(lane.sender);
+  if (shipment.items.empty() && fresh.items.empty()) return {.due = due, .backlog = backlog};
+  outbox_.send(shipment, lane);
+  lock.lock();
+  outbox_.finish(shipment);
+  receive(std::move(fresh), lock, lane, now);
+  return {.due = now, .backlog = backlog};
+}
+
+void Partition::on_reply(Bytes message, Lane& lane, Instant now) {
+  wire::Reader reader(message);
+  const auto* header = reader.take<wire::Header>();
+  if (header == nullptr) return;
+  Lock lock(mutex_);
+  const bool paging = header->kind == wire::Kind::read || header->kind == wire::Kind::write;
+  if (paging) {
+    if (header->id >= context_.map.view().size()) return;
+    const auto donor = static_cast<DonorIndex>(header->id);
+    if (header->status == wire::Status::not_joined) context_.fleet.suspect(donor);
+    const Direction direction = header->kind == wire::Kind::read ? Direction::in : Direction::out;
+    context_.link.set_credit(direction, donor, header->credit_kib_per_s);
+  }
+
+  if (header->kind == wire::Kind::read) {
+    Delivery delivery = loader_.claim(*header, reader, lane, now);
+    if (loader_.take_retry()) context_.surroundings.wake_demand_lane();
+    if (context_.map.has_changed()) context_.surroundings.wake_bulk_lane();
+    receive(std::move(delivery), lock, lane, now);
+  } else if (header->kind == wire::Kind::write) {
+    outbox_.on_reply(*header, reader);
+    if (faults_.any_waiting() && context_.free_frames() != 0) context_.surroundings.wake_demand_lane();
+  } else if (header->kind == wire::Kind::grant) {
+    context_.replicas.grants.on_reply(*header, reader);
+    if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(*header, reader);
+  } else if (header->kind == wire::Kind::sync) {
+    repair_.on_reply(*header, reader, now);
+  }
+}
+
+void Partition::receive(Delivery delivery, Lock& lock, Lane& lane, Instant now) {
+  if (delivery.items.empty()) return;
+  lock.unlock();
+  loader_.deliver(delivery, lane);
+  lock.lock();
+  loader_.finish(delivery, now);
+  if (faults_.any_waiting()) context_.surroundings.wake_demand_lane();
+  if (lane.traffic == Traffic::urgent && calls_.in_progress()) context_.surroundings.wake_bulk_lane();
+}
+
+void Partition::publish() {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  context_.usage.held = context_.table.held();
+  context_.usage.stuck = context_.table.stuck();
+  context_.frames.report(context_.usage);
+  channel::Statistics& statistics = context_.channel.statistics;
+  statistics.misses.store(context_.usage.total_misses, kRelaxed);
+  statistics.faults.store(context_.faults, kRelaxed);
+  statistics.pages_read.store(context_.pages_read, kRelaxed);
+  statistics.pages_written.store(context_.pages_written, kRelaxed);
+  statistics.resident_pages.store(context_.table.held(), kRelaxed);
+  statistics.quota_pages.store(context_.frames.target(), kRelaxed);
+  statistics.reserved_pages.store(context_.frames.reserved(), kRelaxed);
+}
+
+PartitionReport Partition::report() {
+  const Lock lock(mutex_);
+  ExtentMap& map = context_.map;
+  if (map.refresh()) context_.surroundings.wake_bulk_lane();
+  PartitionReport report{.resident_pages = context_.table.held(),
+                         .quota_pages = context_.frames.target(),
+                         .reserved_pages = context_.frames.reserved(),
+                         .lost_pages = context_.table.lost(),
+                         .misses = context_.usage.total_misses,
+                         .faults = context_.faults,
+                         .pages_read = context_.pages_read,
+                         .pages_written = context_.pages_written,
+                         .stall = context_.usage.total_stall,
+                         .shortage = repair_.shortage(),
+                         .refusals = calls_.refusals()};
+  for (const Extent extent : map.open_extents()) {
+    if (!map.committed(extent)) continue;
+    ++report.committed_extents;
+    if (map.safe(extent)) continue;
+    ++report.single_copy_extents;
+    for (const Copy& copy : map.copies(extent)) {
+      if (copy.granted && map.view()[copy.donor()].up()) ++report.sole_copies[copy.donor()];
+    }
+  }
+  return report;
+}
+
+void Partition::relied_on(Extent extent, ExtentVersions& versions) const {
+  context_.table.relied_on(extent, versions);
+}
+
+void Partition::lose(Page page, wire::Version version) {
+  PageTable& table = context_.table;
+  const PageState state = table.state(page);
+  if (table.version(page) != version || is_mapped_dirty(state) || state == PageState::moving ||
+      state == PageState::outbox) {
+    return;
+  }
+  if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
+    table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
+    return;
+  }
+  if (table.lost() == 0)
+    spdlog::error("pages are lost: every donor that held them says that it has them no more");
+  table.set_version(page, kLostVersion);
+  if (state == PageState::loading) loader_.cancel(page);
+}
+
+}  // namespace farfence::host

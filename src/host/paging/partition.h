@@ -1,0 +1,77 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/spinning_mutex.h"
+#include "host/paging/calls.h"
+#include "host/paging/faults.h"
+
+namespace farfence::host {
+
+struct PartitionReport {
+  uint64_t resident_pages = 0;  // Every frame held.
+  uint64_t quota_pages = 0;
+  uint64_t reserved_pages = 0;
+  uint64_t committed_extents = 0;
+  uint64_t single_copy_extents = 0;
+  uint64_t lost_pages = 0;
+  uint64_t misses = 0;
+  uint64_t faults = 0;
+  uint64_t pages_read = 0;
+  uint64_t pages_written = 0;
+  Duration stall{};
+  channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
+  RefusalCounts refusals{};
+  std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
+};
+
+// One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no thread
+// with any other, so nothing that its process does can make a neighbour's fault wait.
+//
+// Safe for any thread, each with a lane of its own. It reads no clock and opens no socket.
+class Partition final : private StoredPages {
+ public:
+  // `resident` is what is mapped already: after a fork, or when a daemon takes over from another.
+  Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
+            Instant now);
+
+  // The demand lane. Serves faults, hints and overdue reads, and returns when to call again.
+  Instant serve(std::span<const Fault> faults, Lane& lane, Instant now);
+  [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
+  // The demand lane has read the kernel's report of a fork, and has done nothing else since.
+  // Nothing, unless the process prepared for it.
+  std::optional<Inheritance> on_fork();
+
+  // A bulk lane. Does everything else, a little at a time. Call it after any reply on that lane.
+  struct Next {
+    Instant due;
+    bool backlog;  // There is work for another bulk lane.
+  };
+  Next maintain(Lane& lane, Instant now);
+
+  // Any lane.
+  void on_reply(Bytes message, Lane& lane, Instant now);
+
+  PartitionReport report();
+
+ private:
+  using Lock = std::unique_lock<SpinningMutex>;
+
+  void take_over(Instant now);
+  void receive(Delivery delivery, Lock& lock, Lane& lane, Instant now);
+  void publish();
+  void relied_on(Extent extent, ExtentVersions& versions) const override;
+  void lose(Page page, wire::Version version) override;
+
+  SpinningMutex mutex_;
+  Context context_;
+  Loader loader_{context_};
+  Outbox outbox_{context_};
+  Eviction eviction_{context_, outbox_};
+  Faults faults_{context_, loader_, outbox_, eviction_};
+  Calls calls_{context_, loader_, outbox_, eviction_};
+  Repair repair_;
+  bool bulk_lane_woken_ = false;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,73 @@
+// What a partition needs of the process that it serves. The daemon provides it with userfaultfd; the
+// simulator with a model.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+#include "host/replicas/replicas.h"
+
+namespace farfence::host {
+
+struct Fault {
+  Page page = 0;
+  bool write = false;
+  bool protection = false;  // The page was mapped, and write-protected.
+
+  bool operator==(const Fault&) const = default;
+};
+
+struct ResidentRun {
+  PageRange pages;
+  bool dirty = false;
+};
+
+// Calls on the address space. Each may block while the process forks, so only its own threads make them.
+class AddressSpace {
+ public:
+  enum class Stop : uint8_t {
+    none,
+    present,  // The page is mapped already.
+    refused,  // For now (a fork is being reported), or for good (no mapping there, or no process).
+  };
+  struct Installed {
+    uint32_t pages = 0;
+    Stop stop = Stop::none;  // What kept the next page out.
+  };
+
+  virtual ~AddressSpace() = default;
+
+  // Maps pages, write-protected unless `writable`, and wakes the threads that wait for those mapped.
+  virtual Installed install(PageRange pages, const std::byte* contents, bool writable) = 0;
+  // Lets a page be written, and wakes its waiters. Protection is never put back, so the kernel's own
+  // protection bit always tells whether a mapped page is clean.
+  [[nodiscard]] virtual bool unprotect(Page page) = 0;
+  // Makes an absent page raise SIGBUS until it is discarded. False, and no effect, if it is mapped.
+  virtual bool poison(Page page) = 0;
+  // Makes waiting threads touch their pages again.
+  virtual void wake(PageRange pages) = 0;
+};
+
+struct ChildRecord {
+  std::unique_ptr<Replicas> replicas;  // Empty.
+  uint64_t ticket = 0;                 // For the child to adopt it with.
+};
+
+// Everything else. No call blocks.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+
+  virtual void wake_demand_lane() = 0;  // To call serve.
+  virtual void wake_bulk_lane() = 0;    // To call maintain.
+  virtual void ring_evictor() = 0;
+  virtual void wake_caller() = 0;  // The mailbox has an answer.
+  virtual void stop_process(std::string_view reason) = 0;
+
+  virtual Result<ChildRecord> expect_child() = 0;
+  // No child will adopt with this ticket from now on.
+  virtual void stop_expecting_child(uint64_t ticket) = 0;
+};
+
+}  // namespace farfence::host

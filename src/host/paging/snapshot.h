@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "host/paging/eviction.h"
+#include "host/paging/loader.h"
+
+namespace farfence::host {
+
+// What a child of fork starts its partition from.
+struct Inheritance {
+  ChildRecord record;
+  std::vector<ResidentRun> resident;
+};
+
+// Prepares a fork. Once the donors have every page that is not mapped, twice over, it has them clone each
+// copy for the child, and freezes the partition. The kernel gives the child the mapped pages.
+class Snapshot {
+ public:
+  Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRecord child, Claim claim, Instant now);
+  Snapshot(const Snapshot&) = delete;
+  ~Snapshot();
+
+  // Call after every event, and again within a millisecond or so, until it gives the verdict.
+  std::optional<channel::Refusal> step(Outgoing& outgoing, Instant now);
+  void on_grant_reply(const wire::Header& header, wire::Reader reader);
+  [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
+  [[nodiscard]] bool holds_orders() const {
+    return stage_ != Stage::repairing && stage_ != Stage::handed_over;
+  }
+
+  // The kernel has reported a fork. Nothing, unless it is the one prepared for.
+  std::optional<Inheritance> hand_over();
+
+ private:
+  enum class Stage : uint8_t { repairing, draining, cloning, freezing, ready, handed_over };
+
+  [[nodiscard]] size_t hasten_repair();
+  void start_cloning();
+  void start_again();
+
+  Context& context_;
+  Loader& loader_;
+  Eviction& eviction_;
+  ChildRecord child_;
+  Claim claim_;
+  Stage stage_ = Stage::repairing;
+  size_t fewest_unsafe_ = SIZE_MAX;
+  Instant last_progress_;
+  uint64_t revision_at_cloning_ = 0;
+  std::optional<Instant> refused_at_;
+};
+
+}  // namespace farfence::host

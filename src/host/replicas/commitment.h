@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "host/replicas/grants.h"
+
+namespace farfence::host {
+
+// One attempt to commit some extents: every one of them gets two granted copies, or none stays open.
+// A refusal is final only if it rests on fresh word from every donor that may still answer.
+class Commitment {
+ public:
+  Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim,
+             Instant now);
+
+  // Call after every event, and again within kPollInterval, until it gives the verdict.
+  std::optional<channel::Refusal> step(Instant now);
+  void abandon();
+
+  static constexpr Duration kPollInterval = 1ms;
+  // A little over the fleet's grace period: a donor that is restarting refuses nobody.
+  static constexpr Duration kPatience = 4s;
+
+ private:
+  channel::Refusal place_missing(Instant now);
+
+  ExtentMap& map_;
+  Grants& grants_;
+  Fleet& fleet_;
+  std::vector<Extent> extents_;
+  Claim claim_;
+  Instant started_;
+  std::optional<Instant> refused_at_;
+  bool informed_ = false;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,190 @@
+#include "host/replicas/extent_map.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+
+ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
+  for (Extent extent = 0; extent < record.extent_limit; ++extent) {
+    ExtentRecord& stored = record.extents[extent];
+    if (!stored.committed) {
+      for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
+      continue;
+    }
+    open_.insert(extent);
+    states()[extent].committed = true;
+    for (size_t slot = 0; slot < kMaxCopies; ++slot) {
+      const CopyRef copy = stored.copies[slot];
+      if (copy.id == 0) continue;
+      states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false};
+      fleet.restore_copy(copy);
+    }
+  }
+  changed_ = open_;
+  refresh();
+}
+
+bool ExtentMap::refresh() {
+  const uint64_t fleet_revision = fleet_.revision();
+  if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
+  FleetView before = std::exchange(view_, fleet_.view());
+  before.resize(view_.size());
+  for (const Extent extent : open_) {
+    for (const Copy& copy : copies(extent)) {
+      const DonorView& was = before[copy.donor()];
+      const DonorView& is = view_[copy.donor()];
+      if (is.health == Health::gone || (!is.up() && !copy.granted)) {
+        remove(extent, copy.id());
+      } else if (is.generation != was.generation) {
+        set_complete(extent, copy.id(), false);
+      } else if (is.health != was.health || is.draining != was.draining || is.domain != was.domain) {
+        changed_.insert(extent);
+      }
+    }
+  }
+  ++revision_;
+  return true;
+}
+
+bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
+  if (reply.stamp == view_[donor].generation && reply.status != wire::Status::not_joined) return true;
+  fleet_.suspect(donor);
+  return false;
+}
+
+void ExtentMap::open(Extent extent) {
+  if (record_.extent_limit <= extent) record_.extent_limit = extent + 1;
+  open_.insert(extent);
+}
+
+void ExtentMap::commit(Extent extent) {
+  record_.extents[extent].committed = true;
+  states()[extent].committed = true;
+  changed_.insert(extent);
+}
+
+void ExtentMap::close(Extent extent) {
+  record_.extents[extent].committed = false;
+  record_.extents[extent].written = false;
+  for (const Copy& copy : copies(extent)) remove(extent, copy.id());
+  states()[extent] = {};
+  open_.erase(extent);
+}
+
+Copies ExtentMap::copies(Extent extent) const {
+  Copies found;
+  for (const Copy& copy : states()[extent].copies) {
+    if (copy.id() != 0) found.push_back(copy);
+  }
+  return found;
+}
+
+size_t ExtentMap::slot_of(Extent extent, wire::CopyId id) const {
+  const auto& copies = states()[extent].copies;
+  return static_cast<size_t>(std::ranges::find(copies, id, &Copy::id) - copies.begin());
+}
+
+const Copy* ExtentMap::find(Extent extent, wire::CopyId id) const {
+  if (extent >= kArenaExtents || id == 0) return nullptr;
+  const size_t slot = slot_of(extent, id);
+  return slot == kMaxCopies ? nullptr : &states()[extent].copies[slot];
+}
+
+Copies ExtentMap::copies_up(Extent extent) const {
+  Copies found;
+  for (const Copy& copy : states()[extent].copies) {
+    if (copy.granted && view_[copy.donor()].up()) found.push_back(copy);
+  }
+  return found;
+}
+
+bool ExtentMap::span_two_domains(const Copies& copies) const {
+  return std::ranges::any_of(copies, [&](const Copy& copy) {
+    return view_[copy.donor()].domain != view_[copies[0].donor()].domain;
+  });
+}
+
+Copies ExtentMap::write_targets(Extent extent) const {
+  Copies targets = copies_up(extent);
+  return span_two_domains(targets) ? targets : Copies{};
+}
+
+Copies ExtentMap::read_order(Extent extent) const {
+  Copies order;
+  std::array<int, kMaxCopies> doubts{};
+  for (const Copy& copy : states()[extent].copies) {
+    if (!copy.granted) continue;
+    const int doubt =
+        4 * int{!view_[copy.donor()].up()} + 2 * int{!copy.complete} + int{fleet_.suspected(copy.donor())};
+    size_t place = order.size();
+    for (; place > 0 && doubts[place - 1] > doubt; --place) doubts[place] = doubts[place - 1];
+    doubts[place] = doubt;
+    order.insert(order.begin() + place, copy);
+  }
+  return order;
+}
+
+bool ExtentMap::safe(Extent extent) const {
+  Copies complete = copies_up(extent);
+  complete.erase(std::ranges::remove(complete, false, &Copy::complete).begin(), complete.end());
+  return span_two_domains(complete);
+}
+
+void ExtentMap::add(Extent extent, CopyRef copy) {
+  const size_t slot = slot_of(extent, 0);
+  record_.extents[extent].copies.at(slot) = copy;
+  states()[extent].copies[slot] = {.ref = copy, .granted = false, .complete = false};
+  states()[extent].setbacks[slot] = 0;
+  refresh();  // The fleet chose the donor from a view that may be newer than this one.
+}
+
+void ExtentMap::remove(Extent extent, wire::CopyId id) {
+  const size_t slot = slot_of(extent, id);
+  const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
+  states()[extent].copies[slot] = {};
+  fleet_.release_copy(copy);
+  changed_.insert(extent);
+  ++revision_;
+}
+
+void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
+  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
+  copy.granted = true;
+  // A clone is as good as its original, unless the donor has had a setback since it was asked for.
+  copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
+  changed_.insert(extent);
+  ++revision_;
+}
+
+void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
+  const size_t slot = slot_of(extent, id);
+  states()[extent].copies.at(slot).complete = complete;
+  if (!complete) ++states()[extent].setbacks[slot];
+  changed_.insert(extent);
+}
+
+void ExtentMap::note_write(Extent extent, const Copies& targets) {
+  State& state = states()[extent];
+  for (size_t slot = 0; slot < kMaxCopies; ++slot) {
+    Copy& copy = state.copies[slot];
+    if (!copy.granted || std::ranges::count(targets, copy.id(), &Copy::id) != 0) continue;
+    ++state.setbacks[slot];
+    if (std::exchange(copy.complete, false)) changed_.insert(extent);
+  }
+}
+
+uint32_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {
+  return states()[extent].setbacks.at(slot_of(extent, id));
+}
+
+void ExtentMap::note_waiter(Extent extent, Waiter waiter) {
+  if (waited_for(extent, waiter)) return;
+  states()[extent].waiters |= static_cast<uint8_t>(waiter);
+  changed_.insert(extent);
+}
+
+bool ExtentMap::waited_for(Extent extent, Waiter waiter) const {
+  return (states()[extent].waiters & static_cast<uint8_t>(waiter)) != 0;
+}
+
+}  // namespace farfence::host

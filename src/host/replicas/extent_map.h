@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "base/mapping.h"
+#include "host/replicas/fleet.h"
+
+namespace farfence::host {
+
+struct Copy {
+  CopyRef ref;
+  bool granted;
+  bool complete;  // It holds the latest version of every page whose frame may be reused.
+
+  [[nodiscard]] DonorIndex donor() const { return ref.donor; }
+  [[nodiscard]] wire::CopyId id() const { return ref.id; }
+};
+
+using Copies = absl::InlinedVector<Copy, kMaxCopies>;
+
+// Where one partition's extents are, judged against its own snapshot of the fleet.
+//
+// A write goes to every granted copy on a donor that is up, and counts once all of them, in at least two
+// failure domains, have acknowledged it. A copy that was left out is incomplete until a sync says otherwise.
+// Every change puts the extent in `changed`, for Repair to look at.
+class ExtentMap {
+ public:
+  // Takes over the copies in the record. None is complete until it has been audited.
+  ExtentMap(PartitionRecord& record, Fleet& fleet);
+
+  // Catches up with the fleet. Returns whether anything changed.
+  bool refresh();
+  [[nodiscard]] const FleetView& view() const { return view_; }
+  // Rises with every change that may let a waiting write go ahead.
+  [[nodiscard]] uint64_t revision() const { return revision_; }
+  // Whether a reply is from the generation of the donor that this map knows. If not, it proves nothing.
+  [[nodiscard]] bool is_current(DonorIndex donor, const wire::Header& reply) const;
+
+  // An extent is open from its first grant, and committed once a whole call has succeeded.
+  [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
+  [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
+  void open(Extent extent);
+  void commit(Extent extent);
+  void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
+
+  [[nodiscard]] Copies copies(Extent extent) const;
+  [[nodiscard]] const Copy* find(Extent extent, wire::CopyId id) const;
+  [[nodiscard]] size_t slot_of(Extent extent, wire::CopyId id) const;  // kMaxCopies if there is none.
+  // Empty unless they span two failure domains.
+  [[nodiscard]] Copies write_targets(Extent extent) const;
+  // The granted copies, likeliest to answer first.
+  [[nodiscard]] Copies read_order(Extent extent) const;
+  // Two complete copies are up, in different failure domains.
+  [[nodiscard]] bool safe(Extent extent) const;
+  [[nodiscard]] bool span_two_domains(const Copies& copies) const;
+
+  void add(Extent extent, CopyRef copy);
+  void remove(Extent extent, wire::CopyId id);
+  void set_granted(Extent extent, wire::CopyId id, bool cloned);
+  void set_complete(Extent extent, wire::CopyId id, bool complete);
+  // A write counted, which only `targets` have.
+  void note_write(Extent extent, const Copies& targets);
+  // Rises whenever that copy's claim to be complete is undermined.
+  [[nodiscard]] uint32_t setbacks(Extent extent, wire::CopyId id) const;
+
+  // Somebody waits, so the grace period does not apply. Lasts until the extent is safe.
+  enum class Waiter : uint8_t { write = 1, read = 2 };
+  void note_waiter(Extent extent, Waiter waiter);
+  [[nodiscard]] bool waited_for(Extent extent, Waiter waiter) const;
+  void clear_waiters(Extent extent) { states()[extent].waiters = 0; }
+
+  absl::btree_set<Extent> take_changed() { return std::exchange(changed_, {}); }
+  [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
+
+ private:
+  struct State {
+    std::array<Copy, kMaxCopies> copies;
+    std::array<uint32_t, kMaxCopies> setbacks;
+    bool committed;
+    uint8_t waiters;
+  };
+
+  [[nodiscard]] State* states() const { return states_.as<State>(); }
+  [[nodiscard]] Copies copies_up(Extent extent) const;
+
+  PartitionRecord& record_;
+  Fleet& fleet_;
+  Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
+  absl::btree_set<Extent> open_;
+  absl::btree_set<Extent> changed_;
+  FleetView view_;
+  uint64_t fleet_revision_ = 0;
+  uint64_t revision_ = 0;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,137 @@
+// The fleet's services to partitions. fleet_watch.cpp keeps its view current.
+#include "host/replicas/fleet.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+constexpr unsigned kRepairsAtOnce = 16;
+constexpr Duration kLoadGoesStale = 500ms;
+constexpr Duration kLongestWaitForFrees = 500ms;
+
+}  // namespace
+
+Fleet::Fleet(HostRecord& record, FleetOptions options)
+    : record_(record),
+      options_(std::move(options)),
+      outgoing_(options_.incarnation),
+      view_(record.donor_count),
+      donors_(record.donor_count),
+      random_(options_.random_seed),
+      last_heartbeat_(options_.incarnation << 32) {
+  for (size_t index = 0; index < view_.size(); ++index) {
+    const auto donor = static_cast<DonorIndex>(index);
+    if (record.donors[donor].gone) {
+      view_[donor].health = Health::gone;
+    } else {
+      move_to(donor, record.donors[donor].address);
+    }
+  }
+  for (const Address seed : options_.seeds) {
+    if (!find(seed)) add(seed);
+  }
+}
+
+FleetView Fleet::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+std::vector<DonorReport> Fleet::report() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<DonorReport> reports;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    reports.push_back({.name = std::string(record_.donors[donor].name.view()),
+                       .identity = record_.donors[donor].identity,
+                       .view = view_[donor],
+                       .copies = donors_[donor].copies.size(),
+                       .round_trip = donors_[donor].pulse.round_trip()});
+  }
+  return reports;
+}
+
+void Fleet::suspect(DonorIndex donor) {
+  if (!signals_[donor].suspected.exchange(true)) options_.wake();
+}
+
+bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
+  const std::lock_guard lock(mutex_);
+  bool heard = true;
+  for (size_t index = 0; index < view_.size(); ++index) {
+    Donor& donor = donors_[index];
+    const Instant freed = std::min(donor.copies.freed_by(), since + kLongestWaitForFrees);
+    if (view_[index].health > worst || donor.pulse.confirmed_at() >= std::max(since, freed)) continue;
+    heard = false;
+    if (now >= freed) donor.pulse.hurry(now);
+  }
+  if (!heard) options_.wake();
+  return heard;
+}
+
+bool Fleet::forget(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  bool found = false;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    const Health health = view_[donor].health;
+    if (record_.donors[donor].name.view() != name || health == Health::up || health == Health::gone) continue;
+    give_up(static_cast<DonorIndex>(donor));
+    found = true;
+  }
+  options_.wake();
+  return found;
+}
+
+uint32_t Fleet::ceiling(Claim claim) const {
+  const std::lock_guard lock(mutex_);
+  return ceiling_for(view_, claim);
+}
+
+tl::expected<CopyRef, channel::Refusal> Fleet::place_copy(const PlacementRequest& request, Instant now) {
+  const std::lock_guard lock(mutex_);
+  return place(view_, request, random_).map([&](DonorIndex donor) {
+    Pulse& pulse = donors_[donor].pulse;
+    if (now - pulse.confirmed_at() > kLoadGoesStale && pulse.due() > now) {
+      pulse.hurry(now);
+      options_.wake();
+    }
+    return register_copy(donor, ++record_.last_copy);
+  });
+}
+
+CopyRef Fleet::new_copy_on(DonorIndex donor) {
+  const std::lock_guard lock(mutex_);
+  return register_copy(donor, ++record_.last_copy);
+}
+
+void Fleet::restore_copy(CopyRef copy) {
+  const std::lock_guard lock(mutex_);
+  register_copy(copy.donor, copy.id);
+}
+
+CopyRef Fleet::register_copy(DonorIndex donor, wire::CopyId id) {
+  donors_[donor].copies.add(id);
+  ++view_[donor].committed_extents;
+  return {.id = id, .donor = donor};
+}
+
+void Fleet::release_copy(CopyRef copy) {
+  const std::lock_guard lock(mutex_);
+  donors_[copy.donor].copies.remove(copy.id);
+  uint32_t& committed = view_[copy.donor].committed_extents;
+  committed -= std::min(committed, 1U);
+  options_.wake();
+}
+
+void Fleet::note_full(DonorIndex donor) {
+  const std::lock_guard lock(mutex_);
+  view_[donor].committed_extents = view_[donor].capacity_extents;
+}
+
+bool Fleet::begin_repair() {
+  if (++repairs_ <= kRepairsAtOnce) return true;
+  --repairs_;
+  return false;
+}
+
+}  // namespace farfence::host

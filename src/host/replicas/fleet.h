@@ -1,0 +1,121 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "host/replicas/copy_register.h"
+#include "host/replicas/placement.h"
+#include "host/replicas/pulse.h"
+
+namespace farfence::host {
+
+struct FleetOptions {
+  Name host_name;
+  Address listens_at;
+  uint64_t incarnation = 0;
+  std::vector<Address> seeds;
+  uint64_t random_seed = 0;
+  std::function<void()> wake;       // Asks for a tick. Called from any thread; must not block.
+  std::function<void()> on_change;  // The revision rose. Called from tick and on_reply, without the lock.
+};
+
+struct DonorReport {
+  std::string name;
+  uint64_t identity = 0;
+  DonorView view;
+  size_t copies = 0;
+  Duration round_trip{};
+};
+
+// The donors as this host knows them: found from seeds, watched by heartbeat, and chosen for new copies.
+// One thread calls tick and on_reply; the rest is safe for any thread.
+class Fleet {
+ public:
+  Fleet(HostRecord& record, FleetOptions options);
+
+  // Frees copies that no partition has claimed, so restore every partition before the first call.
+  Instant tick(Sender& sender, Instant now);
+  void on_reply(Address from, Bytes message, Instant now);
+
+  // Rises whenever the view changes in anything but load.
+  [[nodiscard]] uint64_t revision() const { return revision_; }
+  [[nodiscard]] FleetView view() const;
+  [[nodiscard]] std::vector<DonorReport> report() const;
+  [[nodiscard]] uint64_t incarnation() const { return options_.incarnation; }
+
+  // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.
+  void suspect(DonorIndex donor);
+  [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
+  [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
+
+  // Whether every donor up to health `worst` has answered since, and after freeing what it was told to.
+  // Asks those that have not, so call it again until it says yes.
+  [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
+  // False if no such donor is known, or it is up.
+  bool forget(std::string_view name);
+
+  [[nodiscard]] uint32_t ceiling(Claim claim) const;
+  // A new copy is this host's until it is released, even if its grant is never asked for.
+  tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
+  CopyRef new_copy_on(DonorIndex donor);
+  void restore_copy(CopyRef copy);
+  void release_copy(CopyRef copy);
+  void note_full(DonorIndex donor);
+
+  // Bounds the repairs that the whole host has under way.
+  [[nodiscard]] bool begin_repair();
+  void end_repair() { --repairs_; }
+  void count_repair() { ++copies_repaired_; }
+  [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
+
+  wire::Version next_version() { return ++record_.last_version; }
+
+ private:
+  struct Donor {
+    Pulse pulse;
+    CopyRegister copies;
+    uint64_t directory_digest = 0;
+  };
+  struct Signals {
+    std::atomic<bool> suspected = false;
+    std::atomic<Duration> round_trip{};
+  };
+
+  [[nodiscard]] std::optional<DonorIndex> find(Address address) const;
+  [[nodiscard]] std::optional<DonorIndex> find_identity(uint64_t identity) const;
+  std::optional<DonorIndex> add(Address address);
+  void move_to(DonorIndex donor, Address address);
+  void give_up(DonorIndex donor);
+  std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
+  void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
+  Instant watch(DonorIndex donor, Instant now);
+  void update(DonorIndex donor, const DonorView& view);
+  void announce_change();
+  CopyRef register_copy(DonorIndex donor, wire::CopyId id);
+
+  HostRecord& record_;
+  const FleetOptions options_;
+  std::vector<Signals> signals_{kMaxDonors};
+  std::atomic<uint64_t> revision_ = 1;
+  std::atomic<unsigned> repairs_ = 0;
+  std::atomic<uint64_t> copies_repaired_ = 0;
+  uint64_t announced_ = 0;
+  Outgoing outgoing_;
+
+  mutable std::mutex mutex_;
+  FleetView view_;
+  std::deque<Donor> donors_;
+  std::map<Address, DonorIndex> by_address_;
+  std::set<Address> aliases_;  // Further addresses of donors that are known by another.
+  std::map<std::string, uint32_t, std::less<>> domains_;
+  std::mt19937_64 random_;
+  uint64_t last_heartbeat_ = 0;
+  Instant cut_off_at_{};  // When no donor was last up.
+};
+
+}  // namespace farfence::host

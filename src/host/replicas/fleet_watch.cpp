@@ -1,0 +1,205 @@
+// Keeps the fleet's view current: heartbeats, discovery, and which store answers at which address.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "host/replicas/fleet.h"
+
+namespace farfence::host {
+namespace {
+
+// Long enough for a donor process to restart, so that an upgrade copies nothing.
+constexpr Duration kGrace = 3s;
+// Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
+constexpr Duration kRestWithCopies = 2s;
+constexpr Duration kRestWithout = 6s;
+
+}  // namespace
+
+Instant Fleet::tick(Sender& sender, Instant now) {
+  Instant next = now + kRestWithout;
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
+    for (size_t donor = 0; donor < view_.size(); ++donor) {
+      if (view_[donor].health != Health::gone)
+        next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
+    }
+  }
+  outgoing_.flush(sender);
+  announce_change();
+  return next;
+}
+
+Instant Fleet::watch(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  DonorView view = view_[index];
+  if (suspected(index)) donor.pulse.hurry(now);
+  if (now >= donor.pulse.due()) {
+    donor.pulse.on_sent(++last_heartbeat_, now);
+    if (view.address != Address{}) {
+      outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_heartbeat_})
+          .put(wire::Heartbeat{.name = options_.host_name,
+                               .listens_at = options_.listens_at,
+                               .role = wire::Role::host,
+                               .boot = record_.boot,
+                               .directory_digest = donor.directory_digest});
+    }
+  }
+  if (donor.pulse.silent(now)) {
+    // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
+    const bool past_grace = now - std::max(donor.pulse.unanswered_since(), cut_off_at_) > kGrace;
+    view.health = past_grace ? Health::down : Health::silent;
+    update(index, view);
+  }
+  if (view.up()) donor.copies.send(view.address, outgoing_, now);
+  return donor.pulse.due();
+}
+
+void Fleet::on_reply(Address from, Bytes message, Instant now) {
+  {
+    const std::lock_guard lock(mutex_);
+    wire::Reader reader(message);
+    const auto* header = reader.take<wire::Header>();
+    const auto donor = find(from);
+    if (header == nullptr || header->status != wire::Status::ok || !donor) return;
+    if (header->kind == wire::Kind::heartbeat) {
+      on_heartbeat(*donor, *header, reader, now);
+    } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
+      donors_[*donor].copies.on_list(reader.take<wire::CopyId>(header->count));
+    } else if (header->kind == wire::Kind::free) {
+      donors_[*donor].copies.on_freed(now);
+    }
+  }
+  announce_change();
+}
+
+void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now) {
+  const auto* info = reader.take<wire::DonorInfo>();
+  if (info == nullptr || info->identity == 0) return;
+  const Duration rest = donors_[asked].copies.size() != 0 ? kRestWithCopies : kRestWithout;
+  if (!donors_[asked].pulse.on_answer(header.id, now, rest)) return;
+  if (identify(asked, *info) != asked) return;
+
+  if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
+  const auto domain = domains_.emplace(info->failure_domain.view(), domains_.size()).first->second;
+  update(asked, {.address = view_[asked].address,
+                 .generation = header.stamp,
+                 .domain = domain,
+                 .health = Health::up,
+                 .draining = info->draining != 0,
+                 .capacity_extents = info->capacity_extents,
+                 .committed_extents = view_[asked].committed_extents});
+  view_[asked].committed_extents = info->committed_extents;
+  signals_[asked].round_trip = donors_[asked].pulse.round_trip();
+  signals_[asked].suspected = false;
+  donors_[asked].copies.on_count(info->callers_copies);
+  donors_[asked].directory_digest = info->directory_digest;
+  for (const Address address : reader.take<Address>(header.count)) {
+    if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);
+  }
+}
+
+// Returns the entry for the store that answered. If it is not `asked`, that entry is asked next.
+std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInfo& info) {
+  DonorRecord& record = record_.donors[asked];
+  if (record.identity == info.identity) return asked;
+  const auto known = find_identity(info.identity);
+  if (record.identity == 0 && !known) {
+    record.name = info.name;
+    record.identity = info.identity;
+    return asked;
+  }
+
+  const Address address = view_[asked].address;
+  if (record.identity == 0 || (record.name == info.name && !known)) {
+    give_up(asked);  // The donor itself says that its old store is no more.
+  } else {
+    move_to(asked, {});  // It may yet turn up elsewhere.
+    donors_[asked].pulse = {};
+  }
+  if (!known) return add(address);
+  if (view_[*known].up() && view_[*known].address != Address{}) {
+    aliases_.insert(address);
+    suspect(*known);
+  } else {
+    move_to(*known, address);
+    donors_[*known].pulse = {};
+  }
+  return known;
+}
+
+std::optional<DonorIndex> Fleet::find(Address address) const {
+  const auto found = by_address_.find(address);
+  return found == by_address_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<DonorIndex> Fleet::find_identity(uint64_t identity) const {
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (record_.donors[donor].identity == identity && view_[donor].health != Health::gone) return donor;
+  }
+  return std::nullopt;
+}
+
+std::optional<DonorIndex> Fleet::add(Address address) {
+  size_t index = 0;
+  while (index < view_.size() && (view_[index].health != Health::gone || donors_[index].copies.size() != 0)) {
+    ++index;
+  }
+  // Until the first tick, partitions may still restore copies that name a gone donor's entry.
+  if (announced_ == 0) index = view_.size();
+  if (index == kMaxDonors) return std::nullopt;
+  if (index == view_.size()) {
+    view_.emplace_back();
+    donors_.emplace_back();
+  }
+  const auto donor = static_cast<DonorIndex>(index);
+  view_[donor] = {};
+  donors_[donor] = {};
+  record_.donors[donor].identity = 0;
+  record_.donors[donor].name = {};
+  move_to(donor, address);
+  record_.donors[donor].gone = false;
+  record_.donor_count = static_cast<uint32_t>(view_.size());
+  return donor;
+}
+
+void Fleet::move_to(DonorIndex donor, Address address) {
+  by_address_.erase(view_[donor].address);
+  if (address != Address{}) by_address_[address] = donor;
+  record_.donors[donor].address = address;
+  view_[donor].address = address;
+  view_[donor].health = Health::silent;
+  ++revision_;
+}
+
+void Fleet::give_up(DonorIndex donor) {
+  record_.donors[donor].gone = true;
+  move_to(donor, {});
+  DonorView view = view_[donor];
+  view.health = Health::gone;
+  update(donor, view);
+}
+
+void Fleet::update(DonorIndex donor, const DonorView& view) {
+  if (view == view_[donor]) return;
+  if (view.health != view_[donor].health && record_.donors[donor].identity != 0) {
+    constexpr std::array kWords{"up", "silent", "down", "gone"};
+    spdlog::info("donor {} is {}", record_.donors[donor].name.view(),
+                 kWords[static_cast<size_t>(view.health)]);
+  }
+  // A donor that is out of reach may answer at one of its other addresses.
+  if (view.health == Health::down) {
+    aliases_.clear();
+    for (Donor& other : donors_) other.directory_digest = 0;
+  }
+  view_[donor] = view;
+  ++revision_;
+}
+
+void Fleet::announce_change() {
+  const uint64_t revision = revision_;
+  if (std::exchange(announced_, revision) != revision) options_.on_change();
+}
+
+}  // namespace farfence::host

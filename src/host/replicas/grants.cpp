@@ -1,0 +1,74 @@
+#include "host/replicas/grants.h"
+
+namespace farfence::host {
+
+channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now) {
+  absl::InlinedVector<DonorIndex, kMaxCopies> holders;
+  for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
+  if (holders.size() == kMaxCopies) return channel::Refusal::replicas;
+  PlacementRequest request{.ceiling = ceiling, .holders = holders};
+  if (partner != nullptr) request.other_domain = map_.view()[partner->donor()].domain;
+  const auto placed = fleet_.place_copy(request, now);
+  if (!placed) return placed.error();
+  ask(extent, *placed, ceiling, 0);
+  return channel::Refusal::none;
+}
+
+void Grants::add_clone(Extent extent, const Copy& original, uint32_t ceiling) {
+  ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
+}
+
+void Grants::ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of) {
+  map_.add(extent, copy);
+  pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = clone_of, .tag = extent},
+                       .donor = static_cast<DonorIndex>(copy.donor),
+                       .ceiling = ceiling};
+  due_ = {};
+}
+
+Instant Grants::send(Outgoing& outgoing, Instant now) {
+  constexpr Duration kPatience = 20ms;
+  if (pending_.empty()) return kNever;
+  if (now < due_) return due_;
+
+  std::erase_if(pending_, [&](const auto& entry) { return !map_.find(entry.second.item.tag, entry.first); });
+  std::map<std::pair<DonorIndex, uint32_t>, std::vector<wire::GrantItem>> batches;
+  due_ = now + kPatience;
+  for (auto& [id, grant] : pending_) {
+    if (now < grant.due) continue;
+    if (grant.due != Instant{}) fleet_.suspect(grant.donor);
+    batches[{grant.donor, grant.ceiling}].push_back(grant.item);
+    grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
+  }
+  for (const auto& [key, items] : batches) {
+    const auto [donor, ceiling] = key;
+    for (std::span rest(items); !rest.empty();) {
+      const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
+      const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
+      outgoing.add(map_.view()[donor].address, Traffic::bulk, header)
+          .put(wire::Grant{.ticket = ticket_, .ceiling_millionths = ceiling})
+          .put_all(batch);
+      rest = rest.subspan(batch.size());
+    }
+  }
+  return due_;
+}
+
+void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
+  for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
+    const auto found = pending_.find(answer.copy);
+    if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
+    const Pending grant = found->second;
+    pending_.erase(found);
+    const Extent extent = grant.item.tag;
+    if (map_.find(extent, answer.copy) == nullptr) continue;
+    if (answer.status == wire::Status::ok) {
+      map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
+    } else {
+      map_.remove(extent, answer.copy);
+      fleet_.note_full(grant.donor);
+    }
+  }
+}
+
+}  // namespace farfence::host

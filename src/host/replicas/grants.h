@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "host/link/outgoing.h"
+#include "host/replicas/extent_map.h"
+
+namespace farfence::host {
+
+// Asks donors to grant an extent map's new copies, many to a message, and enters the answers in it.
+// A copy that is refused, or whose donor falls silent first, leaves the map again.
+class Grants {
+ public:
+  Grants(ExtentMap& map, Fleet& fleet, const uint64_t& ticket) : map_(map), fleet_(fleet), ticket_(ticket) {}
+
+  // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
+  channel::Refusal add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now);
+  // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
+  void add_clone(Extent extent, const Copy& original, uint32_t ceiling);
+
+  Instant send(Outgoing& outgoing, Instant now);
+  void on_reply(const wire::Header& header, wire::Reader reader);
+  [[nodiscard]] bool idle() const { return pending_.empty(); }
+
+ private:
+  struct Pending {
+    wire::GrantItem item;
+    DonorIndex donor = 0;
+    uint32_t ceiling = 0;
+    Instant due{};
+  };
+
+  void ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of);
+
+  ExtentMap& map_;
+  Fleet& fleet_;
+  const uint64_t& ticket_;
+  std::map<wire::CopyId, Pending> pending_;
+  Instant due_ = kNever;
+};
+
+}  // namespace farfence::host

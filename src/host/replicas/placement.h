@@ -1,0 +1,31 @@
+// Where a new copy goes, and how full it may make a donor.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <span>
+
+#include "base/result.h"
+#include "channel/channel.h"
+#include "host/replicas/donor_view.h"
+#include "host/state/records.h"
+
+namespace farfence::host {
+
+enum class Claim : uint8_t { batch, latency, repair };
+
+// The part of each donor, in millionths, that this claim may fill. Repair may fill it all; the others leave
+// room to absorb the largest donor; batch work also leaves the last tenth to the latency class.
+uint32_t ceiling_for(const FleetView& fleet, Claim claim);
+
+struct PlacementRequest {
+  uint32_t ceiling = 0;
+  std::span<const DonorIndex> holders;   // Never chosen.
+  std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
+};
+
+// The emptier of two donors drawn at random, which scatters each donor's partners and evens out load.
+tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
+                                                 std::mt19937_64& random);
+
+}  // namespace farfence::host

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+
+#include "base/time.h"
+
+namespace farfence::host {
+
+// Decides when to send one donor a heartbeat, and when to call it silent. Silence takes several unanswered
+// heartbeats as well as time, so that a host that was itself paused blames nobody.
+class Pulse {
+ public:
+  [[nodiscard]] Instant due() const { return due_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // When the last heartbeat that was answered left.
+  [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
+  [[nodiscard]] Instant unanswered_since() const { return unanswered_since_; }
+
+  [[nodiscard]] bool silent(Instant now) const {
+    return unanswered_ > kMissesForSilence && now - unanswered_since_ > kLeastSilence + 8 * round_trip_;
+  }
+
+  void hurry(Instant now) {
+    if (unanswered_ == 0) due_ = std::min(due_, std::max(now, confirmed_at_ + kLeastInterval));
+  }
+
+  void on_sent(uint64_t id, Instant now) {
+    if (unanswered_++ == 0) unanswered_since_ = now;
+    if (in_flight_.size() == kRemembered) in_flight_.pop_front();
+    in_flight_.push_back({id, now});
+    const Duration backoff = std::min<Duration>((now - unanswered_since_) / 8, kLongestRetry);
+    due_ = now + std::max<Duration>(kRetry + round_trip_, backoff);
+  }
+
+  // False for an answer that is older than one already taken.
+  bool on_answer(uint64_t id, Instant now, Duration rest) {
+    const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
+    if (sent == in_flight_.end()) return false;
+    // One answer from a donor that was paused must not slow every later timeout.
+    const Duration sample = std::min<Duration>(now - sent->at, 4 * round_trip_ + 1ms);
+    round_trip_ += (sample - round_trip_) / 4;
+    confirmed_at_ = sent->at;
+    in_flight_.erase(in_flight_.begin(), sent + 1);
+    unanswered_ = 0;
+    due_ = now + rest;
+    return true;
+  }
+
+ private:
+  static constexpr unsigned kMissesForSilence = 5;
+  static constexpr Duration kLeastSilence = 60ms;
+  static constexpr Duration kLeastInterval = 1ms;
+  static constexpr Duration kRetry = 10ms;
+  static constexpr Duration kLongestRetry = 500ms;
+  static constexpr size_t kRemembered = 64;
+
+  struct Sent {
+    uint64_t id;
+    Instant at;
+  };
+
+  std::deque<Sent> in_flight_;
+  unsigned unanswered_ = 0;
+  Instant unanswered_since_{};
+  Instant confirmed_at_{};
+  Instant due_{};
+  Duration round_trip_ = 100us;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,210 @@
+#include "host/replicas/repair.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+using Waiter = ExtentMap::Waiter;
+
+constexpr size_t kJobsAtOnce = 8;
+constexpr Duration kQueuePoll = 10ms;
+constexpr Duration kRetry = 200ms;
+constexpr Duration kSyncPatience = 30ms;
+constexpr Duration kLongestSyncPatience = 500ms;
+
+}  // namespace
+
+Repair::~Repair() {
+  while (!jobs_.empty()) end_job(jobs_.begin()->first);
+}
+
+Instant Repair::run(Outgoing& outgoing, Instant now) {
+  if (now >= retry_at_) {
+    retry_at_ = kNever;
+    shortage_ = Refusal::none;
+    ++turn_;
+    for (const Extent extent : std::exchange(parked_, {})) reconcile(extent, now);
+  }
+  while (map_.has_changed()) {
+    for (const Extent extent : map_.take_changed()) reconcile(extent, now);
+  }
+  while (!queued_.empty() && jobs_.size() < kJobsAtOnce && fleet_.begin_repair()) {
+    const Extent extent = queued_.extract(queued_.begin()).value();
+    jobs_[extent].counted = true;
+    reconcile(extent, now);
+  }
+  const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
+  if (map_.has_changed()) return now;
+  return queued_.empty() ? next : std::min(next, now + kQueuePoll);
+}
+
+// The copies to end up with: at most two, in different domains, on donors that are up and staying.
+Copies Repair::keepers(Extent extent) const {
+  Copies candidates = map_.copies(extent);
+  std::ranges::sort(candidates, {}, [](const Copy& copy) { return std::pair(!copy.complete, copy.id()); });
+  Copies kept;
+  for (const Copy& copy : candidates) {
+    const DonorView& donor = map_.view()[copy.donor()];
+    if (!donor.up() || donor.draining || kept.size() == 2) continue;
+    if (kept.empty() || map_.view()[kept[0].donor()].domain != donor.domain) kept.push_back(copy);
+  }
+  return kept;
+}
+
+void Repair::reconcile(Extent extent, Instant now) {
+  queued_.erase(extent);
+  if (!map_.committed(extent)) return end_job(extent);
+  const Copies copies = map_.copies(extent);
+  const Copies kept = keepers(extent);
+  if (std::ranges::count(kept, true, &Copy::complete) == 2) {
+    for (const Copy& copy : copies) {
+      if (std::ranges::count(kept, copy.id(), &Copy::id) == 0) map_.remove(extent, copy.id());
+    }
+    map_.clear_waiters(extent);
+    return end_job(extent);
+  }
+  if (std::ranges::none_of(copies, &Copy::granted)) lose_all(extent);
+
+  // A write needs only a second place to go. The copying can wait to see whether the donor comes back.
+  if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty()) add_copies(extent, now);
+  const bool urgent = map_.waited_for(extent, Waiter::read);
+  const bool in_grace = std::ranges::any_of(
+      copies, [&](const Copy& copy) { return map_.view()[copy.donor()].health == Health::silent; });
+  if (in_grace && !urgent) return end_job(extent);
+  if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
+  queued_.insert(extent);
+}
+
+void Repair::add_copies(Extent extent, Instant now) {
+  for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
+    // With every place taken, a copy that is out of reach makes way, but only for a complete one's sake.
+    const Copies copies = map_.read_order(extent);
+    if (copies.size() == kMaxCopies && !kept.empty() && kept[0].complete &&
+        copies.back().id() != kept[0].id() && !copies.back().complete) {
+      map_.remove(extent, copies.back().id());
+    }
+    const Refusal refusal =
+        grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), wire::kFullCeiling, now);
+    if (refusal != Refusal::none) {
+      shortage_ = refusal;
+      return retry_later(extent, now);
+    }
+  }
+}
+
+void Repair::advance(Extent extent, Job& job, Instant now) {
+  if (job.sync && map_.find(extent, job.sync->request.copy) != nullptr && map_.view()[job.sync->donor].up()) {
+    return;
+  }
+  job.sync.reset();
+  add_copies(extent, now);
+
+  const Copies kept = keepers(extent);
+  Copies lagging;
+  for (const Copy& copy : kept.size() == 2 ? kept : map_.copies(extent)) {
+    if (!copy.granted) return;
+    if (!copy.complete && map_.view()[copy.donor()].up()) lagging.push_back(copy);
+  }
+  if (lagging.empty()) return end_job(extent);
+  // They take turns, since one that cannot be completed must not keep the other from being filled.
+  start_sync(extent, lagging[turn_ % lagging.size()], job, now);
+}
+
+void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now) {
+  job.sync = std::make_unique<Sync>();
+  Sync& sync = *job.sync;
+  sync.request.copy = target.id();
+  sync.request.ticket = ticket_;
+  sync.request.urgent = map_.waited_for(extent, Waiter::read) ? 1 : 0;
+  pages_.relied_on(extent, sync.request.wanted);
+  sync.asks_everyone = true;
+  size_t sources = 0;
+  for (const Copy& copy : map_.read_order(extent)) {
+    const DonorView& donor = map_.view()[copy.donor()];
+    if (copy.id() == target.id()) continue;
+    if (donor.up()) {
+      sync.request.sources[sources++] = {.address = donor.address, .copy = copy.id()};
+    } else {
+      sync.asks_everyone = false;
+    }
+  }
+  sync.donor = target.donor();
+  sync.id = fleet_.next_version();  // Never repeated, even by the next daemon.
+  sync.setbacks = map_.setbacks(extent, target.id());
+  sync.started = sync.due = now;
+}
+
+Instant Repair::send_syncs(Outgoing& outgoing, Instant now) {
+  Instant next = kNever;
+  for (auto& [extent, job] : jobs_) {
+    if (!job.sync) continue;
+    Sync& sync = *job.sync;
+    if (now >= sync.due) {
+      if (!std::exchange(sync.answered, false)) fleet_.suspect(sync.donor);
+      outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
+          .put(sync.request);
+      sync.due = now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) +
+                 4 * fleet_.round_trip(sync.donor);
+    }
+    next = std::min(next, sync.due);
+  }
+  return next;
+}
+
+void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
+  const auto found = std::ranges::find_if(
+      jobs_, [&](const auto& entry) { return entry.second.sync && entry.second.sync->id == header.id; });
+  if (found == jobs_.end()) return;
+  const Extent extent = found->first;
+  std::unique_ptr<Sync>& sync = found->second.sync;
+  if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor, header)) return;
+
+  sync->answered = true;
+  if (header.status == wire::Status::no_such_copy) {
+    map_.remove(extent, sync->request.copy);
+  } else if (const auto* result = reader.take<wire::SyncResult>();
+             result && header.status == wire::Status::ok) {
+    finish_sync(extent, *std::exchange(sync, nullptr), *result, now);
+  }
+}
+
+void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now) {
+  const bool undisturbed = map_.setbacks(extent, sync.request.copy) == sync.setbacks;
+  const bool conclusive = undisturbed && sync.asks_everyone && result.conclusive != 0;
+  bool complete = undisturbed;
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const wire::Version wanted = sync.request.wanted[offset];
+    if (wanted == 0 || ((result.lacking[offset / 64] >> (offset % 64)) & 1) == 0) continue;
+    complete = false;
+    if (conclusive) pages_.lose(first_page_of(extent) + offset, wanted);
+  }
+  if (complete) {
+    if (sync.request.sources[0].copy != 0) fleet_.count_repair();
+    map_.set_complete(extent, sync.request.copy, true);
+  } else {
+    end_job(extent);
+    retry_later(extent, now);
+  }
+}
+
+void Repair::lose_all(Extent extent) {
+  ExtentVersions versions{};
+  pages_.relied_on(extent, versions);
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    if (versions[offset] != 0) pages_.lose(first_page_of(extent) + offset, versions[offset]);
+  }
+}
+
+void Repair::end_job(Extent extent) {
+  const auto job = jobs_.extract(extent);
+  if (job && job.mapped().counted) fleet_.end_repair();
+}
+
+void Repair::retry_later(Extent extent, Instant now) {
+  parked_.insert(extent);
+  retry_at_ = std::min(retry_at_, now + kRetry);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "host/replicas/grants.h"
+
+namespace farfence::host {
+
+using ExtentVersions = std::array<wire::Version, kExtentPages>;
+
+// What repair needs to know of pages.
+class StoredPages {
+ public:
+  virtual ~StoredPages() = default;
+  // The version that the donors must hold of each page. Zero where the host relies on none.
+  virtual void relied_on(Extent extent, ExtentVersions& versions) const = 0;
+  // Every donor that could hold this version says that it does not.
+  virtual void lose(Page page, wire::Version version) = 0;
+};
+
+// Closes the gap between the copies that each committed extent has and the two that it should have.
+// A failure only changes the map; this loop sees the shortfall, so a second failure needs no special path.
+// No copy is given up before two others are complete.
+class Repair {
+ public:
+  Repair(ExtentMap& map, Grants& grants, Fleet& fleet, StoredPages& pages, uint64_t ticket)
+      : map_(map), grants_(grants), fleet_(fleet), pages_(pages), ticket_(ticket) {}
+  Repair(const Repair&) = delete;
+  ~Repair();
+
+  Instant run(Outgoing& outgoing, Instant now);
+  void on_reply(const wire::Header& header, wire::Reader reader, Instant now);
+
+  // Why some extent cannot get the copy that it needs, if that is so.
+  [[nodiscard]] channel::Refusal shortage() const { return shortage_; }
+
+ private:
+  struct Sync {
+    wire::Sync request;
+    DonorIndex donor = 0;
+    uint64_t id = 0;
+    uint32_t setbacks = 0;       // Of the copy, when the wanted versions were noted.
+    bool asks_everyone = false;  // No other copy of the extent is out of reach.
+    Instant started;
+    Instant due;
+    bool answered = true;
+  };
+  struct Job {
+    bool counted = false;  // Against the host's bound.
+    std::unique_ptr<Sync> sync;
+  };
+
+  void reconcile(Extent extent, Instant now);
+  [[nodiscard]] Copies keepers(Extent extent) const;
+  void add_copies(Extent extent, Instant now);
+  void advance(Extent extent, Job& job, Instant now);
+  void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
+  Instant send_syncs(Outgoing& outgoing, Instant now);
+  void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
+  void lose_all(Extent extent);
+  void end_job(Extent extent);
+  void retry_later(Extent extent, Instant now);
+
+  ExtentMap& map_;
+  Grants& grants_;
+  Fleet& fleet_;
+  StoredPages& pages_;
+  uint64_t ticket_;
+
+  std::map<Extent, Job> jobs_;
+  absl::btree_set<Extent> queued_;  // For a job.
+  absl::btree_set<Extent> parked_;  // Until retry_at_.
+  Instant retry_at_ = kNever;
+  uint64_t turn_ = 0;
+  channel::Refusal shortage_ = channel::Refusal::none;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,76 @@
+// What a host daemon leaves to its successor, in shared-memory files. All zeros is a valid, empty record.
+//
+// The daemon may be killed at any instruction, so each fact is one word, stored before anything that relies
+// on it. What can be asked again is not kept: the kernel knows which pages are mapped and which are clean,
+// the channel holds the outbox, and donors can be audited. docs/architecture.md, "Restart", has the protocol.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "channel/attach.h"
+#include "crypto/page_seal.h"
+#include "wire/messages.h"
+
+namespace farfence::host {
+
+inline constexpr uint64_t kStateFormat = 1;
+
+using DonorIndex = uint16_t;
+inline constexpr size_t kMaxDonors = 4096;
+
+struct DonorRecord {
+  std::atomic<uint64_t> identity;  // Zero until the donor first answers.
+  std::atomic<Address> address;    // Zero once another donor answers there.
+  std::atomic<bool> gone;          // Its store no longer exists, or an operator said so.
+  Name name;
+};
+
+struct HostRecord {
+  std::atomic<uint64_t> format;
+  uint64_t boot;
+  std::atomic<wire::Version> last_version;
+  std::atomic<wire::CopyId> last_copy;
+  std::atomic<uint32_t> donor_count;
+  std::array<DonorRecord, kMaxDonors> donors;
+};
+
+struct CopyRef {
+  uint64_t id : 48;  // Zero: no copy.
+  uint64_t donor : 16;
+};
+
+inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;
+
+struct ExtentRecord {
+  std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
+  std::atomic<bool> committed;
+  std::atomic<bool> written;  // Until then its versions are all zero, and reading them would cost memory.
+};
+
+// The version of a page that no donor has any more.
+inline constexpr wire::Version kLostVersion = UINT64_MAX;
+
+// How a successor finds the process again.
+struct ClientRecord {
+  std::atomic<uint64_t> evictor_inode;  // Of its pidfd, so never reused. Stored last.
+  int32_t evictor_tid;
+  int32_t pid;
+  uint32_t run_owner;
+  channel::RunToken run;
+  channel::RunSpec run_spec;
+  channel::Ready ready;
+};
+
+struct PartitionRecord {
+  ClientRecord client;
+  Key key;                           // Children of fork inherit the key and the ticket.
+  uint64_t ticket;                   // See wire::Grant.
+  std::atomic<Extent> extent_limit;  // No extent from here on was ever used.
+  std::array<ExtentRecord, kArenaExtents> extents;
+  // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
+  alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
+};
+
+}  // namespace farfence::host
