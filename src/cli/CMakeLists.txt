@@ -1,8 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
 add_library(farfence_operator STATIC
@@ -20,8 +19,10 @@ add_library(farfence_operator STATIC
   settings/settings.cpp
   terminal.cpp)
 target_link_libraries(farfence_operator
-  PUBLIC farfence_admin absl::strings
-  PRIVATE PkgConfig::prometheus tomlplusplus::tomlplusplus)
+  PUBLIC farfence_admin absl::strings PkgConfig::prometheus
+  PRIVATE tomlplusplus::tomlplusplus)
+
+farfence_unit_test(cli_test SOURCES fleet/health_test.cpp terminal_test.cpp LIBRARIES farfence_operator)
 
 if(NOT TARGET farfence_host OR NOT TARGET farfence_donor)
   return()
@@ -42,4 +43,4 @@ set_target_properties(farfence_cli PROPERTIES OUTPUT_NAME farfence)
 target_compile_definitions(farfence_cli PRIVATE FARFENCE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(farfence_cli PRIVATE
   farfence farfence_donor farfence_host farfence_launch farfence_operator
-  CLI11::CLI11 PkgConfig::httplib PkgConfig::systemd)
+  CLI11::CLI11 PkgConfig::systemd)

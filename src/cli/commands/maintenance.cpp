@@ -103,8 +103,12 @@ Result<int> forget(const Invocation& call) {
   FARFENCE_TRY(found);
   const Node& node = **found;
   const bool is_host = *found < nodes.data() + survey.hosts.size();
-  if (node.status || node.local_pid)
+  // Nodes forget by name, so a running namesake would go too.
+  if (std::ranges::any_of(is_host ? survey.hosts : survey.donors, [&](const Node& other) {
+        return other.name == node.name && (other.status || other.local_pid);
+      })) {
     return fail("{} is running; only a stopped node can be forgotten", node.name);
+  }
   if (const auto objections = objections_to_forgetting(survey, node, is_host);
       !objections.empty() && !call.settings.flag("force")) {
     return fail("{} is not forgotten: {}. If it is gone for good, add --force", node.name,
@@ -113,7 +117,8 @@ Result<int> forget(const Invocation& call) {
 
   // Donors first, or they would tell the hosts of it again.
   std::erase_if(survey.donors, [&](const Node& donor) { return donor.address == node.address; });
-  auto missed = fleet->tell_all(survey.donors, {{"command", "forget"}, {"name", node.name}});
+  auto missed = fleet->tell_all(
+      survey.donors, {{"command", "forget"}, {"name", is_host ? node.name : net::to_string(node.address)}});
   if (!is_host) {
     std::ranges::copy(fleet->tell_all(survey.hosts, {{"command", "forget"}, {"donor", node.name}}),
                       std::back_inserter(missed));

@@ -1,7 +1,11 @@
 // metrics: one Prometheus exporter for the whole fleet. The daemons themselves speak no HTTP.
 #include "cli/fleet/metrics.h"
 
-#include <httplib.h>
+#include <prometheus/exposer.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <mutex>
 
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
@@ -12,40 +16,46 @@
 namespace farfence::cli {
 namespace {
 
-constexpr size_t kThreads = 4;
+// Surveys the fleet at each scrape.
+class FleetCollector : public prometheus::Collectable {
+ public:
+  explicit FleetCollector(Fleet fleet) : fleet_(std::move(fleet)) {}
 
-Result<int> serve(Address address, const std::function<std::string()>& scrape) {
-  httplib::Server server;
-  server.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  server.set_payload_max_length(0).set_keep_alive_max_count(1);
-  // The library's default, SO_REUSEPORT, would let two exporters share a port unnoticed.
-  server.set_socket_options([](int socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
-  });
-  std::mutex one_at_a_time;
-  server.Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
-    const std::scoped_lock lock(one_at_a_time);
-    response.set_content(scrape(), "text/plain; version=0.0.4");
-  });
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    const std::scoped_lock lock(mutex_);
+    return to_metrics(report_on(fleet_.survey()));
+  }
 
-  const std::string ip = inet_ntoa(net::to_sockaddr(address).sin_addr);
-  const int port = address.port == 0                       ? server.bind_to_any_port(ip)
-                   : server.bind_to_port(ip, address.port) ? address.port
-                                                           : -1;
-  if (port < 0) return fail_errno("cannot listen on {}", address);
-  say(fmt::format("Serving http://{}:{}/metrics", ip, port));
-  server.listen_after_bind();
-  return fail_errno("cannot accept connections on {}", address);
+ private:
+  mutable std::mutex mutex_;
+  mutable Fleet fleet_;
+};
+
+Result<std::unique_ptr<prometheus::Exposer>> listen_on(Address address) {
+  try {
+    return std::make_unique<prometheus::Exposer>(std::vector<std::string>{
+        "listening_ports", net::to_string(address), "num_threads", "4", "request_timeout_ms", "5000"});
+  } catch (const std::exception&) {
+    return fail("cannot listen on {}: it is in use, or not this machine's; choose another with --listen",
+                address);
+  }
 }
 
 Result<int> metrics(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const auto scrape = [&] { return to_metrics(report_on(fleet->survey())); };
-  if (!call.settings.flag("once")) return serve(call.settings.get<Address>("listen"), scrape);
-  fmt::print("{}", scrape());
-  return 0;
+  const auto collector = std::make_shared<FleetCollector>(std::move(*fleet));
+  if (call.settings.flag("once")) {
+    fmt::print("{}", prometheus::TextSerializer().Serialize(collector->Collect()));
+    return 0;
+  }
+  auto address = call.settings.get<Address>("listen");
+  const auto exposer = listen_on(address);
+  FARFENCE_TRY(exposer);
+  (*exposer)->RegisterCollectable(collector);
+  address.port = (*exposer)->GetListeningPorts().front();
+  say(fmt::format("Serving http://{}/metrics", address));
+  for (;;) pause();
 }
 
 }  // namespace

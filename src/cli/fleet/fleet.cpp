@@ -18,7 +18,8 @@ void collect(const std::vector<Node>& witnesses, const char* list,
              std::map<std::string, std::string>& named) {
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      if (!entry.value("name", "").empty()) named.try_emplace(entry.at("address"), entry.at("name"));
+      if (entry.at("address").is_null() || entry.value("name", "").empty()) continue;
+      named.try_emplace(entry.at("address"), entry.at("name"));
     }
   }
 }
@@ -30,6 +31,18 @@ void add_unknown(std::vector<Node>& nodes, std::map<std::string, std::string> na
   }
   for (const auto& [text, name] : named) {
     if (const auto address = net::parse_address(text)) nodes.push_back({name, *address});
+  }
+}
+
+// A restarted donor knows a host that has not called since by its name alone.
+void add_hosts_without_address(Survey& survey) {
+  std::set<std::string> known;
+  for (const Node& host : survey.hosts) known.insert(host.name);
+  for (const Node& donor : survey.donors) {
+    for (const Json& host : list_of(donor, "hosts")) {
+      if (!host.at("address").is_null() || !known.insert(host.at("name")).second) continue;
+      survey.hosts.push_back({.name = host.at("name"), .status = fail("not heard from")});
+    }
   }
 }
 
@@ -99,6 +112,7 @@ Survey Fleet::survey() {
     add_unknown(survey.hosts, std::move(hosts));
     add_unknown(survey.donors, std::move(donors));
   }
+  add_hosts_without_address(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
   if (silent_among(survey.donors).size() < survey.donors.size()) {
     std::erase_if(survey.donors, [](const Node& donor) { return donor.name.empty(); });

@@ -3,7 +3,6 @@
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
-#include <prometheus/text_serializer.h>
 
 #include <span>
 
@@ -69,9 +68,7 @@ class Exposition {
     }
   }
 
-  [[nodiscard]] std::string text() const {
-    return prometheus::TextSerializer().Serialize(registry_.Collect());
-  }
+  [[nodiscard]] std::vector<prometheus::MetricFamily> families() const { return registry_.Collect(); }
 
  private:
   prometheus::Registry registry_;
@@ -96,7 +93,7 @@ void add_host(Exposition& out, const Json& host) {
 
 }  // namespace
 
-std::string to_metrics(const Json& report) {
+std::vector<prometheus::MetricFamily> to_metrics(const Json& report) {
   Exposition out;
   for (const char* verdict : {"ok", "warn", "error"}) {
     out.add("health", "One for the current verdict.", {{"verdict", verdict}}, report.at("health") == verdict);
@@ -112,7 +109,7 @@ std::string to_metrics(const Json& report) {
     out.add("donor_draining", "Whether the donor is being emptied.", labels, donor.at("state") == "draining");
     if (donor.at("state") != "down") out.add(kDonorMetrics, labels, donor);
   }
-  return out.text();
+  return out.families();
 }
 
 }  // namespace farfence::cli

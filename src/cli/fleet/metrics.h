@@ -1,12 +1,14 @@
 #pragma once
 
-#include <string>
+#include <prometheus/metric_family.h>
+
+#include <vector>
 
 #include "admin/protocol.h"
 
 namespace farfence::cli {
 
-// The result of report_on, in Prometheus's text format. docs/monitoring.md lists the metrics.
-std::string to_metrics(const admin::Json& report);
+// From the result of report_on. docs/monitoring.md lists the metrics.
+std::vector<prometheus::MetricFamily> to_metrics(const admin::Json& report);
 
 }  // namespace farfence::cli

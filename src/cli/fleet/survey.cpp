@@ -19,7 +19,9 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
   uint64_t total = 0;
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      if (entry.at("address") == address) total += entry.at(key).get<uint64_t>();
+      const Json& known = entry.at("address");
+      if (known.is_null() ? entry.at("name") == subject.name : known == address)
+        total += entry.at(key).get<uint64_t>();
     }
   }
   return total;

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxFileBytes = 256 << 10;
+constexpr size_t kMaxFileBytes = 32 << 10;  // Also bounds the nesting, which the parser follows by recursion.
 
 Result<toml::table> parse_file(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);

@@ -104,7 +104,7 @@ Options host_options() {
              {"reservations", Type::reservation, "Cache kept for the run of that name, running or not", "",
               Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
-             {"state-dir", Type::path, "Page tables, on tmpfs", "/dev/shm/farfence-host"},
+             {"state-dir", Type::path, "Page tables, on tmpfs", "/run/farfence/state"},
              {"identity-dir", Type::path, "This host's identity, on disk", "/var/lib/farfence"},
              {"process-commit-limit", Type::size, "The most far memory for one process", "128GiB"},
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},

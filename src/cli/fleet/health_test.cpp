@@ -1,0 +1,92 @@
+#include "cli/fleet/health.h"
+
+#include <gtest/gtest.h>
+
+#include "base/geometry.h"
+#include "net/address.h"
+
+namespace farfence::cli {
+namespace {
+
+// One host with three extents, on three donors in their own failure domains.
+class Health : public testing::Test {
+ protected:
+  Health() {
+    const Address host_address{net::kLoopbackIp, 9};
+    Json views = Json::array();
+    for (uint32_t i = 0; i < 3; ++i) {
+      const std::string name = fmt::format("d{}", i);
+      const Address address{net::kLoopbackIp, i + 1};
+      const Json host{{"name", "h"}, {"address", net::to_string(host_address)}, {"copies", 2}};
+      survey.donors.push_back({name, address,
+                               Json{{"state", "up"},
+                                    {"failure_domain", name},
+                                    {"capacity_bytes", 10 * kExtentBytes},
+                                    {"committed_bytes", 2 * kExtentBytes},
+                                    {"hosts", Json::array({host})}}});
+      views.push_back({{"address", net::to_string(address)}, {"state", "up"}, {"sole_copies", 0}});
+    }
+    survey.hosts.push_back({"h", host_address, Json{{"donors", views}, {"blocked_reason", nullptr}}});
+  }
+
+  Json& host() { return *survey.hosts[0].status; }
+  Json& donor(size_t index) { return *survey.donors[index].status; }
+
+  [[nodiscard]] std::string verdict() const {
+    const Json report = report_on(survey);
+    std::string text = report.at("health");
+    for (const Json& problem : report.at("problems")) text += " " + problem.at("code").get<std::string>();
+    return text;
+  }
+
+  Survey survey;
+};
+
+TEST_F(Health, AllIsWell) {
+  EXPECT_EQ(verdict(), "ok");
+  EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
+}
+
+TEST_F(Health, ASilentHostIsNeitherHealthyNorFullyReplicated) {
+  survey.hosts[0].status = fail("no answer");
+  EXPECT_EQ(verdict(), "error HOST_DOWN");
+  EXPECT_EQ(report_on(survey).at("single_copy_bytes"), 3 * kExtentBytes);
+  EXPECT_FALSE(objections_to_stopping(survey, survey.donors[0]).empty());
+  EXPECT_FALSE(objections_to_forgetting(survey, survey.hosts[0], /*is_host=*/true).empty());
+
+  for (size_t i = 0; i < 3; ++i) donor(i)["hosts"][0]["address"] = nullptr;
+  EXPECT_EQ(report_on(survey).at("single_copy_bytes"), 3 * kExtentBytes);
+}
+
+TEST_F(Health, ErrorsComeFirst) {
+  survey.donors[0].status = fail("no answer");
+  host()["single_copy_bytes"] = kExtentBytes;
+  EXPECT_EQ(verdict(), "warn SINGLE_COPY DONOR_DOWN");
+  host()["blocked_reason"] = "no room";
+  host()["lost_bytes"] = kPageBytes;
+  EXPECT_EQ(verdict(), "error PAGES_LOST HOST_BLOCKED SINGLE_COPY DONOR_DOWN");
+}
+
+TEST_F(Health, AHostThatCannotReachALiveDonorIsReported) {
+  host()["donors"][1]["state"] = "down";
+  EXPECT_EQ(verdict(), "warn PATH_DOWN");
+}
+
+TEST_F(Health, DonorsOfOneDomainCountOnce) {
+  donor(1)["failure_domain"] = "d2";
+  EXPECT_FALSE(objections_to_draining(survey, survey.donors[0]).empty());
+  EXPECT_TRUE(objections_to_draining(survey, survey.donors[1]).empty());
+  donor(0)["state"] = "draining";
+  EXPECT_EQ(verdict(), "error TOO_FEW_DONORS");
+}
+
+TEST_F(Health, ADonorWithASoleCopyOrNoRoomElsewhereMustStay) {
+  host()["donors"][0]["sole_copies"] = 1;
+  EXPECT_FALSE(objections_to_stopping(survey, survey.donors[0]).empty());
+  EXPECT_FALSE(objections_to_forgetting(survey, survey.donors[0], /*is_host=*/false).empty());
+  donor(1)["committed_bytes"] = 17 * kExtentBytes;
+  EXPECT_FALSE(objections_to_draining(survey, survey.donors[1]).empty());
+}
+
+}  // namespace
+}  // namespace farfence::cli
