@@ -1,0 +1,128 @@
+"""numpy arrays in far memory. See docs/python.md."""
+
+import ctypes
+import math
+import operator
+import os
+import sys
+import weakref
+from collections.abc import Sequence
+from typing import Any, Literal, NamedTuple, SupportsIndex
+
+import numpy
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from . import _library
+
+__all__ = ["Error", "Statistics", "array", "attach", "fetch", "statistics", "zeros"]
+
+_PAGE_BYTES = 4096
+_CLASSES = {None: 0, "latency": 1, "batch": 2}
+
+
+class Error(RuntimeError):
+    """The host daemon cannot be reached, or refuses the attachment."""
+
+
+class Statistics(NamedTuple):
+    """Of this process. farfence.h describes the fields."""
+
+    misses: int
+    faults: int
+    pages_read: int
+    pages_written: int
+    resident_bytes: int
+    quota_bytes: int
+    reserved_bytes: int
+    committed_bytes: int
+
+
+def _size(name: str, value: SupportsIndex) -> int:
+    """ctypes would wrap a number that is out of range."""
+    size = operator.index(value)
+    if not 0 <= size <= sys.maxsize:
+        raise ValueError(f"{name} is out of range: {size}")
+    return size
+
+
+def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int = 0, commit_limit_bytes: int = 0,
+           run_class: Literal["latency", "batch"] | None = None,
+           socket_path: str | os.PathLike[str] | None = None) -> None:
+    """Joins the host daemon. Needed only to choose options, and only before the first array.
+
+    A process has one attachment. If it has one already, as under `farfence run`, the options are ignored.
+    """
+    if run_class not in _CLASSES:
+        raise ValueError(f"run_class is 'latency' or 'batch', not {run_class!r}")
+    options = _library.Options(
+        None if socket_path is None else os.fsencode(socket_path), None if name is None else os.fsencode(name),
+        _size("reserve_bytes", reserve_bytes), _size("limit_bytes", limit_bytes),
+        _size("commit_limit_bytes", commit_limit_bytes), _CLASSES[run_class])
+    if _library.load().farfence_attach(options) != 0:
+        raise Error(_library.load().farfence_attach_failure().decode(errors="replace"))
+
+
+def zeros(shape: SupportsIndex | Sequence[SupportsIndex], dtype: DTypeLike = float) -> NDArray[Any]:
+    """Like numpy.zeros, in far memory, which is given back when the array and its views are gone.
+
+    Raises MemoryError, with the cause, unless two donors have room for all of it.
+    """
+    lengths = [_size("shape", length) for length in numpy.array(shape, object, ndmin=1)]
+    element = numpy.dtype(dtype)
+    if element.hasobject:
+        raise TypeError("Python objects cannot be kept in far memory")
+    size = max(1, _size("the array's size", math.prod(lengths) * element.itemsize))
+
+    attach()
+    library = _library.load()
+    address = ctypes.c_void_p()
+    if error := library.farfence_allocate(size, address):
+        raise MemoryError(f"cannot allocate {size} bytes of far memory: "
+                          f"{library.farfence_error_message(error).decode()}")
+    assert address.value is not None
+    memory = (ctypes.c_char * size).from_address(address.value)
+    # Not at exit, when other threads and handlers may still use the array.
+    weakref.finalize(memory, library.farfence_free, address, size).atexit = False
+    return numpy.ndarray(lengths, element, buffer=memory)  # type: ignore[arg-type]
+
+
+def array(values: ArrayLike, dtype: DTypeLike = None) -> NDArray[Any]:
+    """A copy of the values in far memory."""
+    source = numpy.asarray(values, dtype)
+    copy = zeros(source.shape, source.dtype)
+    copy[...] = source
+    return copy
+
+
+def fetch(values: NDArray[Any], rows: ArrayLike, *, write: bool = False) -> int:
+    """Brings in the pages of values[rows] all at once, where indexing would fault on them one by one.
+
+    Only a hint: leaving it out is never wrong. Returns how many pages were absent.
+    """
+    indices = numpy.ravel(rows)
+    if indices.size == 0 or values.size == 0:
+        return 0
+    if indices.dtype.kind not in "iu":
+        raise TypeError(f"rows are integers, not {indices.dtype}")
+    if int(indices.min()) < -len(values) or int(indices.max()) >= len(values):
+        raise IndexError(f"a row is out of bounds for an array of length {len(values)}")
+
+    # An offset in every page that row 0 touches: one for each page's worth along each axis, and its end.
+    offsets = numpy.array([0, values.itemsize - 1, *range(0, values.itemsize, _PAGE_BYTES)])
+    for length, stride in zip(values.shape[1:], values.strides[1:]):
+        steps = numpy.append(numpy.arange(0, length, max(1, _PAGE_BYTES // max(1, abs(stride)))), length - 1)
+        offsets = numpy.unique(numpy.add.outer(offsets, steps * stride))
+    starts = values.ctypes.data + indices.astype(numpy.int64) % len(values) * values.strides[0]
+    pages = numpy.unique(numpy.add.outer(starts, offsets) & -_PAGE_BYTES)
+
+    library = _library.load()
+    hint = library.farfence_fetch_for_write if write else library.farfence_fetch
+    return int(hint(pages.ctypes.data, pages.size))
+
+
+def statistics() -> Statistics:
+    attach()
+    counts = (ctypes.c_uint64 * len(Statistics._fields))()
+    if error := _library.load().farfence_get_statistics(counts):
+        raise Error(_library.load().farfence_error_message(error).decode())
+    return Statistics(*counts)

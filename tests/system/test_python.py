@@ -1,0 +1,63 @@
+"""The Python module. An attachment lasts for a process's life, so each case has a process of its own."""
+
+import sys
+import textwrap
+
+import pytest
+
+from local_cluster import BUILD, ROOT, execute
+
+
+@pytest.fixture
+def python(cluster):
+    def run(source, prefix=()):
+        env = {**cluster.env(), "PYTHONPATH": ROOT / "python", "FARFENCE_LIBRARY": BUILD / "lib/libfarfence.so"}
+        execute([*prefix, sys.executable, "-c", "import farfence, numpy, pytest\n" + textwrap.dedent(source)], env=env)
+
+    return run
+
+
+def test_memory_lasts_as_long_as_any_view(python):
+    python("""
+        farfence.attach(limit_bytes=4 << 20)
+        values = farfence.array(numpy.arange(4 << 20).reshape(-1, 4))
+        view = values[1000::7, 2]
+        del values
+        assert (view == numpy.arange(4002, 4 << 20, 28)).all()
+        assert farfence.statistics().pages_read > 0
+        del view
+        assert farfence.statistics().committed_bytes == 0
+        assert farfence.zeros(0).shape == (0,) and farfence.zeros((), "i1") == 0
+    """)
+
+
+def test_a_fetch_brings_in_exactly_the_pages_of_its_rows(python):
+    python("""
+        farfence.attach(limit_bytes=8 << 20)
+        table = farfence.zeros((4096, 1536))  # Three pages a row.
+        table[:] = 1
+        assert farfence.fetch(table, [700, 90, -3000]) == 9
+        misses = farfence.statistics().misses
+        assert table[[700, 90, -3000]].sum() == 3 * 1536 and farfence.statistics().misses == misses
+        assert farfence.fetch(table[::-1].T, [0], write=True) > 3000
+        assert farfence.fetch(numpy.ones(9), [3]) == farfence.fetch(table, []) == 0
+        pytest.raises(IndexError, farfence.fetch, table, [4096])
+        pytest.raises(TypeError, farfence.fetch, table, [True])
+    """)
+
+
+def test_refusals_name_their_cause(python, cluster):
+    python(f"""
+        pytest.raises(farfence.Error, farfence.attach, socket_path="{cluster.dir}/none").match("none")
+        pytest.raises(ValueError, farfence.attach, reserve_bytes=-1)
+        pytest.raises(MemoryError, farfence.zeros, 16 << 30, "u1").match("room")
+        pytest.raises(ValueError, farfence.zeros, (1 << 40, 1 << 40))
+        pytest.raises(ValueError, farfence.zeros, (-1, -1))
+        pytest.raises(TypeError, farfence.zeros, 5, object)
+        assert farfence.zeros(5).sum() == 0
+    """)
+
+
+def test_under_run_the_module_shares_the_attachment(python, cluster):
+    python("assert farfence.zeros(9).sum() == 0 and farfence.statistics().reserved_bytes == 32 << 20",
+           prefix=cluster.prefix(reserve="32M"))
