@@ -55,3 +55,5 @@ add_subdirectory(src/cli)
 add_subdirectory(examples)
 
 add_subdirectory(tests)
+
+add_subdirectory(packaging)

@@ -1,0 +1,34 @@
+if(NOT TARGET farfence_cli)
+  return()
+endif()
+
+# The programs find the libraries in ../lib, so an installed tree works under any prefix.
+set_target_properties(farfence_cli farfence-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+install(TARGETS farfence_cli farfence-bench farfence farfence-preload RUNTIME DESTINATION bin LIBRARY DESTINATION lib)
+install(DIRECTORY ../include/ DESTINATION include)
+install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
+
+include(CMakePackageConfigHelpers)
+write_basic_package_version_file(farfence-config-version.cmake COMPATIBILITY SameMinorVersion)
+configure_file(farfence.pc.in farfence.pc @ONLY)
+install(FILES farfence-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farfence-config-version.cmake
+        DESTINATION lib/cmake/farfence)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/farfence.pc DESTINATION lib/pkgconfig)
+
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(FILES farfence.toml prometheus/alerts.yml DESTINATION share/farfence)
+install(FILES farfence.1 DESTINATION share/man/man1)
+install(DIRECTORY ../docs/ ../examples DESTINATION share/doc/farfence PATTERN CMakeLists.txt EXCLUDE)
+install(FILES ../CHANGELOG.md DESTINATION share/doc/farfence)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The farfence project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Far-memory pager with per-process cache partitions")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Programs borrow memory from donor machines, through a local cache
+in which no process can push out its neighbours' pages.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3-numpy)
+set(CPACK_STRIP_FILES ON)
+include(CPack)

@@ -1,0 +1,52 @@
+# One or two rules for each of farfence's promises. docs/monitoring.md says what to do about them.
+groups:
+  - name: farfence
+    rules:
+      # Losing any single donor loses no data.
+      - alert: FarfencePagesLost
+        expr: farfence_lost_bytes > 0
+        labels: {severity: critical}
+        annotations: {summary: "Far memory has no copy left"}
+
+      # A process reads its latest write. Where it cannot, it waits, and never sees a stale page.
+      - alert: FarfenceProgramsWaiting
+        expr: farfence_host_blocked == 1 or farfence_host_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Programs on {{ $labels.host }} are waiting for their pages"}
+
+      # A reservation is kept.
+      - alert: FarfenceReservationUnmet
+        expr: farfence_partition_quota_bytes < farfence_partition_reserved_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.partition }} on {{ $labels.host }} has less cache than it reserved"}
+
+      # Without capacity or replicas, allocations are refused.
+      - alert: FarfenceAllocationsRefused
+        expr: increase(farfence_host_refusals_total{cause=~"capacity|replicas"}[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.host }} is refusing allocations for lack of {{ $labels.cause }}"}
+      - alert: FarfenceTooFewDonors
+        expr: farfence_problem{code="TOO_FEW_DONORS"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Donors in two failure domains are needed"}
+
+      # Two copies again within ten minutes. This fires halfway there.
+      - alert: FarfenceRepairSlow
+        expr: farfence_host_single_copy_bytes > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.host }} has had pages with one copy for five minutes"}
+      - alert: FarfenceDonorDown
+        expr: farfence_donor_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.donor }} does not answer"}
+
+      - alert: FarfenceUnwatched
+        expr: absent(farfence_health)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The farfence exporter is not being scraped"}

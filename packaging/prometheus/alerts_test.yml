@@ -1,0 +1,31 @@
+# For `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy fleet, and a repair that ends in time, are quiet
+    interval: 1m
+    input_series:
+      - {series: 'farfence_health{verdict="ok"}', values: 1+0x10}
+      - {series: farfence_lost_bytes, values: 0+0x10}
+      - {series: 'farfence_host_up{host="h"}', values: 1+0x10}
+      - {series: 'farfence_host_blocked{host="h"}', values: 0+0x10}
+      - {series: 'farfence_donor_up{donor="d"}', values: 1 0 1+0x8}
+      - {series: 'farfence_host_single_copy_bytes{host="h"}', values: 0 9 5 0+0x7}
+      - {series: 'farfence_host_refusals_total{host="h",cause="limit"}', values: 0+1x10}
+      - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 8+0x10}
+      - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m, exp_samples: []}
+
+  - name: every rule fires
+    interval: 1m
+    input_series:
+      - {series: farfence_lost_bytes, values: 1+0x10}
+      - {series: 'farfence_problem{code="TOO_FEW_DONORS"}', values: 1+0x10}
+      - {series: 'farfence_host_blocked{host="h"}', values: 1+0x10}
+      - {series: 'farfence_donor_up{donor="d"}', values: 0+0x10}
+      - {series: 'farfence_host_single_copy_bytes{host="h"}', values: 9+0x10}
+      - {series: 'farfence_host_refusals_total{host="h",cause="capacity"}', values: 0+1x10}
+      - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 7+0x10}
+      - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 8}]}

@@ -1,0 +1,52 @@
+"""The Debian package, unpacked outside the checkout, and the examples built against it."""
+
+import os
+import sys
+
+import pytest
+
+from local_cluster import BUILD, execute
+
+
+@pytest.fixture(scope="module")
+def prefix(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    execute(["cpack", "--config", BUILD / "CPackConfig.cmake", "-B", directory], cwd=directory, timeout=280)
+    [package] = directory.glob("*.deb")
+    assert "libssl3" in execute(["dpkg-deb", "--field", package, "Depends"]).stdout
+    execute(["dpkg-deb", "--extract", package, directory / "root"])
+    return directory / "root/usr"
+
+
+def test_the_installed_tree_stands_alone(prefix, tmp_path):
+    for program in "farfence", "farfence-bench":
+        assert str(BUILD) not in execute(["ldd", prefix / "bin" / program]).stdout
+    execute([prefix / "bin/farfence", "bench", "graph", "--scans", "1", "--duration", "1s"], cwd=tmp_path)
+
+
+def test_the_examples_build_and_run(prefix, cluster, tmp_path):
+    examples = prefix / "share/doc/farfence/examples"
+    env = {**cluster.env(), "LD_LIBRARY_PATH": prefix / "lib", "PKG_CONFIG_PATH": prefix / "lib/pkgconfig",
+           "PYTHONPATH": prefix / "lib/python3/dist-packages"}
+    (tmp_path / "CMakeLists.txt").write_text(f"""
+        cmake_minimum_required(VERSION 3.16)
+        project(outside CXX)
+        find_package(farfence 0.1 REQUIRED)
+        add_executable(word_count {examples}/word_count.cpp)
+        target_link_libraries(word_count farfence::farfence)
+    """)
+    execute(["cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", "."], cwd=tmp_path)
+    execute(["ninja"], cwd=tmp_path)
+    assert execute([tmp_path / "word_count"], env=env, input="b a b").stdout == "1 a\n2 b\n"
+
+    found = execute(["pkg-config", "--cflags", "--libs", "farfence"], env=env).stdout.split()
+    execute(["cc", "-std=c99", examples / "squares.c", *found, "-o", tmp_path / "squares"])
+    assert execute([tmp_path / "squares"], env=env).stdout == f"{5_000_000 ** 2}\n"
+
+    assert "Every row was right" in execute([sys.executable, examples / "embeddings.py"], env=env).stdout
+
+
+def test_the_units_name_commands_that_exist(prefix):
+    for unit in (prefix / "lib/systemd/system").iterdir():
+        [line] = [line for line in unit.read_text().splitlines() if line.startswith("ExecStart=")]
+        execute([*line.partition("=")[2].split(), "--help"], env={**os.environ, "PATH": str(prefix / "bin")})
