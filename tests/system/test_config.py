@@ -1,0 +1,137 @@
+"""The configuration file, and a fleet that is started from it with no help from `up`."""
+
+import json
+import random
+import shutil
+import subprocess
+import tempfile
+
+import pytest
+
+from local_cluster import FARFENCE, ROOT, MiB, farfence, wait_until
+
+VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
+
+
+def check(tmp_path, text, *words):
+    (tmp_path / "f.toml").write_bytes(text.encode() if isinstance(text, str) else text)
+    return farfence("host", "--config", "f.toml", "--check-config", *words, check=False, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("daemon", ["host", "donor"])
+def test_the_sample_is_valid(daemon):
+    farfence(daemon, "--config", ROOT / "packaging/farfence.toml", "--check-config")
+
+
+@pytest.mark.parametrize("text", [
+    "\ufeff" + VALID.replace("\n", "\r\n"),
+    VALID + "polling_cores = 2\nno-fence = false\nlink = '10 Gb/s'\nreservations = 'a=1m, b = 0.01G'",
+    VALID.replace('"64 MiB"', "67_108_864"),
+])
+def test_usual_spellings_work(tmp_path, text):
+    assert check(tmp_path, text).returncode == 0
+
+
+@pytest.mark.parametrize("text, message", [
+    (VALID + "cahce = 1", "f.toml:4: unknown key 'cahce' in [host]"),
+    (VALID + "[donor]\nsize = '2 TiBs'", "f.toml:5: size: '2 TiBs' is not a size"),
+    (VALID + "[hosts]\n", "f.toml:4: unknown key 'hosts'"),
+    (VALID + "link = 25", "f.toml:4: link: the least is"),
+    (VALID + "link = 25Gbit", "quotes"),
+    (VALID + "link = ['1G']", "f.toml:4: link: expected one"),
+    (VALID + "listen = '0.0.0.0:7401'", "f.toml:4: listen: give the address"),
+    (VALID + "reservations = ['a=32M', 'b=32M']", "f.toml:4: reservations: together they leave nothing"),
+    (VALID + "polling-cores = 1\npolling_cores = 2", "set twice"),
+    (VALID.replace("127.0.0.1", "192.0.2.1"), "f.toml:1: seeds: 192.0.2.1:7400 cannot be reached"),
+    (VALID.encode("utf-16"), "UTF-8"),
+    ("", "--cache: give it"),
+    ("a = " + "[" * 16_000, "f.toml:1: "),
+    ("a" + ".a" * 16_000 + " = 1", "f.toml:1: "),
+], ids=lambda value: repr(value[-30:]))
+def test_mistakes_are_named_with_file_and_line(tmp_path, text, message):
+    result = check(tmp_path, text)
+    assert result.returncode == 2 and message in result.stderr
+
+
+def test_flags_override_the_file(tmp_path):
+    assert check(tmp_path, VALID + "reservations = ['a=1G']", "--cache", "2G").returncode == 0
+
+
+def test_an_endless_file_is_refused():
+    assert "no configuration file" in farfence("host", "--config", "/dev/zero", check=False).stderr
+
+
+class Fleet:
+    """Two hosts and three donors, as docs/deploy.md sets them up. Each knows only the first donor."""
+
+    def __init__(self, directory):
+        self.dir = directory
+        self.ip = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
+        self.config = f"{directory}/farfence.toml"
+        self.daemons = {}
+        with open(self.config, "w") as file:
+            file.write(f'key-file = "key"\nseeds = ["{self.ip}:7400"]\n[host]\ncache = "32M"\n[donor]\nsize = "256M"\n')
+        farfence("keygen", f"{directory}/key")
+
+    def start(self, role, index):
+        name = f"{role}-{index}"
+        own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"{name}.sock",
+                        "--state-dir", f"{name}.state", "--identity-dir", f"{name}.identity"],
+               "donor": ["--listen", f"{self.ip}:{7400 + index}", "--store", name, "--failure-domain", name]}
+        self.daemons[name] = subprocess.Popen([FARFENCE, role, "--config", self.config, "--name", name, *own[role]],
+                                              cwd=self.dir)
+
+    def stop(self, name):
+        self.daemons[name].terminate()
+        assert self.daemons[name].wait() == 0
+
+    def cli(self, command, *words, **how):
+        return farfence(command, "--config", self.config, *words, **how)
+
+    def status(self, *words):
+        return json.loads(self.cli("status", "--json", *words).stdout)
+
+    def is_whole(self):
+        hosts = (status := self.status())["hosts"]
+        return status["health"] == "ok" and [len(host["donors"]) for host in hosts] == [3, 3]
+
+
+@pytest.fixture
+def fleet():
+    made = Fleet(tempfile.mkdtemp(dir="/dev/shm"))
+    try:
+        for role, count in ("donor", 3), ("host", 2):
+            for index in range(count):
+                made.start(role, index)
+        wait_until(made.is_whole)
+        yield made
+    finally:
+        for daemon in made.daemons.values():
+            daemon.kill()
+            daemon.wait()
+        shutil.rmtree(made.dir)
+
+
+def test_one_seed_finds_the_whole_fleet_and_its_dead(fleet):
+    assert [host["cache_bytes"] for host in fleet.status()["hosts"]] == [32 * MiB] * 2
+    fleet.cli("doctor", "--socket", f"{fleet.dir}/host-1.sock")
+
+    fleet.stop("host-1")
+    fleet.stop("donor-2")
+    status = fleet.status()
+    assert status["health"] != "ok"
+    assert [node["name"] for node in status["hosts"] + status["donors"] if node["state"] == "down"] == [
+        "host-1", "donor-2"]
+
+    fleet.cli("forget", "host-1", "--force")
+    fleet.cli("forget", "donor-2")
+    status = fleet.status()
+    assert (status["health"], len(status["hosts"]), len(status["donors"])) == ("ok", 1, 2)
+
+
+def test_another_key_is_told_so_and_learns_nothing(fleet):
+    farfence("keygen", f"{fleet.dir}/other")
+    status = fleet.status("--key-file", f"{fleet.dir}/other")
+    assert status["health"] == "error" and not status["hosts"]
+    assert "cluster key" in status["donors"][0]["cause"]
+    assert farfence("keygen", f"{fleet.dir}/key", check=False).returncode == 1

@@ -1,0 +1,94 @@
+"""`drain`, `ok-to-stop` and `forget`, and adding donors, with programs running."""
+
+import json
+
+from holder import Holder
+from local_cluster import wait_until
+
+
+def ok_to_stop(cluster, donor):
+    result = cluster.cli("ok-to-stop", donor, "--json", check=False)
+    assert result.returncode == (0 if json.loads(result.stdout)["ok_to_stop"] else 1)
+    return result.returncode == 0
+
+
+def test_a_drained_donor_can_go_with_another_and_nothing_is_lost(make_cluster):
+    cluster = make_cluster(donors=4)
+    holder = Holder(cluster)
+    assert cluster.node("donor0")["committed_bytes"] > 0
+    cluster.cli("drain", "donor0", "--no-wait")
+
+    def is_empty(status):
+        assert status["single_copy_bytes"] == 0 and status["donors"][0]["state"] == "draining"
+        return status["donors"][0]["committed_bytes"] == 0
+
+    cluster.wait_for(is_empty)
+    assert "is empty" in cluster.cli("drain", "donor0").stdout
+    cluster.kill("donor0")
+    cluster.kill("donor1")
+    holder.check()
+
+
+def test_a_drain_needs_somewhere_to_go_and_can_be_cancelled(make_cluster):
+    cluster = make_cluster(donors=2)
+    holder = Holder(cluster)
+    assert "add a donor" in cluster.cli("drain", "donor0", check=False).stderr
+    host = cluster.pid("host0")
+
+    cluster.up(donors=3)
+    cluster.cli("drain", "donor0")
+    assert cluster.node("donor2")["committed_bytes"] > 0 and cluster.pid("host0") == host
+    cluster.cli("drain", "donor0", "--cancel")
+    assert cluster.node("donor0")["state"] == "up"
+    holder.check()
+
+
+def test_a_rolling_restart_guided_by_ok_to_stop(cluster):
+    holder = Holder(cluster)
+    for donor in "donor0", "donor1", "donor2":
+        wait_until(lambda: ok_to_stop(cluster, donor))
+        cluster.kill(donor)
+        assert not any(ok_to_stop(cluster, other) for other in {"donor0", "donor1", "donor2"} - {donor})
+        cluster.up(empty=True)
+        holder.check()
+    assert "no donor named" in cluster.cli("ok-to-stop", "donor9", check=False).stderr
+
+
+def test_no_donor_may_stop_while_a_host_is_silent(cluster):
+    cluster.kill("host0")
+    assert "host0" in cluster.cli("ok-to-stop", "donor0", check=False).stdout
+    assert not ok_to_stop(cluster, "donor0")
+
+
+def test_forgetting_a_dead_donor_clears_the_warning(cluster):
+    holder = Holder(cluster)
+    assert "is running" in cluster.cli("forget", "donor0", "--force", check=False).stderr
+    cluster.kill("donor0")
+    cluster.cli("forget", "donor0")
+    cluster.up()
+    status = cluster.wait_for(lambda status: status["health"] == "ok")
+    assert [donor["name"] for donor in status["donors"]] == ["donor1", "donor2"]
+    holder.check()
+
+
+def test_forgetting_the_last_copy_takes_force(make_cluster):
+    cluster = make_cluster(donors=2)
+    Holder(cluster)
+    cluster.kill("donor0")
+    cluster.kill("donor1")
+    assert "--force" in cluster.cli("forget", "donor0", check=False).stderr
+    for donor in "donor0", "donor1":
+        cluster.cli("forget", donor, "--force")
+    assert cluster.wait_for(lambda status: status["lost_bytes"] > 0)["health"] == "error"
+
+
+def test_forgetting_a_dead_host_frees_its_copies_alone(make_cluster):
+    cluster = make_cluster(hosts=2)
+    Holder(cluster, host=0)
+    survivor = Holder(cluster, host=1)
+    cluster.kill("host0")
+    assert "--force" in cluster.cli("forget", "host0", check=False).stderr
+    cluster.cli("forget", "host0", "--force")
+    status = cluster.status()
+    assert status["health"] == "ok" and status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
+    survivor.check()

@@ -1,0 +1,150 @@
+"""`status`, `top`, `explain`, `set`, `doctor` and `metrics`."""
+
+import json
+import os
+import pty
+import re
+import socket
+import subprocess
+import urllib.request
+
+import pytest
+
+from holder import Holder
+from local_cluster import FARFENCE, ROOT, MiB, execute, wait_until
+
+AWKWARD_NAME = 'a\x1b[2J\n"{x}\\ \u00e9'
+
+
+def codes(status):
+    return [problem["code"] for problem in status["problems"]]
+
+
+def test_status_gives_the_verdict_first_and_then_the_remedy(make_cluster):
+    cluster = make_cluster(donors=2)
+    holder = Holder(cluster)
+    assert cluster.cli("status").stdout.startswith("OK: 1 of 1 hosts and 2 of 2 donors up")
+
+    cluster.kill("donor0")
+    status = cluster.status()
+    assert status["single_copy_bytes"] >= 48 * MiB and status["repair"]["seconds_left"] is None
+    assert {"TOO_FEW_DONORS", "SINGLE_COPY", "DONOR_DOWN"} <= set(codes(status))
+    text = cluster.cli("status").stdout
+    assert text.startswith("ERROR") and "donor0 (not running)" in text and "Start the daemon again" in text
+
+    cluster.up()
+    cluster.wait_for(lambda status: status["health"] == "ok")
+    holder.check()
+
+
+def test_a_silent_host_is_not_taken_for_a_healthy_one(cluster):
+    holder = Holder(cluster)
+    cluster.pause("host0")
+    status = cluster.status()
+    assert (status["health"], codes(status), status["hosts"][0]["state"]) == ("error", ["HOST_DOWN"], "down")
+    assert status["single_copy_bytes"] == status["unverified_bytes"] >= 48 * MiB
+    cluster.resume("host0")
+    holder.check()
+
+
+def test_names_stay_text_in_every_output(cluster):
+    Holder(cluster, name=AWKWARD_NAME)
+    Holder(cluster, mib=1, name=os.fsdecode(b"bad\xff"))
+    assert {partition["name"] for partition in cluster.partitions()} == {AWKWARD_NAME, "bad\ufffd"}
+    for words in ["top", "--interval=1ms"], ["explain", AWKWARD_NAME], ["metrics", "--once"]:
+        text = cluster.cli(*words).stdout
+        assert "\x1b" not in text and "x1b[2J" in text
+    execute(["promtool", "check", "metrics"], input=cluster.cli("metrics", "--once").stdout)
+
+
+def test_top_puts_the_busiest_first(cluster):
+    Holder(cluster, mib=1, name="idle")
+    busy = Holder(cluster, name="busy")
+    print("\n" * 10_000, file=busy.process.stdin, flush=True)
+    rows = json.loads(cluster.cli("top", "--json", "--sort", "faults").stdout)["partitions"]
+    assert [row["name"] for row in rows] == ["busy", "idle"]
+    assert rows[0]["pages_read_per_second"] > 0 == rows[1]["pages_read_per_second"]
+
+
+def test_top_redraws_on_a_terminal(cluster):
+    ours, theirs = pty.openpty()
+    subprocess.run([FARFENCE, "top", "--dir", cluster.dir, "--count=2", "--interval=1ms"], stdout=theirs, check=True)
+    os.close(theirs)
+    screen = b""
+    while screen.count(b"partition(s)") < 2:
+        screen += os.read(ours, 4096)
+    os.close(ours)
+    assert screen.count(b"\x1b[H") == 2
+
+
+def test_set_changes_a_run_and_explain_shows_it(make_cluster):
+    cluster = make_cluster(hosts=2, cache="64M")
+    holder = Holder(cluster, name="graph", host=1)
+    cluster.cli("set", "graph", "--reserve", "24M", "--limit", "32M", "--class", "latency")
+    run = json.loads(cluster.cli("explain", "graph", "--json").stdout)
+    assert (run["host"], run["class"], run["reserved_bytes"], run["limit_bytes"]) == (
+        "host1", "latency", 24 * MiB, 32 * MiB)
+    assert "reserved 24 MiB" in cluster.cli("explain", "graph").stdout
+
+    assert cluster.cli("set", "graph", "--reserve", "1G", "--limit", "0", check=False).returncode == 1
+    assert cluster.partitions("graph")[0]["reserved_bytes"] == 24 * MiB
+    assert "no host has a run" in cluster.cli("explain", "other", check=False).stderr
+    holder.check()
+
+    Holder(cluster, mib=1, name="graph", host=0)
+    assert "--host" in cluster.cli("set", "graph", "--reserve", "0", check=False).stderr
+    cluster.cli("set", "graph", "--host", "1", "--reserve", "0")
+    assert [partition["reserved_bytes"] for partition in cluster.partitions()] == [0, 0]
+
+
+def test_doctor_pages_for_real_and_names_remedies(cluster):
+    assert re.search(r"ok +paging +[1-9]\d* pages", cluster.cli("doctor").stdout)
+    cluster.kill("donor0")
+    cluster.kill("donor1")
+    result = cluster.cli("doctor", "--json", check=False)
+    failed = {check["name"]: check["detail"] for check in json.loads(result.stdout)["checks"] if not check["ok"]}
+    assert result.returncode == 1 and set(failed) == {"fleet", "paging"}
+    assert "Start a donor" in failed["fleet"]
+
+
+def start_exporter(cluster):
+    exporter = cluster.spawn([FARFENCE, "metrics", "--dir", cluster.dir, "--listen", "127.0.0.1:0"])
+    return re.search(r"http://(.*)/metrics", exporter.stdout.readline())[1]
+
+
+def get(url):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=30) as response:
+        return response.read().decode()
+
+
+def test_prometheus_scrapes_the_exporter(cluster, tmp_path):
+    Holder(cluster, name="graph", reserve="8M")
+    target = start_exporter(cluster)
+    assert "cannot listen" in cluster.cli("metrics", "--listen", target, check=False).stderr
+    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [
+        {"job_name": "farfence", "scrape_interval": "1s", "static_configs": [{"targets": [target]}]}]}))
+    prometheus = cluster.spawn(["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
+                                "--web.listen-address=127.0.0.1:0"], cwd=tmp_path, stderr=subprocess.STDOUT)
+    log = ""
+    while "ready to receive" not in log or not (address := re.search(r'"Listening on" address=(\S+)', log)):
+        log += next(prometheus.stdout)
+    query = f"http://{address[1]}/api/v1/query?query=farfence_partition_reserved_bytes"
+    [sample] = wait_until(lambda: json.loads(get(query))["data"]["result"], timeout=60)
+    assert (sample["metric"]["partition"], float(sample["value"][1])) == ("graph", 8 * MiB)
+
+    exported = get(f"http://{target}/metrics") + "farfence_problem"
+    for name in re.findall(r"farfence_\w+", (ROOT / "packaging/prometheus/alerts.yml").read_text()):
+        assert name in exported
+
+
+def test_the_exporter_cuts_off_an_endless_request(cluster):
+    target = start_exporter(cluster)
+    host, port = target.split(":")
+    with socket.create_connection((host, port), timeout=30) as connection, pytest.raises(ConnectionError):
+        for _ in range(256):
+            connection.sendall(b"x" * MiB)
+    assert 'farfence_health{verdict="ok"} 1' in get(f"http://{target}/metrics")
+
+
+def test_the_alert_rules():
+    execute(["promtool", "test", "rules", ROOT / "packaging/prometheus/alerts_test.yml"])
