@@ -24,10 +24,6 @@ target_link_libraries(farfence_operator
 
 farfence_unit_test(cli_test SOURCES fleet/health_test.cpp terminal_test.cpp LIBRARIES farfence_operator)
 
-if(NOT TARGET farfence_host OR NOT TARGET farfence_donor)
-  return()
-endif()
-
 add_executable(farfence_cli
   commands/daemons.cpp
   commands/doctor.cpp

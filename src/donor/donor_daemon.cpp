@@ -1,10 +1,8 @@
 #include "donor/donor_daemon.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/signalfd.h>
 
-#include <csignal>
-
+#include "base/stop_signals.h"
 #include "base/units.h"
 #include "donor/server.h"
 #include "donor/store/tmpfs_medium.h"
@@ -29,18 +27,6 @@ Result<> check(const DonorOptions& options) {
   }
   if (options.link_bits_per_second == 0) return fail("a donor's link rate cannot be zero");
   return {};
-}
-
-// Threads started later inherit the mask.
-Result<Fd> catch_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  Fd fd(signalfd(-1, &signals, SFD_CLOEXEC));
-  if (!fd) return fail_errno("cannot catch signals");
-  return fd;
 }
 
 Result<> serve(const DonorOptions& options, Store& store, int stop_fd,

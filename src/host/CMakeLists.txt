@@ -22,3 +22,16 @@ add_library(farfence_pager STATIC
   replicas/repair.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
+
+add_library(farfence_host STATIC
+  daemon/client.cpp
+  daemon/commands.cpp
+  daemon/door.cpp
+  daemon/host_daemon.cpp
+  daemon/processes.cpp
+  daemon/processes_children.cpp
+  daemon/runs.cpp
+  daemon/served_process.cpp
+  daemon/userfault.cpp
+  state/state_dir.cpp)
+target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

@@ -16,12 +16,10 @@ namespace farfence::host {
 
 struct FleetOptions {
   Name host_name;
-  Address listens_at;
   uint64_t incarnation = 0;
   std::vector<Address> seeds;
   uint64_t random_seed = 0;
-  std::function<void()> wake;       // Asks for a tick. Called from any thread; must not block.
-  std::function<void()> on_change;  // The revision rose. Called from tick and on_reply, without the lock.
+  std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
 };
 
 struct DonorReport {
@@ -38,11 +36,13 @@ class Fleet {
  public:
   Fleet(HostRecord& record, FleetOptions options);
 
+  // Where operators can ask this host. Donors pass it on.
+  void set_own_address(Address address) { own_address_ = address; }
   // Frees copies that no partition has claimed, so restore every partition before the first call.
   Instant tick(Sender& sender, Instant now);
   void on_reply(Address from, Bytes message, Instant now);
 
-  // Rises whenever the view changes in anything but load.
+  // Rises whenever the view changes in anything but load. Bulk lanes should then be woken.
   [[nodiscard]] uint64_t revision() const { return revision_; }
   [[nodiscard]] FleetView view() const;
   [[nodiscard]] std::vector<DonorReport> report() const;
@@ -95,7 +95,6 @@ class Fleet {
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   Instant watch(DonorIndex donor, Instant now);
   void update(DonorIndex donor, const DonorView& view);
-  void announce_change();
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
 
   HostRecord& record_;
@@ -104,7 +103,7 @@ class Fleet {
   std::atomic<uint64_t> revision_ = 1;
   std::atomic<unsigned> repairs_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
-  uint64_t announced_ = 0;
+  Address own_address_;
   Outgoing outgoing_;
 
   mutable std::mutex mutex_;
@@ -115,7 +114,8 @@ class Fleet {
   std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
   uint64_t last_heartbeat_ = 0;
-  Instant cut_off_at_{};  // When no donor was last up.
+  bool watching_ = false;  // Until then, partitions may still restore copies that name a gone donor.
+  Instant cut_off_at_{};   // When no donor was last up.
 };
 
 }  // namespace farfence::host

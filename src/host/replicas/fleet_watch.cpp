@@ -20,6 +20,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   Instant next = now + kRestWithout;
   {
     const std::lock_guard lock(mutex_);
+    watching_ = true;
     if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
@@ -27,7 +28,6 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     }
   }
   outgoing_.flush(sender);
-  announce_change();
   return next;
 }
 
@@ -40,7 +40,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     if (view.address != Address{}) {
       outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_heartbeat_})
           .put(wire::Heartbeat{.name = options_.host_name,
-                               .listens_at = options_.listens_at,
+                               .listens_at = own_address_,
                                .role = wire::Role::host,
                                .boot = record_.boot,
                                .directory_digest = donor.directory_digest});
@@ -57,21 +57,18 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
-  {
-    const std::lock_guard lock(mutex_);
-    wire::Reader reader(message);
-    const auto* header = reader.take<wire::Header>();
-    const auto donor = find(from);
-    if (header == nullptr || header->status != wire::Status::ok || !donor) return;
-    if (header->kind == wire::Kind::heartbeat) {
-      on_heartbeat(*donor, *header, reader, now);
-    } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
-      donors_[*donor].copies.on_list(reader.take<wire::CopyId>(header->count));
-    } else if (header->kind == wire::Kind::free) {
-      donors_[*donor].copies.on_freed(now);
-    }
+  const std::lock_guard lock(mutex_);
+  wire::Reader reader(message);
+  const auto* header = reader.take<wire::Header>();
+  const auto donor = find(from);
+  if (header == nullptr || header->status != wire::Status::ok || !donor) return;
+  if (header->kind == wire::Kind::heartbeat) {
+    on_heartbeat(*donor, *header, reader, now);
+  } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
+    donors_[*donor].copies.on_list(reader.take<wire::CopyId>(header->count));
+  } else if (header->kind == wire::Kind::free) {
+    donors_[*donor].copies.on_freed(now);
   }
-  announce_change();
 }
 
 void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now) {
@@ -146,8 +143,7 @@ std::optional<DonorIndex> Fleet::add(Address address) {
   while (index < view_.size() && (view_[index].health != Health::gone || donors_[index].copies.size() != 0)) {
     ++index;
   }
-  // Until the first tick, partitions may still restore copies that name a gone donor's entry.
-  if (announced_ == 0) index = view_.size();
+  if (!watching_) index = view_.size();
   if (index == kMaxDonors) return std::nullopt;
   if (index == view_.size()) {
     view_.emplace_back();
@@ -195,11 +191,6 @@ void Fleet::update(DonorIndex donor, const DonorView& view) {
   }
   view_[donor] = view;
   ++revision_;
-}
-
-void Fleet::announce_change() {
-  const uint64_t revision = revision_;
-  if (std::exchange(announced_, revision) != revision) options_.on_change();
 }
 
 }  // namespace farfence::host

@@ -52,9 +52,9 @@ struct ExtentRecord {
 // The version of a page that no donor has any more.
 inline constexpr wire::Version kLostVersion = UINT64_MAX;
 
-// How a successor finds the process again.
+// How a successor finds the process again. Complete before the file has a name.
 struct ClientRecord {
-  std::atomic<uint64_t> evictor_inode;  // Of its pidfd, so never reused. Stored last.
+  uint64_t evictor_inode;  // Of its pidfd, so never reused.
   int32_t evictor_tid;
   int32_t pid;
   uint32_t run_owner;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <sys/eventfd.h>
+#include <sys/uio.h>
+
+#include <atomic>
+
+#include "base/fd.h"
+
+namespace farfence::host {
+
+// Reads without blocking, even if a client that shares the file has cleared O_NONBLOCK.
+inline ssize_t read_now(int fd, void* buffer, size_t size) {
+  const iovec part{buffer, size};
+  return preadv2(fd, &part, 1, -1, RWF_NOWAIT);
+}
+
+// Returns whether the eventfd had been written to.
+inline bool drain_eventfd(int fd) {
+  eventfd_t count = 0;
+  return read_now(fd, &count, sizeof count) > 0;
+}
+
+// Tells one thread that it has work. Costs a system call only if that thread is asleep.
+class Bell {
+ public:
+  [[nodiscard]] bool usable() const { return static_cast<bool>(event_); }
+  [[nodiscard]] int fd() const { return event_.get(); }
+
+  void ring() {
+    if (!rung_.exchange(true) && asleep_) eventfd_write(event_.get(), 1);
+  }
+  bool take() { return rung_.load(std::memory_order_relaxed) && rung_.exchange(false); }
+
+  // Calls `wait`, which must watch fd(), unless the bell has rung.
+  template <typename Wait>
+  void sleep(Wait&& wait) {
+    asleep_ = true;
+    if (!rung_) {
+      wait();
+      drain_eventfd(event_.get());
+    }
+    asleep_ = false;
+  }
+
+ private:
+  Fd event_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  std::atomic<bool> rung_ = false;
+  std::atomic<bool> asleep_ = false;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,49 @@
+// The descriptors that tie the daemon to one process, and the checks that they are what they claim to be.
+#pragma once
+
+#include <optional>
+
+#include "base/fd.h"
+#include "base/mapping.h"
+#include "host/state/records.h"
+
+namespace farfence::host {
+
+// The channel and its doorbell.
+struct ClientLink {
+  static Result<ClientLink> create();
+
+  [[nodiscard]] channel::Channel& channel() const { return *mapping.as<channel::Channel>(); }
+
+  Fd memory;
+  Fd doorbell;
+  Mapping mapping;
+};
+
+// A thread or a process. Its descriptor becomes readable when it ends.
+struct Task {
+  // `pidfd` came from `pid`, and must name one of its own threads.
+  static Result<Task> thread_of(int pid, Fd pidfd);
+  // Empty if it has ended.
+  static Result<std::optional<Task>> find_evictor(const ClientRecord& record);
+
+  [[nodiscard]] bool ended() const;
+
+  Fd pidfd;
+  int tid = 0;
+  uint64_t inode = 0;
+};
+
+Fd open_pidfd(int pid, unsigned flags = 0);
+void kill_through(const Fd& pidfd);
+Result<> check_userfaultfd(int fd);
+
+struct RetakenClient {
+  Fd userfaultfd;
+  ClientLink link;
+};
+
+// Takes the evictor's descriptors again, after a restart. The process need not be running.
+Result<RetakenClient> retake(const Task& evictor, const channel::Ready& numbers);
+
+}  // namespace farfence::host

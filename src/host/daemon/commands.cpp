@@ -1,0 +1,129 @@
+#include "host/daemon/commands.h"
+
+#include <algorithm>
+
+#include "net/address.h"
+
+namespace farfence::host {
+namespace {
+
+using admin::Json;
+using channel::Refusal;
+
+Json describe(const PartitionReport& report) {
+  return {{"reserved_bytes", report.reserved_pages * kPageBytes},
+          {"quota_bytes", report.quota_pages * kPageBytes},
+          {"resident_bytes", report.resident_pages * kPageBytes},
+          {"committed_bytes", report.committed_extents * kExtentBytes},
+          {"single_copy_bytes", report.single_copy_extents * kExtentBytes},
+          {"lost_bytes", report.lost_pages * kPageBytes},
+          {"misses", report.misses},
+          {"faults", report.faults},
+          {"stall_seconds", to_seconds(report.stall)},
+          {"pages_read", report.pages_read},
+          {"pages_written", report.pages_written}};
+}
+
+Json describe(const DonorReport& donor, uint64_t sole_copies) {
+  return {{"name", donor.name},
+          {"address", fmt::format("{}", donor.view.address)},
+          {"identity", fmt::format("{:016x}", donor.identity)},
+          {"state", !donor.view.up()      ? "down"
+                    : donor.view.draining ? "draining"
+                                          : "up"},
+          {"copies", donor.copies},
+          {"sole_copies", sole_copies},
+          {"round_trip_seconds", to_seconds(donor.round_trip)}};
+}
+
+Json describe(Refusal shortage) {
+  if (shortage == Refusal::none) return nullptr;
+  return shortage == Refusal::capacity
+             ? "no donor in another failure domain has room for a second copy, so writes to some pages wait"
+             : "no donor in another failure domain can be reached for a second copy, so writes to some pages "
+               "wait";
+}
+
+}  // namespace
+
+Json Commands::operator()(const Json& request) const {
+  const auto command = request.at("command").get<std::string>();
+  if (command == "status") return status();
+  if (command == "forget") {
+    hear_from_donors();
+    return {{"forgotten", fleet_.forget(request.at("donor").get<std::string>())}};
+  }
+  if (command != "explain" && command != "set") return admin::error("a host has no command " + command);
+
+  const auto name = request.at("name").get<std::string>();
+  const auto runs = runs_.named(name);
+  if (runs.size() != 1) return admin::error(fmt::format("{} runs here are named '{}'", runs.size(), name));
+  return command == "explain" ? runs.front()->cache->explain() : set(*runs.front(), request);
+}
+
+// So that a donor that died a moment ago is not reported as holding copies.
+void Commands::hear_from_donors() const {
+  const Instant asked = clock_now();
+  while (!fleet_.hear_afresh(asked, Health::up, clock_now()) && clock_now() - asked < 2s) {
+    std::this_thread::sleep_for(500us);
+  }
+}
+
+Json Commands::status() const {
+  hear_from_donors();
+  Json status{{"name", options_.name},
+              {"pid", getpid()},
+              {"cache_bytes", options_.cache.bytes},
+              {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
+              {"partitions", Json::array()},
+              {"donors", Json::array()}};
+  PartitionReport total{.refusals = processes_.past_refusals()};
+  for (const auto& process : processes_.list()) {
+    const PartitionReport report = process->report();
+    const Run& run = *process->origin().run;
+    Json& entry = status["partitions"].emplace_back(describe(report));
+    entry["name"] = runs_.spec_of(run).name.view();
+    entry["pid"] = process->pid();
+    entry["class"] = run.terms.latency_class ? "latency" : "batch";
+
+    total.committed_extents += report.committed_extents;
+    total.single_copy_extents += report.single_copy_extents;
+    total.lost_pages += report.lost_pages;
+    if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
+    std::ranges::transform(total.refusals, report.refusals, total.refusals.begin(), std::plus());
+    for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
+  }
+  status["committed_bytes"] = total.committed_extents * kExtentBytes;
+  status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
+  status["lost_bytes"] = total.lost_pages * kPageBytes;
+  status["blocked_reason"] = describe(total.shortage);
+  const auto refused = [&](Refusal refusal) { return total.refusals[static_cast<size_t>(refusal)]; };
+  status["refusals"] = {{"capacity", refused(Refusal::capacity)},
+                        {"replicas", refused(Refusal::replicas)},
+                        {"limit", refused(Refusal::limit)}};
+
+  const std::vector<DonorReport> donors = fleet_.report();
+  for (size_t index = 0; index < donors.size(); ++index) {
+    if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;
+    status["donors"].push_back(describe(donors[index], total.sole_copies[static_cast<DonorIndex>(index)]));
+  }
+  return status;
+}
+
+Json Commands::set(Run& run, const Json& request) const {
+  channel::RunSpec spec = runs_.spec_of(run);
+  spec.reserve_bytes = request.value("reserve_bytes", spec.reserve_bytes);
+  spec.limit_bytes = request.value("limit_bytes", spec.limit_bytes);
+  if (request.contains("class")) {
+    const Json& name = request["class"];
+    if (name != "latency" && name != "batch") return admin::error("the class is latency or batch");
+    spec.run_class = name == "latency" ? channel::Class::latency : channel::Class::batch;
+  }
+  if (const Result<> changed = runs_.change(run, spec); !changed) return admin::error(changed.error());
+  for (const auto& process : processes_.list()) {
+    if (process->origin().run.get() == &run) process->origin().replicas->record.client.run_spec = spec;
+  }
+  return run.cache->explain();
+}
+
+}  // namespace farfence::host

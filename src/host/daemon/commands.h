@@ -1,0 +1,28 @@
+#pragma once
+
+#include "admin/protocol.h"
+#include "host/daemon/host_daemon.h"
+#include "host/daemon/processes.h"
+
+namespace farfence::host {
+
+// What operators can ask of a host. Safe for any thread; a command may take seconds.
+class Commands {
+ public:
+  Commands(const HostOptions& options, Fleet& fleet, Runs& runs, Processes& processes)
+      : options_(options), fleet_(fleet), runs_(runs), processes_(processes) {}
+
+  admin::Json operator()(const admin::Json& request) const;
+
+ private:
+  [[nodiscard]] admin::Json status() const;
+  [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
+  void hear_from_donors() const;
+
+  const HostOptions& options_;
+  Fleet& fleet_;
+  Runs& runs_;
+  Processes& processes_;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,215 @@
+#include "host/daemon/door.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+constexpr size_t kMostDescriptors = 3;
+constexpr long kHandshakesPerUser = 512;
+constexpr timeval kPatience{.tv_sec = 30, .tv_usec = 0};
+
+tl::unexpected<Refused> refuse(Refusal refusal, std::string reason) {
+  return tl::unexpected(Refused{refusal, std::move(reason)});
+}
+
+Refused blame_host(const std::string& reason) { return {Refusal::host, reason}; }
+Refused blame_client(const std::string& reason) { return {Refusal::invalid, reason}; }
+
+// A message of one part, with room for descriptors.
+struct Envelope {
+  explicit Envelope(std::span<std::byte> body) : part{body.data(), body.size()} {}
+
+  iovec part;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> control{};
+  msghdr header{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+}  // namespace
+
+class Door::Connection {
+ public:
+  explicit Connection(Fd socket) : socket_(std::move(socket)) {
+    socklen_t size = sizeof peer_;
+    getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer_, &size);
+    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &kPatience, sizeof kPatience);
+  }
+
+  [[nodiscard]] int pid() const { return peer_.pid; }
+  [[nodiscard]] uint32_t user() const { return peer_.uid; }
+
+  // Returns whether the message was whole, and of that size.
+  template <typename Message>
+  bool receive(Message& message, std::vector<Fd>& descriptors) const {
+    Envelope envelope(std::as_writable_bytes(std::span(&message, 1)));
+    const ssize_t size = recvmsg(socket_.get(), &envelope.header, MSG_CMSG_CLOEXEC | MSG_TRUNC);
+    const cmsghdr* rights = size < 0 ? nullptr : CMSG_FIRSTHDR(&envelope.header);
+    if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
+      const size_t count = (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+      for (const int fd : std::span(reinterpret_cast<const int*>(CMSG_DATA(rights)), count)) {
+        descriptors.emplace_back(fd);
+      }
+    }
+    return size == sizeof message;
+  }
+
+  void answer(channel::Answer message, std::initializer_list<int> descriptors = {}) const {
+    Envelope envelope(std::as_writable_bytes(std::span(&message, 1)));
+    cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+    const size_t size = descriptors.size() * sizeof(int);
+    *rights = {.cmsg_len = CMSG_LEN(size), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::ranges::copy(descriptors, reinterpret_cast<int*>(CMSG_DATA(rights)));
+    envelope.header.msg_controllen = size == 0 ? 0 : CMSG_SPACE(size);
+    sendmsg(socket_.get(), &envelope.header, MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+
+  struct Readiness {
+    channel::Ready ready;
+    Fd userfaultfd;
+    Task evictor;
+  };
+
+  [[nodiscard]] Result<Readiness> exchange(int first, const ClientLink& link) const {
+    answer({}, {first, link.memory.get(), link.doorbell.get()});
+    channel::Ready ready;
+    std::vector<Fd> descriptors;
+    if (!receive(ready, descriptors) || descriptors.size() != 2) return fail("the handshake broke off");
+    if (ready.arena_address % kPageBytes != 0) return fail("the arena does not start on a page");
+    FARFENCE_TRY(check_userfaultfd(descriptors[0].get()));
+    return Task::thread_of(pid(), std::move(descriptors[1])).map([&](Task&& evictor) {
+      return Readiness{ready, std::move(descriptors[0]), std::move(evictor)};
+    });
+  }
+
+ private:
+  Fd socket_;
+  ucred peer_{};
+};
+
+Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs& runs,
+                                         Processes& processes) {
+  Fd device(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  if (!device)
+    return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
+
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.native().size() >= sizeof address.sun_path) {
+    return fail("the socket's path is over {} bytes: {}", sizeof address.sun_path - 1, path.string());
+  }
+  path.native().copy(address.sun_path, sizeof address.sun_path);
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  if (const Fd probe(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+      connect(probe.get(), name, sizeof address) == 0) {
+    return fail("another host daemon is serving {}", path.string());
+  }
+  std::error_code reported_by_bind;
+  std::filesystem::create_directories(path.parent_path(), reported_by_bind);
+  if (std::filesystem::is_socket(path, reported_by_bind)) unlink(path.c_str());
+  Fd listening(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (bind(listening.get(), name, sizeof address) != 0 || chmod(path.c_str(), 0666) != 0 ||
+      listen(listening.get(), SOMAXCONN) != 0) {
+    return fail_errno("cannot listen at {}", path.string());
+  }
+  return std::unique_ptr<Door>(new Door(std::move(listening), std::move(device), runs, processes));
+}
+
+Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes)
+    : socket_(std::move(socket)),
+      device_(std::move(device)),
+      runs_(runs),
+      processes_(processes),
+      thread_([this] { accept_all(); }) {}
+
+// The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
+Door::~Door() {
+  shutdown(socket_.get(), SHUT_RDWR);
+  thread_.join();
+}
+
+void Door::accept_all() {
+  for (;;) {
+    Fd accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!accepted && errno == EINVAL) return;
+    if (!accepted) {
+      std::this_thread::sleep_for(10ms);  // Out of descriptors, until some process ends.
+      continue;
+    }
+    handshakes_.remove_if(
+        [](const Handshake& old) { return old.done.wait_for(0s) == std::future_status::ready; });
+    const auto connection = std::make_shared<Connection>(std::move(accepted));
+    const auto conclude = [connection](const Outcome& outcome) {
+      channel::Answer answer;
+      if (!outcome) answer = {outcome.error().refusal, decltype(answer.reason)::from(outcome.error().reason)};
+      connection->answer(answer);
+    };
+    if (std::ranges::count(handshakes_, connection->user(), &Handshake::user) >= kHandshakesPerUser) {
+      conclude(refuse(Refusal::limit, "too many of your processes are attaching at once"));
+      continue;
+    }
+    try {
+      handshakes_.push_back(
+          {connection->user(), std::async(std::launch::async, [=, this] { conclude(greet(*connection)); })});
+    } catch (const std::system_error&) {
+      conclude(refuse(Refusal::host, "the host daemon is out of threads"));
+    }
+  }
+}
+
+Door::Outcome Door::greet(const Connection& connection) {
+  channel::Hello hello;
+  std::vector<Fd> unwanted;
+  const bool whole = connection.receive(hello, unwanted);
+  if (hello.version != channel::kProtocolVersion) {
+    return refuse(Refusal::invalid,
+                  fmt::format("the library speaks protocol {}, but the host daemon speaks {}", hello.version,
+                              channel::kProtocolVersion));
+  }
+  if (!whole) return refuse(Refusal::invalid, "malformed greeting");
+  if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
+
+  auto run = runs_.join(hello.token, hello.spec, connection.user());
+  FARFENCE_TRY(run);
+  if (const Result<> granted = Runs::await_reservation(**run); !granted) {
+    return refuse(Refusal::reservation, granted.error());
+  }
+  if (hello.purpose == channel::Purpose::attach) return attach(connection, std::move(*run));
+  if (hello.purpose != channel::Purpose::open_run) return refuse(Refusal::invalid, "malformed greeting");
+  processes_.hold_run(connection.pid(), std::move(*run));
+  return {};
+}
+
+Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> run) {
+  auto link = ClientLink::create().map_error(blame_host);
+  FARFENCE_TRY(link);
+  auto client = connection.exchange(device_.get(), *link).map_error(blame_client);
+  FARFENCE_TRY(client);
+  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
+  return processes_
+      .start_new(std::move(run), std::move(client->userfaultfd), std::move(*link),
+                 client->ready.arena_address, connection.pid())
+      .and_then([&](const auto& process) {
+        return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready);
+      })
+      .map_error(blame_host);
+}
+
+Door::Outcome Door::adopt(const Connection& connection, uint64_t ticket) {
+  const auto process = processes_.claim_child(ticket);
+  if (!process) return refuse(Refusal::invalid, "this daemon did not see that fork");
+  auto client =
+      connection.exchange(process->origin().arena->fd(), process->origin().link).map_error(blame_client);
+  FARFENCE_TRY(client);
+  return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready)
+      .map_error(blame_host);
+}
+
+}  // namespace farfence::host

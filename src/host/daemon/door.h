@@ -1,0 +1,40 @@
+#pragma once
+
+#include <future>
+#include <list>
+
+#include "host/daemon/processes.h"
+
+namespace farfence::host {
+
+// The socket at which processes attach: the daemon's side of channel/attach.h. Any local user may come.
+// Each handshake has a thread and a deadline, and each user only so many at once, so none delays another.
+class Door {
+ public:
+  static Result<std::unique_ptr<Door>> open(const std::filesystem::path& path, Runs& runs,
+                                            Processes& processes);
+  ~Door();
+
+ private:
+  class Connection;
+  struct Handshake {
+    uint32_t user;
+    std::future<void> done;
+  };
+  using Outcome = tl::expected<void, Refused>;
+
+  Door(Fd socket, Fd device, Runs& runs, Processes& processes);
+  void accept_all();
+  Outcome greet(const Connection& connection);
+  Outcome attach(const Connection& connection, std::shared_ptr<Run> run);
+  Outcome adopt(const Connection& connection, uint64_t ticket);
+
+  Fd socket_;
+  Fd device_;  // /dev/userfaultfd, which lets an ordinary user's faults inside system calls be served.
+  Runs& runs_;
+  Processes& processes_;
+  std::list<Handshake> handshakes_;
+  std::thread thread_;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,114 @@
+#include "host/daemon/host_daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include "admin/server.h"
+#include "base/stop_signals.h"
+#include "base/units.h"
+#include "host/daemon/commands.h"
+#include "host/daemon/door.h"
+#include "net/address.h"
+#include "net/waiter.h"
+
+namespace farfence::host {
+namespace {
+
+// A thread that calls `step` when it is due, when `bell` rings, or when `fd` is readable.
+std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<Instant()> step) {
+  return std::jthread([name, &bell, fd, step = std::move(step)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), name);
+    const std::stop_callback wake(stop, [&] { bell.ring(); });
+    for (bell.take(); !stop.stop_requested(); bell.take()) {
+      const Instant due = step();
+      bell.sleep([&] { net::wait_readable({bell.fd(), fd}, due); });
+    }
+  });
+}
+
+void claim_resources() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) {
+    spdlog::warn("cannot lock the daemon's memory, so swapping could stall faults; grant CAP_IPC_LOCK");
+  }
+}
+
+unsigned polling_cores(const HostOptions& options) {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return options.polling_cores != 0 ? options.polling_cores : std::max(1, CPU_COUNT(&allowed) / 4);
+}
+
+Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
+               const std::function<void(Address)>& on_ready) {
+  const auto port = caller.open_port();
+  FARFENCE_TRY(port);
+  Bell fleet_bell;
+  Bell controller_bell;
+  Fleet fleet(state.host(), {.host_name = Name::from(options.name),
+                             .incarnation = state.incarnation(),
+                             .seeds = options.seeds,
+                             .random_seed = random_value<uint64_t>(),
+                             .wake = [&] { fleet_bell.ring(); }});
+  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
+  PollingBudget polling(polling_cores(options));
+  Runs runs(cache, controller_bell, {options.process_commit_limit_bytes, options.user_reserve_limit_bytes},
+            options.cache.standing);
+  Processes processes(state, runs, fleet, link, caller, polling);
+  FARFENCE_TRY(processes.restore());
+
+  const auto operators =
+      admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
+                            Commands(options, fleet, runs, processes));
+  FARFENCE_TRY(operators);
+  const Address address = (*operators)->address();
+  fleet.set_own_address(address);
+  const auto watcher =
+      keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
+        while (const auto reply = (*port)->receive())
+          fleet.on_reply(reply->from, reply->message, clock_now());
+        const Instant due = fleet.tick(**port, clock_now());
+        if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
+          processes.on_fleet_change();
+        }
+        return std::min(due, (*port)->next_due());
+      });
+  const auto controller =
+      keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
+  const auto door = Door::open(options.socket_path, runs, processes);
+  FARFENCE_TRY(door);
+
+  spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
+               format_size(options.cache.bytes), processes.list().size());
+  on_ready(address);
+  processes.tend(stop);
+  return {};
+}
+
+}  // namespace
+
+Result<> run_host(const HostOptions& options, const std::function<void(Address)>& on_ready) {
+  if (options.name.empty() || options.name.size() > Name::kCapacity) {
+    return fail("a host's name has 1 to {} bytes; '{}' has {}", Name::kCapacity, options.name,
+                options.name.size());
+  }
+  const auto stop = catch_stop_signals();
+  FARFENCE_TRY(stop);
+  claim_resources();
+  const auto cache = Cache::create(options.cache);
+  FARFENCE_TRY(cache);
+  const auto state = StateDir::open(options.identity_dir, options.state_dir);
+  FARFENCE_TRY(state);
+  const auto caller = net::Caller::create({.cluster_key = options.cluster_key,
+                                           .identity_key = state->identity_key(),
+                                           .bind_ip = options.listen.ip,
+                                           .link = net::make_link(options.injection)});
+  FARFENCE_TRY(caller);
+  return serve(options, *state, **cache, **caller, stop->get(), on_ready);
+}
+
+}  // namespace farfence::host
