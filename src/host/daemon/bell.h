@@ -9,16 +9,11 @@
 
 namespace farfence::host {
 
-// Reads without blocking, even if a client that shares the file has cleared O_NONBLOCK.
-inline ssize_t read_now(int fd, void* buffer, size_t size) {
-  const iovec part{buffer, size};
-  return preadv2(fd, &part, 1, -1, RWF_NOWAIT);
-}
-
-// Returns whether the eventfd had been written to.
+// Returns whether the eventfd had been written to. Never blocks, even if a client has cleared O_NONBLOCK.
 inline bool drain_eventfd(int fd) {
   eventfd_t count = 0;
-  return read_now(fd, &count, sizeof count) > 0;
+  const iovec part{&count, sizeof count};
+  return preadv2(fd, &part, 1, -1, RWF_NOWAIT) > 0;
 }
 
 // Tells one thread that it has work. Costs a system call only if that thread is asleep.

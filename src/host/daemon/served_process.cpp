@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
+#include <csignal>
+
 #include "net/waiter.h"
 
 namespace farfence::host {
@@ -15,6 +17,17 @@ constexpr Duration kBatchPatience = 200us;
 constexpr Duration kBulkPatience = 100us;
 
 void wake_futex(std::atomic<uint32_t>& word) { syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX); }
+
+// Gets a thread out of a read that its client has made a blocking one.
+void interrupt_until(std::thread& thread, const std::atomic<bool>& finished) {
+  struct sigaction ignore{};
+  ignore.sa_handler = [](int) {};
+  sigaction(SIGURG, &ignore, nullptr);
+  while (!finished) {
+    pthread_kill(thread.native_handle(), SIGURG);
+    std::this_thread::sleep_for(100us);
+  }
+}
 
 template <typename Body>
 Result<> start_thread(std::thread& thread, const char* name, Body body) try {
@@ -69,6 +82,7 @@ ServedProcess::~ServedProcess() {
   for (const auto& worker : more_bulk_) {
     if (worker) stop(*worker);
   }
+  if (demand_.thread.joinable()) interrupt_until(demand_.thread, demand_finished_);
   stop(demand_);
   partition_.reset();
   if (ended_) origin_.replicas->release_all();
@@ -132,6 +146,7 @@ void ServedProcess::run_demand_lane() {
     });
   }
   polling = 0;
+  demand_finished_ = true;
 }
 
 void ServedProcess::on_fork(Fd child) {

@@ -97,6 +97,7 @@ class ServedProcess final : private Surroundings {
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> ended_ = false;
+  std::atomic<bool> demand_finished_ = false;
   Worker demand_;
   Worker first_bulk_;
   // Each is started by the one before it, and only then rung by it.

@@ -1,7 +1,6 @@
 #include "host/daemon/userfault.h"
 
 #include "base/linux.h"
-#include "host/daemon/bell.h"
 #include "host/paging/page_table.h"
 
 namespace farfence::host {
@@ -32,7 +31,7 @@ Result<> Userfault::enable(int fd) {
 
 Fd Userfault::read_reports(std::vector<Fault>& faults) {
   std::array<uffd_msg, 32> reports;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
-  const ssize_t size = read_now(fd_.get(), reports.data(), sizeof reports);
+  const ssize_t size = read(fd_.get(), reports.data(), sizeof reports);
   Fd child;
   for (const uffd_msg& report : std::span(reports).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
     if (report.event == UFFD_EVENT_FORK) child = Fd(static_cast<int>(report.arg.fork.ufd));

@@ -19,6 +19,7 @@ class Userfault final : public AddressSpace {
 
   // Appends waiting faults. If it reads the report of a fork it stops there, and returns the child's
   // descriptor.
+  // It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
   Fd read_reports(std::vector<Fault>& faults);
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const;
