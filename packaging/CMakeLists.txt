@@ -1,7 +1,3 @@
-if(NOT TARGET farfence_cli)
-  return()
-endif()
-
 # The programs find the libraries in ../lib, so an installed tree works under any prefix.
 set_target_properties(farfence_cli farfence-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 install(TARGETS farfence_cli farfence-bench farfence farfence-preload RUNTIME DESTINATION bin LIBRARY DESTINATION lib)

@@ -50,7 +50,7 @@ def test_refusals_name_their_cause(python, cluster):
     python(f"""
         pytest.raises(farfence.Error, farfence.attach, socket_path="{cluster.dir}/none").match("none")
         pytest.raises(ValueError, farfence.attach, reserve_bytes=-1)
-        pytest.raises(MemoryError, farfence.zeros, 16 << 30, "u1").match("room")
+        pytest.raises(MemoryError, farfence.zeros, 16 << 30, "u1").match("capacity")
         pytest.raises(ValueError, farfence.zeros, (1 << 40, 1 << 40))
         pytest.raises(ValueError, farfence.zeros, (-1, -1))
         pytest.raises(TypeError, farfence.zeros, 5, object)

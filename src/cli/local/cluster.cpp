@@ -62,8 +62,7 @@ Result<LocalCluster> LocalCluster::load_running(const fs::path& dir) {
 Result<> LocalCluster::save() const {
   const fs::path draft = record_path().concat(".new");
   if (!(std::ofstream(draft) << admin::to_text(*this, 1) << std::endl))
-    return fail_errno("cannot write {}",
-                      draft.string());      // NOLINT(performance-avoid-endl): the flush is what is checked.
+    return fail_errno("cannot write {}", draft.string());
   fs::permissions(draft, fs::perms(0644));  // Any user may run programs on the cluster.
   fs::rename(draft, record_path());
   return {};

@@ -71,8 +71,8 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
 Result<host::CacheOptions> cache_from(const Settings& settings) {
   const auto bytes = required_size(settings, "cache", kLeastCacheBytes);
   FARFENCE_TRY(bytes);
-  const host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
-                                 settings.all<host::StandingReservation>("reservations")};
+  host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
+                           settings.all<host::StandingReservation>("reservations")};
   std::set<std::string> names;
   uint64_t left = cache.bytes;
   for (const auto& [name, reserved] : cache.standing) {

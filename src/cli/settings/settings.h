@@ -73,7 +73,7 @@ class Settings {
 
   template <typename T = std::string>
   [[nodiscard]] T get_or(std::string_view name, T otherwise) const {
-    return has(name) ? get<T>(name) : otherwise;
+    return has(name) ? get<T>(name) : std::move(otherwise);
   }
 
   template <typename T = std::string>
