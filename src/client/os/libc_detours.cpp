@@ -74,7 +74,8 @@ struct [[gnu::packed]] Thunk {
 
 constexpr size_t kMaxSites = kPageBytes / sizeof(Thunk);
 
-CallHandler installed_handler = nullptr;
+constinit CallHandler installed_handler = nullptr;
+constinit std::span<uint8_t> detoured_code;
 
 std::span<uint8_t> libc_code() {
   std::span<uint8_t> code;
@@ -143,6 +144,12 @@ extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
   }
 }
 
+bool is_for_libc_itself(const SystemCall& call) {
+  if (call.instruction == 0) return false;
+  const uintptr_t return_address = *reinterpret_cast<const uintptr_t*>(call.stack);
+  return return_address - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
+}
+
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
   const std::span<uint8_t> code = libc_code();
   std::array<Site*, kMaxSites> room{};
@@ -168,6 +175,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
     return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
 
   installed_handler = handler;
+  detoured_code = code;
   for (size_t i = 0; i < sites.size(); ++i) divert(sites[i], &thunks[i]);
   protect_sites(sites, PROT_READ | PROT_EXEC);
   return std::nullopt;

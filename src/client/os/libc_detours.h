@@ -16,12 +16,15 @@ namespace farfence::client {
 struct SystemCall {
   long number;
   Arguments arguments;
-  uintptr_t instruction;
-  uintptr_t stack;  // A handler may change it, as clone does for its child.
+  uintptr_t instruction;  // Zero if the call came by another way than a detour.
+  uintptr_t stack;        // A handler may change it, as clone does for its child.
 };
 
 // Returns the call's result, or nothing to let libc make the call itself.
 using CallHandler = std::optional<long> (*)(SystemCall&);
+
+// Whether libc called the function that makes this call. Only for functions without a stack frame.
+bool is_for_libc_itself(const SystemCall& call);
 
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler);

@@ -17,14 +17,45 @@ namespace {
 
 constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat, SYS_rt_sigaction};
 
+// Heaps grow by this much at least, so that the daemon can install their fresh pages in batches.
+constexpr size_t kHeapStepBytes = 1 << 20;
+
+// glibc opens up a thread's heap one page at a time, inside a reservation. This opens the rest of the step
+// too.
+std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
+  const uintptr_t address = call.arguments[0];
+  const uintptr_t last_byte = address + call.arguments[1] - 1;
+  const uint64_t last_page = attachment.arena.page_of(last_byte);
+  if (last_page >= kArenaPages || call.arguments[2] != kReadWrite || !is_for_libc_itself(call)) {
+    return handle_system_call(call);
+  }
+  const std::lock_guard lock(attachment.host.mutex);
+  const Region region = attachment.arena.regions().at(last_page);
+  const bool reserved = region.usage.is_far() && !region.usage.backed;
+  const uintptr_t step_end = (last_byte | (kHeapStepBytes - 1)) + 1;
+  const uintptr_t end =
+      reserved ? std::min(step_end, attachment.arena.address_of(region.pages.end())) : last_byte + 1;
+  return attachment.calls.mprotect(address, end - address, kReadWrite);
+}
+
 std::optional<long> handle_preloaded_call(SystemCall& call) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return std::nullopt;
-  if (call.number == SYS_execve || call.number == SYS_execveat) return handle_exec(call);
-  if (call.number == SYS_rt_sigaction) return handle_sigaction(*attachment, call);
-  if (call.number != SYS_brk) return handle_system_call(call);
-  const std::lock_guard lock(attachment->host.mutex);
-  return attachment->calls.brk(call.arguments[0]);
+  switch (call.number) {
+    case SYS_execve:
+    case SYS_execveat:
+      return handle_exec(call);
+    case SYS_rt_sigaction:
+      return handle_sigaction(*attachment, call);
+    case SYS_mprotect:
+      return handle_mprotect(*attachment, call);
+    case SYS_brk: {
+      const std::lock_guard lock(attachment->host.mutex);
+      return attachment->calls.brk(call.arguments[0]);
+    }
+    default:
+      return handle_system_call(call);
+  }
 }
 
 [[noreturn]] void give_up(std::string_view reason) {
@@ -47,11 +78,11 @@ void attach_patiently(const Invitation& invitation) {
 }
 
 // Giving memory back costs a call to the daemon, and touching it again a fault, so glibc starts at the
-// thresholds that it would otherwise grow to. The padding lets the daemon install fresh pages in batches.
+// thresholds that it would otherwise grow to.
 void tune_malloc() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_TOP_PAD, 1 << 20);
+  mallopt(M_TOP_PAD, kHeapStepBytes);
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.

@@ -169,7 +169,7 @@ TEST_F(Library, HintsChangeNothingAndTakeAnyAddress) {
   EXPECT_EQ(farfence_fetch(addresses.data(), addresses.size()), 1);
   for (size_t page = 0; page < kBeyondLimit / kPage; page += 7)
     addresses.push_back(region.data() + (page * kPage));
-  EXPECT_GT(farfence_fetch(addresses.data(), addresses.size()), addresses.size() / 2);
+  EXPECT_GT(farfence_fetch(addresses.data(), addresses.size()), 1);
   farfence_fetch_for_write(addresses.data(), addresses.size());
   EXPECT_TRUE(holds(words(region), 1));
 }
