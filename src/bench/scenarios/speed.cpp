@@ -62,7 +62,7 @@ class Lab {
     small.warm_up = 4;
     neighbours.insert(neighbours.end(), 23, graph_service(small));
     Setup setup = setup_;
-    setup.cluster.cache_bytes = 384 * kMiB;
+    setup.cluster.cache_bytes = 352 * kMiB;
 
     const Report before = alone(Way::unmodified).subject();
     const Trial trial = measure(setup, service(Way::unmodified), neighbours);

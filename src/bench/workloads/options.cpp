@@ -7,8 +7,8 @@ namespace farfence::bench {
 WorkloadOptions WorkloadOptions::defaults(Kind kind) {
   switch (kind) {
     case Kind::graph:
-      // A query misses 0.4 times, so at 70 us a miss this rate keeps the service about a quarter busy.
-      return {.kind = kind, .bytes = 256 * kMiB, .writes = 0.05, .rate = 6000, .warm_up = 12};
+      // A query misses 0.5 times, so at 70 us a miss this rate keeps the service about a quarter busy.
+      return {.kind = kind, .bytes = 128 * kMiB, .writes = 0.05, .rate = 5000, .warm_up = 32};
     case Kind::scan:
       return {.kind = kind, .bytes = kGiB, .warm_up = 0.125};
     case Kind::random:
