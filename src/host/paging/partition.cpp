@@ -180,8 +180,12 @@ PartitionReport Partition::report() {
     ++report.committed_extents;
     if (map.safe(extent)) continue;
     ++report.single_copy_extents;
-    for (const Copy& copy : map.copies(extent)) {
-      if (copy.granted && map.view()[copy.donor()].up()) ++report.sole_copies[copy.donor()];
+    const Copies copies = map.copies(extent);
+    for (const Copy& copy : copies) {
+      const auto stands_in = [&](const Copy& other) {
+        return other.donor() != copy.donor() && other.complete && map.view()[other.donor()].up();
+      };
+      if (copy.granted && std::ranges::none_of(copies, stands_in)) ++report.sole_copies[copy.donor()];
     }
   }
   return report;
