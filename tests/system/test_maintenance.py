@@ -89,6 +89,6 @@ def test_forgetting_a_dead_host_frees_its_copies_alone(make_cluster):
     cluster.kill("host0")
     assert "--force" in cluster.cli("forget", "host0", check=False).stderr
     cluster.cli("forget", "host0", "--force")
-    status = cluster.status()
-    assert status["health"] == "ok" and status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
+    status = cluster.wait_for(lambda status: status["health"] == "ok")  # Forgetting makes the other hosts audit.
+    assert status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
     survivor.check()

@@ -39,19 +39,22 @@ def test_up_starts_a_process_for_each_node_as_told(make_cluster):
 
 
 def test_down_ends_its_own_cluster_alone_and_leaves_no_pages(make_cluster):
-    ended, other = make_cluster(), make_cluster()
+    ended, other = make_cluster(donors=2), make_cluster()
     pids = nodes(ended.status(), "pid").values()
     runtime = (ended.dir / "run").resolve()
     ended.pause("donor0")
     ended.cli("down")
-    assert [process_state(pid) for pid in pids] == [None] * 4
+    assert [process_state(pid) for pid in pids] == [None] * 3
     assert not runtime.exists() and not (ended.dir / "cluster.key").exists()
     assert other.status()["health"] == "ok"
 
     ended.cli("down")
     assert "is down" in ended.cli("status", check=False).stderr
+    ended.up()
+    assert len(ended.status()["donors"]) == 2
+    ended.cli("down")
     ended.up(cache="16M")
-    assert ended.node("host0")["cache_bytes"] == 16 * MiB
+    assert ended.node("host0")["cache_bytes"] == 16 * MiB and len(ended.status()["donors"]) == 3
 
 
 def test_up_again_starts_only_what_is_not_running(cluster):

@@ -115,11 +115,14 @@ Options layout_options() {
 }
 
 Result<std::vector<std::string>> grow(LocalCluster& cluster, const Settings& given) {
+  const auto is_given = [&](const Option& option) { return given.has(option.name); };
+  // After `down`, options describe a new cluster. Only a bare `up` repeats the last one.
+  if (cluster.nodes.empty() && std::ranges::any_of(layout_options(), is_given)) cluster.settings.clear();
   Settings up = given;
   std::vector<std::string> changed;
   for (const Option& option : layout_options()) {
     const std::string name(option.name);
-    if (given.has(name)) {
+    if (is_given(option)) {
       if (given.texts(name) != cluster.settings[name]) changed.push_back("--" + name);
       continue;
     }
