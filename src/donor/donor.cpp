@@ -207,7 +207,7 @@ Status Donor::serve_write(Exchange& exchange) {
 Status Donor::serve_sync(Exchange& exchange) {
   const auto* sync = exchange.rest.take<wire::Sync>();
   if (sync == nullptr || !exchange.at_end()) return Status::malformed;
-  exchange.wants_tick = syncer_.on_request(exchange.request, exchange.header.id, *sync, exchange.responder);
+  exchange.wants_tick = syncer_.on_request(exchange.request, exchange.header, *sync, exchange.responder);
   return Status::ok;
 }
 

@@ -220,6 +220,18 @@ TEST_F(DonorTest, AWriteDuringASyncWins) {
   EXPECT_EQ(read(0, 5, 1).version, 50);
 }
 
+TEST_F(DonorTest, APullFromBeforeARebootStaysOutOfANewCopyOfTheSameName) {
+  fill(0, 5, 0, 0);
+  fill(1, 1, 0, 1);
+  ask(0, Kind::sync, 0, sync_from(5, {1}, 1));
+  run_for(delay);
+  incarnation = 2;
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2});
+  fill(0, 5, 0, 0);
+  await_result();
+  EXPECT_EQ(read(0, 5, 0).status, Status::no_such_page);
+}
+
 TEST_F(DonorTest, ARepeatedSyncGetsTheSameResultAndANewOneReplacesIt) {
   fill(0, 5, 0, 0);
   ask(0, Kind::sync, 0, sync_from(5, {1}, 1));

@@ -64,16 +64,21 @@ Syncer::Outcome Syncer::working(uint64_t id) const {
            .stamp = store_.generation()}};
 }
 
-bool Syncer::on_request(const net::Request& request, uint64_t id, const wire::Sync& sync,
+bool Syncer::on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
                         Responder& responder) {
+  const uint64_t id = header.id;
   const CopyKey key{request.caller, sync.copy};
   std::unique_lock lock(mutex_);
-  if (const auto job = jobs_.find(key); job != jobs_.end() && job->second->id == id) {
+  if (const auto job = jobs_.find(key);
+      job != jobs_.end() && job->second->id == id && job->second->incarnation == header.stamp) {
     job->second->path = request.path;
     working(id).send(request.path, responder);
     return false;
   }
-  if (const auto known = outcomes_.find(key); known != outcomes_.end() && known->second.header.id == id) {
+  // An outcome from an earlier generation proves nothing to the host, so that sync is done again.
+  if (const auto known = outcomes_.find(key); known != outcomes_.end() && known->second.header.id == id &&
+                                              known->second.incarnation == header.stamp &&
+                                              known->second.header.stamp == store_.generation()) {
     known->second.send(request.path, responder);
     return false;
   }
@@ -92,7 +97,8 @@ bool Syncer::on_request(const net::Request& request, uint64_t id, const wire::Sy
   drop_job(key);
   if (jobs_.size() >= kMaxJobs * (sync.urgent != 0 ? 2 : 1)) return false;
   // Not make_shared: the queue's weak pointer would keep a dropped job's memory.
-  const std::shared_ptr<Job> job(new Job{.key = key, .id = id, .path = request.path, .sync = sync});
+  const std::shared_ptr<Job> job(
+      new Job{.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
   jobs_[key] = job;
   queued_[sync.urgent != 0 ? 0 : 1].push_back(job);
   return true;
@@ -154,7 +160,8 @@ void Syncer::settle(const Pull& pull) {
 void Syncer::advance_jobs(Responder& responder) {
   const auto finish_if_over = [&](const std::shared_ptr<Job>& job) {
     if (job->in_flight > 0 || !job->unasked.empty() || choose_source(*job)) return false;
-    const Outcome outcome = outcome_of(job->key, job->id, job->sync, job->denied_by_all);
+    Outcome outcome = outcome_of(job->key, job->id, job->sync, job->denied_by_all);
+    outcome.incarnation = job->incarnation;
     outcome.send(job->path, responder);
     remember(job->key, outcome);
     jobs_.erase(job->key);
@@ -249,7 +256,7 @@ void Syncer::take_pages(Pull& pull, wire::Reader rest) {
     if (items[i].version < job.sync.wanted[offset]) return;
     writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});
   }
-  if (job.dropped || writes.size() != pages.size()) return;
+  if (job.dropped || writes.size() != pages.size() || !store_.joined(job.key.owner, job.incarnation)) return;
   store_.write(job.key.owner, writes, pages);
   pages_pulled_ += std::ranges::count(writes, Status::ok, &PageItem::status);
   if (std::ranges::count(writes, Status::no_such_copy, &PageItem::status) > 0) job.unasked.clear();

@@ -18,7 +18,8 @@ class Syncer {
   Syncer(Store& store, CreditPool& inbound) : store_(store), inbound_(inbound) {}
 
   // Always answers. True if there is new work for `tick`.
-  bool on_request(const net::Request& request, uint64_t id, const wire::Sync& sync, Responder& responder);
+  bool on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
+                  Responder& responder);
   // `rest` follows the header of a reply to a read.
   void on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now);
   // Returns when to call it again, short of a request or a reply.
@@ -31,6 +32,7 @@ class Syncer {
   struct Job {
     CopyKey key;
     uint64_t id = 0;
+    uint64_t incarnation = 0;  // A host that reboots may use the names of copies and syncs again.
     net::ReturnPath path;
     wire::Sync sync;
     bool dropped = false;  // Replaced by a newer sync of the same copy.
@@ -51,6 +53,7 @@ class Syncer {
   struct Outcome {
     wire::Header header;
     wire::SyncResult result;
+    uint64_t incarnation = 0;
 
     void send(const net::ReturnPath& path, Responder& responder) const;
   };
