@@ -30,6 +30,7 @@ Instant Faults::serve(std::span<const Fault> faults, Instant now) {
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
+  if (!strays_.empty()) refuse_strays();
   serve_hints(now);
   return waiting_.empty() ? kNever : now + kRetryWaiting;
 }
@@ -111,7 +112,11 @@ bool Faults::serve_mapped(const Fault& fault) {
 bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
   const wire::Version version = context_.table.version(page);
-  if (!context_.committed(page) || version == kLostVersion) {
+  if (!context_.committed(page)) {
+    strays_.push_back(page);
+    return true;
+  }
+  if (version == kLostVersion) {
     refuse(page);
     return true;
   }
@@ -142,6 +147,23 @@ bool Faults::serve_from_outbox(const Fault& fault) {
     context_.admit(page, true, Arrival::demanded);
   }
   return true;
+}
+
+// A report may be older than its extent's release, and poison would outlast the next commitment. So the
+// thread is first woken, and only one that comes back is refused.
+void Faults::refuse_strays() {
+  if (std::exchange(strays_woken_at_, context_.map.revision()) != context_.map.revision())
+    strays_woken_.clear();
+  std::ranges::sort(strays_);
+  strays_.erase(std::ranges::unique(strays_).begin(), strays_.end());
+  for (const Page page : std::exchange(strays_, {})) {
+    if (strays_woken_.erase(page) != 0) {
+      refuse(page);
+    } else {
+      strays_woken_.insert(page);
+      context_.space.wake({page, 1});
+    }
+  }
 }
 
 void Faults::refuse(Page page) {

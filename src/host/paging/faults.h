@@ -37,6 +37,7 @@ class Faults {
 
   void serve_hints(Instant now);
   [[nodiscard]] bool writes_must_wait() const;
+  void refuse_strays();
   void refuse(Page page);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
   void start_read_ahead();
@@ -46,6 +47,9 @@ class Faults {
   Outbox& outbox_;
   Eviction& eviction_;
   std::vector<Fault> waiting_;
+  std::vector<Page> strays_;  // Faults outside the committed extents.
+  absl::btree_set<Page> strays_woken_;
+  uint64_t strays_woken_at_ = 0;  // A revision of the map.
   ReadAhead ahead_;
   uint32_t hints_read_ = 0;
   bool starved_ = false;
