@@ -1,0 +1,13 @@
+add_library(farfence_sim STATIC
+  engine/network.cpp engine/schedule.cpp
+  model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
+  nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp
+  mischief.cpp promises.cpp scenario.cpp world.cpp)
+target_include_directories(farfence_sim PUBLIC ..)
+target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
+
+add_executable(simulator main.cpp)
+target_link_libraries(simulator PRIVATE farfence_sim absl::strings)
+set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_test(NAME simulator COMMAND simulator 1 500)
+set_tests_properties(simulator PROPERTIES LABELS unit)

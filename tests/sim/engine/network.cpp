@@ -1,0 +1,54 @@
+#include "sim/engine/network.h"
+
+#include "sim/engine/violation.h"
+
+namespace farfence::sim {
+
+void Network::carry(Address from, Address to, bool is_reply, Bytes head, Bytes payload,
+                    const std::function<void(Message&)>& deliver) {
+  require(head.size() + payload.size() <= kMaxMessageBytes, "protocol: a message is too long");
+  if (cuts_.contains({from, to}) || dice_.chance(conditions.loss)) return;
+  Message message;
+  message.reserve(head.size() + payload.size());
+  message.insert(message.end(), head.begin(), head.end());
+  message.insert(message.end(), payload.begin(), payload.end());
+  if (tap) tap(from, to, is_reply, message);
+
+  const auto post = [&](Message posted, bool straggles) {
+    const Duration delay = draw_duration(dice_, conditions.latency,
+                                         straggles ? Conditions::kLongestDelay : 2 * conditions.latency);
+    schedule_.after(delay, [deliver, posted = std::move(posted)]() mutable { deliver(posted); });
+  };
+  if (dice_.chance(conditions.repeats)) post(message, true);
+  post(std::move(message), dice_.chance(conditions.stragglers));
+}
+
+void Network::reply(NodeId from, const net::ReturnPath& path, Bytes head, Bytes payload) {
+  carry(address_of(from), path.to, true, head, payload, [this, from, id = path.session](Message& message) {
+    const auto port = ports_.find(id);
+    if (port == ports_.end()) return;
+    port->second->replies_.push_back({address_of(from), std::move(message)});
+    port->second->reader_.wake();
+  });
+}
+
+Port::Port(Network& network, NodeId node, Actor& reader, Task on_sent)
+    : network_(network),
+      node_(node),
+      id_(++network.last_port_),
+      reader_(reader),
+      on_sent_(std::move(on_sent)) {
+  network_.ports_[id_] = this;
+}
+
+void Port::send(Address to, Traffic traffic, Bytes head, Bytes payload) {
+  if (const auto listener = network_.listeners_.find(to); listener != network_.listeners_.end()) {
+    network_.carry(address_of(node_), to, false, head, payload,
+                   [&receive = listener->second, node = node_, id = id_, traffic](const Message& message) {
+                     receive({caller_id_of(node), {.session = id, .to = address_of(node)}, message}, traffic);
+                   });
+  }
+  if (on_sent_) on_sent_();
+}
+
+}  // namespace farfence::sim

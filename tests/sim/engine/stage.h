@@ -1,0 +1,43 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <string_view>
+
+#include "sim/engine/network.h"
+#include "sim/engine/violation.h"
+
+namespace farfence::sim {
+
+// How often each situation came up, to show that the runs reach it.
+using Tally = std::map<std::string_view, uint64_t>;
+
+// What every part of one run shares. All chance comes from its dice.
+struct Stage {
+  Stage(uint64_t seed, Tally& counts) : dice(seed), tally(counts) {}
+
+  [[nodiscard]] Instant now() const { return schedule.now(); }
+  Duration draw(Duration least, Duration most) { return draw_duration(dice, least, most); }
+  uint32_t between(uint32_t least, uint32_t most) { return least + dice.below(most - least + 1); }
+
+  template <typename... Args>
+  void trace(fmt::format_string<Args...> format, Args&&... args) const {
+    if (!spdlog::should_log(spdlog::level::debug)) return;
+    spdlog::debug("{:.6f} {}", to_seconds(now() - Schedule::kStart),
+                  fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  // `situation` is a literal.
+  void note(std::string_view who, std::string_view situation) {
+    ++tally[situation];
+    trace("{}: {}", who, situation);
+  }
+
+  Dice dice;
+  Tally& tally;
+  Schedule schedule;
+  Network network{schedule, dice};
+};
+
+}  // namespace farfence::sim

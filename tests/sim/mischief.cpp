@@ -1,0 +1,192 @@
+#include "sim/mischief.h"
+
+#include <fmt/ranges.h>
+
+namespace farfence::sim {
+namespace {
+
+template <typename Node>
+Node& pick(Stage& stage, std::list<Node>& nodes) {
+  return *std::next(nodes.begin(), stage.dice.below(nodes.size()));
+}
+
+}  // namespace
+
+Mischief::Mischief(World& world)
+    : world_(world),
+      stage_(world.stage),
+      reckless_(stage_.dice.chance(0.15)),
+      longest_(stage_.dice.chance(0.5) ? 400ms : 6s) {}
+
+void Mischief::later(Duration delay, Task task) {
+  ++under_way_;
+  stage_.schedule.between_steps(delay, [this, task = std::move(task)] {
+    --under_way_;
+    task();
+  });
+}
+
+// Programs are busy when a fault ends, as when it begins.
+void Mischief::for_a_while(Task undo) {
+  later(stage_.draw(stage_.dice.chance(0.3) ? 100us : 50ms, longest_), [this, undo = std::move(undo)] {
+    undo();
+    world_.stir(10);
+  });
+}
+
+void Mischief::strike() {
+  DonorNode& donor = pick(stage_, world_.donors);
+  HostNode& host = pick(stage_, world_.hosts);
+  const uint64_t choice = stage_.dice.below(100);
+  if (choice < 12) {
+    stage_.note(donor.name(), "a donor restarts with its pages");
+    restart_donor(donor);
+  } else if (choice < 15) {
+    stage_.note("all", "every donor restarts at once");
+    for (DonorNode& each : world_.donors) restart_donor(each);
+  } else if (choice < 25) {
+    stage_.note(donor.name(), "a donor pauses");
+    const Duration pause = stage_.draw(1ms, longest_);
+    donor.pause_for(pause);
+    later(pause, [] {});
+  } else if (choice < (reckless_ ? 65 : 45)) {
+    damage(donor);
+  } else if (choice < 49) {
+    drain(donor);
+  } else if (choice < 59) {
+    cut(donor.plan().id);
+  } else if (choice < 68) {
+    cut(host.state().id);
+  } else if (choice < 80) {
+    kill_daemon(host);
+  } else if (choice < 83) {
+    stage_.note(host.state().name, "a daemon pauses");
+    const Duration pause = stage_.draw(1ms, longest_);
+    host.state().paused_until = std::max(host.state().paused_until, stage_.now() + pause);
+    later(pause, [] {});
+  } else if (choice < 84) {
+    stage_.note(host.state().name, "a host reboots");
+    host.reboot();
+    host.launch();
+  } else if (choice < 88) {
+    if (host.daemon() != nullptr && !host.daemon()->is_doomed()) host.launch();
+  } else {
+    spoil_network();
+  }
+}
+
+void Mischief::restart_donor(DonorNode& donor) {
+  donor.kill();
+  for_a_while([this, &donor] {
+    stage_.trace("{} starts", donor.name());
+    if (&donor != dead_) donor.start();
+  });
+}
+
+bool Mischief::can_do_without(const DonorNode& lost) const {
+  std::set<uint32_t> domains;
+  for (const DonorNode& donor : world_.donors) {
+    if (&donor != &lost) domains.insert(donor.plan().domain);
+  }
+  return dead_ == nullptr && domains.size() >= 2;
+}
+
+void Mischief::damage(DonorNode& donor) {
+  review_damage();
+  Promises::DonorSet& damaged = world_.promises.damaged;
+  if (&donor == dead_ || (!reckless_ && damaged.any() && !damaged[donor.plan().id])) return;
+  const uint64_t choice = stage_.dice.below(5);
+  if (choice == 0 && !donor.has_snapshot()) {
+    donor.take_snapshot();
+    return later(stage_.draw(1ms, longest_), [this, &donor] { damage(donor); });
+  }
+
+  damaged.set(donor.plan().id);
+  if (damaged.count() > 1) stage_.note(donor.name(), "two donors are damaged at once");
+  damage_hidden_until_ = std::max(damage_hidden_until_, stage_.now() + Conditions::kLongestDelay);
+  if (donor.has_snapshot()) {
+    stage_.note(donor.name(), "a donor restarts with old pages");
+    restart_donor(donor);
+    donor.roll_back();
+  } else if (choice == 1 && donor.store() != nullptr) {
+    stage_.note(donor.name(), "pages rot in a running donor");
+    donor.corrupt_pages();
+    later(stage_.draw(1ms, Conditions::kLongestDelay - 10ms), [&donor] {
+      for (uint32_t left = kLargestCapacity; left > 0 && donor.store() != nullptr; --left)
+        donor.store()->scrub_next();
+    });
+  } else if (choice == 2) {
+    stage_.note(donor.name(), "a donor restarts with a corrupted store");
+    restart_donor(donor);
+    donor.corrupt_anything();
+  } else {
+    if (choice == 3 && can_do_without(donor)) dead_ = &donor;
+    stage_.note(donor.name(), dead_ == &donor ? "a donor dies for good" : "a donor restarts empty");
+    restart_donor(donor);
+    donor.wipe();
+  }
+  world_.promises.check_everything();
+}
+
+void Mischief::review_damage() {
+  Promises& promises = world_.promises;
+  if (promises.damaged.none() || stage_.now() < damage_hidden_until_ || !promises.hosts_claim_recovery())
+    return;
+  stage_.note("all", "hosts report two copies again");
+  promises.damaged.reset();
+  promises.check_everything();
+}
+
+void Mischief::replace_dead_donor() { std::exchange(dead_, nullptr)->start(); }
+
+void Mischief::drain(DonorNode& donor) {
+  if (donor.store() == nullptr) return;
+  stage_.note(donor.name(), "a donor drains");
+  donor.store()->set_draining(true);
+  for_a_while([&donor] {
+    if (donor.store() != nullptr) donor.store()->set_draining(false);
+  });
+}
+
+void Mischief::kill_daemon(HostNode& host) {
+  if (host.daemon() == nullptr) return;
+  stage_.note(host.state().name, "a daemon is killed");
+  host.daemon()->doom(stage_.dice.below(40));
+  later(stage_.draw(100us, 3ms), [this, &host] {
+    host.kill_daemon();
+    for_a_while([this, &host] {
+      stage_.trace("{} starts", host.state().name);
+      host.reap();
+      host.start_daemon();
+    });
+  });
+}
+
+// From everyone or from some, in one direction or both.
+void Mischief::cut(NodeId node) {
+  const uint64_t directions = stage_.between(1, 3);
+  const double share = stage_.dice.chance(0.5) ? 1 : 0.4;
+  std::vector<std::pair<NodeId, NodeId>> links;
+  for (NodeId other = 0; other < world_.donors.size() + world_.hosts.size(); ++other) {
+    if (!stage_.dice.chance(share)) continue;
+    if ((directions & 1) != 0) links.emplace_back(node, other);
+    if ((directions & 2) != 0) links.emplace_back(other, node);
+  }
+  stage_.note(fmt::format("{}", links), directions == 3 ? "links are cut" : "links are cut one way");
+  for (const auto& [from, to] : links) stage_.network.cut(from, to);
+  for_a_while([this, links] {
+    stage_.trace("{} are mended", links);
+    for (const auto& [from, to] : links) stage_.network.mend(from, to);
+  });
+}
+
+void Mischief::spoil_network() {
+  stage_.note("all", "messages are lost, repeated and delayed");
+  Conditions& conditions = stage_.network.conditions;
+  for (double* share : {&conditions.loss, &conditions.repeats, &conditions.stragglers}) {
+    *share = 0.4 * stage_.dice.fraction() * stage_.dice.fraction();
+  }
+  for_a_while([&conditions] { conditions = {.latency = conditions.latency}; });
+}
+
+}  // namespace farfence::sim

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace farfence::sim {
+
+// Injects faults. Each ends by itself, except that one donor may die for good. Call it only between steps.
+//
+// In most runs it destroys data on one donor at a time, and on the next as soon as the hosts report two
+// copies again. In the rest it does not wait.
+class Mischief {
+ public:
+  explicit Mischief(World& world);
+
+  void strike();
+  // Ends the damage once the hosts say that they have made it good, and checks that they are right.
+  void review_damage();
+  [[nodiscard]] bool is_over() const { return under_way_ == 0; }
+  // Null if there is none.
+  [[nodiscard]] DonorNode* dead_donor() const { return dead_; }
+  void replace_dead_donor();
+
+ private:
+  void for_a_while(Task undo);
+  void later(Duration delay, Task task);
+
+  void restart_donor(DonorNode& donor);
+  void damage(DonorNode& donor);
+  void drain(DonorNode& donor);
+  void kill_daemon(HostNode& host);
+  void cut(NodeId node);
+  void spoil_network();
+  [[nodiscard]] bool can_do_without(const DonorNode& lost) const;
+
+  World& world_;
+  Stage& stage_;
+  const bool reckless_;
+  const Duration longest_;
+  int under_way_ = 0;
+  DonorNode* dead_ = nullptr;
+  Instant damage_hidden_until_{};
+};
+
+}  // namespace farfence::sim

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+
+#include "sim/model/process.h"
+
+namespace farfence::sim {
+
+// The pages that programs use: two stretches, each across the boundary of two extents.
+inline constexpr uint32_t kUsedPerExtent = 72;
+
+constexpr PageRange used_pages(Extent extent) {
+  return {first_page_of(extent) + (extent % 2 == 0 ? kExtentPages - kUsedPerExtent : 0), kUsedPerExtent};
+}
+
+// A few threads that read, write, scan and hint at random, and check every word that they read. Now and then
+// one of them commits, discards, releases, protects, pins, forks or exits.
+class Program {
+ public:
+  explicit Program(Process& process);
+
+  // Each thread does about this many more things.
+  void give_work(uint32_t operations);
+  // Reads every committed page once. Only while idle.
+  void read_everything();
+  // Only while idle. `done` is given the daemon's answer.
+  void commit(Extent first, Extent end, std::function<void(channel::Refusal)> done = {});
+  [[nodiscard]] bool idle() const;
+  [[nodiscard]] bool is_flushing() const { return call_ && call_->kind == channel::Call::flush; }
+  [[nodiscard]] std::string what_it_waits_for() const;
+
+  // The mailbox has an answer, or the daemon has read the report of a fork.
+  void wake_caller() { caller_.wake(); }
+
+  bool may_fork = false;
+
+ private:
+  struct Access {
+    Page page = 0;
+    bool write = false;
+  };
+  struct Thread {
+    explicit Thread(Program& program);
+
+    Actor actor;
+    uint32_t operations = 0;
+    std::vector<Access> plan;  // Last first.
+    bool asleep = false;
+  };
+  struct Call {
+    channel::Call kind;
+    PageRange pages;
+    std::function<void(channel::Refusal)> done;
+  };
+
+  Instant step(Thread& thread);
+  void choose(Thread& thread);
+  [[nodiscard]] bool allowed(Access access) const;
+  bool perform(Access access, Thread& thread);
+  Page random_page();
+  void hint(Page page, bool write);
+  void pin(Page page);
+
+  void choose_call();
+  void ask(channel::Call kind, PageRange pages, std::function<void(channel::Refusal)> done = {});
+  Instant take_answer();
+  void discard(PageRange pages, channel::Call kind);
+  void toggle_protection(PageRange pages);
+  void fork();
+  void set_writable(PageRange pages, bool writable);
+
+  Process& process_;
+  Stage& stage_;
+  std::list<Thread> threads_;
+  Actor caller_;
+  std::optional<Call> call_;
+  bool forking_ = false;
+  uint32_t forks_ = 0;
+  double write_share_;
+  std::vector<Page> pinned_;
+};
+
+}  // namespace farfence::sim

@@ -1,0 +1,119 @@
+// What a program asks of its daemon through the mailbox.
+#include "sim/model/program.h"
+#include "sim/promises.h"
+
+namespace farfence::sim {
+
+using channel::Refusal;
+using Kind = channel::Call;
+
+void Program::choose_call() {
+  const Extent extent = stage_.dice.below(kExtents);
+  if (!process_.committed[extent]) return commit(extent, stage_.between(extent + 1, kExtents));
+  const PageRange used = used_pages(extent);
+  const uint32_t skipped = stage_.dice.below(used.count);
+  const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
+  const uint64_t choice = stage_.dice.below(100);
+  if (choice < 35) {
+    discard(some, Kind::discard);
+  } else if (choice < 45) {
+    discard({first_page_of(extent), kExtentPages}, Kind::release);
+  } else if (choice < 65) {
+    toggle_protection(some);
+  } else if (choice < 90 && may_fork) {
+    fork();
+  } else if (choice >= 96 && process_.has_relatives) {
+    stage_.note(process_.name, "exits");
+    process_.has_exited = true;
+  }
+}
+
+void Program::ask(Kind kind, PageRange pages, std::function<void(Refusal)> done) {
+  stage_.trace("{}: call {} on {}+{}", process_.name, static_cast<int>(kind), pages.first, pages.count);
+  call_ = {kind, pages, std::move(done)};
+  channel::Mailbox& mailbox = process_.channel().mailbox;
+  mailbox.call = kind;
+  mailbox.pages = pages;
+  ++mailbox.asked;
+  process_.bells.on_doorbell();
+}
+
+Instant Program::take_answer() {
+  const channel::Mailbox& mailbox = process_.channel().mailbox;
+  if (call_ && mailbox.answered == mailbox.asked) {
+    stage_.trace("{}: answer {}", process_.name, static_cast<int>(mailbox.refusal));
+    const auto done = std::move(call_->done);
+    call_.reset();
+    if (done) done(mailbox.refusal);
+    give_work(0);
+  } else if (forking_ && !call_ && !process_.unreported_child) {
+    forking_ = process_.memory.forking = false;
+    ask(Kind::fork_end, {});
+  }
+  return kNever;
+}
+
+void Program::commit(Extent first, Extent end, std::function<void(Refusal)> done) {
+  const PageRange pages{first_page_of(first), (end - first) * kExtentPages};
+  ask(Kind::commit, pages, [this, first, end, done = std::move(done)](Refusal refusal) {
+    stage_.note(process_.name, refusal == Refusal::none ? "commits" : "is refused a commitment");
+    if (done) done(refusal);
+    for (Extent extent = first; extent < end && refusal == Refusal::none; ++extent) {
+      if (!process_.committed[extent]) set_writable(used_pages(extent), true);
+      process_.committed[extent] = true;
+      process_.promises.check_extent(process_, extent);
+    }
+    for (Thread& thread : threads_) {
+      if (process_.committed.none()) thread.operations = 0;
+    }
+  });
+}
+
+void Program::discard(PageRange pages, Kind kind) {
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    process_.latest[page] = 0;
+    process_.beyond_saving[page] = false;
+  }
+  if (kind == Kind::release) {
+    process_.committed[extent_of(pages.first)] = false;
+    set_writable(pages, false);
+  }
+  ask(kind, pages);
+}
+
+void Program::toggle_protection(PageRange pages) {
+  const bool was_writable = process_.channel().writable.test(pages.first);
+  set_writable(pages, !was_writable);
+  if (!was_writable) return;
+  ask(Kind::flush, pages, [this, pages](Refusal) {
+    for (Page page = pages.first; page < pages.end(); ++page) process_.memory[page].read_only = true;
+  });
+}
+
+void Program::set_writable(PageRange pages, bool writable) {
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    process_.channel().writable.set(page, writable);
+    if (writable) process_.memory[page].read_only = false;
+  }
+}
+
+void Program::fork() {
+  ask(Kind::fork_begin, {}, [this](Refusal refusal) {
+    if (refusal != Refusal::none) return stage_.note(process_.name, "is refused a fork");
+    auto child = std::make_unique<Process>(stage_, process_.promises, process_.host,
+                                           fmt::format("{}.{}", process_.name, ++forks_), process_.run);
+    child->memory.inherit(process_.memory);
+    child->committed = process_.committed;
+    child->latest = process_.latest;
+    child->beyond_saving = process_.beyond_saving;
+    for (Page word = 0; word < kPages / 64; ++word) {
+      child->channel().writable.words[word] = process_.channel().writable.words[word].load();
+    }
+    process_.has_relatives = child->has_relatives = true;
+    process_.unreported_child = std::move(child);
+    forking_ = process_.memory.forking = true;
+    process_.bells.on_fault();
+  });
+}
+
+}  // namespace farfence::sim

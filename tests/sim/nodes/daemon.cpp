@@ -1,0 +1,113 @@
+#include "sim/nodes/daemon.h"
+
+#include "sim/model/program.h"
+
+namespace farfence::sim {
+namespace {
+
+constexpr uint64_t kCacheBytes = 2 << 20;
+
+// Unwinds the threads of a daemon that is dead, so that they do nothing more.
+struct Killed : std::exception {};
+
+}  // namespace
+
+Daemon::Daemon(Stage& shared, HostState& state)
+    : stage(shared),
+      host(state),
+      fleet(*host.record_file.as<host::HostRecord>(), {.host_name = Name::from(host.name),
+
+                                                       .incarnation = host.incarnation,
+                                                       .seeds = {address_of(0), address_of(1)},
+                                                       .random_seed = stage.dice.next(),
+                                                       .wake = [this] { fleet_thread_.wake(); }}),
+      cache_(host::Cache::create({.bytes = kCacheBytes}).value()),
+      fleet_thread_(stage.schedule, stage.dice, [this] { return run_step([this] { return keep_fleet(); }); }),
+      fleet_port_(stage.network, host.id, fleet_thread_, [this] { checkpoint(false); }),
+      cache_thread_(stage.schedule, stage.dice,
+                    [this] { return run_step([this] { return cache_->tick(stage.now()); }); }) {
+  for (const auto& process : host.processes) {
+    require(open_run(process->run) != nullptr, "reservation: {} loses it at a restart", process->name);
+  }
+  for (const auto& process : host.processes) resume(*process, *open_run(process->run), true);
+  fleet_thread_.wake();
+  cache_thread_.wake();
+}
+
+Daemon::~Daemon() = default;
+
+Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
+  if (const auto open = std::ranges::find(runs_, spec, &Run::spec); open != runs_.end()) return &*open;
+  auto opened = cache_->open_run(*spec, stage.now());
+  if (!opened) return nullptr;
+  Run& run = runs_.emplace_back();
+  run.spec = spec;
+  run.cache = std::move(*opened);
+  run.terms.latency_class = spec->reserve_bytes != 0;
+  cache_thread_.wake();
+  return &run;
+}
+
+bool Daemon::attach(Process& process) {
+  Run* run = open_run(process.run);
+  if (run == nullptr) return false;
+  process.record_file = Mapping::zeroed(sizeof(host::PartitionRecord));
+  auto* record = process.record_file.as<host::PartitionRecord>();
+  record->key = std::bit_cast<Key>(std::array<uint64_t, 4>{stage.dice.next()});
+  record->ticket = stage.dice.next() | 1;
+  resume(process, *run, false);
+  return true;
+}
+
+void Daemon::resume(Process& process, Run& run, bool taking_over) {
+  auto replicas = std::make_unique<host::Replicas>(std::move(process.record_file), Fd(), fleet);
+  services_.emplace_back(*this, process, run, std::move(replicas), process.memory.resident(), taking_over);
+}
+
+void Daemon::adopt(std::unique_ptr<Process> child, host::Inheritance inheritance) {
+  Process& process = *host.processes.emplace_back(std::move(child));
+  services_.emplace_back(*this, process, *open_run(process.run), std::move(inheritance.record.replicas),
+                         inheritance.resident, false);
+  process.program->give_work(30);
+}
+
+void Daemon::on_exit(Process& process) {
+  const auto service = std::ranges::find_if(services_, [&](auto& one) { return &one.process() == &process; });
+  service->release_copies();
+  services_.erase(service);
+  runs_.remove_if([&](const Run& run) {
+    return std::ranges::none_of(services_, [&](const Service& other) { return &other.run() == &run; });
+  });
+}
+
+Instant Daemon::keep_fleet() {
+  for (const auto& [from, message] : fleet_port_.take_replies()) fleet.on_reply(from, message, stage.now());
+  const Instant due = fleet.tick(fleet_port_, stage.now());
+  if (std::exchange(announced_revision_, fleet.revision()) != fleet.revision()) {
+    for (Service& service : services_) service.wake_bulk_lane();
+  }
+  return due;
+}
+
+Instant Daemon::run_step(const std::function<Instant()>& step) {
+  if (calls_left_ == 0U) return kNever;
+  if (stage.now() < host.paused_until) return host.paused_until;
+  Instant due = kNever;
+  ++steps_under_way_;
+  try {
+    due = step();
+  } catch (const Killed&) {
+    stage.note(host.name, "a daemon dies in the middle of a step");
+  }
+  --steps_under_way_;
+  return due;
+}
+
+void Daemon::checkpoint(bool lock_held) {
+  if (steps_under_way_ == 0) return;
+  if (!lock_held && calls_left_ != 0U && stage.dice.chance(0.03))
+    stage.schedule.preempt_for(stage.draw(5us, 2ms));
+  if (calls_left_ && (*calls_left_ == 0 || --*calls_left_ == 0)) throw Killed();
+}
+
+}  // namespace farfence::sim

@@ -1,0 +1,125 @@
+// One life of a host daemon: the shipped fleet, cache and partitions, on simulated threads.
+#pragma once
+
+#include <list>
+
+#include "host/paging/partition.h"
+#include "sim/model/process.h"
+
+namespace farfence::sim {
+
+class Service;
+
+// What a host keeps when its daemon dies.
+struct HostState {
+  NodeId id = 0;
+  std::string name;
+  Mapping record_file;
+  uint64_t incarnation = 0;
+  Instant paused_until{};
+  std::list<std::unique_ptr<Process>> processes;
+};
+
+class Daemon {
+ public:
+  struct Run {
+    std::shared_ptr<channel::RunSpec> spec;
+    std::unique_ptr<host::CacheRun> cache;
+    host::RunTerms terms;
+  };
+
+  // Takes over the host's processes.
+  Daemon(Stage& stage, HostState& host);
+  ~Daemon();
+
+  // False if its reservation is refused.
+  bool attach(Process& process);
+  void adopt(std::unique_ptr<Process> child, host::Inheritance inheritance);
+  void on_exit(Process& process);
+
+  // It stops dead after this many more calls on the kernel or the network.
+  void doom(uint32_t calls) { calls_left_ = calls; }
+  [[nodiscard]] bool is_doomed() const { return calls_left_.has_value(); }
+
+  // Runs a step of one of its threads, unless it is paused or dead.
+  Instant run_step(const std::function<Instant()>& step);
+  // Where a thread calls out. Without a lock held, it may also be preempted there.
+  void checkpoint(bool lock_held);
+
+  Stage& stage;
+  HostState& host;
+  host::Fleet fleet;
+  host::LinkScheduler link{25'000'000'000};
+
+  [[nodiscard]] const std::list<Service>& services() const { return services_; }
+
+ private:
+  Run* open_run(const std::shared_ptr<channel::RunSpec>& spec);
+  void resume(Process& process, Run& run, bool taking_over);
+  Instant keep_fleet();
+
+  std::unique_ptr<host::Cache> cache_;
+  std::list<Run> runs_;
+  Actor fleet_thread_;
+  Port fleet_port_;
+  uint64_t announced_revision_ = 0;
+  Actor cache_thread_;
+  std::optional<uint32_t> calls_left_;
+  int steps_under_way_ = 0;
+  std::list<Service> services_;
+};
+
+// Serves one process: a demand lane and two bulk lanes around its partition.
+class Service final : private host::AddressSpace, private host::Surroundings {
+ public:
+  Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique_ptr<host::Replicas> replicas,
+          std::span<const host::ResidentRun> resident, bool taking_over);
+  ~Service() override;
+
+  void wake_bulk_lane() override { bulk_.actor.wake(); }
+  void release_copies();
+
+  [[nodiscard]] Process& process() const { return process_; }
+  [[nodiscard]] const Daemon::Run& run() const { return run_; }
+  [[nodiscard]] const host::FrameAccount& frames() const { return *membership_.frames; }
+  [[nodiscard]] host::PartitionReport report() const { return partition_->report(); }
+
+ private:
+  struct Thread {
+    Thread(Service& service, Traffic traffic);
+
+    Actor actor;
+    Port port;
+    host::Lane lane;
+  };
+
+  Instant step(Thread& thread);
+  Instant serve_faults();
+  void report_fork();
+
+  Installed install(PageRange pages, const std::byte* contents, bool writable) override;
+  bool unprotect(Page page) override;
+  bool poison(Page page) override;
+  void wake(PageRange pages) override;
+
+  void wake_demand_lane() override;
+  void ring_evictor() override;
+  void wake_caller() override;
+  void stop_process(std::string_view reason) override;
+  Result<host::ChildRecord> expect_child() override;
+  void stop_expecting_child(uint64_t /*ticket*/) override {}
+
+  Daemon& daemon_;
+  Process& process_;
+  Daemon::Run& run_;
+  Thread demand_{*this, Traffic::urgent};
+  Thread bulk_{*this, Traffic::bulk};
+  Thread helper_{*this, Traffic::bulk};
+  Instant serve_at_{};
+  bool serving_faults_ = false;  // Then the partition installs pages under its lock.
+  std::unique_ptr<host::Replicas> replicas_;
+  host::Membership membership_;
+  std::unique_ptr<host::Partition> partition_;
+};
+
+}  // namespace farfence::sim

@@ -1,0 +1,141 @@
+#include "sim/nodes/donor_node.h"
+
+namespace farfence::sim {
+namespace {
+
+namespace layout = donor::layout;
+
+// Runs follow each other, so they share media, and spare the kernel mapping the same pages afresh.
+donor::MemoryMedium& medium_of(NodeId node) {
+  static std::map<NodeId, donor::MemoryMedium> media;
+  return media.try_emplace(node, kLargestCapacity).first->second;
+}
+
+}  // namespace
+
+DonorNode::Running::Running(DonorNode& node)
+    : store(donor::Store::open(node.medium_, {.capacity_extents = node.plan_.capacity_extents,
+                                              .identity = node.stage_.dice.next(),
+                                              .first_generation = node.stage_.dice.next()})
+                .value()),
+      donor({.name = Name::from(node.name_),
+             .failure_domain = Name::from(std::to_string(node.plan_.domain)),
+             .address = address_of(node.plan_.id),
+             .seeds = {address_of(0), address_of(1)},
+             .link_bits_per_second = 25'000'000'000},
+            *store),
+      keeper(node.stage_.schedule, node.stage_.dice, [&node] { return node.keep(); }),
+      port(node.stage_.network, node.plan_.id, keeper) {
+  keeper.wake();
+}
+
+DonorNode::DonorNode(Stage& stage, const Plan& plan,
+                     std::function<void(const wire::Header&, wire::Reader)> after_request)
+    : stage_(stage),
+      plan_(plan),
+      name_(fmt::format("donor{}", plan.id)),
+      after_request_(std::move(after_request)),
+      medium_(medium_of(plan.id)) {
+  stage.network.listen(plan.id,
+                       [this](const net::Request& request, Traffic traffic) { receive(request, traffic); });
+  wipe();
+  start();
+}
+
+void DonorNode::start() {
+  if (!running_) running_ = std::make_unique<Running>(*this);
+}
+
+void DonorNode::receive(const net::Request& request, Traffic traffic) {
+  if (!running_) return;
+  if (stage_.now() < paused_until_) {
+    stage_.schedule.at(paused_until_, [this, request, traffic,
+                                       kept = Message(request.message.begin(), request.message.end())] {
+      receive({request.caller, request.path, kept}, traffic);
+    });
+    return;
+  }
+  if (running_->donor.handle(request, traffic, stage_.now(), *this)) running_->keeper.wake();
+  wire::Reader reader(request.message);
+  const wire::Header& header = *reader.take<wire::Header>();
+  after_request_(header, reader);
+}
+
+Instant DonorNode::keep() {
+  if (stage_.now() < paused_until_) return paused_until_;
+  for (const auto& [from, message] : running_->port.take_replies()) {
+    running_->donor.on_reply(from, message, stage_.now());
+  }
+  return running_->donor.tick(stage_.now(), running_->port, *this);
+}
+
+void DonorNode::reply(const net::ReturnPath& path, Bytes head, Bytes payload) {
+  stage_.network.reply(plan_.id, path, head, payload);
+}
+
+void DonorNode::wipe() {
+  medium_.release(medium_.bytes());
+  snapshot_.clear();
+}
+
+void DonorNode::corrupt_anything() {
+  const double share = stage_.dice.chance(0.5) ? 0.02 : 0.3;
+  for (std::byte* page : medium_.backed()) {
+    if (!stage_.dice.chance(share)) continue;
+    std::memset(page + stage_.dice.below(kPageBytes / 2), stage_.dice.chance(0.5) ? 0 : 0xa5,
+                stage_.dice.below(kPageBytes / 2));
+  }
+  if (stage_.dice.chance(0.1)) view_.front().header.identity ^= 1;
+  snapshot_.clear();
+}
+
+void DonorNode::corrupt_pages() {
+  for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
+    if (view_.copy(slot).check == 0 || body_of(view_.copy(slot)) == nullptr || stage_.dice.chance(0.5))
+      continue;
+    layout::Body& body = view_.body(view_.copy(slot).body());
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+      if (body.labels[offset].version == 0 || !stage_.dice.chance(0.1)) continue;
+      if (stage_.dice.chance(0.7)) {
+        body.pages[offset][stage_.dice.below(kPageBytes)] ^= std::byte{1};
+      } else {
+        body.labels[offset].version = stage_.dice.chance(0.5) ? 0 : stage_.dice.next();
+      }
+    }
+  }
+  snapshot_.clear();
+}
+
+void DonorNode::take_snapshot() {
+  snapshot_.resize(medium_.backed().size());
+  auto saved = snapshot_.begin();
+  for (std::byte* page : medium_.backed()) {
+    saved->first = page;
+    std::memcpy(saved++->second.data(), page, kPageBytes);
+  }
+}
+
+void DonorNode::roll_back() {
+  medium_.release(medium_.bytes());
+  for (const auto& [page, contents] : std::exchange(snapshot_, {})) {
+    FARFENCE_CHECK(medium_.back({page, kPageBytes}));
+    std::memcpy(page, contents.data(), kPageBytes);
+  }
+}
+
+const layout::CopyRecord* DonorNode::find_copy(NodeId host, wire::CopyId copy) const {
+  if (view_.front().header.check != layout::check_of(view_.front().header)) return nullptr;
+  for (const layout::CopyRecord& record : view_.groups().front().copies) {
+    if (record.copy == copy && record.owner == caller_id_of(host) &&
+        record.check == layout::check_of(record, record.body())) {
+      return &record;
+    }
+  }
+  return nullptr;
+}
+
+const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {
+  return copy.body() < view_.slots() ? &view_.body(copy.body()) : nullptr;
+}
+
+}  // namespace farfence::sim

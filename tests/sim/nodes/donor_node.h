@@ -1,0 +1,70 @@
+#pragma once
+
+#include "donor/donor.h"
+#include "donor/store/memory_medium.h"
+#include "sim/engine/stage.h"
+
+namespace farfence::sim {
+
+inline constexpr uint32_t kLargestCapacity = 48;
+
+// A donor machine: the shipped donor, and a store that outlasts it.
+class DonorNode final : private donor::Responder {
+ public:
+  struct Plan {
+    NodeId id = 0;
+    uint32_t domain = 0;
+    uint32_t capacity_extents = 0;
+  };
+
+  // `after_request` runs whenever the donor has served one.
+  DonorNode(Stage& stage, const Plan& plan,
+            std::function<void(const wire::Header&, wire::Reader)> after_request);
+
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+  [[nodiscard]] const std::string& name() const { return name_; }
+  // Null while the process is down.
+  [[nodiscard]] donor::Store* store() const { return running_ ? running_->store.get() : nullptr; }
+
+  void start();
+  void kill() { running_.reset(); }
+  void pause_for(Duration duration) { paused_until_ = std::max(paused_until_, stage_.now() + duration); }
+
+  // Damage. All but the last are for a donor that is down.
+  void wipe();
+  void corrupt_anything();
+  void roll_back();  // To the last snapshot.
+  void corrupt_pages();
+  void take_snapshot();
+  [[nodiscard]] bool has_snapshot() const { return !snapshot_.empty(); }
+
+  // These look at the store's bytes, so they disturb nothing and work while the process is down.
+  [[nodiscard]] const donor::layout::CopyRecord* find_copy(NodeId host, wire::CopyId copy) const;
+  [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
+
+ private:
+  struct Running {
+    explicit Running(DonorNode& node);
+
+    std::unique_ptr<donor::Store> store;
+    donor::Donor donor;
+    Actor keeper;
+    Port port;
+  };
+
+  void receive(const net::Request& request, Traffic traffic);
+  Instant keep();
+  void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override;
+
+  Stage& stage_;
+  const Plan plan_;
+  const std::string name_;
+  std::function<void(const wire::Header&, wire::Reader)> after_request_;
+  donor::MemoryMedium& medium_;
+  donor::layout::View view_{medium_};
+  std::vector<std::pair<std::byte*, std::array<std::byte, kPageBytes>>> snapshot_;
+  Instant paused_until_{};
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace farfence::sim

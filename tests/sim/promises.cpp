@@ -1,0 +1,236 @@
+#include "sim/promises.h"
+
+#include <cstring>
+
+#include "sim/model/program.h"
+
+namespace farfence::sim {
+namespace {
+
+constexpr Duration kRegainWithin = 100ms;
+
+// Whether only the donors can have the page's latest contents for good.
+bool rests_on_donors(const Process& process, Page page) {
+  return process.latest[page] != 0 && process.memory[page].state != Frame::State::writable &&
+         !process.in_outbox.contains(page) && !process.beyond_saving[page];
+}
+
+bool holds(const donor::layout::Body& body, const PageSealer& sealer, const Process& process, Page page) {
+  const donor::layout::PageLabel& label = body.labels[page % kExtentPages];
+  if (label.version == 0 || label.version != process.record->versions[page]) return false;
+  const wire::SealedPage sealed{body.pages[page % kExtentPages], label.seal, label.checksum};
+  std::array<std::byte, kPageBytes> plain;
+  return page_checksum(sealed, label.version) == label.checksum &&
+         sealer.open(page, label.version, sealed, plain.data()) &&
+         word_in(plain.data()) == process.latest[page];
+}
+
+}  // namespace
+
+const HostNode& Promises::host_of(const Process& process) const {
+  return *std::ranges::find_if(hosts_, [&](const HostNode& host) { return host.state().id == process.host; });
+}
+
+Promises::NamedCopies Promises::copies_of(const Process& process, Extent extent) const {
+  NamedCopies copies;
+  for (const host::CopyRef named : process.record->extents[extent].copies) {
+    if (named.id == 0) continue;
+    for (const DonorNode& donor : donors_) {
+      if (const auto* copy = donor.find_copy(process.host, named.id))
+        copies.push_back({&donor, donor.body_of(*copy)});
+    }
+  }
+  return copies;
+}
+
+bool Promises::in_two_domains(DonorSet donors) const {
+  DonorSet domains;
+  for (const DonorNode& donor : donors_) {
+    if (donors[donor.plan().id]) domains.set(donor.plan().domain);
+  }
+  return domains.count() >= 2;
+}
+
+// ---- Two copies before a frame is reused, and from then on.
+
+void Promises::check_stored(Process& process, PageRange pages, const NamedCopies& copies) {
+  const PageSealer sealer(process.record->key);
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (!rests_on_donors(process, page)) continue;
+    require(process.record->versions[page] != host::kLostVersion,
+            "two copies: page {} of {} is given up while a donor holds it", page, process.name);
+    DonorSet holders;
+    for (const auto [donor, body] : copies) {
+      holders[donor->plan().id] = body != nullptr && holds(*body, sealer, process, page);
+    }
+    if (damaged.count() > 1) {
+      process.beyond_saving[page] = holders.none();
+    } else if (!in_two_domains(holders | damaged)) {
+      throw Violation(fmt::format("two copies: page {} of {} is held by donors {}; damaged are {}", page,
+                                  process.name, holders.to_string(), damaged.to_string()));
+    }
+  }
+}
+
+void Promises::check_page(Process& process, Page page) {
+  if (!covers(process) || !rests_on_donors(process, page)) return;
+  check_stored(process, {page, 1}, copies_of(process, extent_of(page)));
+}
+
+void Promises::check_freed_frames(Process& process) {
+  const channel::Channel& channel = process.channel();
+  for (auto at = process.in_outbox.begin(); at != process.in_outbox.end();) {
+    const auto [page, moved] = *at;
+    if (channel.outbox_pages[moved.slot] == page + 1 || moved.order > channel.order.settled) {
+      ++at;
+      continue;
+    }
+    at = process.in_outbox.erase(at);
+    ++stage_.tally["a dirty frame is freed"];
+    check_page(process, page);
+  }
+}
+
+void Promises::after_daemon_step(const Service& service) {
+  Process& process = service.process();
+  if (!covers(process) || process.has_exited) return;
+  check_freed_frames(process);
+  Watch& watch = watches_[{process.name, host_of(process).state().incarnation}];
+  for (Extent extent = 0; extent < kExtents; ++extent) {
+    bool dropped_a_copy = false;
+    for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
+      const host::CopyRef now = process.record->extents[extent].copies[slot];
+      const host::CopyRef before = std::exchange(watch.copies[extent][slot], now);
+      dropped_a_copy |= before.id != 0 && before.id != now.id;
+    }
+    if (dropped_a_copy) check_extent(process, extent);
+  }
+  check_reservation(service, watch);
+}
+
+// A donor takes something away only by freeing a copy or by writing over a page.
+void Promises::after_request(const wire::Header& header, wire::Reader request) {
+  const auto for_named = [&](wire::CopyId copy, const auto& check) {
+    for (const HostNode& host : hosts_) {
+      for (const auto& process : host.state().processes) {
+        for (Extent extent = 0; extent < kExtents && !process->has_exited; ++extent) {
+          const auto& named = process->record->extents[extent].copies;
+          if (std::ranges::any_of(named, [&](host::CopyRef one) { return one.id == copy; }))
+            check(*process, extent);
+        }
+      }
+    }
+  };
+  if (header.kind == wire::Kind::free) {
+    for (const wire::CopyId copy : request.take<wire::CopyId>(header.count)) {
+      for_named(copy, [&](Process& process, Extent extent) { check_extent(process, extent); });
+    }
+  } else if (header.kind == wire::Kind::write) {
+    for (const wire::PageItem& item : request.take<wire::PageItem>(header.count)) {
+      for_named(item.copy, [&](Process& process, Extent extent) {
+        check_page(process, first_page_of(extent) + item.offset);
+      });
+    }
+  }
+}
+
+void Promises::check_everything() {
+  for (const HostNode& host : hosts_) {
+    for (const auto& process : host.state().processes) {
+      for (Extent extent = 0; extent < kExtents; ++extent) check_extent(*process, extent);
+    }
+  }
+}
+
+// ---- No commitment without room at two donors.
+
+void Promises::check_extent(Process& process, Extent extent) {
+  if (!covers(process) || process.has_exited || !process.committed[extent]) return;
+  const NamedCopies copies = copies_of(process, extent);
+  DonorSet granted;
+  for (const NamedCopy& copy : copies) granted.set(copy.donor->plan().id);
+  require(damaged.count() > 1 || in_two_domains(granted | damaged),
+          "commitment: extent {} of {} is committed, but granted only by donors {}", extent, process.name,
+          granted.to_string());
+  check_stored(process, used_pages(extent), copies);
+}
+
+// ---- A process reads its own latest write.
+
+void Promises::on_read(Process& process, Page page) const {
+  require(!covers(process) || process.memory[page].word == process.latest[page],
+          "latest write: page {} of {} reads {:x}, not {:x}", page, process.name, process.memory[page].word,
+          process.latest[page]);
+}
+
+void Promises::on_bus_error(Process& process, Page page) {
+  stage_.note(process.name, "gets SIGBUS for a lost page");
+  require(!covers(process) || process.beyond_saving[page], "latest write: page {} of {} raises SIGBUS", page,
+          process.name);
+}
+
+void Promises::on_stopped(const Process& process, std::string_view reason) const {
+  require(!covers(process), "progress: {} was stopped: {}", process.name, reason);
+}
+
+// ---- A reservation holds.
+
+void Promises::before_eviction(Process& process, Page page, channel::Action action) {
+  if (!covers(process)) return;
+  const Frame& frame = process.memory[page];
+  require(action == channel::Action::move ? frame.mapped() : frame.state != Frame::State::writable,
+          "two copies: page {} of {} is ordered out in the wrong way", page, process.name);
+  const Watch& watch = watches_[{process.name, host_of(process).state().incarnation}];
+  if (!watch.reservation_in_hand || process.has_relatives || process.program->is_flushing()) return;
+  require(process.memory.mapped() > process.run->reserve_bytes / kPageBytes,
+          "reservation: eviction leaves {} with {} pages", process.name, process.memory.mapped() - 1);
+}
+
+void Promises::check_reservation(const Service& service, Watch& watch) {
+  const Process& process = service.process();
+  if (process.run->reserve_bytes == 0) return;
+  const channel::Order& order = process.channel().order;
+  if (!watch.reservation_in_hand) {
+    watch.reservation_in_hand =
+        order.done == order.issued && service.run().cache->reservation_in_hand().value_or(false);
+    watch.reservation_held_at = stage_.now();
+  }
+  // Reserved frames are drawn on as they are needed, so a run is short only once it has filled what it has.
+  uint64_t frames = 0;
+  uint64_t used = 0;
+  for (const Service& other : host_of(process).daemon()->services()) {
+    if (&other.run() != &service.run()) continue;
+    frames += other.frames().allowance();
+    used += other.process().memory.mapped() + other.process().in_outbox.size();
+  }
+  const bool excused = !watch.reservation_in_hand || used < frames ||
+                       stage_.now() < host_of(process).state().paused_until + 1ms;
+  if (frames >= process.run->reserve_bytes / kPageBytes || excused) watch.reservation_held_at = stage_.now();
+  require(stage_.now() - watch.reservation_held_at <= kRegainWithin,
+          "reservation: the run of {} has {} frames", process.name, frames);
+}
+
+// ---- Repair.
+
+bool Promises::has_noticed_damage(const Daemon& daemon) const {
+  if (stage_.now() < daemon.host.paused_until + 10ms) return false;
+  const host::FleetView view = daemon.fleet.view();
+  return std::ranges::all_of(donors_, [&](const DonorNode& donor) {
+    return !damaged[donor.plan().id] || std::ranges::none_of(view, [&](const host::DonorView& seen) {
+      return seen.up() && seen.address == address_of(donor.plan().id) &&
+             (donor.store() == nullptr || donor.store()->generation() != seen.generation);
+    });
+  });
+}
+
+bool Promises::hosts_claim_recovery() {
+  return std::ranges::all_of(hosts_, [&](const HostNode& host) {
+    const Daemon* daemon = host.daemon();
+    return daemon != nullptr && !daemon->is_doomed() && has_noticed_damage(*daemon) &&
+           std::ranges::all_of(daemon->services(), [](const Service& service) {
+             return service.report().single_copy_extents == 0;
+           });
+  });
+}
+
+}  // namespace farfence::sim

@@ -1,0 +1,67 @@
+// Checks the five promises against what programs wrote and what the donors' stores hold. Of the host's books
+// it reads only the key, and which copies and versions it names, since any other is as good as gone.
+//
+// A donor is *damaged* from when it loses data until the hosts have made good the loss. Hosts cannot know
+// at once, so meanwhile it counts as holding everything. With two damaged, pages may be lost, but only those
+// that at some moment no store held.
+#pragma once
+
+#include <list>
+
+#include "sim/nodes/donor_node.h"
+#include "sim/nodes/host_node.h"
+
+namespace farfence::sim {
+
+class Promises {
+ public:
+  using DonorSet = std::bitset<8>;
+
+  Promises(Stage& stage, const std::list<DonorNode>& donors, const std::list<HostNode>& hosts)
+      : stage_(stage), donors_(donors), hosts_(hosts) {}
+
+  // Each of these is called at the steps that could break what it checks.
+  void before_eviction(Process& process, Page page, channel::Action action);
+  void on_read(Process& process, Page page) const;
+  void on_bus_error(Process& process, Page page);
+  void on_stopped(const Process& process, std::string_view reason) const;
+  void after_daemon_step(const Service& service);
+  void after_request(const wire::Header& header, wire::Reader request);
+  void check_page(Process& process, Page page);
+  void check_extent(Process& process, Extent extent);
+  void check_everything();
+
+  // Whether every host has noticed the damage and reports two copies of everything.
+  bool hosts_claim_recovery();
+
+  DonorSet damaged;
+  // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
+  std::function<bool(const Process&)> covers = [](const Process&) { return true; };
+
+ private:
+  struct Watch {
+    std::array<std::array<host::CopyRef, host::kMaxCopies>, kExtents> copies{};
+    Instant reservation_held_at{};
+    bool reservation_in_hand = false;
+  };
+  struct NamedCopy {
+    const DonorNode* donor;
+    const donor::layout::Body* body;
+  };
+  using NamedCopies = absl::InlinedVector<NamedCopy, host::kMaxCopies>;
+
+  [[nodiscard]] const HostNode& host_of(const Process& process) const;
+  [[nodiscard]] NamedCopies copies_of(const Process& process, Extent extent) const;
+  void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
+  [[nodiscard]] bool in_two_domains(DonorSet donors) const;
+  void check_freed_frames(Process& process);
+  void check_reservation(const Service& service, Watch& watch);
+  [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;
+
+  Stage& stage_;
+  const std::list<DonorNode>& donors_;
+  const std::list<HostNode>& hosts_;
+  std::map<std::pair<std::string, uint64_t>, Watch> watches_;  // By process and daemon.
+};
+
+}  // namespace farfence::sim

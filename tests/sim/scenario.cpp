@@ -1,0 +1,141 @@
+#include "sim/scenario.h"
+
+#include "sim/mischief.h"
+#include "sim/model/program.h"
+
+namespace farfence::sim {
+namespace {
+
+// The promise is ten minutes for terabytes. These fleets hold megabytes.
+constexpr Duration kRecoverWithin = 30s;
+
+class Scenario {
+ public:
+  explicit Scenario(World& world) : world_(world), stage_(world.stage), mischief_(world) {}
+
+  void run() {
+    for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
+    FARFENCE_CHECK(wait_until([&] { return mischief_.is_over(); }));
+    recover();
+    read_everything();
+    commit_again();
+    require(wait_until([&] { return copies_held() == 2 * extents_committed(); }),
+            "leak: donors hold {} copies of {} extents", copies_held(), extents_committed());
+    world_.for_each_process([](Process& process) { process.has_exited = true; });
+    world_.stir(0);
+    require(wait_until([&] { return copies_held() == 0; }), "leak: {} copies outlive their processes",
+            copies_held());
+  }
+
+ private:
+  // A fault falls in the middle of a burst of work.
+  void run_round() {
+    world_.stir(stage_.between(10, 60));
+    stage_.schedule.run_for(stage_.draw(10us, 200 * stage_.network.conditions.latency));
+    mischief_.strike();
+    stage_.schedule.run_for(stage_.draw(100us, stage_.dice.chance(0.2) ? 5s : 200ms));
+    mischief_.review_damage();
+  }
+
+  bool wait_until(const std::function<bool()>& done) {
+    const Instant start = stage_.now();
+    for (; !done(); stage_.schedule.run_for(1ms + (stage_.now() - start) / 4)) {
+      if (stage_.now() - start > kRecoverWithin) return false;
+      for (HostNode& host : world_.hosts) host.reap();
+    }
+    return true;
+  }
+
+  void recover() {
+    stage_.trace("the faults are over");
+    for (const DonorNode& donor : world_.donors) {
+      if (donor.store() != nullptr) donor.store()->set_draining(false);
+    }
+    const auto recovered = [&] {
+      mischief_.review_damage();
+      if (world_.promises.damaged.count() > 1) forget_dead_donor();
+      return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
+    };
+    if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full()) {
+      stage_.note("operator", "repair has no room until a dead donor is replaced");
+      mischief_.replace_dead_donor();
+      wait_until(recovered);
+    }
+    require(recovered(), "repair: no recovery after the faults:{}", describe());
+    world_.promises.check_everything();
+  }
+
+  // Until an operator says so, pages that it alone might hold are waited for.
+  void forget_dead_donor() {
+    for (const HostNode& host : world_.hosts) {
+      if (const DonorNode* dead = mischief_.dead_donor()) host.daemon()->fleet.forget(dead->name());
+    }
+  }
+
+  void read_everything() {
+    world_.stir(0);
+    world_.for_each_process([](Process& process) { process.program->read_everything(); });
+    require(wait_until([&] { return programs_idle(); }), "progress: reads go unanswered:{}", describe());
+  }
+
+  void commit_again() {
+    if (world_.is_tight) return;
+    world_.for_each_process([&](Process& process) {
+      process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
+        require(refusal == channel::Refusal::none || copies_held() > kLargestCapacity / 2,
+                "progress: {} is refused ({}) though there is room", process.name, static_cast<int>(refusal));
+      });
+    });
+    require(wait_until([&] { return programs_idle(); }), "progress: calls go unanswered:{}", describe());
+  }
+
+  [[nodiscard]] bool programs_idle() const {
+    bool idle = true;
+    world_.for_each_process([&](const Process& process) { idle &= process.program->idle(); });
+    return idle;
+  }
+
+  [[nodiscard]] bool some_donor_is_full() const {
+    return std::ranges::any_of(world_.donors, [](const DonorNode& donor) {
+      return donor.store() != nullptr && donor.store()->committed_extents() == donor.plan().capacity_extents;
+    });
+  }
+
+  [[nodiscard]] size_t copies_held() const {
+    size_t copies = 0;
+    for (const DonorNode& donor : world_.donors) {
+      if (donor.store() != nullptr) copies += donor.store()->committed_extents();
+    }
+    return copies;
+  }
+
+  [[nodiscard]] size_t extents_committed() const {
+    size_t extents = 0;
+    world_.for_each_process([&](const Process& process) { extents += process.committed.count(); });
+    return extents;
+  }
+
+  [[nodiscard]] std::string describe() const {
+    std::string text;
+    for (const HostNode& host : world_.hosts) {
+      for (const Service& service : host.daemon()->services()) {
+        const host::PartitionReport report = service.report();
+        text +=
+            fmt::format(" [{}: {} single, shortage {}, {} of {} frames, waits for{}]", service.process().name,
+                        report.single_copy_extents, static_cast<int>(report.shortage), report.resident_pages,
+                        report.quota_pages, service.process().program->what_it_waits_for());
+      }
+    }
+    return text;
+  }
+
+  World& world_;
+  Stage& stage_;
+  Mischief mischief_;
+};
+
+}  // namespace
+
+void run_scenario(World& world) { Scenario(world).run(); }
+
+}  // namespace farfence::sim

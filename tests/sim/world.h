@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sim/promises.h"
+
+namespace farfence::sim {
+
+// A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
+struct World {
+  World(uint64_t seed, Tally& tally);
+
+  // Clears away processes that have exited, and gives the rest more to do.
+  void stir(uint32_t operations);
+  void for_each_process(const std::function<void(Process&)>& visit) const;
+
+  Stage stage;
+  bool is_tight;  // The donors have less room than the programs may ask for.
+  std::list<DonorNode> donors;
+  std::list<HostNode> hosts;
+  Promises promises{stage, donors, hosts};
+};
+
+}  // namespace farfence::sim
