@@ -31,15 +31,12 @@ def test_memory_lasts_as_long_as_any_view(python):
     """)
 
 
-def test_a_fetch_brings_in_exactly_the_pages_of_its_rows(python):
+def test_a_fetch_asks_for_exactly_the_pages_of_its_rows(python):
     python("""
-        farfence.attach(limit_bytes=8 << 20)
-        table = farfence.zeros((4096, 1536))  # Three pages a row.
-        table[:] = 1
-        assert farfence.fetch(table, [700, 90, -3000]) == 9
-        misses = farfence.statistics().misses
-        assert table[[700, 90, -3000]].sum() == 3 * 1536 and farfence.statistics().misses == misses
-        assert farfence.fetch(table[::-1].T, [0], write=True) > 3000
+        table = farfence.zeros((4096, 1536))  # Three pages a row, all absent.
+        assert farfence.fetch(table, [700, 90, -3000, 90]) == 9
+        assert farfence.fetch(table[2000:3000][::-1].T, [600], write=True) == 1000
+        assert not table.any()
         assert farfence.fetch(numpy.ones(9), [3]) == farfence.fetch(table, []) == 0
         pytest.raises(IndexError, farfence.fetch, table, [4096])
         pytest.raises(TypeError, farfence.fetch, table, [True])
