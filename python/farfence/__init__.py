@@ -94,14 +94,10 @@ def array(values: ArrayLike, dtype: DTypeLike = None) -> NDArray[Any]:
     return copy
 
 
-def fetch(values: NDArray[Any], rows: ArrayLike, *, write: bool = False) -> int:
-    """Brings in the pages of values[rows] all at once, where indexing would fault on them one by one.
-
-    Only a hint: leaving it out is never wrong. Returns how many pages were absent.
-    """
+def _pages_of(values: NDArray[Any], rows: ArrayLike) -> NDArray[numpy.int64]:
     indices = numpy.ravel(rows)
     if indices.size == 0 or values.size == 0:
-        return 0
+        return numpy.empty(0, numpy.int64)
     if indices.dtype.kind not in "iu":
         raise TypeError(f"rows are integers, not {indices.dtype}")
     if int(indices.min()) < -len(values) or int(indices.max()) >= len(values):
@@ -113,8 +109,15 @@ def fetch(values: NDArray[Any], rows: ArrayLike, *, write: bool = False) -> int:
         steps = numpy.append(numpy.arange(0, length, max(1, _PAGE_BYTES // max(1, abs(stride)))), length - 1)
         offsets = numpy.unique(numpy.add.outer(offsets, steps * stride))
     starts = values.ctypes.data + indices.astype(numpy.int64) % len(values) * values.strides[0]
-    pages = numpy.unique(numpy.add.outer(starts, offsets) & -_PAGE_BYTES)
+    return numpy.unique(numpy.add.outer(starts, offsets) & -_PAGE_BYTES)
 
+
+def fetch(values: NDArray[Any], rows: ArrayLike, *, write: bool = False) -> int:
+    """Brings in the pages of values[rows] all at once, where indexing would fault on them one by one.
+
+    Only a hint: leaving it out is never wrong. Returns how many pages were absent.
+    """
+    pages = _pages_of(values, rows)
     library = _library.load()
     hint = library.farfence_fetch_for_write if write else library.farfence_fetch
     return int(hint(pages.ctypes.data, pages.size))

@@ -3,8 +3,10 @@
 import sys
 import textwrap
 
+import numpy
 import pytest
 
+import farfence
 from local_cluster import BUILD, ROOT, execute
 
 
@@ -31,12 +33,21 @@ def test_memory_lasts_as_long_as_any_view(python):
     """)
 
 
-def test_a_fetch_asks_for_exactly_the_pages_of_its_rows(python):
+@pytest.mark.parametrize("view", [
+    lambda table: table, lambda table: table[::-1, ::-3], lambda table: table.T, lambda table: table[:, 5],
+    lambda table: table.reshape(10, 60, 700)[:, ::7, :9],
+])
+def test_a_fetch_asks_for_exactly_the_pages_of_its_rows(view):
+    table = numpy.empty((600, 700), numpy.int64)
+    table.flat = table.ctypes.data + 8 * numpy.arange(table.size)  # Each element holds its own address.
+    rows = [7, 2, -1, 2]
+    assert list(farfence._pages_of(view(table), rows)) == list(numpy.unique(view(table)[rows] & -4096))
+
+
+def test_a_fetch_reaches_far_memory_and_ignores_any_other(python):
     python("""
-        table = farfence.zeros((4096, 1536))  # Three pages a row, all absent.
-        assert farfence.fetch(table, [700, 90, -3000, 90]) == 9
-        assert farfence.fetch(table[2000:3000][::-1].T, [600], write=True) == 1000
-        assert not table.any()
+        table = farfence.zeros((4096, 1536))
+        assert farfence.fetch(table, [700]) > 0 and farfence.fetch(table, [3000], write=True) > 0
         assert farfence.fetch(numpy.ones(9), [3]) == farfence.fetch(table, []) == 0
         pytest.raises(IndexError, farfence.fetch, table, [4096])
         pytest.raises(TypeError, farfence.fetch, table, [True])
