@@ -77,14 +77,23 @@ void Repair::reconcile(Extent extent, Instant now) {
   queued_.insert(extent);
 }
 
+// Gives up a copy that is no page's second, if there is one. An incomplete copy that is out of reach may well
+// be: it has the writes that the others missed.
+void Repair::make_way(Extent extent, const Copy& keeper) {
+  if (!keeper.complete) return;
+  const Copies copies = map_.read_order(extent);
+  const auto pairs_with_keeper = [&](const Copy& copy) { return map_.span_two_domains({keeper, copy}); };
+  const auto partner = std::ranges::find_if(
+      copies, [&](const Copy& copy) { return copy.complete && pairs_with_keeper(copy); });
+  for (auto copy = copies.rbegin(); copy != copies.rend(); ++copy) {
+    const bool needed = partner != copies.end() ? copy->id() == partner->id() : pairs_with_keeper(*copy);
+    if (!needed && copy->id() != keeper.id()) return map_.remove(extent, copy->id());
+  }
+}
+
 void Repair::add_copies(Extent extent, Instant now) {
   for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
-    // With every place taken, a copy that is out of reach makes way, but only for a complete one's sake.
-    const Copies copies = map_.read_order(extent);
-    if (copies.size() == kMaxCopies && !kept.empty() && kept[0].complete &&
-        copies.back().id() != kept[0].id() && !copies.back().complete) {
-      map_.remove(extent, copies.back().id());
-    }
+    if (!kept.empty() && map_.copies(extent).size() == kMaxCopies) make_way(extent, kept[0]);
     const Refusal refusal =
         grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), wire::kFullCeiling, now);
     if (refusal != Refusal::none) {

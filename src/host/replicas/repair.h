@@ -53,6 +53,7 @@ class Repair {
 
   void reconcile(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
+  void make_way(Extent extent, const Copy& keeper);
   void add_copies(Extent extent, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
