@@ -109,7 +109,8 @@ def _pages_of(values: NDArray[Any], rows: ArrayLike) -> NDArray[numpy.int64]:
         steps = numpy.append(numpy.arange(0, length, max(1, _PAGE_BYTES // max(1, abs(stride)))), length - 1)
         offsets = numpy.unique(numpy.add.outer(offsets, steps * stride))
     starts = values.ctypes.data + indices.astype(numpy.int64) % len(values) * values.strides[0]
-    return numpy.unique(numpy.add.outer(starts, offsets) & -_PAGE_BYTES)
+    pages: NDArray[numpy.int64] = numpy.add.outer(starts, offsets) & -_PAGE_BYTES
+    return numpy.unique(pages)
 
 
 def fetch(values: NDArray[Any], rows: ArrayLike, *, write: bool = False) -> int:

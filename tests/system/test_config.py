@@ -1,8 +1,10 @@
 """The configuration file, and a fleet that is started from it with no help from `up`."""
 
 import json
+import os
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
 
@@ -78,8 +80,13 @@ class Fleet:
         own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"{name}.sock",
                         "--state-dir", f"{name}.state", "--identity-dir", f"{name}.identity"],
                "donor": ["--listen", f"{self.ip}:{7400 + index}", "--store", name, "--failure-domain", name]}
-        self.daemons[name] = subprocess.Popen([FARFENCE, role, "--config", self.config, "--name", name, *own[role]],
-                                              cwd=self.dir)
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:  # As systemd waits for a unit.
+            manager.bind(f"{self.dir}/{name}.notify")
+            manager.settimeout(30)
+            self.daemons[name] = subprocess.Popen(
+                [FARFENCE, role, "--config", self.config, "--name", name, *own[role]],
+                cwd=self.dir, env={**os.environ, "NOTIFY_SOCKET": manager.getsockname()})
+            assert manager.recv(64) == b"READY=1"
 
     def stop(self, name):
         self.daemons[name].terminate()

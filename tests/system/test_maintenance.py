@@ -1,6 +1,7 @@
 """`drain`, `ok-to-stop` and `forget`, and adding donors, with programs running."""
 
 import json
+import signal
 
 from holder import Holder
 from local_cluster import wait_until
@@ -52,6 +53,15 @@ def test_a_rolling_restart_guided_by_ok_to_stop(cluster):
         cluster.up(empty=True)
         holder.check()
     assert "no donor named" in cluster.cli("ok-to-stop", "donor9", check=False).stderr
+
+
+def test_a_rolling_upgrade_keeps_programs_running(cluster):
+    holder = Holder(cluster)
+    for node in "donor0", "donor1", "donor2", "host0":
+        wait_until(lambda: node == "host0" or ok_to_stop(cluster, node))
+        cluster.kill(node, signal.SIGTERM)
+        cluster.up()
+        holder.check()
 
 
 def test_no_donor_may_stop_while_a_host_is_silent(cluster):

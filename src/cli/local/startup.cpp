@@ -18,8 +18,9 @@ namespace {
 
 constexpr Duration kLongestStart = 60s;
 constexpr Duration kPatience = 100ms;  // For one round of questions.
-// A node that was running already may be paused, cut off or dying, so it is not waited for any longer.
-constexpr Duration kLongestWaitForOthers = 2s;
+// A node that was running already may be paused, cut off or dying. That is reported, and is no failure.
+constexpr Duration kLongestSilence = 2s;
+constexpr Duration kLongestSearchForDonors = 10s;
 
 std::string last_line_of(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -60,8 +61,7 @@ class Startup {
       const timespec pause{.tv_nsec = Duration(waiting.empty() ? 0ms : 10ms).count()};
       if (sigtimedwait(&interrupts_, nullptr, &pause) > 0) return fail("interrupted");
       const Duration waited = clock_now() - start;
-      if (waited > kLongestWaitForOthers)
-        std::erase_if(waiting, [&](auto* node) { return give_up_on(*node); });
+      std::erase_if(waiting, [&](auto* node) { return give_up_on(*node, waited); });
       if (waited > kLongestStart && !waiting.empty()) {
         return fail("{} is not ready after {}: {}", waiting.front()->name, format_duration(kLongestStart),
                     last_line_of(cluster_.log_path(*waiting.front())));
@@ -106,9 +106,12 @@ class Startup {
     return std::ranges::includes(seen, live_donors_);
   }
 
-  [[nodiscard]] bool give_up_on(const LocalNode& node) const {
-    if (children_.contains(&node) || answered_.contains(&node)) return false;
-    complain(fmt::format("{} is running, but does not answer", node.name));
+  [[nodiscard]] bool give_up_on(const LocalNode& node, Duration waited) const {
+    const bool answers = answered_.contains(&node);
+    if (children_.contains(&node) || waited < (answers ? kLongestSearchForDonors : kLongestSilence))
+      return false;
+    complain(
+        fmt::format("{} is running, but does not {}", node.name, answers ? "reach every donor" : "answer"));
     return true;
   }
 
