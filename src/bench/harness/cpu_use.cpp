@@ -21,10 +21,12 @@ CpuUse::CpuUse(const std::vector<pid_t>& pids) {
 }
 
 std::optional<double> CpuUse::cores() const {
-  if (used_at_start_.empty()) return std::nullopt;
-  Duration total{};
-  for (const auto& [pid, before] : used_at_start_) total += cpu_time(pid).value_or(before) - before;
-  return to_seconds(total) / to_seconds(clock_now() - start_);
+  std::optional<Duration> total;
+  for (const auto& [pid, before] : used_at_start_) {
+    if (const auto used = cpu_time(pid)) total = total.value_or(0s) + *used - before;
+  }
+  if (!total) return std::nullopt;
+  return to_seconds(*total) / to_seconds(clock_now() - start_);
 }
 
 }  // namespace farfence::bench

@@ -15,7 +15,7 @@ class CpuUse {
  public:
   explicit CpuUse(const std::vector<pid_t>& pids);
 
-  // The mean over the time so far, of those that still live. Nothing if there were none.
+  // The mean over the time so far, of those that still live. Nothing if none does.
   [[nodiscard]] std::optional<double> cores() const;
 
  private:

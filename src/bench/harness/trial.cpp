@@ -34,13 +34,14 @@ Watch::Watch(const Jobs& jobs)
 }
 
 void Watch::follow(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
+  for (Instant sampled = clock_now(); !stop.stop_requested();) {
+    std::this_thread::sleep_for(kSamplePeriod);
+    const Instant before = std::exchange(sampled, clock_now());
     for (Followed& one : followed_) {
       one.recording.tick(clock_now());
       const uint64_t reserved = one.job.spec().reserve_bytes;
-      if (reserved > 0 && one.job.resident_bytes() < reserved) one.below_reservation += kSamplePeriod;
+      if (reserved > 0 && one.job.resident_bytes() < reserved) one.below_reservation += sampled - before;
     }
-    std::this_thread::sleep_for(kSamplePeriod);
   }
 }
 

@@ -1,0 +1,100 @@
+"""`farfence bench`: that its answers are right and it tidies up. Speeds are for the benchmark to judge."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from local_cluster import FARFENCE, MiB, farfence, process_state, wait_until
+
+SMALL_GRAPH = ["graph", "--size", "64M", "--rate", "2000", "--duration", "2s", "--seed", "1"]
+
+
+def bench(*words):
+    return json.loads(farfence("bench", *words, "--json", timeout=300).stdout)
+
+
+def workloads_of(results):
+    return [workload for trial in results["trials"] for workload in trial["workloads"]]
+
+
+def test_the_fence_holds_the_hit_rate_against_scans():
+    scans = ["--scans", "2", "--scan-size", "128M"]
+    alone, fenced, unfenced = (workloads_of(bench(*SMALL_GRAPH, "--cache", "32M", *more))
+                               for more in ([], scans, [*scans, "--no-fence"]))
+    assert 0.95 < alone[0]["hit_rate"] < 0.985
+    assert fenced[0]["hit_rate"] > alone[0]["hit_rate"] - 0.005
+    assert unfenced[0]["hit_rate"] < alone[0]["hit_rate"] - 0.01
+    assert all(scan["accesses"] > 0 for scan in fenced[1:])
+
+
+@pytest.mark.parametrize("workload", [
+    "graph --hints",
+    "scan --order backward",
+    "scan --order columns --rewrite",
+    "scan --order strided --writes 0.3",
+    "random --threads 8 --writes 0.5",
+    "random --hints --writes 0.5",
+])
+def test_workloads_read_right_on_a_running_cluster(cluster, workload):
+    [result] = workloads_of(bench(*workload.split(), "--size", "32M", "--reserve", "8M", "--reread",
+                                  "--duration", "500ms", "--seed", "1", "--dir", cluster.dir))
+    assert result["wrong_reads"] == 0
+    assert result["accesses"] > result["misses"] > 0
+    assert cluster.status()["health"] == "ok"
+
+
+def test_donor_failures_lose_nothing():
+    results = bench("failure", "--only", "donors", "--size", "256M", "--duration", "1s", "--seed", "1")
+    assert len(results["trials"]) == 5
+    assert all(workload["wrong_reads"] == 0 and workload["accesses"] > 0 for workload in workloads_of(results))
+
+
+def overwrite_middle_of_mapping(pid, size):
+    with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "wb", buffering=0) as memory:
+        bounds = ([int(bound, 16) for bound in line.split()[0].split("-")] for line in maps)
+        memory.seek(next(start for start, end in bounds if size <= end - start < size + MiB) + size // 2)
+        memory.write(b"not this")
+
+
+def test_a_wrong_value_fails_the_run():
+    command = [FARFENCE, "bench", "workload", "scan", "--size", "100M", "--duration", "30s", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as run:
+        wait_until(lambda: len(os.listdir(f"/proc/{run.pid}/task")) > 1, what="the memory to be filled")
+        overwrite_middle_of_mapping(run.pid, 100 * MiB)
+        assert json.load(run.stdout)["wrong_reads"] > 0
+        assert run.wait() == 1
+
+
+def test_an_interrupt_leaves_nothing_behind(tmp_path_factory):
+    temporary = tmp_path_factory.mktemp("t")
+    command = [FARFENCE, "bench", "graph", "--size", "16M", "--duration", "1min"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, env={**os.environ, "TMPDIR": temporary}) as run:
+        assert any("measuring" in line for line in run.stderr)
+        [directory] = temporary.iterdir()
+        status = json.loads(farfence("status", "--json", "--dir", directory).stdout)
+        run.send_signal(signal.SIGINT)
+        assert run.wait(30) == 130
+    processes = status["hosts"] + status["donors"] + status["hosts"][0]["partitions"]
+    assert [process_state(process["pid"]) for process in processes] == [None] * 5
+    assert not directory.exists()
+
+
+def test_speed_rows_carry_their_floor_and_target():
+    [figure] = bench("speed", "--only", "hinted", "--duration", "500ms")["figures"]
+    assert figure["ratio"] == pytest.approx(figure["value"] / figure["reference"])
+    assert figure["met"] == (figure["ratio"] <= figure["ratio_at_most"])
+
+
+@pytest.mark.parametrize("words, complaint", [
+    ("graph --size 3x", "--size"),
+    ("scan --size 1T", "must be from"),
+    ("speed --only nothing", "nothing"),
+    ("graph --dir somewhere --cache 1G", "excludes"),
+])
+def test_bad_options_are_refused(words, complaint):
+    result = farfence("bench", *words.split(), check=False)
+    assert result.returncode == 2
+    assert complaint in result.stderr
