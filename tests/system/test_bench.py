@@ -9,7 +9,8 @@ import pytest
 
 from local_cluster import FARFENCE, MiB, farfence, process_state, wait_until
 
-SMALL_GRAPH = ["graph", "--size", "64M", "--rate", "2000", "--duration", "2s", "--seed", "1"]
+# Unpaced, so that a run spans several turnovers of its cache: the hit rate swings within each.
+SMALL_GRAPH = ["graph", "--size", "64M", "--rate", "0", "--duration", "3s", "--seed", "1"]
 
 
 def bench(*words):
