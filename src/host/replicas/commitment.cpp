@@ -18,7 +18,8 @@ std::optional<Refusal> Commitment::step(Instant now) {
   }
   if (const Refusal refusal = place_missing(now); refusal != Refusal::none) {
     abandon();
-    if (informed_ && (!patient || fleet_.hear_afresh(*refused_at_, Health::silent, now))) return refusal;
+    const bool all_accounted_for = std::ranges::count(map_.view(), Health::silent, &DonorView::health) == 0;
+    if (informed_ && (all_accounted_for || !patient)) return refusal;
     informed_ = false;
     refused_at_ = now;
     return std::nullopt;
