@@ -12,6 +12,7 @@ add_library(farfence_pager STATIC
   paging/page_table.cpp
   paging/partition.cpp
   paging/snapshot.cpp
+  replicas/balance.cpp
   replicas/commitment.cpp
   replicas/copy_register.cpp
   replicas/extent_map.cpp

@@ -25,6 +25,7 @@ struct DonorView {
   uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
+  [[nodiscard]] double fill() const { return static_cast<double>(committed_extents) / capacity_extents; }
   bool operator==(const DonorView&) const = default;
 };
 

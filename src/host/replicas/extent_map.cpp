@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace farfence::host {
+namespace {
+
+bool same_but_for_load(DonorView one, const DonorView& other) {
+  one.committed_extents = other.committed_extents;
+  return one == other;
+}
+
+}  // namespace
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
   for (Extent extent = 0; extent < record.extent_limit; ++extent) {
@@ -29,6 +37,7 @@ bool ExtentMap::refresh() {
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
   FleetView before = std::exchange(view_, fleet_.view());
   before.resize(view_.size());
+  if (std::ranges::equal(before, view_, same_but_for_load)) return false;
   for (const Extent extent : open_) {
     for (const Copy& copy : copies(extent)) {
       const DonorView& was = before[copy.donor()];

@@ -123,9 +123,39 @@ void Fleet::release_copy(CopyRef copy) {
   options_.wake();
 }
 
-void Fleet::note_full(DonorIndex donor) {
+void Fleet::note_full(DonorIndex donor, uint32_t ceiling) {
   const std::lock_guard lock(mutex_);
-  view_[donor].committed_extents = view_[donor].capacity_extents;
+  DonorView& view = view_[donor];
+  const auto allowed = static_cast<uint32_t>(uint64_t{view.capacity_extents} * ceiling / wire::kFullCeiling);
+  view.committed_extents = std::max(view.committed_extents, allowed);
+}
+
+Instant Fleet::balance(Instant now) {
+  if (now < next_balance_) return next_balance_;
+  next_balance_ = now + kBalanceRound;
+  moves_.clear();
+  if (repairs_ != 0) return next_balance_;  // The last round's moves are among them.
+  std::vector<size_t> own_copies;
+  for (const Donor& donor : donors_) own_copies.push_back(donor.copies.size());
+  moves_ = plan_moves(view_, own_copies, random_);
+  if (!moves_.empty()) {
+    ++balance_round_;
+    ++revision_;
+  }
+  return next_balance_;
+}
+
+std::vector<Move> Fleet::moves() const {
+  const std::lock_guard lock(mutex_);
+  return moves_;
+}
+
+bool Fleet::claim_move(DonorIndex from) {
+  const std::lock_guard lock(mutex_);
+  const auto move = std::ranges::find(moves_, from, &Move::from);
+  if (move == moves_.end()) return false;
+  moves_.erase(move);
+  return true;
 }
 
 bool Fleet::begin_repair() {

@@ -8,8 +8,8 @@
 #include <set>
 #include <string>
 
+#include "host/replicas/balance.h"
 #include "host/replicas/copy_register.h"
-#include "host/replicas/placement.h"
 #include "host/replicas/pulse.h"
 
 namespace farfence::host {
@@ -65,7 +65,12 @@ class Fleet {
   CopyRef new_copy_on(DonorIndex donor);
   void restore_copy(CopyRef copy);
   void release_copy(CopyRef copy);
-  void note_full(DonorIndex donor);
+  void note_full(DonorIndex donor, uint32_t ceiling);
+
+  // Rises, with the revision, when there are new moves to claim. Those not claimed within the round lapse.
+  [[nodiscard]] uint64_t balance_round() const { return balance_round_; }
+  [[nodiscard]] std::vector<Move> moves() const;
+  [[nodiscard]] bool claim_move(DonorIndex from);
 
   // Bounds the repairs that the whole host has under way.
   [[nodiscard]] bool begin_repair();
@@ -94,6 +99,7 @@ class Fleet {
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   Instant watch(DonorIndex donor, Instant now);
+  Instant balance(Instant now);
   void update(DonorIndex donor, const DonorView& view);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
 
@@ -101,6 +107,7 @@ class Fleet {
   const FleetOptions options_;
   std::vector<Signals> signals_{kMaxDonors};
   std::atomic<uint64_t> revision_ = 1;
+  std::atomic<uint64_t> balance_round_ = 0;
   std::atomic<unsigned> repairs_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
   Address own_address_;
@@ -113,6 +120,8 @@ class Fleet {
   std::set<Address> aliases_;  // Further addresses of donors that are known by another.
   std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
+  std::vector<Move> moves_;
+  Instant next_balance_{};
   uint64_t last_heartbeat_ = 0;
   bool watching_ = false;  // Until then, partitions may still restore copies that name a gone donor.
   Instant cut_off_at_{};   // When no donor was last up.

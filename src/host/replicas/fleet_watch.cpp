@@ -26,6 +26,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
       if (view_[donor].health != Health::gone)
         next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
     }
+    next = std::min(next, balance(now));
   }
   outgoing_.flush(sender);
   return next;

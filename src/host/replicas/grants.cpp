@@ -66,7 +66,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
       map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
     } else {
       map_.remove(extent, answer.copy);
-      fleet_.note_full(grant.donor);
+      fleet_.note_full(grant.donor, grant.ceiling);
     }
   }
 }

@@ -33,16 +33,12 @@ double absorbable_fill(const FleetView& fleet, Health worst) {
   return fill;
 }
 
-double fill_of(const DonorView& donor) {
-  return static_cast<double>(donor.committed_extents) / donor.capacity_extents;
-}
+}  // namespace
 
 bool has_room(const DonorView& donor, uint32_t ceiling) {
   return (uint64_t{donor.committed_extents} + 1) * wire::kFullCeiling <=
          uint64_t{donor.capacity_extents} * ceiling;
 }
-
-}  // namespace
 
 uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
@@ -67,7 +63,7 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   std::swap(candidates.front(), candidates[random() % candidates.size()]);
   if (candidates.size() == 1) return candidates.front();
   const DonorIndex rival = candidates[1 + random() % (candidates.size() - 1)];
-  return fill_of(fleet[rival]) < fill_of(fleet[candidates.front()]) ? rival : candidates.front();
+  return fleet[rival].fill() < fleet[candidates.front()].fill() ? rival : candidates.front();
 }
 
 }  // namespace farfence::host

@@ -9,6 +9,7 @@ using channel::Refusal;
 using Waiter = ExtentMap::Waiter;
 
 constexpr size_t kJobsAtOnce = 8;
+constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
 constexpr Duration kQueuePoll = 10ms;
 constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
@@ -35,6 +36,7 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
     jobs_[extent].counted = true;
     reconcile(extent, now);
   }
+  if (std::exchange(balance_round_, fleet_.balance_round()) != balance_round_) start_moves(now);
   const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
   if (map_.has_changed()) return now;
   return queued_.empty() ? next : std::min(next, now + kQueuePoll);
@@ -43,7 +45,11 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
 // The copies to end up with: at most two, in different domains, on donors that are up and staying.
 Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
-  std::ranges::sort(candidates, {}, [](const Copy& copy) { return std::pair(!copy.complete, copy.id()); });
+  const auto job = jobs_.find(extent);
+  const wire::CopyId leaving = job == jobs_.end() ? 0 : job->second.leaving;
+  std::ranges::sort(candidates, {}, [&](const Copy& copy) {
+    return std::tuple(copy.id() == leaving, !copy.complete, copy.id());
+  });
   Copies kept;
   for (const Copy& copy : candidates) {
     const DonorView& donor = map_.view()[copy.donor()];
@@ -100,6 +106,32 @@ void Repair::add_copies(Extent extent, Instant now) {
       shortage_ = refusal;
       return retry_later(extent, now);
     }
+  }
+}
+
+void Repair::start_moves(Instant now) {
+  std::vector<Move> moves = fleet_.moves();
+  const auto& extents = map_.open_extents();
+  for (size_t left = std::min(extents.size(), kExtentsConsidered); left != 0 && !moves.empty(); --left) {
+    const auto next = extents.upper_bound(last_considered_);
+    last_considered_ = next == extents.end() ? *extents.begin() : *next;
+    start_move(last_considered_, moves, now);
+  }
+}
+
+// A move only adds a third copy. If its job ends early for any reason, that copy is the one too many.
+void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
+  const Copies copies = map_.copies(extent);
+  if (copies.size() != 2) return;
+  const auto move = std::ranges::find_if(
+      moves, [&](const Move& offer) { return std::ranges::count(copies, offer.from, &Copy::donor) != 0; });
+  if (move == moves.end() || !map_.committed(extent) || !map_.safe(extent) || jobs_.contains(extent)) return;
+  const auto [from, ceiling] = *move;
+  moves.erase(move);
+  const size_t leaving = copies[0].donor() == from ? 0 : 1;
+  if (fleet_.claim_move(from) &&
+      grants_.add_copy(extent, &copies[1 - leaving], ceiling, now) == Refusal::none) {
+    jobs_[extent] = {.counted = fleet_.begin_repair(), .leaving = copies[leaving].id()};
   }
 }
 

@@ -47,7 +47,8 @@ class Repair {
     bool answered = true;
   };
   struct Job {
-    bool counted = false;  // Against the host's bound.
+    bool counted = false;      // Against the host's bound.
+    wire::CopyId leaving = 0;  // A move: this copy is kept only if there is no other.
     std::unique_ptr<Sync> sync;
   };
 
@@ -55,6 +56,8 @@ class Repair {
   [[nodiscard]] Copies keepers(Extent extent) const;
   void make_way(Extent extent, const Copy& keeper);
   void add_copies(Extent extent, Instant now);
+  void start_moves(Instant now);
+  void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
   Instant send_syncs(Outgoing& outgoing, Instant now);
@@ -74,6 +77,8 @@ class Repair {
   absl::btree_set<Extent> parked_;  // Until retry_at_.
   Instant retry_at_ = kNever;
   uint64_t turn_ = 0;
+  uint64_t balance_round_ = 0;
+  Extent last_considered_ = 0;  // For a move.
   channel::Refusal shortage_ = channel::Refusal::none;
 };
 

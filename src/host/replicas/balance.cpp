@@ -1,0 +1,66 @@
+#include "host/replicas/balance.h"
+
+#include <algorithm>
+#include <map>
+
+namespace farfence::host {
+namespace {
+
+constexpr double kGain = 0.2;  // Of the excess, each round. Loads are up to two rounds old.
+// A smaller gap between two donors is not worth a move.
+constexpr double kGapOfMean = 0.08;
+constexpr double kGapExtents = 3;
+
+// Donors that can take one another's copies.
+struct Pool {
+  double committed = 0;
+  double capacity = 0;
+  const DonorView* emptiest = nullptr;
+
+  void add(const DonorView& donor) {
+    committed += donor.committed_extents;
+    capacity += donor.capacity_extents;
+    if (emptiest == nullptr || donor.fill() < emptiest->fill()) emptiest = &donor;
+  }
+};
+
+bool takes_part(const DonorView& donor) {
+  return donor.up() && !donor.draining && donor.capacity_extents != 0;
+}
+
+}  // namespace
+
+std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own_copies,
+                             std::mt19937_64& random) {
+  Pool all;
+  std::map<uint32_t, Pool> domains;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    const DonorView& donor = fleet[index];
+    if (!donor.up() && own_copies[index] != 0) return {};  // Repair comes first.
+    if (!takes_part(donor)) continue;
+    all.add(donor);
+    domains[donor.domain].add(donor);
+  }
+
+  std::vector<Move> moves;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    const DonorView& donor = fleet[index];
+    if (!takes_part(donor)) continue;
+    // With two domains, every extent has a copy in each.
+    const Pool& pool = domains.size() > 2 ? all : domains[donor.domain];
+    const double mean = pool.committed / pool.capacity;
+    const double gap = std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
+    const auto ceiling =
+        static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
+    if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
+
+    const double share = kGain * (1 - mean / donor.fill()) * static_cast<double>(own_copies[index]);
+    const auto count = static_cast<size_t>(share + std::uniform_real_distribution()(random));
+    moves.insert(moves.end(), std::min(count, kMovesPerRound), {static_cast<DonorIndex>(index), ceiling});
+  }
+  std::ranges::shuffle(moves, random);
+  moves.resize(std::min(moves.size(), kMovesPerRound));
+  return moves;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,27 @@
+// Which copies to move, so that donors end up about equally full.
+//
+// Every host decides alone, on loads that are seconds old, and still they cannot overshoot together:
+//  - a host takes on only its own part of a donor's excess, and only a little of that in one round;
+//  - a move asks for its grant under a ceiling, so the receiving donor refuses what would take it past the
+//    mean or near the giving donor's fill, however many hosts ask at once.
+#pragma once
+
+#include "base/time.h"
+#include "host/replicas/placement.h"
+
+namespace farfence::host {
+
+// Leave to move one copy off a donor.
+struct Move {
+  DonorIndex from = 0;
+  uint32_t ceiling = 0;
+};
+
+inline constexpr Duration kBalanceRound = 1s;
+inline constexpr size_t kMovesPerRound = 8;
+
+// One round's moves. `own_copies` is how many copies this host has on each donor.
+std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own_copies,
+                             std::mt19937_64& random);
+
+}  // namespace farfence::host
