@@ -11,8 +11,8 @@ all:
 demo: all
 	build/bin/farfence bench demo
 
-test: all lint
-	@scripts/install-packages test package
+test: all
+	@scripts/install-packages test lint package
 	scripts/test
 
 lint:
