@@ -70,7 +70,7 @@ class NodeFlags {
 
 Result<std::vector<std::string>> host_flags(const Settings& up) {
   NodeFlags flags(up, host_options());
-  for (const char* name : {"cache", "reservations", "no-fence"}) FARFENCE_TRY(flags.copy(name));
+  for (const char* name : {"cache", "reservations", "no-fence", "no-damping"}) FARFENCE_TRY(flags.copy(name));
   // The hosts share one machine, and so one budget of spinning cores.
   const uint64_t cores = std::thread::hardware_concurrency() / 4 / up.get<uint64_t>("hosts");
   FARFENCE_TRY(flags.set("polling-cores", fmt::to_string(std::max<uint64_t>(cores, 1)), "hosts"));
@@ -108,6 +108,7 @@ Options layout_options() {
       {"link", Type::rate, "Injected cap on each node, or 0 for none", "25Gbit"},
       {"reservations", Type::reservation, "Standing reservations on every host", "", Form::list},
       {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
+      {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
       {"failure-domains", Type::name, "Dealt out to the donors in turn (default: one each)", "", Form::list},
       {"host-option", Type::text, "NAME=VALUE: any option of `farfence host`", "", Form::list},
       {"donor-option", Type::text, "NAME=VALUE: any option of `farfence donor`", "", Form::list},

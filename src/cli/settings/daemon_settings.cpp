@@ -72,7 +72,8 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
   const auto bytes = required_size(settings, "cache", kLeastCacheBytes);
   FARFENCE_TRY(bytes);
   host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
-                           settings.all<host::StandingReservation>("reservations")};
+                           settings.all<host::StandingReservation>("reservations"),
+                           !settings.flag("no-damping")};
   std::set<std::string> names;
   uint64_t left = cache.bytes;
   for (const auto& [name, reserved] : cache.standing) {
@@ -110,6 +111,7 @@ Options host_options() {
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
              {"polling-cores", Type::count, "Cores that may spin for replies (default: a quarter of them)"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
+             {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
          } +
          node_options();
 }

@@ -1,10 +1,20 @@
 add_library(farfence_cache STATIC
+  account.cpp
   cache.cpp
+  control/controller.cpp
+  control/steering.cpp
+  curve/curve.cpp
+  curve/gauge.cpp
+  curve/miss_curve.cpp
+  curve/return_times.cpp
   ledger/ledger.cpp
   ledger/plan.cpp
   ledger/shared_queue.cpp
+  policy/ghosts.cpp
   policy/page_queues.cpp
   policy/partition_policy.cpp
   policy/replacement.cpp
   policy/streams.cpp)
-target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json)
+target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree)
+
+farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/page_queues_test.cpp LIBRARIES farfence_cache)

@@ -23,6 +23,7 @@ struct CacheOptions {
   uint64_t bytes = 0;
   bool fence = true;  // Without it, all partitions share one first-in-first-out queue.
   std::vector<StandingReservation> standing;
+  bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
 };
 
 struct Membership {

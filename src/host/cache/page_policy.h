@@ -43,6 +43,9 @@ class PagePolicy {
   virtual void admit(Page page, Arrival arrival) = 0;
   // Takes the next page to evict out of the queue.
   virtual std::optional<Page> choose_victim() = 0;
+  // As choose_victim, for a page that should leave now although frames are free, so that its next use can be
+  // timed. Due in small batches, after a wake. Cheap when none is due.
+  virtual std::optional<Page> choose_probe(Instant now) = 0;
   // A chosen page could not leave. It comes up again only after the others.
   virtual void keep(Page page) = 0;
   // The program discarded an admitted page.

@@ -101,6 +101,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     readmit(unwritable_);
     retry_unwritable_at_ = kNever;
   }
+  if (!busy_) order_probes(now);
   const PageTable& table = context_.table;
   if (!busy_ && (pressed || is_due(now) || table.held() > context_.frames.target())) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
@@ -149,6 +150,21 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     }
     take(*page);
   }
+}
+
+void Eviction::order_probes(Instant now) {
+  const PageTable& table = context_.table;
+  while (victims_.size() < channel::kOrderSteps && table.queued() > kWorkingPages &&
+         table.mapped() > context_.frames.reserved() && outbox_.has_room() && !short_of_replicas()) {
+    const auto page = context_.policy.choose_probe(now);
+    if (!page) break;
+    if (table.state(*page) == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty()) {
+      context_.policy.keep(*page);
+    } else {
+      take(*page);
+    }
+  }
+  if (!victims_.empty()) issue_victims();
 }
 
 void Eviction::take(Page page) {

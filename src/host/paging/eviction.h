@@ -47,6 +47,7 @@ class Eviction {
   [[nodiscard]] int64_t shortfall(Instant now) const;
   void follow_quota();
   void choose_victims(uint64_t count, bool hurried, Instant now);
+  void order_probes(Instant now);
   void take(Page page);
   void issue_victims();
   void issue();

@@ -148,7 +148,6 @@ void Partition::receive(Delivery delivery, Lock& lock, Lane& lane, Instant now) 
 void Partition::publish() {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   context_.usage.held = context_.table.held();
-  context_.usage.stuck = context_.table.stuck();
   context_.frames.report(context_.usage);
   channel::Statistics& statistics = context_.channel.statistics;
   statistics.misses.store(context_.usage.total_misses, kRelaxed);

@@ -49,7 +49,9 @@ struct Member {
   uint64_t shared = 0;
   Instant shared_until;
 
-  uint64_t demand = 0;  // What it would use. It doubles while the process asks for more.
+  uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
+  uint64_t demand = 0;  // What it would use.
+  uint64_t growth = 0;  // The last rise in demand. It doubles while the process asks for more.
   Instant last_grew;
 
   bool stalled = false;  // Over its target, and giving nothing back.
@@ -70,6 +72,7 @@ struct Run {
   Instant last_gathered;
   std::string refusal;
 
+  uint64_t quota = 0;      // By the controller. What the run does not use of it goes to others.
   uint64_t allowance = 0;  // Of its members together.
   std::list<Member> members;
 

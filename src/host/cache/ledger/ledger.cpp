@@ -13,7 +13,6 @@ constexpr Duration kDemandMemory = 1s;
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kGatheringTimeout = 2s;  // Without a single frame gained.
-constexpr uint64_t kLeastGrowth = 512;
 constexpr uint64_t kLeastOverdraft = 2048;
 
 uint64_t frames_in(uint64_t bytes) { return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0); }
@@ -23,7 +22,9 @@ double mebibytes(uint64_t frames) { return static_cast<double>(frames) * kPageBy
 uint64_t kept_back(uint64_t frames) { return std::max(frames / 64, 4 * kWorkingMinimum); }
 
 void raise_demand(Member& member, Instant now) {
-  member.demand = std::max(member.demand, member.target + std::max(member.target, kLeastGrowth));
+  member.growth =
+      std::clamp(2 * member.growth, kWorkingMinimum, std::max(member.target, kWorkingMinimum * 8));
+  member.demand = std::max(member.demand, member.target + member.growth);
   member.last_grew = now;
 }
 
@@ -122,7 +123,7 @@ void Ledger::leave(Member& member) {
 }
 
 void Ledger::ask(Member& member, uint64_t frames) {
-  if (member.allowance + frames > member.target && member.demand <= member.target && !shared_queue_) {
+  while (member.allowance + frames > member.target && member.demand <= member.target && !shared_queue_) {
     raise_demand(member, now_);
     replan();
   }
@@ -223,7 +224,10 @@ void Ledger::watch(Member& member, Duration patience, Instant now) {
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;
-  if (now - member.last_grew > kDemandMemory) member.demand = std::max(member.allowance, kWorkingMinimum);
+  if (now - member.last_grew > kDemandMemory) {
+    member.demand = std::max(member.allowance, kWorkingMinimum);
+    member.growth = 0;
+  }
 
   const uint64_t excess = minus_or_zero(member.allowance, member.target);
   member.overdraft = std::min(member.overdraft, excess);

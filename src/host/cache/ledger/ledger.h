@@ -37,7 +37,8 @@ class Ledger {
   bool tick(Instant now);
 
   [[nodiscard]] uint64_t frames() const { return frames_; }
-  [[nodiscard]] int64_t free_frames() const { return free_; }
+  [[nodiscard]] bool fenced() const { return !shared_queue_; }
+  [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
   [[nodiscard]] std::list<Run>& runs() { return runs_; }
 
  private:

@@ -9,37 +9,87 @@ namespace {
 // What a stalled member holds is either fair game, or out of everyone's reach.
 enum class Stalls : uint8_t { ignored, honoured };
 
-std::vector<Claim> member_claims(const Run& run, Stalls stalls) {
-  std::vector<Claim> claims;
-  for (const Member& member : run.members) {
-    const bool fixed = member.stalled && stalls == Stalls::honoured;
-    claims.push_back(fixed ? Claim{member.allowance, member.allowance}
-                           : Claim{kWorkingMinimum, member.demand});
-  }
-  return claims;
-}
+// Beyond reservations, frames go first to all runs' windows, then to their quotas, then to any pages that
+// may be used again, and last to scans.
+enum class Tier : uint8_t { window, quota, reuse, rest };
 
-// A run's claim on the unreserved frames.
-Claim claim_beyond_reservation(const Run& run, Stalls stalls) {
-  Claim sum;
-  for (const Claim& claim : member_claims(run, stalls)) {
-    sum.floor += claim.floor;
-    sum.ceiling += claim.ceiling;
-  }
-  const uint64_t own = with_slack(run.reservation);
-  return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit), own)};
-}
+class Planner {
+ public:
+  Planner(uint64_t frames, std::list<Run>& runs, Stalls stalls)
+      : frames_(frames), window_(window_frames(frames, runs.size())), runs_(runs), stalls_(stalls) {}
 
-void divide_quota(Run& run, uint64_t quota, Stalls stalls) {
-  if (run.members.empty()) return;
-  std::vector<uint64_t> targets = split_evenly(quota, member_claims(run, stalls));
-  *std::ranges::max_element(targets) += minus_or_zero(quota, std::reduce(targets.begin(), targets.end()));
-  auto target = targets.begin();
-  for (Member& member : run.members) {
-    if (!member.stalled || stalls == Stalls::ignored) member.target = *target;
-    ++target;
+  void assign() const {
+    uint64_t unreserved = frames_;
+    for (const Run& run : runs_) unreserved -= with_slack(run.reservation);
+    const auto parts = split_by_tier(
+        unreserved, runs_, [&](const Run& run, Tier tier) { return claim_beyond_reservation(run, tier); });
+    auto part = parts.begin();
+    for (Run& run : runs_) divide(run, with_slack(run.reservation) + *part++);
   }
-}
+
+ private:
+  template <typename Claimants, typename ClaimOf>
+  static std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants,
+                                             ClaimOf&& claim_of) {
+    std::vector<uint64_t> parts(claimants.size());
+    std::vector<Claim> claims;
+    for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::rest}) {
+      claims.clear();
+      for (const auto& claimant : claimants) {
+        const Claim claim = claim_of(claimant, tier);
+        claims.push_back({std::max(claim.floor, parts[claims.size()]), claim.ceiling});
+      }
+      parts = split_evenly(frames, claims);
+    }
+    return parts;
+  }
+
+  [[nodiscard]] bool is_fixed(const Member& member) const {
+    return member.stalled && stalls_ == Stalls::honoured;
+  }
+
+  [[nodiscard]] Claim claim_of(const Member& member, Tier tier) const {
+    if (is_fixed(member)) return {member.allowance, member.allowance};
+    const uint64_t worth = tier == Tier::window ? window_
+                           : tier == Tier::rest ? kUnlimited
+                                                : with_room_to_grow(member.valued, window_);
+    return {kWorkingMinimum, std::min(member.demand, worth)};
+  }
+
+  [[nodiscard]] Claim claim_beyond_reservation(const Run& run, Tier tier) const {
+    Claim sum;
+    for (const Member& member : run.members) {
+      const Claim claim = claim_of(member, tier);
+      sum.floor += claim.floor;
+      sum.ceiling += claim.ceiling;
+    }
+    // Forking must not multiply the window.
+    uint64_t valued = 0;
+    for (const Member& member : run.members) valued += member.valued;
+    if (tier != Tier::rest) sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
+    if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, run.quota);
+    if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_);
+    const uint64_t own = with_slack(run.reservation);
+    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit), own)};
+  }
+
+  void divide(Run& run, uint64_t frames) const {
+    if (run.members.empty()) return;
+    auto targets = split_by_tier(frames, run.members,
+                                 [&](const Member& member, Tier tier) { return claim_of(member, tier); });
+    *std::ranges::max_element(targets) += minus_or_zero(frames, std::reduce(targets.begin(), targets.end()));
+    auto target = targets.begin();
+    for (Member& member : run.members) {
+      if (!is_fixed(member)) member.target = *target;
+      ++target;
+    }
+  }
+
+  uint64_t frames_;
+  uint64_t window_;
+  std::list<Run>& runs_;
+  Stalls stalls_;
+};
 
 // The largest reservation that fits in `target` with its slack.
 uint64_t without_slack(uint64_t target) {
@@ -58,17 +108,6 @@ void divide_reservation(Run& run) {
   for (Member& member : run.members) member.reserved = *part++;
 }
 
-void assign(uint64_t frames, std::list<Run>& runs, Stalls stalls) {
-  std::vector<Claim> claims;
-  for (const Run& run : runs) {
-    frames = minus_or_zero(frames, with_slack(run.reservation));
-    claims.push_back(claim_beyond_reservation(run, stalls));
-  }
-  const std::vector<uint64_t> parts = split_evenly(frames, claims);
-  auto part = parts.begin();
-  for (Run& run : runs) divide_quota(run, with_slack(run.reservation) + *part++, stalls);
-}
-
 }  // namespace
 
 std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const Claim> claims) {
@@ -79,6 +118,7 @@ std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const Claim> claim
     });
     return std::reduce(parts.begin(), parts.end());
   };
+  if (fill_to(frames) <= frames) return parts;
   uint64_t level = 0;
   for (uint64_t step = std::bit_floor(frames); step > 0; step /= 2) {
     if (fill_to(level + step) <= frames) level += step;
@@ -87,11 +127,15 @@ std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const Claim> claim
   return parts;
 }
 
+uint64_t window_frames(uint64_t frames, size_t runs) {
+  return std::clamp<uint64_t>(frames / 8 / std::max<size_t>(runs, 8), 384, 6144);
+}
+
 void plan_targets(uint64_t frames, std::list<Run>& runs) {
   // A stalled member keeps the target that it ought to meet, while the others make up for it.
-  assign(frames, runs, Stalls::ignored);
+  Planner(frames, runs, Stalls::ignored).assign();
   const auto has_stall = [](const Run& run) { return std::ranges::any_of(run.members, &Member::stalled); };
-  if (std::ranges::any_of(runs, has_stall)) assign(frames, runs, Stalls::honoured);
+  if (std::ranges::any_of(runs, has_stall)) Planner(frames, runs, Stalls::honoured).assign();
   for (Run& run : runs) divide_reservation(run);
 }
 

@@ -3,60 +3,73 @@
 #include <array>
 #include <deque>
 
+#include "base/dice.h"
 #include "base/geometry.h"
 #include "base/mapping.h"
 
 namespace farfence::host {
 
-enum class Queue : uint8_t {
-  none,
+enum class Place : uint8_t {
+  away,
+  probed,  // Away, and evicted only to time its next use.
+  // The rest are queues.
+  ghost,      // Away, and evicted lately.
   unread,     // Fetched for a stream whose reader has not reached it.
   spent,      // A scan has passed it.
   probation,  // Not yet seen to be reused.
-  main,       // Came back soon after it was evicted.
-  ghost,      // Evicted lately. Not resident.
+  main,
 };
 
-// First-in-first-out queues over one arena; a page is in at most one. It costs a byte for each page of
+// First-in-first-out queues over one arena; a page is in at most one. It costs two bytes for each page of
 // address space touched, and four to eight for each page queued.
 //
 // Taking a page from the middle leaves a stale entry behind, which the page's generation tells apart.
 class PageQueues {
  public:
-  [[nodiscard]] Queue queue_of(Page page) const { return tag(page).queue; }
-  [[nodiscard]] uint64_t size(Queue queue) const { return line(queue).size; }
+  [[nodiscard]] Place place_of(Page page) const { return tag(page).place; }
+  [[nodiscard]] bool is_resident(Page page) const { return place_of(page) > Place::ghost; }
+  [[nodiscard]] uint8_t note_on(Page page) const { return tag(page).note; }
+  [[nodiscard]] uint64_t size(Place queue) const { return lines_[index(queue)].size; }
 
-  // To the back of `queue`, from wherever it is.
-  void move(Page page, Queue queue);
+  // To the back of `place`, from wherever it is.
+  void move(Page page, Place place, uint8_t note = 0);
+  // A flag that stays with the page as it moves. Returns its former value.
+  bool set_watched(Page page, bool watched);
+
   // The queue must not be empty.
-  [[nodiscard]] Page oldest(Queue queue);
-  [[nodiscard]] Page newest(Queue queue);
+  [[nodiscard]] Page oldest(Place queue);
+  [[nodiscard]] Page newest(Place queue);
+  [[nodiscard]] Page any(Place queue, Dice& dice);
 
  private:
-  static constexpr unsigned kGenerationBits = 5;
+  static constexpr unsigned kGenerationBits = 4;
 
   struct Tag {
-    Queue queue : 3;
+    Place place : 3;
     uint8_t generation : kGenerationBits;
+    bool watched : 1;
+    uint8_t note;
   };
   struct Entry {
     Page page : 32 - kGenerationBits;
     uint32_t generation : kGenerationBits;
   };
-  static_assert(kArenaPages <= 1U << (32 - kGenerationBits));
+  static_assert(sizeof(Tag) == 2 && kArenaPages <= 1U << (32 - kGenerationBits));
   struct Line {
     std::deque<Entry> entries;
     uint64_t size = 0;
   };
 
+  static constexpr bool is_queue(Place place) { return place >= Place::ghost; }
+  static constexpr size_t index(Place queue) {
+    return static_cast<size_t>(queue) - static_cast<size_t>(Place::ghost);
+  }
   [[nodiscard]] Tag& tag(Page page) const { return tags_.as<Tag>()[page]; }
-  [[nodiscard]] const Line& line(Queue queue) const { return lines_[static_cast<size_t>(queue)]; }
-  [[nodiscard]] Line& line(Queue queue) { return lines_[static_cast<size_t>(queue)]; }
-  [[nodiscard]] bool is_current(Entry entry, Queue queue) const;
-  void shed_stale_entries(Queue queue);
+  [[nodiscard]] bool is_current(Entry entry, Place queue) const;
+  void shed_stale_entries(Place queue);
 
   Mapping tags_ = Mapping::zeroed(kArenaPages * sizeof(Tag));
-  std::array<Line, static_cast<size_t>(Queue::ghost) + 1> lines_;
+  std::array<Line, 5> lines_;
 };
 
 }  // namespace farfence::host

@@ -5,7 +5,7 @@
 namespace farfence::host {
 namespace {
 
-constexpr int64_t kScanPages = 256;  // A shorter stream is more likely one large object than a scan.
+constexpr int64_t kScanPages = 64;   // A shorter stream is more likely one large object than a scan.
 constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reader may still be using.
 constexpr Duration kScarcityMemory = 1s;
 
@@ -13,51 +13,106 @@ constexpr Duration kScarcityMemory = 1s;
 
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
-  if (Stream* stream = streams_.follow(page, absence, now)) {
+  Stream* stream = streams_.follow(page, absence, now);
+  if (stream != nullptr) {
     stream->writes |= write;
-    drop_behind(*stream);
-    // A window each for pages being read, pages on their way out, and free frames for the next.
+    drop_behind(*stream, absence);
+    // A third each for the windows, for pages on their way out, and for the next windows' free frames.
     streams_.extend(*stream, account_.target() / 3, ahead);
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
   }
+  replacement_.limit_unread(2 * streams_.total_window());
+
+  if (absence != Absence::remote || (stream != nullptr && stream->reader >= kScanPages)) return;
+  if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
+  if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
 }
 
 uint64_t PartitionPolicy::headroom() const {
-  return std::min(std::max(streams_.widest_window(), streams_.total_window() / 2), account_.target() / 3);
+  const uint64_t next_batch = std::max(streams_.widest_window(), streams_.total_window() / 2);
+  return std::min(next_batch, account_.target() / 3);
 }
 
-void PartitionPolicy::admit(Page page, Arrival /*arrival*/) {
-  if (streams_.expects(page)) {
-    replacement_.admit_unread(page, 2 * streams_.total_window() + kScanPages);
+void PartitionPolicy::admit(Page page, Arrival arrival) {
+  // A page that is wanted back before its write-back has finished never counts as absent.
+  if (arrival == Arrival::demanded && queues_.set_watched(page, false)) gauge_.on_return(page, now_);
+  stop_watching(page);
+  if (!fence_) {
+    queues_.move(page, Place::main);
+  } else if (streams_.expects(page)) {
+    replacement_.admit_unread(page);
   } else {
     replacement_.admit(page);
   }
+  publish_sizes();
 }
 
 std::optional<Page> PartitionPolicy::choose_victim() {
   frames_scarce_until_ = now_ + kScarcityMemory;
-  return replacement_.choose_victim();
+  const auto victim = replacement_.choose_victim();
+  if (!victim) return std::nullopt;
+  if ((!victim->spent || gauge_.values_spent_pages()) &&
+      dice_.below(replacement_.resident()) < Gauge::kVictimsWatchedPerPass) {
+    queues_.set_watched(victim->page, true);
+    gauge_.watch_victim(victim->page);
+  }
+  publish_sizes();
+  return victim->page;
 }
 
-void PartitionPolicy::drop_behind(Stream& stream) {
-  for (; stream.passed < stream.reader - kReaderReach; ++stream.passed) {
-    replacement_.mark_read(static_cast<Page>(stream.page_at(stream.passed)), stream.reader >= kScanPages);
+std::optional<Page> PartitionPolicy::choose_probe(Instant now) {
+  now_ = now;
+  if (gauge_.take_trial_page()) return replacement_.choose_oldest_spent();
+  if (!gauge_.take_probe()) return std::nullopt;
+  const auto page = replacement_.choose_at_random(gauge_.values_spent_pages());
+  if (page) {
+    queues_.set_watched(*page, true);
+    gauge_.watch_probe(*page, now);
   }
+  return page;
+}
+
+void PartitionPolicy::keep(Page page) {
+  stop_watching(page);
+  queues_.move(page, Place::main);
+}
+
+void PartitionPolicy::forget(Page page) {
+  queues_.move(page, Place::away);
+  publish_sizes();
+}
+
+void PartitionPolicy::drop_behind(Stream& stream, Absence absence) {
+  const bool is_scan = stream.reader >= kScanPages;
+  uint64_t pages = 0;
+  for (; stream.passed < stream.reader - kReaderReach; ++stream.passed) {
+    if (replacement_.mark_read(static_cast<Page>(stream.page_at(stream.passed)), is_scan)) ++pages;
+  }
+  if (absence != Absence::arriving) stream.fresh = absence == Absence::fresh;
+  if (is_scan) gauge_.count_streamed(pages, stream.fresh);
 }
 
 // A first touch costs as much as filling 30 to 70 pages ahead. The block grows with the evidence that the
 // neighbourhood is in use, so that sparse touches waste little.
 PageRange PartitionPolicy::block_to_fill(Page page) const {
-  PageRange block{page - page % 16, 16};
+  PageRange block{page - page % kFilledBlock, kFilledBlock};
   for (const uint32_t pages : {64U, 256U, 1024U}) {
     const PageRange wider{page - page % pages, pages};
     uint32_t held = 0;
-    for (Page other = wider.first; other < wider.end(); ++other) held += replacement_.holds(other) ? 1 : 0;
+    for (Page other = wider.first; other < wider.end(); ++other) held += queues_.is_resident(other) ? 1 : 0;
     if (held >= pages / 8) block = wider;
   }
   return block;
+}
+
+void PartitionPolicy::stop_watching(Page page) {
+  if (queues_.set_watched(page, false)) gauge_.stop_watching(page, now_);
+}
+
+void PartitionPolicy::publish_sizes() {
+  gauge_.set_sizes(queues_.size(Place::probation) + queues_.size(Place::main), queues_.size(Place::spent));
 }
 
 }  // namespace farfence::host

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/cache/curve/gauge.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
 #include "host/cache/policy/replacement.h"
@@ -7,27 +8,36 @@
 
 namespace farfence::host {
 
-// Joins read-ahead to replacement.
+// Joins read-ahead to replacement, and tells the gauge what both see.
 class PartitionPolicy final : public PagePolicy {
  public:
-  PartitionPolicy(const FrameAccount& account, bool fence) : account_(account), replacement_(fence) {}
+  // Without the fence, every page joins the main queue, which is then plain first-in-first-out.
+  PartitionPolicy(const FrameAccount& account, Gauge& gauge, bool fence, uint64_t seed)
+      : account_(account), gauge_(gauge), fence_(fence), dice_(seed) {}
 
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
   void on_first_write(Page page) override { streams_.note_write(page); }
   void admit(Page page, Arrival arrival) override;
   std::optional<Page> choose_victim() override;
-  void keep(Page page) override { replacement_.keep(page); }
-  void forget(Page page) override { replacement_.forget(page); }
+  std::optional<Page> choose_probe(Instant now) override;
+  void keep(Page page) override;
+  void forget(Page page) override;
 
  private:
-  void drop_behind(Stream& stream);
+  void drop_behind(Stream& stream, Absence absence);
   [[nodiscard]] PageRange block_to_fill(Page page) const;
+  void stop_watching(Page page);
+  void publish_sizes();
 
   const FrameAccount& account_;
-  Replacement replacement_;
-  Streams streams_;
-  Instant now_;
+  Gauge& gauge_;
+  bool fence_;
+  Dice dice_;
+  PageQueues queues_;
+  Replacement replacement_{queues_, dice_};
+  Streams streams_{queues_};
+  Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };
 

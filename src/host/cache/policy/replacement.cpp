@@ -1,49 +1,129 @@
 #include "host/cache/policy/replacement.h"
 
+#include <algorithm>
+
+#include "host/cache/frame_account.h"
+
 namespace farfence::host {
+namespace {
+
+constexpr uint32_t kTrickle = 256;  // One miss in this many enters the main queue, to test its pages.
+constexpr int kMostPassesPerVictim = 64;
+constexpr uint64_t kLongestLoop = 4;  // In multiples of the resident pages.
+constexpr int64_t kCreditPerEviction = 4;
+constexpr int64_t kDebitPerMiss = 64;
+
+}  // namespace
 
 void Replacement::admit(Page page) {
-  queues_.move(page, queues_.queue_of(page) == Queue::ghost ? Queue::main : Queue::probation);
-}
-
-void Replacement::admit_unread(Page page, uint64_t most_unread) {
-  queues_.move(page, selective_ ? Queue::unread : Queue::probation);
-  if (queues_.size(Queue::unread) > most_unread)
-    queues_.move(queues_.oldest(Queue::unread), Queue::probation);
-}
-
-void Replacement::mark_read(Page page, bool by_scan) {
-  if (queues_.queue_of(page) == Queue::unread) queues_.move(page, by_scan ? Queue::spent : Queue::probation);
-}
-
-std::optional<Page> Replacement::choose_victim() {
-  if (resident() == 0) return std::nullopt;
-  const Queue queue = queue_to_shorten();
-  const Page victim = queues_.oldest(queue);
-  queues_.move(victim, selective_ && queue != Queue::spent ? Queue::ghost : Queue::none);
-  for (int i = 0; i < 2 && queues_.size(Queue::ghost) > resident(); ++i) {
-    queues_.move(queues_.oldest(Queue::ghost), Queue::none);
+  notice_scout(page);
+  loop_credit_ = std::max(loop_credit_ - kDebitPerMiss, -64 * kDebitPerMiss);
+  const Place from = queues_.place_of(page);
+  if (from == Place::ghost) {
+    queues_.move(page, Place::main, ghosts_.on_return(page, resident()));
+  } else if (from == Place::probed) {
+    queues_.move(page, Place::main, queues_.note_on(page));
+  } else if (ghosts_.probation_is_futile() ? dice_.below(8) != 0 : dice_.below(kTrickle) == 0) {
+    queues_.move(page, Place::main);
+  } else {
+    put_on_probation(page);
   }
-  return victim;
 }
 
-void Replacement::keep(Page page) { queues_.move(page, selective_ ? Queue::main : Queue::probation); }
+void Replacement::admit_unread(Page page) {
+  notice_scout(page);
+  queues_.move(page, Place::unread);
+}
 
-bool Replacement::holds(Page page) const {
-  const Queue queue = queues_.queue_of(page);
-  return queue != Queue::none && queue != Queue::ghost;
+bool Replacement::mark_read(Page page, bool by_scan) {
+  if (queues_.place_of(page) != Place::unread) return false;
+  if (by_scan) {
+    queues_.move(page, Place::spent);
+  } else {
+    put_on_probation(page);
+  }
+  return true;
+}
+
+void Replacement::limit_unread(uint64_t most) {
+  while (queues_.size(Place::unread) > most) queues_.move(queues_.oldest(Place::unread), Place::spent);
+}
+
+std::optional<Replacement::Victim> Replacement::choose_victim() {
+  const bool displacing = looping_ && loop_credit_ >= kCreditPerEviction && kept() > 0;
+  if (queues_.size(Place::spent) > 0 && !displacing) return Victim{evict_spent(), true};
+  if (displacing) loop_credit_ -= kCreditPerEviction;
+  if (kept() > 0) return Victim{evict_kept(), false};
+  if (queues_.size(Place::unread) == 0) return std::nullopt;
+  const Page page = queues_.oldest(Place::unread);
+  queues_.move(page, Place::away);
+  return Victim{page, true};
+}
+
+std::optional<Page> Replacement::choose_at_random(bool including_spent) {
+  const uint64_t candidates = kept() + (including_spent ? queues_.size(Place::spent) : 0);
+  if (candidates == 0) return std::nullopt;
+  const uint64_t drawn = dice_.below(candidates);
+  const Place queue = drawn < queues_.size(Place::main) ? Place::main
+                      : drawn < kept()                  ? Place::probation
+                                                        : Place::spent;
+  const Page page = queues_.any(queue, dice_);
+  queues_.move(page, Place::probed, queues_.note_on(page));
+  return page;
+}
+
+std::optional<Page> Replacement::choose_oldest_spent() {
+  if (queues_.size(Place::spent) == 0) return std::nullopt;
+  const Page page = queues_.oldest(Place::spent);
+  queues_.move(page, Place::away);
+  return page;
 }
 
 uint64_t Replacement::resident() const {
-  return queues_.size(Queue::unread) + queues_.size(Queue::spent) + queues_.size(Queue::probation) +
-         queues_.size(Queue::main);
+  return kept() + queues_.size(Place::unread) + queues_.size(Place::spent);
 }
 
-Queue Replacement::queue_to_shorten() const {
-  if (queues_.size(Queue::spent) > 0) return Queue::spent;
-  const uint64_t on_probation = queues_.size(Queue::probation);
-  if (on_probation > queues_.size(Queue::main) / 8) return Queue::probation;
-  return queues_.size(Queue::main) > 0 ? Queue::main : Queue::unread;
+uint64_t Replacement::probation_length() const { return 16 + kept() / 40; }
+
+uint64_t Replacement::kept() const { return queues_.size(Place::probation) + queues_.size(Place::main); }
+
+void Replacement::put_on_probation(Page page) {
+  queues_.move(page, Place::probation);
+  // It can be this long only when nothing is being evicted from it, and then there is room for all.
+  if (queues_.size(Place::probation) > probation_length() + eviction_slack(resident()) * 3 / 2) {
+    queues_.move(queues_.oldest(Place::probation), Place::main);
+  }
+}
+
+void Replacement::notice_scout(Page page) {
+  if (!scout_ || scout_->page != page) return;
+  scout_.reset();
+  looping_ = true;
+}
+
+// A scan that loops keeps its oldest pages, which then hit on every pass. Any other keeps its newest.
+Page Replacement::evict_spent() {
+  if (scout_ && --scout_->patience == 0) {
+    scout_.reset();
+    looping_ = false;
+  }
+  if (looping_) loop_credit_ = std::min(loop_credit_ + 1, kDebitPerMiss);
+  const Page page = looping_ && scout_ ? queues_.newest(Place::spent) : queues_.oldest(Place::spent);
+  if (!scout_) scout_ = {page, kLongestLoop * resident()};
+  queues_.move(page, Place::away);
+  return page;
+}
+
+Page Replacement::evict_kept() {
+  const bool from_main =
+      queues_.size(Place::probation) <= probation_length() && queues_.size(Place::main) > 0;
+  Page page = queues_.oldest(from_main ? Place::main : Place::probation);
+  for (int passes = 0; queues_.note_on(page) > 0 && passes < kMostPassesPerVictim; ++passes) {
+    queues_.move(page, Place::main, queues_.note_on(page) - 1);
+    page = queues_.oldest(Place::main);
+  }
+  ghosts_.add(page, from_main, resident());
+  return page;
 }
 
 }  // namespace farfence::host

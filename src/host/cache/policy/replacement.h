@@ -2,34 +2,58 @@
 
 #include <optional>
 
+#include "host/cache/policy/ghosts.h"
 #include "host/cache/policy/page_queues.h"
 
 namespace farfence::host {
 
-// Which resident page leaves next, judged from misses alone. New pages pass through a short probation;
-// one that misses again while its ghost is remembered joins the main queue. What a scan has passed leaves
-// first, and what was fetched for it but not yet read leaves last.
+// Which resident page leaves next, judged from misses alone.
+//
+// New pages pass through a short probation. One that misses again while it is a ghost joins the main queue,
+// which so turns over only as fast as better pages turn up. What a scan has passed leaves first, and what
+// was fetched for it but not yet read leaves last.
 class Replacement {
  public:
-  // Without `selective`, it is plain first-in-first-out.
-  explicit Replacement(bool selective) : selective_(selective) {}
+  Replacement(PageQueues& queues, Dice& dice) : queues_(queues), dice_(dice), ghosts_(queues) {}
 
   void admit(Page page);
-  // The oldest pages beyond `most_unread` count as abandoned by their stream.
-  void admit_unread(Page page, uint64_t most_unread);
-  void mark_read(Page page, bool by_scan);
-  std::optional<Page> choose_victim();
-  void keep(Page page);
-  void forget(Page page) { queues_.move(page, Queue::none); }
+  void admit_unread(Page page);
+  // False if the page was not waiting for its reader.
+  bool mark_read(Page page, bool by_scan);
+  // The oldest unread pages beyond `most` have been abandoned by their streams.
+  void limit_unread(uint64_t most);
 
-  [[nodiscard]] bool holds(Page page) const;
+  struct Victim {
+    Page page;
+    bool spent;
+  };
+  std::optional<Victim> choose_victim();
+  // Takes out a page drawn evenly from all that are not unread.
+  std::optional<Page> choose_at_random(bool including_spent);
+  std::optional<Page> choose_oldest_spent();
+
   [[nodiscard]] uint64_t resident() const;
 
  private:
-  [[nodiscard]] Queue queue_to_shorten() const;
+  // One spent page, evicted from the old end to see whether the scan comes round again.
+  struct Scout {
+    Page page;
+    uint64_t patience;  // In evictions.
+  };
 
-  bool selective_;
-  PageQueues queues_;
+  [[nodiscard]] uint64_t probation_length() const;
+  [[nodiscard]] uint64_t kept() const;
+  void put_on_probation(Page page);
+  void notice_scout(Page page);
+  Page evict_spent();
+  Page evict_kept();
+
+  PageQueues& queues_;
+  Dice& dice_;
+  Ghosts ghosts_;
+  std::optional<Scout> scout_;
+  bool looping_ = false;
+  int64_t loop_credit_ = 0;  // Lets a loop displace other pages, for as long as none of them is missed.
 };
 
 }  // namespace farfence::host

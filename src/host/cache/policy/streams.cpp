@@ -1,20 +1,30 @@
 #include "host/cache/policy/streams.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstdlib>
 
 namespace farfence::host {
 namespace {
 
 constexpr size_t kMostStreams = 32;
-constexpr int64_t kLongestStride = 1024;
-constexpr int64_t kRaggedStride = 4;  // Uneven steps up to this long are read as one unbroken stream.
+constexpr int32_t kLongestStride = 1024;
+constexpr int32_t kRaggedStride = 4;  // Uneven steps up to this long are read as one unbroken stream.
 constexpr int64_t kFirstWindow = 4;
 constexpr int64_t kWidestWindow = 2048;     // Topped up at half: 4 MiB is 330 µs of a 100 Gbit/s link.
 constexpr int64_t kLeastMarkedWindow = 64;  // Below this, a marker costs more than the overlap gains.
+constexpr int64_t kClearRoad = 256;
 constexpr Duration kStreamLifetime = 1s;
 
 bool in_arena(int64_t page) { return page >= 0 && page < kArenaPages; }
+
+// A marker costs a miss, so a window should last a hundred times as long as one. More only wastes frames.
+int64_t next_window(const Stream& stream) {
+  const Duration lasted = stream.last_fault - stream.last_extended;
+  if (stream.window < kLeastMarkedWindow || lasted < 4ms)
+    return std::clamp(2 * stream.window, kFirstWindow, kWidestWindow);
+  return lasted > 16ms ? std::max(stream.window / 2, kLeastMarkedWindow) : stream.window;
+}
 
 // Positions [first, end) as ranges, nearest first.
 void append_ranges(const Stream& stream, int64_t first, int64_t end, std::vector<PageRange>& ranges) {
@@ -27,6 +37,32 @@ void append_ranges(const Stream& stream, int64_t first, int64_t end, std::vector
   }
 }
 
+// A set of distances back from one page.
+class Distances {
+ public:
+  static constexpr int32_t kReach = 3 * kLongestStride;
+
+  void add(int32_t distance) {
+    if (std::abs(distance) <= kReach) bits_[kReach + distance] = true;
+  }
+  [[nodiscard]] bool has(int32_t distance) const { return bits_[kReach + distance]; }
+
+  // Whether they hold a chain of three short steps, all in `direction`.
+  [[nodiscard]] bool have_ragged_run(int32_t direction) const {
+    int32_t reached = 0;
+    int steps = 0;
+    for (int32_t distance = 1; distance <= reached + kRaggedStride && steps < 3; ++distance) {
+      if (!has(distance * direction)) continue;
+      reached = distance;
+      ++steps;
+    }
+    return steps == 3;
+  }
+
+ private:
+  std::bitset<2 * kReach + 1> bits_;
+};
+
 }  // namespace
 
 std::optional<int64_t> Stream::position_of(Page page, int64_t end) const {
@@ -37,44 +73,44 @@ std::optional<int64_t> Stream::position_of(Page page, int64_t end) const {
 }
 
 Stream* Streams::follow(Page page, Absence absence, Instant now) {
-  std::erase_if(streams_, [&](const Stream& stream) { return now - stream.last_fault > kStreamLifetime; });
-  for (Stream& stream : streams_) {
-    // Pages that were resident anyway let the reader run past the frontier unseen.
-    const auto position = stream.position_of(page, stream.frontier + stream.window);
-    if (!position) continue;
-    const bool was_skipped =
-        absence != Absence::arriving && *position > stream.reader && *position != stream.marker;
-    stream.reader = std::max(stream.reader, *position);
-    if (was_skipped || stream.frontier <= stream.reader) {
-      stream.marker = stream.reader;
-      stream.frontier = stream.reader + 1;
-    }
-    stream.last_fault = now;
-    return &stream;
+  // A stream found by chance must end before chance extends it.
+  std::erase_if(streams_, [&](const Stream& stream) {
+    return now - stream.last_fault > kStreamLifetime ||
+           strays_ - stream.strays_before > kHistory + 8 * stream.window;
+  });
+  auto stream = std::ranges::find_if(streams_, [&](Stream& each) { return advance(each, page, absence); });
+  if (stream == streams_.end()) {
+    if (absence == Absence::arriving) return nullptr;
+    // Faults at random over a small region soon line up. Unlike a reader, they also land ahead of the line.
+    std::erase_if(streams_, [&](const Stream& young) {
+      return young.window < kLeastMarkedWindow && young.position_of(page, young.frontier + kClearRoad);
+    });
+    const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
+    const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
+    history_[strays_++ % kHistory] = static_cast<int32_t>(page);
+    if (stride == 0) return nullptr;
+    if (streams_.size() == kMostStreams)
+      streams_.erase(std::ranges::min_element(streams_, {}, &Stream::last_fault));
+    stream = streams_.insert(streams_.end(),
+                             {.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0});
   }
-  if (absence == Absence::arriving) return nullptr;
-
-  const int64_t stride = stride_ending_at(page);
-  history_[faults_++ % kHistory] = page + 1;
-  if (stride == 0) return nullptr;
-  if (streams_.size() == kMostStreams)
-    streams_.erase(std::ranges::min_element(streams_, {}, &Stream::last_fault));
-  return &streams_.emplace_back(Stream{.origin = page, .stride = stride, .last_fault = now});
+  stream->last_fault = now;
+  stream->strays_before = strays_;
+  return &*stream;
 }
 
 void Streams::extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const {
   if (stream.reader < stream.marker) return;
   const auto share = static_cast<int64_t>(budget / streams_.size());
-  const int64_t room =
-      std::max(share, static_cast<int64_t>(budget) - static_cast<int64_t>(total_window()) + stream.window);
-  stream.window =
-      std::min({std::max(2 * stream.window, kFirstWindow), kWidestWindow, std::max<int64_t>(room, 1)});
+  const int64_t unclaimed = static_cast<int64_t>(budget) - static_cast<int64_t>(total_window());
+  const int64_t room = std::max({share, stream.window + unclaimed, int64_t{1}});
+  stream.window = std::min(next_window(stream), room);
+  stream.last_extended = stream.last_fault;
 
-  int64_t end = stream.reader + 1 + stream.window;
+  int64_t end = std::max(stream.frontier, stream.reader + 1 + stream.window);
   while (!in_arena(stream.page_at(end - 1))) --end;
-  if (end <= stream.frontier) return;
-  const int64_t halfway = std::max(stream.frontier, stream.reader + 1 + stream.window / 2);
-  stream.marker = stream.window >= kLeastMarkedWindow ? std::min(halfway, end) : end;
+  const int64_t halfway = std::clamp(stream.reader + 1 + stream.window / 2, stream.frontier, end);
+  stream.marker = stream.window >= kLeastMarkedWindow ? first_absent(stream, halfway, end) : end;
   append_ranges(stream, stream.frontier, stream.marker, ahead.ranges);
   append_ranges(stream, stream.marker + 1, end, ahead.ranges);
   stream.frontier = end;
@@ -102,26 +138,50 @@ uint64_t Streams::widest_window() const {
   return streams_.empty() ? 0 : std::ranges::max_element(streams_, {}, &Stream::window)->window;
 }
 
-// The shortest stride that leads through two earlier faults to this one, or zero.
+// Moves the reader to the page, if the page belongs to the stream.
+bool Streams::advance(Stream& stream, Page page, Absence absence) const {
+  const auto position = stream.position_of(page, stream.frontier + stream.window + kRaggedStride);
+  if (!position) return false;
+  // A reader passes the frontier unseen only over pages that were resident anyway.
+  if (*position >= stream.frontier &&
+      *position - first_absent(stream, stream.frontier, *position) >= kRaggedStride) {
+    return false;
+  }
+  const bool was_skipped =
+      absence != Absence::arriving && *position > stream.reader && *position != stream.marker;
+  stream.reader = std::max(stream.reader, *position);
+  if (was_skipped || stream.frontier <= stream.reader) {
+    stream.marker = stream.reader;
+    stream.frontier = stream.reader + 1;
+  }
+  return true;
+}
+
+int64_t Streams::first_absent(const Stream& stream, int64_t from, int64_t end) const {
+  while (from < end && queues_.is_resident(static_cast<Page>(stream.page_at(from)))) ++from;
+  return from;
+}
+
+// Filling ahead hides most of a sequential writer's faults. It shows by stepping off the edge of a block.
+int64_t Streams::direction_of_fill(Page page) const {
+  if (page % kFilledBlock == 0 && page > 0 && queues_.is_resident(page - 1)) return 1;
+  return (page + 1) % kFilledBlock == 0 && page + 1 < kArenaPages && queues_.is_resident(page + 1) ? -1 : 0;
+}
+
+// The shortest stride that leads through earlier faults to this one, or zero. Three faults make a case for
+// neighbouring pages. Other strides need four, because so many of them could arise by chance.
 int64_t Streams::stride_ending_at(Page page) const {
-  std::array<int64_t, kHistory> steps;
-  auto end = steps.begin();
-  for (const Page earlier : history_) {
-    const int64_t step = int64_t{page} + 1 - earlier;
-    if (earlier != 0 && step != 0 && std::abs(step) <= 2 * kLongestStride) *end++ = step;
+  const auto here = static_cast<int32_t>(page);
+  Distances distances;
+  for (const int32_t earlier : history_) distances.add(here - earlier);
+  int32_t best = 0;
+  for (const int32_t earlier : history_) {
+    const int32_t stride = here - earlier;
+    if (stride == 0 || std::abs(stride) > (best == 0 ? kLongestStride : std::abs(best))) continue;
+    if (distances.has(2 * stride) && (std::abs(stride) == 1 || distances.has(3 * stride))) best = stride;
   }
-  std::sort(steps.begin(), end, [](int64_t a, int64_t b) { return std::abs(a) < std::abs(b); });
-  for (auto last = steps.begin(); last != end; ++last) {
-    if (std::find(last, end, 2 * *last) != end) return *last;
-    const int64_t direction = *last > 0 ? 1 : -1;
-    const auto is_ragged = [&](int64_t step) {
-      return step * direction > 0 && step * direction <= kRaggedStride;
-    };
-    if (is_ragged(*last) && std::any_of(last, end, [&](int64_t both) { return is_ragged(both - *last); })) {
-      return direction;
-    }
-  }
-  return 0;
+  if (best != 0) return best;
+  return distances.have_ragged_run(1) ? 1 : distances.have_ragged_run(-1) ? -1 : 0;
 }
 
 }  // namespace farfence::host

@@ -4,8 +4,12 @@
 #include <vector>
 
 #include "host/cache/page_policy.h"
+#include "host/cache/policy/page_queues.h"
 
 namespace farfence::host {
+
+// Fresh pages are filled ahead in aligned blocks of a multiple of this.
+inline constexpr uint32_t kFilledBlock = 16;
 
 // A reader that moves through the arena at a fixed stride. Positions count its steps from `origin`.
 //   passed <= reader < frontier
@@ -14,11 +18,14 @@ struct Stream {
   int64_t stride = 0;
   int64_t passed = 0;    // The reader is done with everything before this.
   int64_t reader = 0;    // Where it last faulted.
+  int64_t marker = 0;    // Left unfetched, so that a fault shows when to fetch more.
   int64_t frontier = 1;  // The first position that has not been asked for.
-  int64_t marker = 0;    // Left unfetched, so that its fault shows the reader's progress.
   int64_t window = 0;    // How far the frontier may run ahead of the reader.
   bool writes = false;
+  bool fresh = false;  // Its pages are new, not fetched.
   Instant last_fault;
+  Instant last_extended;
+  uint64_t strays_before = 0;  // The partition's count of stray faults at `last_fault`.
 
   [[nodiscard]] int64_t page_at(int64_t position) const { return origin + position * stride; }
   // The page's position, if that is from `passed` up to but not including `end`.
@@ -28,9 +35,13 @@ struct Stream {
 // Finds the streams among one partition's faults, and reads ahead of them.
 class Streams {
  public:
+  explicit Streams(const PageQueues& queues) : queues_(queues) {
+    history_.fill(-static_cast<int32_t>(kArenaPages));
+  }
+
   // The stream that this fault continues or completes the evidence for, if any. Valid until the next call.
   Stream* follow(Page page, Absence absence, Instant now);
-  // Asks for the stream's next pages if they are due. All streams' windows together stay within `budget`.
+  // Asks for the stream's next pages if they are due. All streams' windows together stay near `budget`.
   void extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const;
   void note_write(Page page);
 
@@ -41,11 +52,15 @@ class Streams {
  private:
   static constexpr size_t kHistory = 64;
 
+  [[nodiscard]] bool advance(Stream& stream, Page page, Absence absence) const;
+  [[nodiscard]] int64_t first_absent(const Stream& stream, int64_t from, int64_t end) const;
+  [[nodiscard]] int64_t direction_of_fill(Page page) const;
   [[nodiscard]] int64_t stride_ending_at(Page page) const;
 
+  const PageQueues& queues_;
   std::vector<Stream> streams_;
-  std::array<Page, kHistory> history_{};  // The last faults that belonged to no stream, plus one.
-  size_t faults_ = 0;
+  std::array<int32_t, kHistory> history_;  // The last strays: faults that belonged to no stream.
+  uint64_t strays_ = 0;
 };
 
 }  // namespace farfence::host

@@ -1,0 +1,54 @@
+#include "host/cache/account.h"
+
+#include <utility>
+
+#include "host/cache/policy/partition_policy.h"
+
+namespace farfence::host {
+
+Account::~Account() {
+  on_close_(this);
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.leave(member_);
+}
+
+void Account::ask(uint64_t frames) {
+  if (member_.notice.waiting || (member_.notice.refused && allowance() >= target())) return;
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.ask(member_, frames);
+}
+
+bool Account::overdraw(uint64_t frames) {
+  const std::scoped_lock lock(books_.mutex);
+  return books_.ledger.overdraw(member_, frames);
+}
+
+void Account::give_back(uint64_t frames) {
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.give_back(member_, frames);
+}
+
+void Account::report(const FrameUsage& usage) {
+  total_misses_.store(usage.total_misses, std::memory_order_relaxed);
+  total_stall_.store(usage.total_stall, std::memory_order_relaxed);
+
+  constexpr uint64_t kBatch = 16;
+  if (books_.ledger.fenced() || usage.total_admitted - queued_ < kBatch) return;
+  const uint64_t admitted = usage.total_admitted - std::exchange(queued_, usage.total_admitted);
+  const uint64_t spare = kWorkingMinimum + eviction_slack(usage.held) + policy_->headroom();
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.queue_admissions(member_, admitted, usage.held, spare);
+}
+
+std::unique_ptr<PagePolicy> Account::make_policy() {
+  auto policy = std::make_unique<PartitionPolicy>(*this, gauge_, books_.ledger.fenced(), ~seed_);
+  policy_ = policy.get();
+  return policy;
+}
+
+Account::Stalls Account::take_stalls() {
+  const Stalls before = std::exchange(taken_, {total_misses_, total_stall_});
+  return {taken_.misses - before.misses, taken_.time - before.time};
+}
+
+}  // namespace farfence::host

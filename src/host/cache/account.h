@@ -1,0 +1,59 @@
+#pragma once
+
+#include <mutex>
+
+#include "host/cache/curve/gauge.h"
+#include "host/cache/frame_account.h"
+#include "host/cache/ledger/ledger.h"
+#include "host/cache/page_policy.h"
+
+namespace farfence::host {
+
+// Faults take this lock, so nothing slow happens under it.
+struct LockedLedger {
+  std::mutex mutex;
+  Ledger ledger;
+};
+
+// One process's entry in the ledger, and the gauge that measures it.
+class Account final : public FrameAccount {
+ public:
+  // `on_close` comes first when the account is destroyed.
+  Account(LockedLedger& books, Member& member, uint64_t seed, std::function<void(Account*)> on_close,
+          Instant now)
+      : books_(books), member_(member), seed_(seed), gauge_(seed, now), on_close_(std::move(on_close)) {}
+  ~Account() override;
+
+  [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
+  [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
+  [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
+  void ask(uint64_t frames) override;
+  bool overdraw(uint64_t frames) override;
+  void give_back(uint64_t frames) override;
+  void report(const FrameUsage& usage) override;
+
+  std::unique_ptr<PagePolicy> make_policy();
+
+  struct Stalls {
+    uint64_t misses = 0;
+    Duration time{};
+  };
+  // Since the last call.
+  Stalls take_stalls();
+  [[nodiscard]] Member& member() { return member_; }
+  [[nodiscard]] Gauge& gauge() { return gauge_; }
+
+ private:
+  LockedLedger& books_;
+  Member& member_;
+  uint64_t seed_;
+  Gauge gauge_;
+  std::function<void(Account*)> on_close_;
+  const PagePolicy* policy_ = nullptr;
+  uint64_t queued_ = 0;  // Admissions that the shared queue knows of.
+  std::atomic<uint64_t> total_misses_;
+  std::atomic<Duration> total_stall_;
+  Stalls taken_;
+};
+
+}  // namespace farfence::host

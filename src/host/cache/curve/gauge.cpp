@@ -1,0 +1,124 @@
+#include "host/cache/curve/gauge.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace farfence::host {
+namespace {
+
+constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a process scans.
+constexpr uint64_t kTrialPages = 512;
+constexpr Duration kFillMemory = 500ms;
+constexpr Duration kIdleTime = 10s;
+constexpr uint64_t kIdleProbes = 32;
+
+// A probe costs its process at most one miss.
+constexpr double kFirstProbes = 64;
+constexpr double kFewestProbesPerSecond = 4;
+constexpr double kMostProbesPerSecond = 100;  // Half a percent of a thread, at 50 µs each.
+constexpr double kProbesPerTouch = 0.002;     // Too few to turn a p99 that was a hit into a miss.
+constexpr double kProbesPerMiss = 0.01;
+constexpr double kProbePatienceSeconds = 4;
+
+}  // namespace
+
+void Gauge::set_sizes(uint64_t kept, uint64_t spent) {
+  kept_.store(kept, std::memory_order_relaxed);
+  spent_.store(spent, std::memory_order_relaxed);
+}
+
+void Gauge::watch_victim(Page page) {
+  const std::scoped_lock lock(mutex_);
+  victims_.watch(page, victim_clock(), static_cast<double>(kept_ + spent_) / Evidence::kMisses, dice_);
+}
+
+void Gauge::watch_probe(Page page, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  probes_.watch(page, probe_clock(now), kProbePatienceSeconds / Evidence::kSeconds, dice_);
+  ++probes_unanswered_;
+}
+
+void Gauge::on_return(Page page, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  victims_.end(page, victim_clock(), true);
+  probes_.end(page, probe_clock(now), true);
+  last_return_ = now;
+  probes_unanswered_ = 0;
+}
+
+void Gauge::stop_watching(Page page, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  victims_.end(page, victim_clock(), false);
+  probes_.end(page, probe_clock(now), false);
+}
+
+void Gauge::classify(Instant now) {
+  const Traffic before = std::exchange(total_, {misses_, scanned_, filled_});
+  if (total_.filled > before.filled) filling_until_ = now + kFillMemory;
+  if (total_ != before) last_traffic_ = now;
+  recent_.misses += total_.misses - before.misses;
+  recent_.scanned += total_.scanned - before.scanned;
+  while (recent_.misses + recent_.scanned > kRecentPages) recent_ = {recent_.misses / 2, recent_.scanned / 2};
+
+  std::unique_lock lock(mutex_);
+  const bool idle =
+      probes_unanswered_ >= kIdleProbes && now - std::max(last_return_, last_traffic_) > kIdleTime;
+  lock.unlock();
+  if (recent_.scanned >= kTrialPages / 4 + 8 * recent_.misses) {
+    behaviour_ = Behaviour::scanning;
+    valued_spent_ = 0;
+  } else if (now < filling_until_) {
+    behaviour_ =
+        Behaviour::filling;  // It may be a scan's first pass, so its new pages count for nothing yet.
+    valued_spent_ = std::min<uint64_t>(valued_spent_, spent_);
+  } else {
+    behaviour_ = idle ? Behaviour::idle : Behaviour::reusing;
+    valued_spent_ = spent_;
+  }
+  values_spent_ = valued_spent_ > 0;
+  valued_pages_ = kept_ + valued_spent_;
+}
+
+bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
+  double rate = std::min(kProbesPerMiss * miss_rate_, kMostProbesPerSecond);
+  if (frames_contested && valued_pages_ > kTrialPages) {
+    rate = std::clamp(kProbesPerTouch * touch_rate_, std::max(rate, kFewestProbesPerSecond),
+                      kMostProbesPerSecond);
+    if (!std::exchange(ever_contested_, true)) probe_credit_ += kFirstProbes;
+    if (behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages &&
+        !std::exchange(tried_, true)) {
+      trial_pages_due_ = kTrialPages;
+    }
+  }
+  if (behaviour_ == Behaviour::filling) tried_ = false;
+  probe_credit_ += rate * to_seconds(elapsed);
+  const auto probes = static_cast<uint64_t>(probe_credit_);
+  probe_credit_ -= static_cast<double>(probes);
+  if (probes_due_ == 0) probes_due_ = probes;  // A stopped process runs up no debt.
+  return probes_due_ + trial_pages_due_ > 0;
+}
+
+Curve Gauge::read(Instant now, Duration memory) {
+  const double elapsed = to_seconds(now - std::exchange(last_read_, now));
+  const uint64_t misses = total_.misses - std::exchange(misses_at_last_read_, total_.misses);
+  miss_rate_ = elapsed > 0 ? static_cast<double>(misses) / elapsed : 0;
+
+  // Evidence gathered at another size describes other pages.
+  const auto pages = static_cast<double>(valued_pages_ + 1);
+  const double resized = pages / std::exchange(pages_at_last_read_, pages);
+  const double fade = std::exp(-elapsed / to_seconds(memory)) * std::min(resized, 1 / resized);
+
+  std::unique_lock lock(mutex_);
+  victims_.advance(victim_clock(), misses > 0 ? fade : 1);
+  probes_.advance(probe_clock(now), probes_.watched() > 0 || last_return_ > now - memory ? fade : 1);
+  const Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};
+  lock.unlock();
+
+  if (behaviour_ == Behaviour::idle) return {};
+  Curve curve = estimate_misses(evidence);
+  touch_rate_ = curve.at(0);
+  return curve;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/time.h"
+#include "host/cache/curve/miss_curve.h"
+
+namespace farfence::host {
+
+enum class Behaviour : uint8_t { reusing, filling, scanning, idle };
+
+// Measures one process: whether it scans, and what it would miss at other sizes.
+//
+// It sees no hits. Above the process's size it learns from how soon victims come back. Below, it has a few
+// resident pages evicted at random, as probes, and learns from how soon those come back.
+class Gauge {
+ public:
+  static constexpr uint64_t kVictimsWatchedPerPass = 512;
+
+  Gauge(uint64_t seed, Instant now) : dice_(seed), born_(now), last_return_(now), last_read_(now) {}
+
+  // ---- By the partition, under its lock. Only the sampled events take the gauge's own lock.
+
+  void count_miss() { add(misses_, 1); }
+  void count_streamed(uint64_t pages, bool fresh) { add(fresh ? filled_ : scanned_, pages); }
+  void set_sizes(uint64_t kept, uint64_t spent);
+  [[nodiscard]] bool values_spent_pages() const { return values_spent_.load(std::memory_order_relaxed); }
+  bool take_probe() { return take(probes_due_); }
+  // A trial evicts one run of spent pages. If they come back in order, the process is a scan that fits.
+  bool take_trial_page() { return take(trial_pages_due_); }
+
+  void watch_victim(Page page);
+  void watch_probe(Page page, Instant now);
+  void on_return(Page page, Instant now);
+  void stop_watching(Page page, Instant now);
+
+  // ---- By the controller.
+
+  // Cheap enough for every tick.
+  void classify(Instant now);
+  // True if it has made probes due. A process whose frames nobody else wants gets few, or none.
+  bool schedule_probes(Duration elapsed, bool frames_contested);
+  // Misses a second by resident pages. Evidence fades over about `memory`.
+  Curve read(Instant now, Duration memory);
+
+  [[nodiscard]] Behaviour behaviour() const { return behaviour_; }
+  // The resident pages that may be used again, as opposed to those that a scan has left behind.
+  [[nodiscard]] uint64_t valued_pages() const { return valued_pages_; }
+  [[nodiscard]] double miss_rate() const { return miss_rate_; }
+
+ private:
+  using Counter = std::atomic<uint64_t>;
+  struct Traffic {
+    uint64_t misses = 0;
+    uint64_t scanned = 0;
+    uint64_t filled = 0;
+    bool operator==(const Traffic&) const = default;
+  };
+
+  static void add(Counter& counter, uint64_t count) {
+    counter.store(counter.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
+  }
+  static bool take(Counter& due) { return due.load(std::memory_order_relaxed) > 0 && due-- > 0; }
+  [[nodiscard]] double victim_clock() const { return static_cast<double>(misses_) / Evidence::kMisses; }
+  [[nodiscard]] double probe_clock(Instant now) const { return to_seconds(now - born_) / Evidence::kSeconds; }
+
+  Counter misses_;  // That no scan's read-ahead could have saved, and that no probe caused.
+  Counter scanned_;
+  Counter filled_;
+  Counter kept_;
+  Counter spent_;
+  Counter probes_due_;
+  Counter trial_pages_due_;
+  std::atomic<bool> values_spent_;
+
+  std::mutex mutex_;
+  Dice dice_;
+  const Instant born_;
+  ReturnTimes victims_;
+  ReturnTimes probes_;
+  Instant last_return_;
+  uint64_t probes_unanswered_ = 0;
+
+  // The controller's own.
+  Traffic total_;
+  Traffic recent_;
+  Instant filling_until_;
+  Instant last_traffic_;
+  Behaviour behaviour_ = Behaviour::reusing;
+  uint64_t valued_spent_ = 0;
+  uint64_t valued_pages_ = 0;
+  Instant last_read_;
+  uint64_t misses_at_last_read_ = 0;
+  double pages_at_last_read_ = 1;
+  double miss_rate_ = 0;
+  double touch_rate_ = 0;  // A lower bound.
+  double probe_credit_ = 0;
+  bool ever_contested_ = false;
+  bool tried_ = false;
+};
+
+}  // namespace farfence::host
