@@ -1,3 +1,4 @@
 add_subdirectory(programs)
 add_subdirectory(system/library)
 add_subdirectory(sim)
+add_subdirectory(cache_sim)

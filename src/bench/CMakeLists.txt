@@ -10,6 +10,7 @@ target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net 
 
 # A program of its own, which `farfence bench` becomes, so that the daemons do not link the client library.
 add_executable(farfence-bench main.cpp)
-target_link_libraries(farfence-bench PRIVATE farfence_bench)
+target_link_libraries(farfence-bench PRIVATE farfence_bench farfence_bench_quotas)
 
 farfence_unit_test(bench_test SOURCES recording_test.cpp workloads/workloads_test.cpp LIBRARIES farfence_bench)
+add_subdirectory(quotas)

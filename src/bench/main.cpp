@@ -11,6 +11,9 @@
 #include "base/units.h"
 #include "bench/harness/pace.h"
 #include "bench/interrupt.h"
+#include "bench/quotas/cluster_testbed.h"
+#include "bench/quotas/command.h"
+#include "bench/quotas/player.h"
 #include "bench/scenarios/failure.h"
 #include "bench/scenarios/speed.h"
 #include "bench/workloads/calls.h"
@@ -299,12 +302,16 @@ int parse_and_run(int argc, char** argv) {
   TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
   SpeedCommand speed(app);
   FailureCommand failure(app);
+  CLI::App& quotas = *app.add_subcommand("quotas", "How the controller divides the cache");
+  make_quotas_command(quotas, make_cluster_testbed);
+  quotas.preparse_callback([](size_t) { catch_interrupts(); });
 
   CLI::App& alone =
       *app.add_subcommand("workload", "One workload in this process, under `farfence run` or not");
   alone.require_subcommand(1);
   WorkloadCommand workloads[] = {{alone, Kind::graph}, {alone, Kind::scan}, {alone, Kind::random}};
   CallsCommand calls(alone);
+  alone.add_subcommand("play")->group("")->add_option_function<std::string>("program", play)->required();
 
   try {
     app.parse(argc, argv);

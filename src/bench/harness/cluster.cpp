@@ -50,6 +50,7 @@ void Cluster::start() const {
                                        fmt::format("--latency={}ns", options_.latency.count()),
                                        fmt::format("--link={}bit", options_.link_bits_per_second)};
   if (!options_.fence) up.emplace_back("--no-fence");
+  if (!options_.damping) up.emplace_back("--no-damping");
   output_of(up);
 }
 

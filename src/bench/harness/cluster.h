@@ -19,6 +19,7 @@ struct ClusterOptions {
   Duration latency = 3us;
   uint64_t link_bits_per_second = 25'000'000'000;
   bool fence = true;
+  bool damping = true;
 };
 
 // A cluster, driven through the `farfence` command as a user would. Its own is removed with this object.

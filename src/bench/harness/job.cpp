@@ -1,7 +1,5 @@
 #include "bench/harness/job.h"
 
-#include <sys/mman.h>
-
 #include <fstream>
 
 #include "base/geometry.h"
@@ -13,12 +11,6 @@ namespace {
 
 constexpr int kChildMeterFd = 3;
 
-Fd new_meter_file() {
-  Fd file(must(memfd_create("meter", MFD_CLOEXEC), "make a meter"));
-  must(ftruncate(file.get(), sizeof(Meter)), "size a meter");
-  return file;
-}
-
 Command command_for(const Cluster& cluster, const JobSpec& spec) {
   return cluster.run(spec.name, spec.reserve_bytes) + Command{sibling_program("farfence-bench"), "workload"} +
          spec.workload.arguments() + Command{fmt::format("--meter-fd={}", kChildMeterFd)};
@@ -28,7 +20,7 @@ Command command_for(const Cluster& cluster, const JobSpec& spec) {
 
 Job::Job(const Cluster& cluster, JobSpec spec)
     : spec_(std::move(spec)),
-      meter_file_(new_meter_file()),
+      meter_file_(new_shared_file(sizeof(Meter))),
       meter_(must(Mapping::shared(meter_file_.get(), sizeof(Meter)))),
       process_(command_for(cluster, spec_), meter_file_.get(), kChildMeterFd) {}
 

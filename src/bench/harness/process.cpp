@@ -95,6 +95,12 @@ void kill_together(const std::vector<pid_t>& pids) {
   for (const Fd& pidfd : dying) net::wait_readable({pidfd.get()}, clock_now() + kCommandPatience);
 }
 
+Fd new_shared_file(size_t bytes) {
+  Fd file(must(memfd_create("farfence-bench", MFD_CLOEXEC), "make shared memory"));
+  must(ftruncate(file.get(), static_cast<off_t>(bytes)), "size shared memory");
+  return file;
+}
+
 std::string sibling_program(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }

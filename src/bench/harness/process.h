@@ -48,6 +48,9 @@ Duration time_of(const Command& command);
 // Kills processes that need not be children, and returns once they are gone.
 void kill_together(const std::vector<pid_t>& pids);
 
+// Zeroed memory for a child to map.
+Fd new_shared_file(size_t bytes);
+
 // A program installed beside this one.
 std::string sibling_program(const std::string& name);
 

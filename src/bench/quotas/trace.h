@@ -1,0 +1,37 @@
+#pragma once
+
+#include <iosfwd>
+
+#include "bench/quotas/testbed.h"
+
+namespace farfence::bench {
+
+// Slowdowns are worked out from counts at this price, so that runs on a busy machine can be compared.
+inline constexpr double kSecondsPerMiss = 50e-6;
+
+// Stall time for each unit of thinking time.
+constexpr double stall_of(const Program& program, double miss_ratio) {
+  return miss_ratio * kSecondsPerMiss * program.rate / program.threads;
+}
+
+// Every program's progress, read once an epoch.
+class Trace {
+ public:
+  Trace(Testbed& testbed, Duration duration, Duration epoch);
+
+  [[nodiscard]] double miss_ratio(size_t program) const;
+  // The mean, over epochs, of the frames that changed hands.
+  [[nodiscard]] double frames_moved() const;
+  // The most times that any one quota turned round by more than `dead_band` frames.
+  [[nodiscard]] unsigned most_reversals(uint64_t dead_band) const;
+  // The part after the first `skipped`.
+  [[nodiscard]] Trace after(Duration skipped) const;
+  // A line for each epoch: seconds, then each quota in MiB.
+  void write_quotas(std::ostream& out, const std::vector<Program>& programs) const;
+
+ private:
+  Duration epoch_;
+  std::vector<std::vector<Progress>> readings_;
+};
+
+}  // namespace farfence::bench

@@ -1,0 +1,213 @@
+// Reservations, limits and shares, through the cache's public interface.
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "base/dice.h"
+#include "bench/must.h"
+#include "sim_process.h"
+
+namespace farfence::cache_sim {
+namespace {
+
+using bench::must;
+
+constexpr uint64_t kFrames = 16384;
+
+channel::RunSpec spec(std::string_view name, uint64_t reserve_frames = 0, uint64_t limit_frames = 0) {
+  return {.name = Name::from(name),
+          .reserve_bytes = reserve_frames * kPageBytes,
+          .limit_bytes = limit_frames * kPageBytes};
+}
+
+// Touches its pages at random, 50 in a millisecond.
+struct Reader {
+  std::shared_ptr<host::CacheRun> run;
+  uint32_t pages;
+  SimProcess process;
+  bool stopped = false;
+};
+
+class LedgerTest : public testing::Test {
+ protected:
+  LedgerTest() { restart({}); }
+
+  void restart(host::CacheOptions options) {
+    readers_.clear();
+    options.bytes = kFrames * kPageBytes;
+    cache_ = must(host::Cache::create(options));
+  }
+  std::shared_ptr<host::CacheRun> open(const channel::RunSpec& run) {
+    return must(cache_->open_run(run, now_));
+  }
+  Reader& start(const std::shared_ptr<host::CacheRun>& run, uint32_t pages, uint32_t inherited = 0) {
+    return readers_.emplace_back(run, pages, SimProcess(*run, pages, now_, inherited));
+  }
+  void run_for(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
+      for (Reader& reader : readers_) {
+        if (reader.stopped) continue;
+        reader.process.tend(now_);
+        for (int i = 0; i < 50; ++i) reader.process.touch(dice_.below(reader.pages), now_);
+      }
+      next_tick_ = now_ >= next_tick_ ? cache_->tick(now_) : next_tick_;
+    }
+  }
+  [[nodiscard]] uint64_t total_allowance() const {
+    uint64_t total = 0;
+    for (const Reader& reader : readers_) total += reader.process.account().allowance();
+    return total;
+  }
+
+  std::unique_ptr<host::Cache> cache_;
+  std::list<Reader> readers_;
+  Dice dice_{1};
+  Instant now_{1h};
+  Instant next_tick_;
+};
+
+TEST_F(LedgerTest, FreeFramesNeedNoTick) {
+  const auto run = open(spec("a"));
+  SimProcess process(*run, kFrames, now_);
+  for (Page page = 0; page < kFrames / 2; ++page) process.touch(page, now_);
+  for (Page page = 0; page < kFrames / 2; ++page) ASSERT_TRUE(process.is_resident(page));
+}
+
+TEST_F(LedgerTest, UnusedReservationsAreNotLent) {
+  const auto service = open(spec("service", kFrames / 2));
+  const Reader& hog = start(open(spec("hog")), 4 * kFrames);
+  run_for(2s);
+  EXPECT_LE(hog.process.held(), kFrames / 2);
+  EXPECT_GT(hog.process.held(), kFrames * 0.4);
+}
+
+TEST_F(LedgerTest, ReservationComesFromNeighboursThatRun) {
+  Reader& stopped = start(open(spec("stopped")), 2 * kFrames);
+  start(open(spec("running")), 2 * kFrames);
+  run_for(3s);
+  stopped.stopped = true;
+  const auto service = open(spec("service", kFrames * 0.4));
+  EXPECT_EQ(service->reservation_in_hand(), false);
+  run_for(100ms);
+  EXPECT_EQ(service->reservation_in_hand(), true);
+  EXPECT_LE(total_allowance(), kFrames * 0.6);
+}
+
+TEST_F(LedgerTest, ReservationThatCannotBeGatheredIsRefusedAndTheOldOneStays) {
+  const auto service = open(spec("service", 1000));
+  const Reader& member = start(service, 500);
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(2s);
+  hog.stopped = true;
+  ASSERT_TRUE(service->change(spec("service", kFrames / 2), now_));
+  run_for(3s);
+  const Result<bool> answer = service->reservation_in_hand();
+  ASSERT_FALSE(answer);
+  EXPECT_NE(answer.error().find("sleeper"), std::string::npos);
+  EXPECT_EQ(member.process.account().reserved(), 1000);
+}
+
+TEST_F(LedgerTest, ImpossibleTermsAreRefusedAtOnce) {
+  EXPECT_FALSE(cache_->open_run(spec("all", kFrames), now_));
+  EXPECT_FALSE(cache_->open_run({.reserve_bytes = UINT64_MAX}, now_));
+  EXPECT_FALSE(cache_->open_run(spec("tiny", 0, 8), now_));
+  EXPECT_FALSE(cache_->open_run(spec("crossed", 2000, 1000), now_));
+  const auto first = open(spec("first", kFrames * 0.6));
+  EXPECT_FALSE(cache_->open_run(spec("second", kFrames * 0.6), now_));
+}
+
+TEST_F(LedgerTest, StandingReservationWaitsForItsService) {
+  restart({.standing = {{"service", kFrames / 2 * kPageBytes}}});
+  Reader& hog = start(open(spec("hog")), 2 * kFrames);
+  for (int life = 0; life < 2; ++life) {
+    hog.stopped = false;
+    run_for(1s);
+    hog.stopped = true;
+    const auto service = open(spec("service"));
+    EXPECT_EQ(service->reservation_in_hand(), true);
+    EXPECT_EQ(SimProcess(*service, 1, now_).account().reserved(), kFrames / 2);
+  }
+}
+
+TEST_F(LedgerTest, WrapperTakesLittleOfItsRunsReservation) {
+  const auto run = open(spec("service", 8000, 8000));
+  start(run, 40);
+  const Reader& service = start(run, 2 * kFrames);
+  run_for(3s);
+  EXPECT_GT(service.process.account().reserved(), 7700);
+  EXPECT_GE(service.process.held(), service.process.account().reserved());
+}
+
+TEST_F(LedgerTest, ForkingWinsNothing) {
+  const auto family = open(spec("family"));
+  for (int child = 0; child < 8; ++child) start(family, kFrames / 4);
+  const Reader& single = start(open(spec("single")), 2 * kFrames);
+  run_for(10s);
+  EXPECT_GT(single.process.held(), kFrames * 0.45);
+}
+
+TEST_F(LedgerTest, ChildThatExecsCostsItsParentNothing) {
+  const auto run = open(spec("shell"));
+  const Reader& parent = start(run, 2 * kFrames);
+  run_for(2s);
+  const uint64_t held = parent.process.held();
+  start(run, 2 * kFrames, held).stopped = true;
+  run_for(80ms);
+  EXPECT_GT(parent.process.held(), held * 0.95);
+
+  readers_.back().stopped = false;
+  run_for(200ms);
+  EXPECT_LE(total_allowance(), kFrames);
+}
+
+TEST_F(LedgerTest, OverdraftIsBounded) {
+  host::FrameAccount& account = start(open(spec("pinned", 0, 256)), 1).process.account();
+  while (account.overdraw(32)) ASSERT_LT(account.allowance(), kFrames / 4);
+  EXPECT_GT(account.allowance(), 1024);
+}
+
+TEST_F(LedgerTest, WithoutTheFenceTheFasterMisserTakesAReservedServicesFrames) {
+  for (const bool fence : {true, false}) {
+    restart({.fence = fence});
+    Reader& service = start(open(spec("service", kFrames / 2)), kFrames / 2);
+    run_for(2s);
+    const uint64_t before = service.process.misses();
+    start(open(spec("hog")), 16 * kFrames);
+    run_for(2s);
+    EXPECT_EQ(service.process.misses() - before > kFrames / 2, !fence);
+    EXPECT_LE(total_allowance(), kFrames * 1.02);
+  }
+}
+
+TEST_F(LedgerTest, ReservationHoldsWhateverNeighboursDo) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    SCOPED_TRACE(seed);
+    restart({});
+    Dice dice(seed);
+    const Reader& service = start(open(spec("service", 4000)), kFrames);
+    run_for(1s);
+    for (int step = 0; step < 300; ++step) {
+      const auto other = std::next(readers_.begin(), static_cast<int>(dice.below(readers_.size())));
+      if (other == readers_.begin()) {
+        auto run = cache_->open_run(spec("neighbour", dice.below(2) * dice.below(4000)), now_);
+        if (run) start(std::move(*run), 1 + dice.below(kFrames));
+      } else if (const uint64_t action = dice.below(5); action == 0 && readers_.size() < 10) {
+        start(other->run, other->pages, other->process.held());
+      } else if (action == 1) {
+        other->stopped = !other->stopped;
+      } else if (action == 2) {
+        std::ignore = other->run->change(spec("neighbour", dice.below(8000)), now_);
+      } else {
+        readers_.erase(other);
+      }
+      run_for(20ms);
+      ASSERT_GE(service.process.held(), 4000);
+    }
+    for (Reader& reader : readers_) reader.stopped = false;
+    run_for(200ms);
+    EXPECT_LE(total_allowance(), kFrames);
+  }
+}
+
+}  // namespace
+}  // namespace farfence::cache_sim

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include "base/dice.h"
+#include "bench/must.h"
+#include "sim_process.h"
+
+namespace farfence::cache_sim {
+namespace {
+
+using bench::must;
+
+constexpr uint32_t kFrames = 8192;
+constexpr uint32_t kPages = 16 * kFrames;
+
+// A process that has filled many times its cache.
+class ReadAheadTest : public testing::Test {
+ protected:
+  struct Counts {
+    double misses;  // For each touch.
+    double fetched;
+  };
+
+  ReadAheadTest() {
+    play(kPages, [](uint32_t step) { return step; });
+  }
+
+  Counts play(uint32_t steps, const std::function<Page(uint32_t)>& page_at) {
+    const uint64_t misses = process_.misses();
+    const uint64_t fetched = process_.fetched();
+    for (uint32_t step = 0; step < steps; ++step) now_ += 1us + process_.touch(page_at(step), now_);
+    return {static_cast<double>(process_.misses() - misses) / steps,
+            static_cast<double>(process_.fetched() - fetched) / steps};
+  }
+  void expect_streamed(uint32_t steps, const std::function<Page(uint32_t)>& page_at) {
+    const Counts counts = play(steps, page_at);
+    EXPECT_LT(counts.misses, 0.02);
+    EXPECT_LT(counts.fetched, 1.2);
+  }
+
+  Instant now_{1h};
+  std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kFrames * kPageBytes}));
+  std::unique_ptr<host::CacheRun> run_ = must(cache_->open_run({}, now_));
+  SimProcess process_{*run_, kPages, now_};
+  Dice dice_{1};
+};
+
+TEST_F(ReadAheadTest, Forward) {
+  expect_streamed(kPages, [](uint32_t step) { return step; });
+}
+TEST_F(ReadAheadTest, Backward) {
+  expect_streamed(kPages, [](uint32_t step) { return kPages - 1 - step; });
+}
+TEST_F(ReadAheadTest, Strided) {
+  expect_streamed(kPages / 8, [](uint32_t step) { return step * 8; });
+}
+TEST_F(ReadAheadTest, Columns) {
+  expect_streamed(kPages, [](uint32_t step) { return step % 8 * (kPages / 8) + step / 8; });
+}
+
+TEST_F(ReadAheadTest, RecordsThatAreNotWholePages) {
+  EXPECT_LT(play(kPages / 3, [](uint32_t step) { return step * 10'000 / kPageBytes; }).misses, 0.02);
+}
+
+TEST_F(ReadAheadTest, RandomFaultsFetchLittleElse) {
+  for (const uint32_t pages : {kPages, 2 * kFrames, kFrames + 1024}) {
+    const Counts counts = play(100'000, [&](uint32_t) { return dice_.below(pages); });
+    EXPECT_LT(counts.fetched, counts.misses * 1.03) << pages;
+  }
+}
+
+TEST_F(ReadAheadTest, OwnScanSparesTheHotPages) {
+  const auto hot = [&](uint32_t) { return dice_.below(kFrames / 2); };
+  play(200'000, hot);
+  play(kPages - kFrames, [](uint32_t step) { return kFrames + step; });
+  EXPECT_LT(play(10'000, hot).misses, 0.01);
+}
+
+TEST_F(ReadAheadTest, LoopThatFitsDisplacesDeadPages) {
+  play(200'000, [&](uint32_t) { return kFrames + dice_.below(2 * kFrames); });
+  const auto loop = [](uint32_t step) { return step % (kFrames / 2); };
+  play(30 * kFrames, loop);
+  EXPECT_LT(play(kFrames, loop).fetched, 0.05);
+}
+
+TEST(FirstTouches, AreFilledAheadOnlyWhereTheyAreDense) {
+  const Instant now{1h};
+  const auto cache = must(host::Cache::create({.bytes = uint64_t{1} << 30}));
+  const auto run = must(cache->open_run({}, now));
+  Dice dice(1);
+
+  SimProcess dense(*run, kPages, now);
+  uint32_t faults = 0;
+  for (uint32_t touch = 0; touch < 4 * kPages; ++touch)
+    faults += dense.touch(dice.below(kPages), now) > 0s ? 1 : 0;
+  EXPECT_LT(faults, kPages / 64);
+
+  SimProcess sparse(*run, 1 << 24, now);
+  for (int touch = 0; touch < 1000; ++touch) sparse.touch(dice.below(1 << 24), now);
+  EXPECT_LT(sparse.held(), 20'000);
+}
+
+}  // namespace
+}  // namespace farfence::cache_sim

@@ -1,0 +1,90 @@
+#include "sim_process.h"
+
+#include "bench/quotas/trace.h"
+
+namespace farfence::cache_sim {
+namespace {
+
+constexpr auto kMissTime =
+    std::chrono::round<Duration>(std::chrono::duration<double>(bench::kSecondsPerMiss));
+constexpr Duration kStreamedPageTime = 1500ns;
+
+}  // namespace
+
+SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
+    : membership_(run.join(0, inherited, [] {}, now)), states_(pages) {
+  for (Page page = 0; page < inherited; ++page) load(page, host::Arrival::fresh);
+}
+
+Duration SimProcess::touch(Page page, Instant now) {
+  return is_resident(page) ? Duration() : fault(page, now);
+}
+
+void SimProcess::tend(Instant now) {
+  while (const auto probe = membership_.policy->choose_probe(now)) evict(*probe);
+  make_room();
+  account().report(usage_);
+}
+
+Duration SimProcess::fault(Page page, Instant now) {
+  const bool fresh = states_[page] == State::fresh;
+  ahead_.ranges.clear();
+  membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote, fresh, now,
+                                ahead_);
+  FARFENCE_CHECK(free_frames() > 0);
+  load(page, fresh ? host::Arrival::fresh : host::Arrival::demanded);
+  if (!fresh) {
+    ++usage_.total_misses;
+    usage_.total_stall += kMissTime;
+  }
+
+  Duration wait = kMissTime;
+  for (const PageRange& range : ahead_.ranges) {
+    FARFENCE_CHECK(range.within_arena());
+    if (fresh && range.count > free_frames()) account().ask(range.count);
+    for (Page next = range.first; next < std::min<size_t>(range.end(), states_.size()) && free_frames() > 0;
+         ++next) {
+      if (is_resident(next)) continue;
+      load(next, host::Arrival::ahead);
+      wait += kStreamedPageTime;
+    }
+  }
+  make_room();
+  account().report(usage_);
+  return wait;
+}
+
+void SimProcess::load(Page page, host::Arrival arrival) {
+  if (states_[page] == State::remote) ++fetched_;
+  states_[page] = State::resident;
+  ++usage_.held;
+  ++usage_.total_admitted;
+  membership_.policy->admit(page, arrival);
+}
+
+void SimProcess::evict(Page page) {
+  FARFENCE_CHECK(is_resident(page));
+  states_[page] = State::remote;
+  --usage_.held;
+}
+
+void SimProcess::make_room() {
+  host::FrameAccount& frames = account();
+  const uint64_t slack = host::eviction_slack(frames.allowance());
+  const uint64_t wanted = slack + membership_.policy->headroom();
+  if (free_frames() < wanted) frames.ask(wanted);
+  const uint64_t ceiling = std::min(frames.target(), frames.allowance());
+  if (usage_.held + wanted > ceiling + slack / 2) {
+    const uint64_t least = std::min(frames.reserved(), ceiling - 1);
+    while (usage_.held + wanted > ceiling && usage_.held > least) {
+      const auto victim = membership_.policy->choose_victim();
+      FARFENCE_CHECK(victim);
+      evict(*victim);
+    }
+  }
+  if (frames.allowance() > ceiling) frames.give_back(frames.allowance() - ceiling);
+}
+
+uint64_t SimProcess::free_frames() const { return account().allowance() - usage_.held; }
+
+}  // namespace farfence::cache_sim

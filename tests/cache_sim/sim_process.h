@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/quotas/testbed.h"
+#include "host/cache/cache.h"
+
+namespace farfence::cache_sim {
+
+// A process and its pager, page by page, around the shipped frame account and page policy.
+//
+// It models what the policy can feel: batched eviction, read-ahead that does not fit, and the time that
+// misses take. Pages leave and arrive at once, and the link is never busy.
+class SimProcess {
+ public:
+  SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited = 0);
+
+  // Returns the time that the touch waited.
+  Duration touch(Page page, Instant now);
+  // What the pager does when it is woken or a tick has passed. A stopped process does none of it.
+  void tend(Instant now);
+
+  [[nodiscard]] const host::FrameAccount& account() const { return *membership_.frames; }
+  [[nodiscard]] host::FrameAccount& account() { return *membership_.frames; }
+  [[nodiscard]] uint64_t held() const { return usage_.held; }
+  [[nodiscard]] uint64_t misses() const { return usage_.total_misses; }
+  [[nodiscard]] uint64_t fetched() const { return fetched_; }
+  [[nodiscard]] bool is_resident(Page page) const { return states_[page] == State::resident; }
+
+ private:
+  enum class State : uint8_t { fresh, resident, remote };
+
+  Duration fault(Page page, Instant now);
+  void load(Page page, host::Arrival arrival);
+  void evict(Page page);
+  void make_room();
+  [[nodiscard]] uint64_t free_frames() const;
+
+  host::Membership membership_;
+  std::vector<State> states_;
+  host::FrameUsage usage_;
+  host::ReadAhead ahead_;
+  uint64_t fetched_ = 0;
+};
+
+}  // namespace farfence::cache_sim
