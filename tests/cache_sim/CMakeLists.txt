@@ -6,6 +6,3 @@ target_link_libraries(cache-sim PRIVATE farfence_cache_sim)
 set_target_properties(cache-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 farfence_unit_test(cache_sim_test SOURCES controller_test.cpp ledger_test.cpp read_ahead_test.cpp LIBRARIES farfence_cache_sim)
-
-add_executable(cache-rivals rivals.cpp)
-target_link_libraries(cache-rivals PRIVATE farfence_cache_sim)
