@@ -154,11 +154,15 @@ void Processes::tend(int stop) {
   constexpr int kLingerPollMs = 20;
   add_to_epoll(events_.get(), stop);
   for (;;) {
-    epoll_event event{};
-    const int count = epoll_wait(events_.get(), &event, 1, lingering_.empty() ? -1 : kLingerPollMs);
-    if (count == 1 && event.data.fd == stop) return;
+    // Ends come before births, or a process that forks in a loop would fill the donors with dead children.
+    std::array<epoll_event, 64> ready{};
+    const int count =
+        epoll_wait(events_.get(), ready.data(), ready.size(), lingering_.empty() ? -1 : kLingerPollMs);
+    for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
+      if (event.data.fd == stop) return;
+      if (event.data.fd != children_changed_.get()) on_ended(event.data.fd);
+    }
     if (drain_eventfd(children_changed_.get())) tend_children();
-    if (count == 1 && event.data.fd != children_changed_.get()) on_ended(event.data.fd);
     std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
   }
 }
