@@ -88,7 +88,11 @@ void Repair::reconcile(Extent extent, Instant now) {
 void Repair::make_way(Extent extent, const Copy& keeper) {
   if (!keeper.complete) return;
   const Copies copies = map_.read_order(extent);
-  const auto pairs_with_keeper = [&](const Copy& copy) { return map_.span_two_domains({keeper, copy}); };
+  const auto pairs_with_keeper = [&](const Copy& copy) {
+    const bool domain_unknown =
+        map_.view()[copy.donor()].generation == 0;  // Not heard since the daemon started.
+    return domain_unknown || map_.span_two_domains({keeper, copy});
+  };
   const auto partner = std::ranges::find_if(
       copies, [&](const Copy& copy) { return copy.complete && pairs_with_keeper(copy); });
   for (auto copy = copies.rbegin(); copy != copies.rend(); ++copy) {
