@@ -11,3 +11,5 @@ target_link_libraries(simulator PRIVATE farfence_sim absl::strings)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 add_test(NAME simulator COMMAND simulator 1 500)
 set_tests_properties(simulator PROPERTIES LABELS unit)
+
+farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)

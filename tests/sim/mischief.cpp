@@ -45,10 +45,7 @@ void Mischief::strike() {
     stage_.note("all", "every donor restarts at once");
     for (DonorNode& each : world_.donors) restart_donor(each);
   } else if (choice < 25) {
-    stage_.note(donor.name(), "a donor pauses");
-    const Duration pause = stage_.draw(1ms, longest_);
-    donor.pause_for(pause);
-    later(pause, [] {});
+    pause(donor);
   } else if (choice < (reckless_ ? 65 : 45)) {
     damage(donor);
   } else if (choice < 49) {
@@ -61,18 +58,45 @@ void Mischief::strike() {
     kill_daemon(host);
   } else if (choice < 83) {
     stage_.note(host.state().name, "a daemon pauses");
-    const Duration pause = stage_.draw(1ms, longest_);
-    host.state().paused_until = std::max(host.state().paused_until, stage_.now() + pause);
-    later(pause, [] {});
+    extend(host.state().paused_until);
   } else if (choice < 84) {
     stage_.note(host.state().name, "a host reboots");
     host.reboot();
     host.launch();
   } else if (choice < 88) {
     if (host.daemon() != nullptr && !host.daemon()->is_doomed()) host.launch();
+  } else if (choice < 91) {
+    stop_a_process();
   } else {
     spoil_network();
   }
+}
+
+void Mischief::fail_one_donor() {
+  DonorNode& donor = pick(stage_, world_.donors);
+  const uint64_t choice = stage_.dice.below(4);
+  if (choice == 0) return pause(donor);
+  if (choice == 1) return cut(donor.plan().id);
+  damage(donor);
+}
+
+void Mischief::extend(Instant& paused_until) {
+  const Duration pause = stage_.draw(1ms, longest_);
+  paused_until = std::max(paused_until, stage_.now() + pause);
+  later(pause, [] {});
+}
+
+void Mischief::pause(DonorNode& donor) {
+  stage_.note(donor.name(), "a donor pauses");
+  extend(donor.paused_until);
+}
+
+void Mischief::stop_a_process() {
+  auto& processes = pick(stage_, world_.hosts).state().processes;
+  if (processes.empty()) return;
+  Process& process = *pick(stage_, processes);
+  stage_.note(process.name, "a process is stopped");
+  extend(process.stopped_until);
 }
 
 void Mischief::restart_donor(DonorNode& donor) {

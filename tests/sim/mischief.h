@@ -13,6 +13,8 @@ class Mischief {
   explicit Mischief(World& world);
 
   void strike();
+  // Kills, pauses or cuts off one donor.
+  void fail_one_donor();
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
   void review_damage();
   [[nodiscard]] bool is_over() const { return under_way_ == 0; }
@@ -23,9 +25,12 @@ class Mischief {
  private:
   void for_a_while(Task undo);
   void later(Duration delay, Task task);
+  void extend(Instant& paused_until);
 
   void restart_donor(DonorNode& donor);
   void damage(DonorNode& donor);
+  void pause(DonorNode& donor);
+  void stop_a_process();
   void drain(DonorNode& donor);
   void kill_daemon(HostNode& host);
   void cut(NodeId node);

@@ -8,13 +8,18 @@ namespace {
 
 // The promise is ten minutes for terabytes. These fleets hold megabytes.
 constexpr Duration kRecoverWithin = 30s;
+constexpr Duration kLongestStall = 250ms;
 
 class Scenario {
  public:
   explicit Scenario(World& world) : world_(world), stage_(world.stage), mischief_(world) {}
 
   void run() {
-    for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
+    if (world_.is_roomy && stage_.dice.chance(0.15)) {
+      serve_through_one_failure();
+    } else {
+      for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
+    }
     FARFENCE_CHECK(wait_until([&] { return mischief_.is_over(); }));
     recover();
     read_everything();
@@ -35,6 +40,29 @@ class Scenario {
     mischief_.strike();
     stage_.schedule.run_for(stage_.draw(100us, stage_.dice.chance(0.2) ? 5s : 200ms));
     mischief_.review_damage();
+  }
+
+  // Until well after the grace period, so that it covers the repair.
+  void serve_through_one_failure() {
+    world_.stir(200);
+    stage_.schedule.run_for(stage_.draw(1ms, 10ms));
+    world_.stir(50);
+    stage_.schedule.run_for(stage_.draw(10us, 1ms));
+    mischief_.fail_one_donor();
+    Duration read{};
+    Duration write{};
+    for (const Instant start = stage_.now(); stage_.now() - start < 6s;) {
+      stage_.schedule.run_for(10ms + (stage_.now() - start) / 8);
+      world_.for_each_process([&](const Process& process) {
+        read = std::max(read, process.program->longest_read);
+        write = std::max(write, process.program->longest_write);
+      });
+      world_.stir(10);
+    }
+    stage_.note("all", read > 10ms ? "one donor fails alone, and a read waits over 10 ms"
+                                   : "one donor fails alone, and no read waits over 10 ms");
+    require(std::max(read, write) < kLongestStall, "repair: with one donor failed, an access waits {:.3f} s",
+            to_seconds(std::max(read, write)));
   }
 
   bool wait_until(const std::function<bool()>& done) {

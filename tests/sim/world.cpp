@@ -8,6 +8,7 @@ World::World(uint64_t seed, Tally& tally) : stage(seed, tally), is_tight(stage.d
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
   const uint32_t donor_count = stage.between(3, 5);
   const uint32_t domains = stage.dice.chance(0.7) ? donor_count : stage.between(2, 3);
+  is_roomy = !is_tight && domains >= 3 && stage.network.conditions.latency == 5us;
   for (NodeId id = 0; id < donor_count; ++id) {
     const DonorNode::Plan plan{id, id % domains, is_tight ? stage.between(4, 12) : kLargestCapacity};
     stage.trace("donor{} is in domain {} and lends {} extents", id, plan.domain, plan.capacity_extents);

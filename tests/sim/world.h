@@ -13,7 +13,8 @@ struct World {
   void for_each_process(const std::function<void(Process&)>& visit) const;
 
   Stage stage;
-  bool is_tight;  // The donors have less room than the programs may ask for.
+  bool is_tight;          // The donors have less room than the programs may ask for.
+  bool is_roomy = false;  // A fast network, and any one donor can be done without.
   std::list<DonorNode> donors;
   std::list<HostNode> hosts;
   Promises promises{stage, donors, hosts};

@@ -10,6 +10,7 @@ using channel::Outcome;
 Instant Evictor::step() {
   channel::Order& order = process_.channel().order;
   if (order.done == order.issued) return kNever;
+  if (process_.stage.now() < process_.stopped_until) return process_.stopped_until;
   while (next_step_ < std::min(order.step_count, channel::kOrderSteps)) {
     carry_out(order.steps[next_step_++]);
     if (process_.stage.dice.chance(0.2)) return process_.stage.now();

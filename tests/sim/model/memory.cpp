@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "host/paging/page_table.h"
-#include "sim/engine/violation.h"
 
 namespace farfence::sim {
 
@@ -14,11 +13,10 @@ void fill_page(std::byte* page, Word word) {
   for (size_t done = sizeof(word); done < kPageBytes; done *= 2) std::memcpy(page + done, page, done);
 }
 
-std::optional<Word> word_in(const std::byte* page) {
+Word word_in(const std::byte* page) {
   Word word = 0;
   std::memcpy(&word, page, sizeof(word));
-  if (std::memcmp(page, page + sizeof(word), kPageBytes - sizeof(word)) != 0) return std::nullopt;
-  return word;
+  return std::memcmp(page, page + sizeof(word), kPageBytes - sizeof(word)) == 0 ? word : kRubbish;
 }
 
 Memory::Touch Memory::touch(Page page, bool write, Actor& thread) {
@@ -58,9 +56,7 @@ Memory::Installed Memory::install(PageRange pages, const std::byte* contents, bo
       installed.stop = forking || page >= kPages ? Stop::refused : Stop::present;
       break;
     }
-    const auto word = word_in(contents + installed.pages * kPageBytes);
-    require(word.has_value(), "latest write: page {} was filled with rubbish", page);
-    frames_[page].word = word.value_or(0);
+    frames_[page].word = word_in(contents + installed.pages * kPageBytes);
     frames_[page].state = writable ? State::writable : State::write_protected;
     ++mapped_;
   }

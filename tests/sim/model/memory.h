@@ -2,8 +2,6 @@
 // word, repeated.
 #pragma once
 
-#include <optional>
-
 #include "host/paging/process.h"
 #include "sim/engine/schedule.h"
 
@@ -14,10 +12,11 @@ inline constexpr Extent kExtents = 4;
 inline constexpr Page kPages = kExtents * kExtentPages;
 
 using Word = uint64_t;
+inline constexpr Word kRubbish = 0xbadbadbadbad;
 
 void fill_page(std::byte* page, Word word);
-// Nothing if the page is not one word repeated.
-std::optional<Word> word_in(const std::byte* page);
+// kRubbish if the page is not one word repeated.
+Word word_in(const std::byte* page);
 
 struct Frame {
   enum class State : uint8_t { absent, poisoned, write_protected, writable };

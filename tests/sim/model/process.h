@@ -43,6 +43,7 @@ struct Process {
   Mapping record_file;  // A daemon borrows it.
   const host::PartitionRecord* record = nullptr;
   std::unique_ptr<Process> unreported_child;
+  Instant stopped_until{};
   bool has_exited = false;
   bool has_relatives = false;  // Its run has had other processes.
 

@@ -52,9 +52,12 @@ std::string Program::what_it_waits_for() const {
 
 Instant Program::step(Thread& thread) {
   thread.asleep = false;
+  if (stage_.now() < process_.stopped_until) return process_.stopped_until;
   for (uint32_t left = stage_.between(1, 12); left > 0 && !process_.has_exited; --left) {
     if (!thread.plan.empty()) {
       if (allowed(thread.plan.back()) && !perform(thread.plan.back(), thread)) return kNever;
+      Duration& longest = thread.plan.back().write ? longest_write : longest_read;
+      longest = std::max(longest, stage_.now() - std::exchange(thread.waiting_since, kNever));
       thread.plan.pop_back();
     } else if (thread.operations == 0) {
       return kNever;
@@ -105,6 +108,7 @@ bool Program::perform(Access access, Thread& thread) {
   const Memory::Touch touch = process_.memory.touch(page, access.write, thread.actor);
   if (touch == Memory::Touch::blocked) {
     thread.asleep = true;
+    thread.waiting_since = std::min(thread.waiting_since, stage_.now());
     process_.bells.on_fault();
     return false;
   }

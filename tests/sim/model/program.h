@@ -33,6 +33,8 @@ class Program {
   void wake_caller() { caller_.wake(); }
 
   bool may_fork = false;
+  Duration longest_read{};
+  Duration longest_write{};
 
  private:
   struct Access {
@@ -46,6 +48,7 @@ class Program {
     uint32_t operations = 0;
     std::vector<Access> plan;  // Last first.
     bool asleep = false;
+    Instant waiting_since = kNever;
   };
   struct Call {
     channel::Call kind;
@@ -66,6 +69,7 @@ class Program {
   Instant take_answer();
   void discard(PageRange pages, channel::Call kind);
   void toggle_protection(PageRange pages);
+  void begin_fork();
   void fork();
   void set_writable(PageRange pages, bool writable);
 
@@ -75,6 +79,7 @@ class Program {
   Actor caller_;
   std::optional<Call> call_;
   bool forking_ = false;
+  Instant fork_at_ = kNever;
   uint32_t forks_ = 0;
   double write_share_;
   std::vector<Page> pinned_;

@@ -21,7 +21,7 @@ void Program::choose_call() {
   } else if (choice < 65) {
     toggle_protection(some);
   } else if (choice < 90 && may_fork) {
-    fork();
+    begin_fork();
   } else if (choice >= 96 && process_.has_relatives) {
     stage_.note(process_.name, "exits");
     process_.has_exited = true;
@@ -46,11 +46,14 @@ Instant Program::take_answer() {
     call_.reset();
     if (done) done(mailbox.refusal);
     give_work(0);
-  } else if (forking_ && !call_ && !process_.unreported_child) {
+  } else if (stage_.now() >= fork_at_) {
+    fork_at_ = kNever;
+    fork();
+  } else if (process_.memory.forking && !process_.unreported_child) {
     forking_ = process_.memory.forking = false;
     ask(Kind::fork_end, {});
   }
-  return kNever;
+  return fork_at_;
 }
 
 void Program::commit(Extent first, Extent end, std::function<void(Refusal)> done) {
@@ -97,23 +100,30 @@ void Program::set_writable(PageRange pages, bool writable) {
   }
 }
 
-void Program::fork() {
+// The other threads run on between the daemon's answer and the fork itself.
+void Program::begin_fork() {
   ask(Kind::fork_begin, {}, [this](Refusal refusal) {
     if (refusal != Refusal::none) return stage_.note(process_.name, "is refused a fork");
-    auto child = std::make_unique<Process>(stage_, process_.promises, process_.host,
-                                           fmt::format("{}.{}", process_.name, ++forks_), process_.run);
-    child->memory.inherit(process_.memory);
-    child->committed = process_.committed;
-    child->latest = process_.latest;
-    child->beyond_saving = process_.beyond_saving;
-    for (Page word = 0; word < kPages / 64; ++word) {
-      child->channel().writable.words[word] = process_.channel().writable.words[word].load();
-    }
-    process_.has_relatives = child->has_relatives = true;
-    process_.unreported_child = std::move(child);
-    forking_ = process_.memory.forking = true;
-    process_.bells.on_fault();
+    forking_ = true;
+    fork_at_ = stage_.now() + stage_.draw(5us, 20ms);
+    give_work(20);
   });
+}
+
+void Program::fork() {
+  auto child = std::make_unique<Process>(stage_, process_.promises, process_.host,
+                                         fmt::format("{}.{}", process_.name, ++forks_), process_.run);
+  child->memory.inherit(process_.memory);
+  child->committed = process_.committed;
+  child->latest = process_.latest;
+  child->beyond_saving = process_.beyond_saving;
+  for (Page word = 0; word < kPages / 64; ++word) {
+    child->channel().writable.words[word] = process_.channel().writable.words[word].load();
+  }
+  process_.has_relatives = child->has_relatives = true;
+  process_.unreported_child = std::move(child);
+  process_.memory.forking = true;
+  process_.bells.on_fault();
 }
 
 }  // namespace farfence::sim

@@ -48,9 +48,9 @@ void DonorNode::start() {
 
 void DonorNode::receive(const net::Request& request, Traffic traffic) {
   if (!running_) return;
-  if (stage_.now() < paused_until_) {
-    stage_.schedule.at(paused_until_, [this, request, traffic,
-                                       kept = Message(request.message.begin(), request.message.end())] {
+  if (stage_.now() < paused_until) {
+    stage_.schedule.at(paused_until, [this, request, traffic,
+                                      kept = Message(request.message.begin(), request.message.end())] {
       receive({request.caller, request.path, kept}, traffic);
     });
     return;
@@ -62,7 +62,7 @@ void DonorNode::receive(const net::Request& request, Traffic traffic) {
 }
 
 Instant DonorNode::keep() {
-  if (stage_.now() < paused_until_) return paused_until_;
+  if (stage_.now() < paused_until) return paused_until;
   for (const auto& [from, message] : running_->port.take_replies()) {
     running_->donor.on_reply(from, message, stage_.now());
   }

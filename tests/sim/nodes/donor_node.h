@@ -28,7 +28,7 @@ class DonorNode final : private donor::Responder {
 
   void start();
   void kill() { running_.reset(); }
-  void pause_for(Duration duration) { paused_until_ = std::max(paused_until_, stage_.now() + duration); }
+  Instant paused_until{};
 
   // Damage. All but the last are for a donor that is down.
   void wipe();
@@ -63,7 +63,7 @@ class DonorNode final : private donor::Responder {
   donor::MemoryMedium& medium_;
   donor::layout::View view_{medium_};
   std::vector<std::pair<std::byte*, std::array<std::byte, kPageBytes>>> snapshot_;
-  Instant paused_until_{};
+
   std::unique_ptr<Running> running_;
 };
 

@@ -59,6 +59,7 @@ Instant Service::step(Thread& thread) {
 Instant Service::serve_faults() {
   const std::vector<host::Fault> faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
+  if (!faults.empty()) daemon_.checkpoint(false);
   if (faults.empty() && !partition_->has_hints() && daemon_.stage.now() < serve_at_) return serve_at_;
   serve_at_ = kNever;
   serving_faults_ = true;
