@@ -183,7 +183,9 @@ bool Faults::find_frame(bool write, Instant now) {
   if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
   if (context_.free_frames() != 0) return true;
   if (context_.frozen && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
-  if (!context_.frozen && eviction_.is_stuck(now) && !(write && eviction_.short_of_replicas())) {
+  // A read does not wait for write-backs that are getting no answer.
+  const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
+  if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep) && context_.free_frames() != 0) return true;
     const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                           context_.table.stuck() != 0;
