@@ -108,6 +108,7 @@ class Scenario {
 
   void commit_again() {
     if (world_.is_tight) return;
+    stage_.schedule.run_for(1s);  // A donor that was down is missed until its next heartbeat.
     world_.for_each_process([&](Process& process) {
       process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
         require(refusal == channel::Refusal::none || copies_held() > kLargestCapacity / 2,
