@@ -13,8 +13,8 @@ def make_cluster():
     """
     clusters = []
 
-    def make(**options):
-        clusters.append(Cluster(**options))
+    def make(kind=Cluster, **options):
+        clusters.append(kind(**options))
         return clusters[-1]
 
     yield make

@@ -1,0 +1,156 @@
+#!/usr/bin/python3
+"""Holds a record against the five promises. It reads files only, and shares no code with farfence.
+
+A record is a directory with a folder for each recorder, and optionally status.jsonl. See record.py.
+"""
+
+import argparse
+import collections
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import history
+from history import Kind
+
+REGAIN_SECONDS = 0.1
+REPAIR_SECONDS = 600
+
+
+def spells(samples):
+    """Given (time, is_bad), the length of each bad spell, up to the next good sample or else the last."""
+    since = None
+    for time, bad in samples:
+        if since is not None and not bad:
+            yield time - since
+        since = (time if since is None else since) if bad else None
+    if since is not None:
+        yield time - since
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+class Verdict:
+    """`broken` has a line for each broken promise; `figures` says how much the record shows.
+
+    `loss` admits SIGBUS and lost pages, and `refusals` admits refusals that name their cause. Nothing admits a
+    wrong read.
+    """
+
+    def __init__(self, record, loss=False, refusals=False):
+        self.broken = []
+        self.figures = collections.Counter()
+        self._loss, self._refusals = loss, refusals
+        recorders = sorted(path.parent for path in Path(record).glob("*/terms.json"))
+        for recorder in recorders:
+            terms = json.loads((recorder / "terms.json").read_text())
+            for path in history.of_threads(recorder):
+                self._check_thread(path, {}, killed=terms.get("killed", False))
+            self._check_reservation(recorder, read_lines(recorder / "resident.jsonl"))
+        self._check_status(read_lines(Path(record) / "status.jsonl"))
+        self._require(self.figures["reads"] + self.figures["writes"], "record", "it holds no access")
+
+    def _require(self, condition, promise, otherwise):
+        if not condition:
+            self.broken.append(f"{promise}: {otherwise}")
+
+    def _note_most(self, figure, values):
+        self.figures[figure] = max([self.figures[figure], *map(float, values)])
+
+    def _check_thread(self, path, contents, killed):
+        """`contents` has the stamp that each page must hold. A child starts from its parent's at the fork."""
+        events = history.load(path)
+        who = f"{path.parent.name}/{path.stem}"
+        start = 0
+        for index in np.flatnonzero((events["kind"] == Kind.fork) & (events["seen"] == 0)):
+            self._check_reads(who, events[start:index], contents)
+            child = history.of_child(path, events[index]["left"])
+            self._require(killed or child.exists(), "progress", f"{child.name} never ran")
+            if child.exists():
+                self._check_thread(child, dict(contents), killed)
+            start = index
+        self._check_reads(who, events[start:], contents)
+
+        self._require(killed or Kind.finished in events["kind"], "progress", f"{who} did not finish")
+        statuses = set(history.only(events, Kind.reaped)["seen"]) - {0}
+        self._require(not statuses, "progress", f"children of {who} ended with {statuses}")
+        bus = history.only(events, Kind.bus)
+        self._require(self._loss or not len(bus), "no loss", f"{who} got SIGBUS {len(bus)} times: {bus[:3]}")
+        for cause, count in collections.Counter(history.refusals(events)).items():
+            named = cause in history.REFUSALS.values()
+            self._require(self._refusals and named, "admission", f"{who} was refused {count} times: {cause}")
+            self.figures["refusals"] += count
+        self._count(events)
+
+    def _check_reads(self, who, events, contents):
+        """Each access must see what the one before it, to that page, left."""
+        events = history.only(events, Kind.read, Kind.write, Kind.zeroed)
+        if not len(events):
+            return
+        events = events[np.argsort(events["page"], kind="stable")]
+        pages, first = np.unique(events["page"], return_index=True)
+        expected = np.roll(events["left"], 1)
+        expected[first] = [contents.get(page, 0) for page in pages.tolist()]
+        contents.update(zip(pages.tolist(), events["left"][np.append(first[1:], len(events)) - 1].tolist()))
+        wrong = np.flatnonzero(((events["seen"] != expected) | (events["seen"] == history.GARBLED))
+                               & (events["kind"] != Kind.zeroed))
+        self.figures["wrong_reads"] += len(wrong)
+        for index in wrong[:3]:
+            _, page, seen, _, began, _ = events[index]
+            seen = {0: "zeros", history.GARBLED: "rubbish"}.get(seen, f"write {seen}")
+            self.broken.append(f"latest write: at {began / 1e9:.6f} s {who} saw {seen} in page {page}, "
+                               f"not write {expected[index]}")
+
+    def _count(self, events):
+        for kind, plural in ((Kind.read, "reads"), (Kind.write, "writes"), (Kind.allocate, "allocations"),
+                             (Kind.fork, "forks"), (Kind.bus, "bus_errors")):
+            chosen = history.only(events, kind)
+            self.figures[plural] += len(chosen)
+            if len(chosen):
+                self._note_most(f"longest_{kind.name}_seconds", [(chosen["ended"] - chosen["began"]).max() / 1e9])
+
+    def _check_reservation(self, recorder, samples):
+        """Samples start once the recorder has touched more than it reserved."""
+        short = [(sample["time"], sample["resident_bytes"] < sample["reserved_bytes"]) for sample in samples]
+        longest = max(spells(short), default=0)
+        self.figures["resident_samples"] += len(samples)
+        self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
+        self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
+
+    def _check_status(self, samples):
+        self.figures["status_samples"] += len(samples)
+        lost = max((sample["lost_bytes"] for sample in samples), default=0)
+        self._require(self._loss or not lost, "no loss", f"status showed {lost} bytes lost")
+        hidden = [sample["time"] for sample in samples
+                  if sample["health"] == "ok" and (sample["lost_bytes"] or sample["single_copy_bytes"])]
+        self._require(not hidden, "status", f"it said ok at {hidden[:3]}, with pages lost or short of a copy")
+        overfull = {donor["name"] for sample in samples for donor in sample["donors"]
+                    if donor["state"] != "down" and donor["committed_bytes"] > donor["capacity_bytes"]}
+        self._require(not overfull, "admission", f"{overfull} granted more than their capacity")
+
+        self._note_most("longest_single_copy_seconds",
+                        spells([(sample["time"], sample["single_copy_bytes"] > 0) for sample in samples]))
+        self._require(self.figures["longest_single_copy_seconds"] <= REPAIR_SECONDS, "repair", "it took too long")
+        self._require(not samples or not samples[-1]["single_copy_bytes"], "repair", "the record ends without it")
+
+    def __str__(self):
+        figures = [f"{name:30} {value:.6g}" for name, value in sorted(self.figures.items())]
+        return "\n".join(figures + (self.broken or ["Every promise held."]))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--loss", action="store_true", help="both copies of some pages were destroyed")
+    parser.add_argument("--refusals", action="store_true", help="the donors lacked room or replicas at some time")
+    verdict = Verdict(**vars(parser.parse_args()))
+    print(verdict)
+    return bool(verdict.broken)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,13 @@
+# The recording client, built twice: as a program that knows nothing of farfence, and on libfarfence.
+add_library(recorder OBJECT recorder.cpp worker.cpp)
+target_link_libraries(recorder PUBLIC fmt::fmt Threads::Threads)
+add_executable(recorder_plain memory_plain.cpp)
+target_link_libraries(recorder_plain PRIVATE recorder)
+add_executable(recorder_library memory_library.cpp)
+target_link_libraries(recorder_library PRIVATE recorder farfence)
+
+add_executable(neighbour neighbour.cpp)
+target_link_libraries(neighbour PRIVATE fmt::fmt Threads::Threads uring)
+
+set_target_properties(recorder_plain recorder_library neighbour
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)

@@ -1,0 +1,170 @@
+#include "worker.h"
+
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csetjmp>
+#include <csignal>
+#include <thread>
+
+#include "memory.h"
+
+namespace farfence::faults {
+namespace {
+
+// The rest bounds the size of a history when every access is a hit.
+constexpr uint32_t kStepsBetweenRests = 32;
+constexpr Duration kRest = 1ms;
+constexpr uint32_t kChildSteps = 200;
+constexpr uint32_t kChildStamps = 1U << 31;
+
+thread_local sigjmp_buf* on_bus_error = nullptr;
+
+}  // namespace
+
+void catch_bus_errors() {
+  struct sigaction action{};
+  action.sa_flags = SA_NODEFER;
+  action.sa_handler = [](int number) {
+    if (on_bus_error != nullptr) siglongjmp(*std::exchange(on_bus_error, nullptr), 1);
+    signal(number, SIG_DFL);
+  };
+  sigaction(SIGBUS, &action, nullptr);
+}
+
+Worker::Worker(const Region& region, Role role, size_t index, size_t workers, uint64_t seed, History history)
+    : region_(region),
+      role_(role),
+      cell_words_(kPageBytes / sizeof(uint64_t) / workers),
+      cell_offset_(index * cell_words_),
+      salt_(Dice(seed, index).next()),
+      dice_(salt_),
+      history_(std::move(history)) {}
+
+std::span<uint64_t> Worker::cell(uint32_t page) const {
+  const uint32_t beyond = page - region_.pages();
+  std::byte* start =
+      page < region_.pages()
+          ? region_.pieces[page / region_.piece_pages] + page % region_.piece_pages * kPageBytes
+          : blocks_.at(beyond / kBlockPages) + beyond % kBlockPages * kBlockStride;
+  return {reinterpret_cast<uint64_t*>(start) + cell_offset_, cell_words_};
+}
+
+// A cell starts with its stamp. The rest ties that to the page and the worker. Stamp zero is all zeros.
+uint64_t Worker::word(uint32_t page, uint32_t stamp, size_t index) const {
+  if (index == 0 || stamp == 0) return stamp;
+  return scramble(salt_ ^ (uint64_t{page} << 32 | stamp)) * (2 * index + 1);
+}
+
+uint32_t Worker::stamp_in(uint32_t page) const {
+  const std::span<const uint64_t> words = cell(page);
+  const auto stamp = static_cast<uint32_t>(words[0]);
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (words[index] != word(page, stamp, index)) return kGarbled;
+  }
+  return stamp;
+}
+
+void Worker::access(uint32_t page, bool write) {
+  const Instant began = clock_now();
+  sigjmp_buf resume;
+  if (sigsetjmp(resume, 0) != 0) return history_.add({.kind = Kind::bus, .page = page, .began = began});
+  on_bus_error = &resume;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+
+  const std::span<uint64_t> words = cell(page);
+  if (dice_.chance(0.25)) hint(words.data(), write);
+  // Changes nothing, but makes the first fault a write fault.
+  if (write && dice_.chance(0.5)) asm volatile("orq $0, %0" : "+m"(words[0]) : : "memory");
+  const uint32_t seen = stamp_in(page);
+  const uint32_t left = write ? ++last_stamp_ : seen;
+  for (size_t index = 0; write && index < words.size(); ++index) words[index] = word(page, left, index);
+
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  on_bus_error = nullptr;
+  history_.add({write ? Kind::write : Kind::read, page, seen, left, began});
+}
+
+void Worker::fill() {
+  for (uint32_t page = 0; page < region_.pages(); ++page) access(page, true);
+}
+
+void Worker::sweep() {
+  for (uint32_t page = 0; page < region_.pages(); ++page) access(page, false);
+  for (uint32_t block = 0; block < kBlocks; ++block) access_block(block, false);
+}
+
+// Half of the accesses go to a sixteenth of the pages, so that some are written again as they leave.
+void Worker::step() {
+  const uint32_t pages = region_.pages();
+  if (role_ == Role::scanner) return access(steps_++ % pages, true);
+  access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
+}
+
+void Worker::work(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
+    if (role_ == Role::allocator) change_a_block();
+    if (role_ == Role::forker) reap_child(WNOHANG);
+    if (role_ == Role::forker && !child_) fork_child();
+    std::this_thread::sleep_for(kRest);
+  }
+  reap_child(0);
+}
+
+uint32_t Worker::first_page_of_block(uint32_t block) const { return region_.pages() + block * kBlockPages; }
+
+void Worker::access_block(uint32_t block, bool write) {
+  if (blocks_.at(block) == nullptr) return;
+  for (uint32_t page = 0; page < kBlockPages; ++page) access(first_page_of_block(block) + page, write);
+}
+
+void Worker::note_zeroed(uint32_t block) const {
+  for (uint32_t page = 0; page < kBlockPages; ++page) {
+    history_.add({.kind = Kind::zeroed, .page = first_page_of_block(block) + page});
+  }
+}
+
+void Worker::change_a_block() {
+  const auto block = static_cast<uint32_t>(dice_.below(kBlocks));
+  std::byte*& start = blocks_.at(block);
+  access_block(block, false);
+  if (start == nullptr) {
+    Event event{.kind = Kind::allocate};
+    void* address = nullptr;
+    event.seen = allocate(kBlockBytes, &address);
+    history_.add(event);
+    if (event.seen == FARFENCE_OK) start = static_cast<std::byte*>(address);
+  } else if (dice_.chance(0.5)) {
+    discard(start, kBlockBytes);
+  } else {
+    release(std::exchange(start, nullptr), kBlockBytes);
+  }
+  note_zeroed(block);
+  access_block(block, true);
+}
+
+void Worker::fork_child() {
+  Event event{.kind = Kind::fork, .left = ++forks_};
+  const pid_t pid = fork();
+  if (pid == 0) {
+    history_ = history_.of_child(forks_);
+    last_stamp_ += kChildStamps;
+    dice_ = Dice(salt_, forks_);
+    for (uint32_t steps = 0; steps < kChildSteps; ++steps) step();
+    finish();
+    _exit(0);
+  }
+  if (pid < 0) event.seen = errno;
+  if (pid > 0) child_ = pid;
+  history_.add(event);
+}
+
+void Worker::reap_child(int options) {
+  int status = 0;
+  if (!child_ || waitpid(*child_, &status, options) == 0) return;
+  history_.add({.kind = Kind::reaped, .seen = static_cast<uint32_t>(status)});
+  child_.reset();
+}
+
+}  // namespace farfence::faults

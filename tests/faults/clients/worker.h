@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/dice.h"
+#include "base/geometry.h"
+#include "history.h"
+
+namespace farfence::faults {
+
+enum class Role : char {
+  reader = 'r',
+  writer = 'w',     // Half of its accesses write.
+  scanner = 's',    // Writes every page in order.
+  allocator = 'a',  // A writer that also allocates, discards and frees.
+  forker = 'f',     // A writer that also forks. The child reads and writes while its parent goes on.
+};
+
+// The memory that all workers use, in equal pieces.
+struct Region {
+  size_t piece_pages = 0;
+  std::vector<std::byte*> pieces;
+
+  [[nodiscard]] uint32_t pages() const { return static_cast<uint32_t>(piece_pages * pieces.size()); }
+};
+
+// Makes SIGBUS end a worker's access, and not the program.
+void catch_bus_errors();
+
+// One thread's work. It owns one cell of every page, so threads fault on the same pages without sharing data,
+// and each history can be judged alone. It records what it sees, and judges nothing.
+class Worker {
+ public:
+  Worker(const Region& region, Role role, size_t index, size_t workers, uint64_t seed, History history);
+
+  void fill();
+  void work(const std::stop_token& stop);
+  void sweep();
+  void finish() const { history_.add({.kind = Kind::finished}); }
+
+ private:
+  // An allocator's own allocations. Their pages are numbered after the region's.
+  static constexpr uint32_t kBlocks = 4;
+  static constexpr uint32_t kBlockPages = 24;
+  static constexpr size_t kBlockStride = 128 * kPageBytes;
+  static constexpr size_t kBlockBytes = kBlockPages * kBlockStride;
+
+  [[nodiscard]] std::span<uint64_t> cell(uint32_t page) const;
+  [[nodiscard]] uint64_t word(uint32_t page, uint32_t stamp, size_t index) const;
+  [[nodiscard]] uint32_t stamp_in(uint32_t page) const;
+  void access(uint32_t page, bool write);
+  void step();
+
+  [[nodiscard]] uint32_t first_page_of_block(uint32_t block) const;
+  void access_block(uint32_t block, bool write);
+  void note_zeroed(uint32_t block) const;
+  void change_a_block();
+
+  void fork_child();
+  void reap_child(int options);
+
+  const Region& region_;
+  Role role_;
+  size_t cell_words_;
+  size_t cell_offset_;
+  uint64_t salt_;
+  Dice dice_;
+  History history_;
+  uint32_t last_stamp_ = 0;
+  uint32_t steps_ = 0;
+  std::array<std::byte*, kBlocks> blocks_{};
+  uint32_t forks_ = 0;
+  std::optional<pid_t> child_;
+};
+
+}  // namespace farfence::faults

@@ -1,0 +1,34 @@
+"""Every fault test has a network namespace to itself, so its packet filters touch nothing else."""
+
+import ctypes
+import os
+
+import pytest
+
+from local_cluster import execute
+from rig import Rig
+
+CLONE_NEWNET = 0x40000000
+
+
+@pytest.fixture
+def own_network():
+    """Moves this thread, and so whatever it starts, to a new namespace that has only loopback."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as home:
+        assert libc.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+        execute(["ip", "link", "set", "lo", "up"])
+        yield
+        assert libc.setns(home.fileno(), CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+
+
+@pytest.fixture
+def make_rig(own_network, make_cluster):
+    """Starts a fleet, given the options of Rig.up, and ends it with the test."""
+    return lambda **options: make_cluster(Rig, **options)
+
+
+@pytest.fixture
+def rig(make_rig):
+    """One host and four donors."""
+    return make_rig(donors=4)

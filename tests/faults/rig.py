@@ -1,0 +1,233 @@
+"""A fleet to break: the daemons as an operator runs them, each at its own address, with recorders on them."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from check import Verdict
+from local_cluster import FARFENCE, Cluster, MiB, execute, farfence, flags, wait_until
+from record import CLIENTS, PATIENCE, Recorder, await_ok, sample_status
+
+# A host waits this long for a silent donor before it copies that donor's pages elsewhere.
+GRACE = 3
+
+
+class Rig(Cluster):
+    """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
+
+    def __init__(self, **options):
+        self.memory = Path(tempfile.mkdtemp(prefix="farfence-faults-", dir="/dev/shm"))
+        self.memory.chmod(0o755)
+        self.record = self.memory / "record"
+        self.record.mkdir()
+        self.recorders = []
+        self.donors, self.hosts = [], []
+        self._options, self._daemons = {}, {}
+        self._seeds = itertools.count(1)
+        self._sampler = None
+        super().__init__(**options)
+
+    def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", **host_options):
+        """`donor_mib` and `domains` may have an entry for each donor."""
+        farfence("keygen", self.dir / "key")
+        self._link = link
+        self._fleet = flags(config="/dev/null", key_file=self.dir / "key",
+                            seeds=[self.address(f"donor{index}") for index in range(donors)])
+        for index in range(donors):
+            self.add_donor(donor_mib if isinstance(donor_mib, int) else donor_mib[index], domains and domains[index])
+        for _ in range(hosts):
+            self.add_host(cache=cache, **host_options)
+        self.await_health()
+        self._sampler = sample_status(self.record, self._fleet)
+
+    def close(self):
+        for stop in [recorder.stop_watching for recorder in self.recorders] + [self._stop_sampling]:
+            try:
+                stop()
+            except OSError:  # What it watched has died, which the test has reported already.
+                pass
+        super().close()
+        shutil.rmtree(self.memory)
+
+    def _stop_sampling(self):
+        sampler, self._sampler = self._sampler, None
+        if sampler:
+            sampler.stop()
+
+    def cli(self, command, *words, **how):
+        return farfence(command, *self._fleet, *words, **how)
+
+    def socket(self, host=0):
+        return self.memory / f"host{host}.sock"
+
+    def prefix(self, host=0, **options):
+        return [str(FARFENCE), "run", *flags(socket=self.socket(host), **options), "--"]
+
+    # Nodes.
+
+    @staticmethod
+    def ip(node):
+        role = node.rstrip("0123456789")
+        return f"127.0.{1 if role == 'donor' else 2}.{int(node[len(role):]) + 1}"
+
+    def address(self, node):
+        return f"{self.ip(node)}:7400"
+
+    def store(self, donor):
+        return self.memory / f"{donor}.store"
+
+    def copy_store(self, donor):
+        copy = self.memory / f"{donor}.old"
+        execute(["cp", "--sparse=always", self.store(donor), copy])
+        return copy
+
+    def add_donor(self, mib=512, domain=None):
+        name = f"donor{len(self.donors)}"
+        self.donors.append(name)
+        self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name}
+        self.start_node(name)
+        return name
+
+    def add_host(self, **options):
+        name = f"host{len(self.hosts)}"
+        self._options[name] = {"socket": self.socket(len(self.hosts)), "state_dir": self.memory / f"{name}.state",
+                               "identity_dir": self.dir / f"{name}.identity", "polling_cores": 1, **options}
+        self.hosts.append(name)
+        self.start_node(name)
+        return name
+
+    def start_node(self, name, empty=False):
+        """Does not wait for it. With empty=True it starts as after a reboot."""
+        options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
+                   "inject_latency": "3us", **self._options[name]}
+        if empty and name in self.donors:
+            options["store"].unlink()
+        elif empty:
+            shutil.rmtree(options["state_dir"])
+        with open(self.dir / f"{name}.log", "a") as log:
+            argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet, *flags(**options)]
+            self._daemons[name] = self.spawn(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def pid(self, name):
+        assert self._daemons[name].poll() is None, f"{name} ended with status {self._daemons[name].returncode}"
+        return self._daemons[name].pid
+
+    def kill(self, *names, signal_number=signal.SIGKILL):
+        for name in names:
+            os.kill(self.pid(name), signal_number)
+        for name in names:
+            self._daemons.pop(name).wait(PATIENCE)
+
+    def restart(self, *names, empty=False):
+        self.kill(*names)
+        for name in names:
+            self.start_node(name, empty)
+
+    # The network. Packets are dropped on arrival, so that a sender learns nothing.
+
+    def cut(self, senders, receivers, both_ways=True, percent=100):
+        pairs = [(senders, receivers), (receivers, senders)][:1 + both_ways]
+        rules = [f"ip saddr {{ {', '.join(map(self.ip, sources))} }} ip daddr {{ {', '.join(map(self.ip, sinks))} }} "
+                 f"numgen random mod 100 <= {percent - 1} drop;" for sources, sinks in pairs]
+        execute(["nft", "table ip cuts { chain input { type filter hook input priority 0;", *rules, "}; }"])
+
+    def heal(self):
+        execute(["nft", "delete table ip cuts"])
+
+    def others(self, *names):
+        return [node for node in self.donors + self.hosts if node not in names]
+
+    # Programs.
+
+    def recorder(self, name="recorder", host=0, **terms):
+        """See Recorder. Unless told otherwise, it has 4 MiB of cache for 32 MiB of memory."""
+        terms = {"limit": 4 * MiB, **terms}
+        self.recorders.append(Recorder(self.record, self.socket(host), name, next(self._seeds), spawn=self.spawn,
+                                       **terms))
+        return self.recorders[-1]
+
+    def load(self, **terms):
+        """Sets to work one unmodified program, and one on the library that has a reservation."""
+        return [self.recorder("plain", plain=True, **terms).do("work"),
+                self.recorder("library", reserve=2 * MiB, **terms).do("work")]
+
+    def neighbour(self, habit, mib, wait=True, **options):
+        """Starts clients/neighbour.cpp."""
+        process = self.start([CLIENTS / "neighbour", habit, mib * MiB, next(self._seeds)], name=habit, **options)
+        if wait:
+            await_ok(process, f"a neighbour to {habit}")
+        return process
+
+    def reap(self, process):
+        self._programs.remove(process)
+        process.communicate()
+
+    def running(self):
+        return [recorder for recorder in self.recorders if recorder.process.returncode is None]
+
+    def await_progress(self, events=1000):
+        for recorder in self.running():
+            recorder.await_progress(events)
+
+    # Observing.
+
+    def status(self):
+        """Fails if a daemon has ended that was not killed."""
+        for name in self._daemons:
+            self.pid(name)
+        return super().status()
+
+    def entry(self, status, name):
+        """A node's part of the status. One that has never answered has no name there."""
+        return next((node for node in status["hosts"] + status["donors"] if node["address"] == self.address(name)), {})
+
+    def node(self, name):
+        return self.entry(self.status(), name)
+
+    def counter(self, name):
+        """The sum of a counter over the donors that answer."""
+        return sum(donor["counters"][name] for donor in self.status()["donors"] if donor["state"] != "down")
+
+    def wait_for(self, condition, timeout=PATIENCE):
+        return super().wait_for(condition, timeout)
+
+    def await_problem(self, code):
+        return self.wait_for(lambda status: code in [problem["code"] for problem in status["problems"]])
+
+    def await_two_copies(self):
+        return self.wait_for(lambda status: status["single_copy_bytes"] == 0)
+
+    def await_health(self):
+        """Waits until every host sees every running donor, and every page has two copies."""
+        def is_whole():
+            if self.cli("status", check=False).returncode:
+                return False
+            status = self.status()
+            running = {name for name in self._daemons if name in self.donors}
+            views = [self.entry(status, name).get("donors", []) for name in self._daemons if name in self.hosts]
+            return not status["single_copy_bytes"] and all(
+                running <= {donor["name"] for donor in view if donor["state"] != "down"} for view in views)
+
+        wait_until(is_whole, PATIENCE, what="the fleet to be whole")
+
+    def outlast_grace(self):
+        time.sleep(GRACE + 1)
+
+    def verify(self, **allowances):
+        """Has every recorder read all its memory back, and holds the whole record against the promises."""
+        for recorder in self.running():
+            recorder.do("rest")
+        self.await_two_copies()
+        self._stop_sampling()
+        for recorder in self.running():
+            recorder.finish()
+        self.status()
+        verdict = Verdict(self.record, **allowances)
+        print(verdict)
+        assert not verdict.broken, verdict.broken
+        return verdict.figures

@@ -1,0 +1,57 @@
+"""Damages a donor's store, by the layout in docs/store-format.md."""
+
+import os
+import random
+
+PAGE = 4096
+OWNERS = PAGE
+COPY_RECORDS = OWNERS + 4096 * 128
+BODIES = COPY_RECORDS + PAGE
+LABEL_BYTES = 32
+BODY_BYTES = 1024 * (LABEL_BYTES + PAGE)
+
+
+def overwrite(path, offsets, size=8):
+    dice = random.Random(1)
+    with open(path, "r+b") as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), dice.randbytes(size), offset)
+
+
+def slots(path, every):
+    """(label offset, page offset) of the pages that the first 64 bodies hold, one in `every`."""
+    places = [(body + page * LABEL_BYTES, body + 1024 * LABEL_BYTES + page * PAGE)
+              for body in range(BODIES, BODIES + 64 * BODY_BYTES, BODY_BYTES) for page in range(0, 1024, every)]
+    with open(path, "rb") as file:
+        held = [(label, page) for label, page in places if any(os.pread(file.fileno(), 8, label))]
+    assert held, f"{path} holds no page"
+    return held
+
+
+def tear_pages(path, every=7):
+    """Returns how many."""
+    torn = [page + PAGE // 2 for _, page in slots(path, every)]
+    overwrite(path, torn, PAGE // 2)
+    return len(torn)
+
+
+def swap_pages(path):
+    """Pages change places with their labels, so each is whole, and only its host can tell that it is wrong."""
+    held = slots(path, 16)
+    with open(path, "r+b") as file:
+        for one, other in zip(held[::2], held[1::2]):
+            for here, there, size in zip(one, other, (LABEL_BYTES, PAGE)):
+                contents = os.pread(file.fileno(), size, here), os.pread(file.fileno(), size, there)
+                os.pwrite(file.fileno(), contents[0], there)
+                os.pwrite(file.fileno(), contents[1], here)
+
+
+DAMAGE = {
+    "pages": tear_pages,
+    "swapped": swap_pages,
+    "versions": lambda path: overwrite(path, [label for label, _ in slots(path, 7)]),
+    "records": lambda path: overwrite(path, range(COPY_RECORDS, BODIES, 128)),
+    "owners": lambda path: overwrite(path, [OWNERS], PAGE),
+    "header": lambda path: overwrite(path, [16]),
+    "cut short": lambda path: os.truncate(path, BODIES + BODY_BYTES * 3 // 2),
+}

@@ -1,0 +1,98 @@
+"""Memory is granted only where it can be kept, and a refusal names its cause."""
+
+import pytest
+
+from local_cluster import GiB, MiB
+
+
+def grab(rig, **terms):
+    """Allocates until it is refused, and writes all that it got."""
+    return rig.recorder(**{"roles": "w", "size": 4 * GiB, "piece": 4 * MiB, "run_class": "latency", **terms})
+
+
+def test_full_donors_refuse_and_grants_resume_when_room_returns(make_rig):
+    rig = make_rig(donors=3, donor_mib=64)
+    first = grab(rig)
+    assert first.refusals() == ["capacity"] and first.granted_bytes() >= 48 * MiB
+    assert rig.node("host0")["refusals"]["capacity"] > 0
+    first.finish()
+    second = grab(rig, plain=True)
+    assert second.refusals() == ["ENOMEM"] and second.granted_bytes() >= 16 * MiB
+    assert grab(rig).granted_bytes() <= 4 * MiB
+    rig.add_donor(64)
+    rig.await_health()
+    assert grab(rig).granted_bytes() > 4 * MiB
+    rig.verify(refusals=True)
+
+
+@pytest.mark.parametrize("sizes, domains", [([64] * 4, None), ([160, 80, 80, 48, 32], None), ([256, 48, 48], None),
+                                            ([48] * 4, "aabb"), ([48] * 5, "aaabc")],
+                         ids=["equal", "unequal", "one giant", "two domains", "lopsided domains"])
+def test_a_full_fleet_has_room_to_repair_its_largest_donor(make_rig, sizes, domains):
+    rig = make_rig(donors=len(sizes), donor_mib=sizes, domains=domains)
+    recorder = grab(rig)
+    assert recorder.refusals() == ["capacity"] and recorder.granted_bytes() > 0
+    rig.kill("donor0")
+    rig.verify(refusals=True)
+
+
+def test_a_full_fleet_has_room_to_repair_the_lone_donor_of_a_domain(make_rig):
+    rig = make_rig(donors=5, donor_mib=48, domains="aaabc")
+    grab(rig)
+    rig.kill("donor4")
+    rig.verify(refusals=True)
+
+
+def test_hosts_that_race_for_the_last_room_lose_nothing(make_rig):
+    rig = make_rig(donors=3, hosts=3, donor_mib=96)
+    for host in range(3):
+        rig.recorder(host=host, roles="aaa", size=4 * MiB, limit=2 * MiB)
+    for recorder in rig.recorders:
+        recorder.do("work")
+    rig.await_progress()
+    rig.restart("donor0", empty=True)
+    rig.await_progress()
+    assert rig.verify(refusals=True)["refusals"] > 0
+
+
+def test_one_failure_domain_is_not_enough(make_rig):
+    rig = make_rig(donors=3, domains="aaa")
+    assert grab(rig).refusals() == ["replicas"]
+    rig.add_donor(domain="b")
+    rig.await_health()
+    assert rig.recorder().refusals() == []
+    rig.verify(refusals=True)
+
+
+def test_a_whole_failure_domain_is_destroyed(make_rig):
+    rig = make_rig(donors=5, domains="aaabb")
+    rig.load()
+    rig.restart("donor0", "donor1", "donor2", empty=True)
+    rig.await_progress()
+    rig.verify()
+
+
+def test_allocation_is_refused_while_a_second_donor_is_away(make_rig):
+    rig = make_rig(donors=2)
+    rig.kill("donor0")
+    assert rig.recorder().refusals() == ["replicas"]
+    rig.start_node("donor0")
+    rig.await_health()
+    assert rig.recorder().refusals() == []
+    rig.verify(refusals=True)
+
+
+def test_batch_work_leaves_room_for_services(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    for _ in range(3):
+        assert grab(rig, run_class="batch").refusals() == ["capacity"]
+    assert grab(rig, run_class="latency").granted_bytes() > 0
+    rig.verify(refusals=True)
+
+
+def test_limits_of_a_run_and_of_a_process(make_rig):
+    rig = make_rig(process_commit_limit="48M")
+    for limit, granted in (16 * MiB, 16 * MiB), (0, 48 * MiB), (GiB, 48 * MiB):
+        recorder = grab(rig, commit_limit=limit)
+        assert (recorder.refusals(), recorder.granted_bytes()) == (["limit"], granted)
+    rig.verify(refusals=True)

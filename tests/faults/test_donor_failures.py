@@ -1,0 +1,159 @@
+"""Donors that die, pause and flap while programs read and write."""
+
+import time
+
+import pytest
+
+from local_cluster import MiB, wait_until
+
+
+def test_donors_die_one_after_another(rig):
+    rig.load(roles="rwsa")
+    for donor in "donor0", "donor1":
+        assert rig.node(donor)["counters"]["pages_written"] > 0
+        rig.kill(donor)
+        rig.await_progress()
+        rig.await_two_copies()
+    rig.verify()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_two_copies_in_status_means_that_a_second_donor_may_die(rig, fault):
+    """The program is at rest, so only heartbeats can find the fault, and only repair can make the copies."""
+    rig.recorder(size=64 * MiB)
+    getattr(rig, fault)("donor0")
+    assert rig.status()["single_copy_bytes"] > 0
+    rig.await_two_copies()
+    rig.kill("donor1")
+    rig.verify()
+
+
+def test_a_donor_dies_under_programs_that_fork(rig):
+    rig.load(roles="rwf")
+    rig.await_progress()
+    rig.kill("donor0")
+    rig.await_progress()
+    assert rig.verify()["forks"] > 0
+
+
+@pytest.mark.parametrize("past_grace", [False, True])
+def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, past_grace):
+    rig = make_rig(donors=3)
+    rig.load()
+    rig.pause("donor0")
+    rig.await_progress()
+    if past_grace:
+        rig.outlast_grace()
+    rig.resume("donor0")
+    rig.await_health()
+    rig.kill("donor1")
+    rig.await_progress()
+    rig.verify()
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
+    rig.recorder(roles="rr", size=64 * MiB).do("sweep").do("work")
+    for _ in range(8):
+        getattr(rig, fault)("donor0")
+        time.sleep(0.4)
+        (rig.resume if fault == "pause" else rig.start_node)("donor0")
+        rig.await_health()
+    assert rig.counter("pages_pulled") == 0
+    rig.verify()
+
+
+def test_a_flapping_donor_under_writes_leaves_no_extra_copies(rig):
+    rig.load()
+    for _ in range(12):
+        rig.pause("donor0")
+        time.sleep(0.2)
+        rig.resume("donor0")
+        time.sleep(0.1)
+    rig.wait_for(lambda status: status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"])
+    rig.verify()
+
+
+def test_one_donor_pauses_and_its_partner_dies_in_mid_copy(make_rig):
+    """Every page then lies on the paused donor, if it is old, or on the new copies, if it was written since."""
+    rig = make_rig(donors=2, link="200Mbit")
+    recorder = rig.recorder(roles="rw", size=48 * MiB).do("work")
+    rig.add_donor()
+    rig.add_donor()
+    rig.await_health()
+    rig.pause("donor0")
+    wait_until(lambda: any(rig.store(donor).stat().st_blocks * 512 > 16 * MiB for donor in ("donor2", "donor3")))
+    rig.wait_for(lambda status: status["hosts"][0]["repaired_bytes_total"] > 0)
+    rig.kill("donor1")
+    status = rig.status()
+    assert status["single_copy_bytes"] > 0, "the copying was over before the second fault"
+    rig.outlast_grace()
+    assert rig.status()["lost_bytes"] == 0
+    rig.resume("donor0")
+    recorder.await_progress()
+    rig.verify()
+
+
+@pytest.mark.parametrize("lack", ["no third donor", "no room"])
+def test_without_a_second_copy_writes_wait_and_reads_go_on(make_rig, lack):
+    rig = make_rig(donors=2)
+    recorder = rig.recorder(roles="rws").do("work")
+    if lack == "no room":
+        rig.add_donor(mib=4)
+        rig.await_health()
+    rig.kill("donor0")
+    reason = rig.await_problem("HOST_BLOCKED")["hosts"][0]["blocked_reason"]
+    assert ("has room" if lack == "no room" else "can be reached") in reason
+
+    def scanner_waits():
+        before = recorder.progress("s")
+        recorder.await_progress(2000, roles="r")
+        return recorder.progress("s") == before
+
+    wait_until(scanner_waits, what="writes to wait")
+    assert recorder.resident_bytes() < 8 * MiB
+    rig.add_donor()
+    recorder.await_progress()
+    rig.await_two_copies()
+    rig.kill("donor1")
+    rig.add_donor()
+    rig.verify()
+
+
+def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
+    """The one donor that takes writes is then destroyed, so whatever it alone held would be lost."""
+    rig = make_rig(donors=2)
+    recorder = rig.recorder().do("work")
+    rig.pause("donor0")
+    rig.await_problem("HOST_BLOCKED")
+    recorder.await_progress(roles="r")
+    rig.restart("donor1", empty=True)
+    rig.resume("donor0")
+    recorder.await_progress()
+    rig.verify()
+
+
+def test_a_drain_never_leaves_fewer_than_two_copies(rig):
+    rig.load(roles="rwsa")
+    rig.cli("drain", "donor0", "--no-wait")
+
+    def is_empty(status):
+        assert status["single_copy_bytes"] == 0
+        return rig.entry(status, "donor0")["committed_bytes"] == 0
+
+    rig.wait_for(is_empty)
+    rig.kill("donor0", "donor1")
+    rig.await_progress()
+    rig.verify()
+
+
+def test_a_donor_dies_during_the_drain_of_another(make_rig):
+    rig = make_rig(donors=4, link="500Mbit")
+    rig.load()
+    rig.cli("drain", "donor0", "--no-wait")
+    rig.kill("donor1")
+    rig.cli("drain", "donor0")
+    rig.await_two_copies()
+    rig.kill("donor0")
+    rig.await_progress()
+    rig.verify()

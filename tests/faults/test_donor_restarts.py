@@ -1,0 +1,116 @@
+"""Donors that come back: with their pages, with old ones, with damaged ones, and with none.
+
+Most tests have two donors, and end by destroying the one that was spared. So every page must have been mended.
+"""
+
+import random
+import signal
+import time
+
+import pytest
+
+import store
+from local_cluster import wait_until
+
+
+@pytest.fixture
+def pair(make_rig):
+    return make_rig(donors=2)
+
+
+def rely_on_donor0(rig):
+    rig.await_health()
+    rig.restart("donor1", empty=True)
+    rig.verify()
+
+
+def test_every_donor_is_killed_at_once(rig):
+    rig.load(roles="rwsa")
+    for _ in range(5):
+        rig.restart(*rig.donors)
+        rig.await_progress()
+    rig.verify()
+
+
+def test_every_donor_stays_dead_for_a_while(rig):
+    rig.load()
+    rig.kill(*rig.donors)
+    rig.outlast_grace()
+    assert rig.status()["health"] == "error"
+    for donor in rig.donors:
+        rig.start_node(donor)
+    rig.await_progress()
+    rig.verify()
+
+
+def test_donors_restart_at_random_moments(rig):
+    rig.load(roles="rwsaf")
+    dice = random.Random(1)
+    for _ in range(30):
+        time.sleep(dice.uniform(0, 0.2))
+        rig.restart(*dice.sample(rig.donors, dice.randint(1, 2)))
+    rig.await_progress()
+    rig.verify()
+
+
+def test_a_restart_with_its_pages_copies_nothing(pair):
+    pair.recorder().do("sweep")
+    pair.kill("donor0", signal_number=signal.SIGTERM)
+    pair.start_node("donor0")
+    pair.await_health()
+    assert pair.counter("pages_pulled") == 0
+    rely_on_donor0(pair)
+
+
+def test_donors_restart_empty_in_turn(pair):
+    pair.load()
+    for donor in pair.donors * 2:
+        pair.restart(donor, empty=True)
+        pair.await_progress()
+        pair.await_health()
+    pair.verify()
+
+
+def test_a_restart_with_old_pages(pair):
+    """The store is put back as it was before every page was written again."""
+    recorder = pair.recorder().do("work")
+    old = pair.copy_store("donor0")
+    recorder.await_progress(10000, roles="s")
+    pair.kill("donor0")
+    old.replace(pair.store("donor0"))
+    pair.start_node("donor0")
+    recorder.await_progress()
+    rely_on_donor0(pair)
+
+
+@pytest.mark.parametrize("part", store.DAMAGE)
+def test_a_restart_with_a_damaged_store(pair, part):
+    pair.recorder().do("sweep")
+    pair.kill("donor0")
+    store.DAMAGE[part](pair.store("donor0"))
+    pair.start_node("donor0")
+    rely_on_donor0(pair)
+
+
+@pytest.mark.parametrize("part", store.DAMAGE)
+def test_a_store_is_damaged_in_use(pair, part):
+    pair.load()
+    store.DAMAGE[part](pair.store("donor0"))
+    for recorder in pair.recorders:
+        recorder.do("sweep")
+    pair.verify()
+
+
+def test_a_bad_copy_that_a_read_finds_is_mended(pair):
+    recorder = pair.recorder().do("sweep")
+    torn = store.tear_pages(pair.store("donor0"), every=64)
+    recorder.do("sweep")
+    wait_until(lambda: pair.counter("pages_damaged") == pair.counter("pages_pulled") == torn)
+    rely_on_donor0(pair)
+
+
+def test_the_scrub_finds_bad_copies_that_nobody_reads(pair):
+    pair.recorder().do("sweep")
+    torn = store.tear_pages(pair.store("donor0"))
+    wait_until(lambda: pair.counter("pages_damaged") == pair.counter("pages_pulled") == torn)
+    rely_on_donor0(pair)

@@ -1,0 +1,97 @@
+"""The host daemon is killed under its programs, which wait and then carry on."""
+
+import os
+import random
+import signal
+import time
+
+import pytest
+
+from local_cluster import MiB, process_state, wait_until
+
+
+def kill_at_random(rig, times, longest_life):
+    """Some of the daemons die before they have finished taking over."""
+    dice = random.Random(1)
+    for _ in range(times):
+        time.sleep(dice.uniform(0, longest_life))
+        rig.restart("host0")
+
+
+@pytest.mark.parametrize("roles", ["rws", "aaa", "ffw"], ids=["paging", "committing and discarding", "forking"])
+def test_killed_at_random_moments(rig, roles):
+    rig.load(roles=roles)
+    for _ in range(3):
+        kill_at_random(rig, 12, 0.15)
+        rig.await_progress(200)
+    rig.verify()
+
+
+def test_programs_wait_however_long_it_is_away(rig):
+    rig.load(roles="rwsaf")
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    rig.outlast_grace()
+    assert rig.await_problem("HOST_DOWN")["health"] == "error"
+    rig.start_node("host0")
+    rig.await_progress()
+    rig.verify()
+
+
+def test_killed_while_its_program_is_stopped(rig):
+    recorder = rig.recorder(plain=True, roles="rwsa").do("work")
+    for _ in range(10):
+        os.kill(recorder.process.pid, signal.SIGSTOP)
+        wait_until(lambda: process_state(recorder.process.pid) == "T")
+        for _ in range(2):
+            rig.restart("host0")
+            rig.await_health()
+        os.kill(recorder.process.pid, signal.SIGCONT)
+        recorder.await_progress(200)
+    rig.verify()
+
+
+def test_paused_past_the_grace_period_it_blames_no_donor(rig):
+    rig.load()
+    rig.pause("host0")
+    rig.outlast_grace()
+    rig.resume("host0")
+    rig.await_progress()
+    assert "is down" not in rig.logs()["host0"]
+    rig.verify()
+
+
+def test_killed_during_a_repair(make_rig):
+    rig = make_rig(donors=4, link="1Gbit")
+    rig.load()
+    rig.restart("donor0", empty=True)
+    kill_at_random(rig, 10, 0.15)
+    rig.await_health()
+    rig.restart("donor1", empty=True)
+    rig.await_progress()
+    rig.verify()
+
+
+def test_a_donor_dies_while_it_is_away(rig):
+    rig.load()
+    rig.kill("host0", "donor0")
+    rig.start_node("host0")
+    rig.await_progress()
+    rig.verify()
+
+
+def test_every_daemon_is_killed_at_once(rig):
+    rig.load(roles="rwsa")
+    for _ in range(5):
+        rig.restart(*rig.others())
+        rig.await_progress()
+    rig.verify()
+
+
+def test_a_reservation_outlasts_it(rig):
+    rig.recorder("service", roles="r", reserve=24 * MiB, limit=0)
+    rig.recorder("scan", roles="ss", size=96 * MiB, limit=0).do("work")
+    for _ in range(3):
+        rig.restart("host0")
+        rig.recorders[1].await_progress(10000)
+    assert rig.partitions("service")[0]["reserved_bytes"] == 24 * MiB
+    assert rig.verify()["samples_below_reservation"] == 0

@@ -1,0 +1,103 @@
+"""What local users and other hosts cannot do. src/net/security_test.cpp covers the wire."""
+
+import os
+import shutil
+import socket
+import struct
+
+from local_cluster import BUILD, MiB, execute, farfence, flags
+
+NOBODY = {"user": 65534, "group": 65534, "extra_groups": []}
+
+
+def as_nobody(rig, **options):
+    """The words of `farfence run` for a user who may be unable to enter the build directory."""
+    for part in "bin/farfence", "lib/libfarfence-preload.so":
+        (rig.dir / part).parent.mkdir(exist_ok=True)
+        if not (rig.dir / part).exists():
+            shutil.copy(BUILD / part, rig.dir / part)
+    return [rig.dir / "bin/farfence", *rig.prefix(**options)[1:]]
+
+
+def test_a_user_can_read_no_key_page_table_store_or_channel(rig):
+    recorder = rig.recorder()
+    files = [rig.dir / "key", *rig.dir.glob("*.identity/*"), *rig.memory.glob("*.state/*"),
+             *map(rig.store, rig.donors)]
+    channels = [link.path for link in os.scandir(f"/proc/{recorder.process.pid}/map_files")
+                if "farfence-channel" in os.readlink(link)]
+    assert len(files) >= 8 and channels
+    for path in files + channels:
+        assert execute(["test", "-r", path, "-o", "-w", path], check=False, **NOBODY).returncode == 1, path
+
+
+def test_stores_and_logs_hold_no_page_or_key_in_the_clear(rig):
+    marker = "a page in the clear "
+    holder = rig.start(["/usr/bin/python3", "-c", f"text = {marker!r} * 1000000; print(flush=True); input()"],
+                       limit="4M")
+    holder.stdout.readline()
+    assert rig.counter("pages_written") > 4000
+    for donor in rig.donors:
+        with open(rig.store(donor), "rb") as file:
+            assert marker.encode() not in file.read(64 * MiB)
+    key = (rig.dir / "key").read_bytes().strip()
+    assert not any(form in log.encode() for log in rig.logs().values() for form in (key, key.hex().encode()))
+
+
+def test_the_operator_bounds_what_a_user_may_reserve(make_rig):
+    rig = make_rig(user_reserve_limit="16M")
+    first = rig.spawn([*as_nobody(rig, reserve="12M"), "sh", "-c", "echo; read line"], **NOBODY)
+    assert first.stdout.readline()
+    refused = execute([*as_nobody(rig, reserve="8M"), "true"], check=False, **NOBODY)
+    assert refused.returncode == 125 and "lets a user reserve" in refused.stderr
+    execute([*as_nobody(rig, reserve="4M"), "true"], **NOBODY)
+
+
+def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
+    rig = make_rig(reservations="graph=32M", user_reserve_limit="1M")
+    namesake = rig.spawn([*as_nobody(rig, name="graph"), "sh", "-c", "echo; read line"], **NOBODY)
+    namesake.stdout.readline()
+    assert all(partition["reserved_bytes"] <= MiB for partition in rig.partitions())
+    service = rig.recorder("graph", limit=0)
+    assert [partition["reserved_bytes"] for partition in rig.partitions()
+            if partition["pid"] == service.process.pid] == [32 * MiB]
+    rig.verify()
+
+
+def test_bad_and_idle_callers_do_not_shut_the_door(rig):
+    recorder = rig.recorder().do("work")
+    greetings = [b"x", bytes(120), b"\xff" * 120, b"x" * 100000, *(struct.pack("II112x", 1, n) for n in range(5))]
+    callers = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(100)]
+    for caller in callers:
+        caller.settimeout(20)
+        caller.connect(str(rig.socket()))
+    for caller, greeting in zip(callers, greetings):
+        caller.send(greeting)
+        assert caller.recv(1024)
+    rig.recorder()
+    recorder.await_progress()
+    for caller in callers:
+        caller.close()
+    rig.verify()
+
+
+def test_a_host_that_takes_anothers_name_frees_none_of_its_extents(rig):
+    """Both number their copies from one, and the second even starts again as if rebooted."""
+    rig.recorder().do("work")
+    rig.add_host(name="host0")
+    for _ in range(2):
+        rig.await_health()
+        rig.recorder(host=1).kill()
+        rig.restart("host1", empty=True)
+    rig.wait_for(lambda status: status["committed_bytes"] == 64 * MiB)
+    rig.verify()
+
+
+def test_a_host_with_another_key_is_granted_nothing(rig):
+    farfence("keygen", rig.dir / "other.key")
+    stranger = rig.spawn([BUILD / "bin/farfence", "host", *flags(
+        config="/dev/null", key_file=rig.dir / "other.key", seeds=rig.address("donor0"), listen=rig.address("host1"),
+        cache="16M", socket=rig.socket(1), state_dir=rig.memory / "stranger", identity_dir=rig.dir / "stranger")])
+    rig.wait_for(lambda _: rig.socket(1).exists())
+    assert rig.recorder(host=1).refusals() == ["replicas"]
+    status = rig.status()
+    assert status["committed_bytes"] == 0 and len(status["hosts"]) == 1 and stranger.poll() is None
