@@ -23,8 +23,17 @@ double absorbable_fill(const FleetView& fleet, Health worst) {
     domain.largest = std::max<double>(domain.largest, donor.capacity_extents);
     total += donor.capacity_extents;
   }
+  const Domain* widest = nullptr;
+  for (const auto& [id, domain] : domains) {
+    if (widest == nullptr || domain.total > widest->total) widest = &domain;
+  }
   double fill = 1;
   for (const auto& [id, domain] : domains) {
+    // Every extent needs a copy outside the widest domain, however much room there is inside it.
+    if (domains.size() > 2 && &domain != widest) {
+      const double outside = total - widest->total;
+      fill = std::min(fill, (outside - domain.largest) / std::min(total / 2, outside));
+    }
     // With two domains, a dead donor's copies can go nowhere but its own. If it is alone there, no room
     // helps.
     const double pool = domains.size() > 2 ? total : domain.total;
