@@ -168,8 +168,13 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
 void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   const size_t slot = slot_of(extent, id);
   states()[extent].copies.at(slot).complete = complete;
+  if (complete) states()[extent].copies[slot].failed_pulls = 0;
   if (!complete) ++states()[extent].setbacks[slot];
   changed_.insert(extent);
+}
+
+uint16_t ExtentMap::count_failed_pull(Extent extent, wire::CopyId id) {
+  return ++states()[extent].copies.at(slot_of(extent, id)).failed_pulls;
 }
 
 void ExtentMap::note_write(Extent extent, const Copies& targets) {

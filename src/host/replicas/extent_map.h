@@ -11,7 +11,8 @@ namespace farfence::host {
 struct Copy {
   CopyRef ref;
   bool granted;
-  bool complete;  // It holds the latest version of every page whose frame may be reused.
+  bool complete;          // It holds the latest version of every page whose frame may be reused.
+  uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.
 
   [[nodiscard]] DonorIndex donor() const { return ref.donor; }
   [[nodiscard]] wire::CopyId id() const { return ref.id; }
@@ -59,6 +60,7 @@ class ExtentMap {
   void remove(Extent extent, wire::CopyId id);
   void set_granted(Extent extent, wire::CopyId id, bool cloned);
   void set_complete(Extent extent, wire::CopyId id, bool complete);
+  uint16_t count_failed_pull(Extent extent, wire::CopyId id);
   // A write counted, which only `targets` have.
   void note_write(Extent extent, const Copies& targets);
   // Rises whenever that copy's claim to be complete is undermined.

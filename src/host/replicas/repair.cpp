@@ -10,6 +10,7 @@ using Waiter = ExtentMap::Waiter;
 
 constexpr size_t kJobsAtOnce = 8;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
+constexpr unsigned kFailedPullsForDetour = 2;
 constexpr Duration kQueuePoll = 10ms;
 constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
@@ -48,7 +49,7 @@ Copies Repair::keepers(Extent extent) const {
   const auto job = jobs_.find(extent);
   const wire::CopyId leaving = job == jobs_.end() ? 0 : job->second.leaving;
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
-    return std::tuple(copy.id() == leaving, !copy.complete, copy.id());
+    return std::tuple(copy.id() == leaving, !copy.complete, copy.failed_pulls, copy.id());
   });
   Copies kept;
   for (const Copy& copy : candidates) {
@@ -230,7 +231,19 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     map_.set_complete(extent, sync.request.copy, true);
   } else {
     end_job(extent);
+    if (result.conclusive == 0) find_detour(extent, sync.request.copy, now);
     retry_later(extent, now);
+  }
+}
+
+// Two donors that this host reaches may be unable to reach each other. A further copy is then tried, and
+// whichever is complete first stays.
+void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
+  if (map_.count_failed_pull(extent, stranded) % kFailedPullsForDetour != 0) return;
+  const Copies copies = map_.read_order(extent);
+  const Copy& source = copies.front();
+  if (source.complete && map_.view()[source.donor()].up()) {
+    grants_.add_copy(extent, &source, wire::kFullCeiling, now);
   }
 }
 

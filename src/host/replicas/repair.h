@@ -62,6 +62,7 @@ class Repair {
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
   Instant send_syncs(Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
+  void find_detour(Extent extent, wire::CopyId stranded, Instant now);
   void lose_all(Extent extent);
   void end_job(Extent extent);
   void retry_later(Extent extent, Instant now);
