@@ -36,9 +36,10 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
           {"round_trip_seconds", to_seconds(donor.round_trip)}};
 }
 
-Json describe(Refusal shortage) {
-  if (shortage == Refusal::none) return nullptr;
-  return shortage == Refusal::capacity
+Json why_blocked(const PartitionReport& report) {
+  if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
+  if (report.shortage == Refusal::none) return nullptr;
+  return report.shortage == Refusal::capacity
              ? "no donor in another failure domain has room for a second copy, so writes to some pages wait"
              : "no donor in another failure domain can be reached for a second copy, so writes to some pages "
                "wait";
@@ -88,6 +89,7 @@ Json Commands::status() const {
 
     total.committed_extents += report.committed_extents;
     total.single_copy_extents += report.single_copy_extents;
+    total.reads_blocked |= report.reads_blocked;
     total.lost_pages += report.lost_pages;
     if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
     std::ranges::transform(total.refusals, report.refusals, total.refusals.begin(), std::plus());
@@ -96,7 +98,7 @@ Json Commands::status() const {
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
-  status["blocked_reason"] = describe(total.shortage);
+  status["blocked_reason"] = why_blocked(total);
   const auto refused = [&](Refusal refusal) { return total.refusals[static_cast<size_t>(refusal)]; };
   status["refusals"] = {{"capacity", refused(Refusal::capacity)},
                         {"replicas", refused(Refusal::replicas)},

@@ -65,6 +65,12 @@ void Loader::cancel_read_ahead() {
   for (const Expiry& expiry : std::exchange(expiries_, {})) cancel_each(expiry.pages);
 }
 
+bool Loader::blocked() const {
+  constexpr uint8_t kAttemptsInASecond = 45;
+  return std::ranges::any_of(loads_,
+                             [](const auto& entry) { return entry.second.attempts >= kAttemptsInASecond; });
+}
+
 void Loader::erase(Page page) {
   if (Lane* lane = loads_.extract(page).mapped().bulk) --lane->pages_awaited;
 }

@@ -52,6 +52,9 @@ class Loader {
   void deliver(Delivery& delivery, Lane& lane) const;
   void finish(const Delivery& delivery, Instant now);
 
+  // Some thread has waited for a page for a second or so, and no copy has supplied it.
+  [[nodiscard]] bool blocked() const;
+
   // Whether a reply has made a demand read due since the last call.
   bool take_retry() { return std::exchange(retry_, false); }
 

@@ -173,6 +173,7 @@ PartitionReport Partition::report() {
                          .pages_written = context_.pages_written,
                          .stall = context_.usage.total_stall,
                          .shortage = repair_.shortage(),
+                         .reads_blocked = loader_.blocked(),
                          .refusals = calls_.refusals()};
   for (const Extent extent : map.open_extents()) {
     if (!map.committed(extent)) continue;

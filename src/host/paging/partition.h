@@ -21,6 +21,7 @@ struct PartitionReport {
   uint64_t pages_written = 0;
   Duration stall{};
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
+  bool reads_blocked = false;
   RefusalCounts refusals{};
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
