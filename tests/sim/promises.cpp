@@ -18,9 +18,10 @@ bool rests_on_donors(const Process& process, Page page) {
 bool holds(const donor::layout::Body& body, const PageSealer& sealer, const Process& process, Page page) {
   const donor::layout::PageLabel& label = body.labels[page % kExtentPages];
   if (label.version == 0 || label.version != process.record->versions[page]) return false;
-  const wire::SealedPage sealed{body.pages[page % kExtentPages], label.seal, label.checksum};
+  const wire::SealedPage sealed{body.pages[page % kExtentPages], label.seal,
+                                label.placed_checksum - page % kExtentPages};
   std::array<std::byte, kPageBytes> plain;
-  return page_checksum(sealed, label.version) == label.checksum &&
+  return page_checksum(sealed, label.version) == sealed.checksum &&
          sealer.open(page, label.version, sealed, plain.data()) &&
          word_in(plain.data()) == process.latest[page];
 }

@@ -31,7 +31,7 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
   if (version != 0) {
     page.ciphertext = data_.pages[offset];
     page.seal = label.seal;
-    page.checksum = label.checksum;
+    page.checksum = label.placed_checksum - offset;
     if (page_checksum(page, version) == page.checksum) {
       mark_intact(offset);
       return version;
@@ -74,7 +74,7 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   layout::store_in_order(label.version, 0);
   data_.pages[offset] = page.ciphertext;
   label.seal = page.seal;
-  label.checksum = page.checksum;
+  label.placed_checksum = page.checksum + offset;
   layout::store_in_order(label.version, version);
   mark_intact(offset);
 }

@@ -49,7 +49,7 @@ struct CopyRecord {
 struct PageLabel {
   wire::Version version;  // Zero while the page is absent or being written.
   std::array<std::byte, 16> seal;
-  uint64_t checksum;
+  uint64_t placed_checksum;  // Plus the offset, so that a page in the wrong place counts as damaged.
 };
 
 struct Body {
