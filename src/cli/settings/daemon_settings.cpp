@@ -76,7 +76,7 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
                            !settings.flag("no-damping")};
   std::set<std::string> names;
   uint64_t left = cache.bytes;
-  for (const auto& [name, reserved] : cache.standing) {
+  for (const auto& [name, reserved, user] : cache.standing) {
     if (!names.insert(name).second) return settings.blame("reservations", name + " is named twice");
     if (reserved >= left) {
       return settings.blame("reservations",
@@ -102,7 +102,8 @@ Options host_options() {
   return Options{
              {"cache", Type::size, "Local memory to share among programs"},
              {"listen", Type::address, "This host's address", "127.0.0.1:7401"},
-             {"reservations", Type::reservation, "Cache kept for the run of that name, running or not", "",
+             {"reservations", Type::reservation,
+              "Cache kept for the run of that name, running or not; add @USER unless root runs it", "",
               Form::list},
              {"socket", Type::path, "Where programs attach", channel::kDefaultSocketPath},
              {"state-dir", Type::path, "Page tables, on tmpfs", "/run/farfence/state"},

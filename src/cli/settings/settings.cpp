@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <pwd.h>
 
 #include <algorithm>
 
@@ -51,9 +52,13 @@ Result<host::StandingReservation> parse_reservation(const std::string& text) {
   if (equals == std::string::npos) return fail("'{:.64}' is not NAME=SIZE", text);
   const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
   FARFENCE_TRY(name);
-  const auto bytes = parse_size(text.substr(equals + 1));
+  const size_t at = std::min(text.find('@', equals), text.size());
+  const auto bytes = parse_size(text.substr(equals + 1, at - equals - 1));
   FARFENCE_TRY(bytes);
-  return host::StandingReservation{*name, *bytes};
+  if (at == text.size()) return host::StandingReservation{*name, *bytes};
+  const passwd* user = getpwnam(text.c_str() + at + 1);
+  if (user == nullptr) return fail("there is no user '{:.64}'", text.substr(at + 1));
+  return host::StandingReservation{*name, *bytes, user->pw_uid};
 }
 
 Result<Parsed> parse(Type type, const std::string& text) {

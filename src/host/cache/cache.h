@@ -17,6 +17,7 @@ namespace farfence::host {
 struct StandingReservation {
   std::string name;  // A run of this name gets it, whatever it asked for.
   uint64_t bytes = 0;
+  uint32_t user = 0;  // Who may give a run that name, besides root.
 };
 
 struct CacheOptions {

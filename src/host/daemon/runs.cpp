@@ -17,6 +17,12 @@ tl::expected<std::shared_ptr<Run>, Refused> Runs::join(const channel::RunToken& 
 
   if (spec.run_class > channel::Class::batch)
     return tl::unexpected(Refused{Refusal::invalid, "unknown class"});
+  const auto standing = std::ranges::find(standing_, spec.name.view(), &StandingReservation::name);
+  if (standing != standing_.end() && user != 0 && user != standing->user) {
+    return tl::unexpected(
+        Refused{Refusal::limit,
+                fmt::format("that name has a standing reservation, which is for user {}", standing->user)});
+  }
   const uint64_t left = limits_.user_reserve_bytes - std::min(limits_.user_reserve_bytes, reserved_by(user));
   if (user != 0 && spec.reserve_bytes > left) {
     return tl::unexpected(
