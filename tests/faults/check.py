@@ -30,6 +30,11 @@ def spells(samples):
         yield time - since
 
 
+def has_two_copies(status):
+    """A status that found no host has nothing to count, and proves nothing."""
+    return bool(status["hosts"]) and status["single_copy_bytes"] == 0
+
+
 def read_lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
@@ -119,6 +124,7 @@ class Verdict:
         longest = max(spells(short), default=0)
         self.figures["resident_samples"] += len(samples)
         self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
+        self._note_most("deepest_shortfall_bytes", [each["reserved_bytes"] - each["resident_bytes"] for each in samples])
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
 
     def _check_status(self, samples):
@@ -133,9 +139,9 @@ class Verdict:
         self._require(not overfull, "admission", f"{overfull} granted more than their capacity")
 
         self._note_most("longest_single_copy_seconds",
-                        spells([(sample["time"], sample["single_copy_bytes"] > 0) for sample in samples]))
+                        spells([(sample["time"], not has_two_copies(sample)) for sample in samples]))
         self._require(self.figures["longest_single_copy_seconds"] <= REPAIR_SECONDS, "repair", "it took too long")
-        self._require(not samples or not samples[-1]["single_copy_bytes"], "repair", "the record ends without it")
+        self._require(not samples or has_two_copies(samples[-1]), "repair", "the record ends without it")
 
     def __str__(self):
         figures = [f"{name:30} {value:.6g}" for name, value in sorted(self.figures.items())]

@@ -9,7 +9,7 @@ Kind = enum.IntEnum("Kind", "read write zeroed bus allocate fork reaped finished
 EVENT = np.dtype([("kind", "u4"), ("page", "u4"), ("seen", "u4"), ("left", "u4"), ("began", "i8"), ("ended", "i8")])
 GARBLED = 0xFFFFFFFF
 # By farfence_error. An unmodified program learns only ENOMEM.
-REFUSALS = {1: "capacity", 2: "replicas", 3: "limit", 9: "ENOMEM"}
+REFUSALS = {1: "capacity", 2: "replicas", 3: "limit", 10: "ENOMEM"}
 
 
 def load(path, start=0):

@@ -25,12 +25,20 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
-FAR_MAPPING = re.compile(rb"^Rss: +(\d+) kB\n(?:(?!VmFlags).*\n)*VmFlags:.* um ", re.MULTILINE)
+MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
 def resident_bytes(pid):
-    """What the kernel has mapped in the process's ranges that are under userfaultfd."""
-    return 1024 * sum(map(int, FAR_MAPPING.findall(Path(f"/proc/{pid}/smaps").read_bytes())))
+    """What the kernel has mapped in the process's ranges that are under userfaultfd.
+
+    A walk of the page tables misses a page that arrives behind it as another leaves ahead of it. The kernel's counter
+    is quicker, but includes local memory, and may lag. So this is the greater of the two.
+    """
+    kib = {True: 0, False: 0}
+    for size, vm_flags in MAPPING.findall(Path(f"/proc/{pid}/smaps").read_bytes()):
+        kib[b" um " in vm_flags] += int(size)
+    counted = re.search(rb"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_bytes())
+    return 1024 * max(kib[True], int(counted[1]) - kib[False] if counted else 0)
 
 
 class Sampler(threading.Thread):
@@ -90,7 +98,7 @@ class Recorder:
                     [None, "latency", "batch"].index(run_class)]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if reserve:
+        if reserve and "f" not in roles:  # A run's processes divide its reservation.
             self.watch_reservation(reserve)
 
     def _note_terms(self, **terms):
@@ -101,10 +109,9 @@ class Recorder:
 
     def watch_reservation(self, reserved):
         def sample():
-            # The kernel's count is a walk, which misses a page that arrives behind it as one leaves ahead of it.
-            resident = self.resident_bytes()
-            return {"reserved_bytes": reserved,
-                    "resident_bytes": resident if resident >= reserved else max(resident, self.resident_bytes())}
+            # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
+            first = self.resident_bytes()
+            return {"reserved_bytes": reserved, "resident_bytes": first if first >= reserved else self.resident_bytes()}
 
         self.stop_watching()
         self._sampler = Sampler(self.dir / "resident.jsonl", 0.005, sample)
@@ -115,7 +122,7 @@ class Recorder:
             sampler.stop()
 
     def tell(self, command):
-        """Gives the command: work, rest or sweep. Does not wait for it to be obeyed."""
+        """Gives the command: work, rest, sweep or clean. Does not wait for it to be obeyed."""
         print(command, file=self.process.stdin, flush=True)
 
     def do(self, command):
@@ -159,8 +166,8 @@ class Recorder:
         return self.piece * int((allocations["seen"] == 0).sum())
 
 
-def sample_status(record, words):
-    return Sampler(Path(record) / "status.jsonl", 0.25, lambda: json.loads(farfence("status", "--json", *words).stdout))
+def sample_status(record, cli):
+    return Sampler(Path(record) / "status.jsonl", 0.25, lambda: json.loads(cli("status", "--json").stdout))
 
 
 def main():
@@ -178,8 +185,10 @@ def main():
 
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
-                 Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16, **terms)]
-    sampler = None if status_words is None else sample_status(args.record, status_words)
+                 Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
+                          **{**terms, "roles": args.roles.replace("f", "w")})]
+    sampler = None if status_words is None else sample_status(args.record,
+                                                              lambda *words: farfence(*words, *status_words))
     for recorder in recorders:
         recorder.do("work")
     print("Recording.", flush=True)

@@ -9,7 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from check import Verdict
+from check import Verdict, has_two_copies
 from local_cluster import FARFENCE, Cluster, MiB, execute, farfence, flags, wait_until
 from record import CLIENTS, PATIENCE, Recorder, await_ok, sample_status
 
@@ -43,7 +43,7 @@ class Rig(Cluster):
         for _ in range(hosts):
             self.add_host(cache=cache, **host_options)
         self.await_health()
-        self._sampler = sample_status(self.record, self._fleet)
+        self._sampler = sample_status(self.record, self.cli)
 
     def close(self):
         for stop in [recorder.stop_watching for recorder in self.recorders] + [self._stop_sampling]:
@@ -60,7 +60,8 @@ class Rig(Cluster):
             sampler.stop()
 
     def cli(self, command, *words, **how):
-        return farfence(command, *self._fleet, *words, **how)
+        """An operator knows the donors that were added later too, so finds the fleet when its seeds are dead."""
+        return farfence(command, *self._fleet, *flags(seeds=list(map(self.address, self.donors))), *words, **how)
 
     def socket(self, host=0):
         return self.memory / f"host{host}.sock"
@@ -200,7 +201,7 @@ class Rig(Cluster):
         return self.wait_for(lambda status: code in [problem["code"] for problem in status["problems"]])
 
     def await_two_copies(self):
-        return self.wait_for(lambda status: status["single_copy_bytes"] == 0)
+        return self.wait_for(has_two_copies)
 
     def await_health(self):
         """Waits until every host sees every running donor, and every page has two copies."""
@@ -210,7 +211,7 @@ class Rig(Cluster):
             status = self.status()
             running = {name for name in self._daemons if name in self.donors}
             views = [self.entry(status, name).get("donors", []) for name in self._daemons if name in self.hosts]
-            return not status["single_copy_bytes"] and all(
+            return has_two_copies(status) and all(
                 running <= {donor["name"] for donor in view if donor["state"] != "down"} for view in views)
 
         wait_until(is_whole, PATIENCE, what="the fleet to be whole")

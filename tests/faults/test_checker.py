@@ -11,7 +11,7 @@ from history import Kind
 
 FINISHED = (Kind.finished, 0, 0, 0)
 WROTE_TWICE = [(Kind.write, 5, 0, 1), (Kind.write, 6, 0, 2), (Kind.write, 5, 1, 3)]
-HEALTHY = {"health": "ok", "lost_bytes": 0, "single_copy_bytes": 0, "donors": []}
+HEALTHY = {"health": "ok", "lost_bytes": 0, "single_copy_bytes": 0, "hosts": [{}], "donors": []}
 REPAIRING = {**HEALTHY, "health": "warn", "single_copy_bytes": 1}
 
 

@@ -53,7 +53,7 @@ def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, pa
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
-    rig.recorder(roles="rr", size=64 * MiB).do("sweep").do("work")
+    rig.recorder(roles="rr", size=64 * MiB).do("clean").do("work")
     for _ in range(8):
         getattr(rig, fault)("donor0")
         time.sleep(0.4)
@@ -82,8 +82,8 @@ def test_one_donor_pauses_and_its_partner_dies_in_mid_copy(make_rig):
     rig.add_donor()
     rig.await_health()
     rig.pause("donor0")
-    wait_until(lambda: any(rig.store(donor).stat().st_blocks * 512 > 16 * MiB for donor in ("donor2", "donor3")))
-    rig.wait_for(lambda status: status["hosts"][0]["repaired_bytes_total"] > 0)
+    wait_until(lambda: "donor0 is down" in rig.logs()["host0"])
+    time.sleep(0.3)  # The link needs two seconds for the whole.
     rig.kill("donor1")
     status = rig.status()
     assert status["single_copy_bytes"] > 0, "the copying was over before the second fault"

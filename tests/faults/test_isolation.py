@@ -53,14 +53,13 @@ def test_the_operator_bounds_what_a_user_may_reserve(make_rig):
 
 
 def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
-    rig = make_rig(reservations="graph=32M", user_reserve_limit="1M")
-    namesake = rig.spawn([*as_nobody(rig, name="graph"), "sh", "-c", "echo; read line"], **NOBODY)
-    namesake.stdout.readline()
-    assert all(partition["reserved_bytes"] <= MiB for partition in rig.partitions())
-    service = rig.recorder("graph", limit=0)
-    assert [partition["reserved_bytes"] for partition in rig.partitions()
-            if partition["pid"] == service.process.pid] == [32 * MiB]
-    rig.verify()
+    rig = make_rig(reservations=["graph=32M", "own=8M@nobody"], user_reserve_limit="1M")
+    refused = execute([*as_nobody(rig, name="graph"), "true"], check=False, **NOBODY)
+    assert refused.returncode == 125 and "standing reservation" in refused.stderr
+    own = rig.spawn([*as_nobody(rig, name="own"), "sh", "-c", "echo; read line"], **NOBODY)
+    assert own.stdout.readline()
+    rig.recorder("graph", limit=0)
+    assert {each["name"]: each["reserved_bytes"] for each in rig.partitions()} == {"graph": 32 * MiB, "own": 8 * MiB}
 
 
 def test_bad_and_idle_callers_do_not_shut_the_door(rig):
@@ -83,7 +82,7 @@ def test_bad_and_idle_callers_do_not_shut_the_door(rig):
 def test_a_host_that_takes_anothers_name_frees_none_of_its_extents(rig):
     """Both number their copies from one, and the second even starts again as if rebooted."""
     rig.recorder().do("work")
-    rig.add_host(name="host0")
+    rig.add_host(name="host0", cache="16M")
     for _ in range(2):
         rig.await_health()
         rig.recorder(host=1).kill()

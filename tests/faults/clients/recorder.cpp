@@ -1,8 +1,11 @@
 // recorder PREFIX ROLES PIECE_BYTES PIECES SEED [ATTACHMENT...]
 //
 // Allocates pieces until it has them all or one is refused, fills them, and says "ok". Then it obeys its
-// input, and says "ok" to each line: "work" until the next line, "rest", or "sweep" to read everything.
-// At the end of the input it sweeps once more. ROLES has a letter for each thread; see worker.h.
+// input, and says "ok" to each line: "work" until the next line, "rest", "sweep" to read everything, or
+// "clean" to write back every dirty page. At the end of the input it sweeps once more. ROLES has a letter for
+// each thread; see worker.h.
+#include <sys/mman.h>
+
 #include <deque>
 #include <functional>
 #include <iostream>
@@ -41,12 +44,25 @@ void run_all(std::deque<Worker>& workers, void (Worker::*task)()) {
   start_all(workers, [task](Worker& worker, const std::stop_token&) { (worker.*task)(); });
 }
 
-void obey_input(std::deque<Worker>& workers) {
+// Dirty pages leave before they become read-only, and the sweep cannot have them back until they are stored.
+void clean(const Region& region, std::deque<Worker>& workers) {
+  const auto protect = [&](int protection) {
+    for (std::byte* piece : region.pieces) {
+      FARFENCE_CHECK(mprotect(piece, region.piece_pages * kPageBytes, protection) == 0);
+    }
+  };
+  protect(PROT_READ);
+  run_all(workers, &Worker::sweep);
+  protect(PROT_READ | PROT_WRITE);
+}
+
+void obey_input(const Region& region, std::deque<Worker>& workers) {
   std::vector<std::jthread> working;
   for (std::string line; std::cout << "ok\n" << std::flush && std::getline(std::cin, line);) {
     working.clear();
     if (line == "work") working = start_all(workers, std::mem_fn(&Worker::work));
     if (line == "sweep") run_all(workers, &Worker::sweep);
+    if (line == "clean") clean(region, workers);
   }
 }
 
@@ -64,7 +80,7 @@ void record(std::span<char*> words) {
                          History(fmt::format("{}{}{}", prefix, roles[index], index)));
   }
   run_all(workers, &Worker::fill);
-  obey_input(workers);
+  obey_input(region, workers);
   run_all(workers, &Worker::sweep);
   for (const Worker& worker : workers) worker.finish();
   history.add({.kind = Kind::finished});
