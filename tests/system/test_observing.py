@@ -6,6 +6,7 @@ import pty
 import re
 import socket
 import subprocess
+import sys
 import urllib.request
 
 import pytest
@@ -35,6 +36,13 @@ def test_status_gives_the_verdict_first_and_then_the_remedy(make_cluster):
     cluster.up()
     cluster.wait_for(lambda status: status["health"] == "ok")
     holder.check()
+
+
+def test_status_estimates_the_time_left_of_a_repair(make_cluster):
+    cluster = make_cluster(link="200Mbit")
+    Holder(cluster)
+    cluster.kill("donor0")
+    wait_until(lambda: re.search(r"Repairing .*/s, with about \d+ s left", cluster.cli("status").stdout), timeout=60)
 
 
 def test_a_silent_host_is_not_taken_for_a_healthy_one(cluster):
@@ -95,6 +103,12 @@ def test_set_changes_a_run_and_explain_shows_it(make_cluster):
     assert "--host" in cluster.cli("set", "graph", "--reserve", "0", check=False).stderr
     cluster.cli("set", "graph", "--host", "1", "--reserve", "0")
     assert [partition["reserved_bytes"] for partition in cluster.partitions()] == [0, 0]
+
+
+def test_explain_plots_the_miss_curve(cluster):
+    source = "import random\nb = bytearray(96 << 20)\nwhile True: b[random.randrange(len(b))] = 1"
+    cluster.start([sys.executable, "-c", source], name="random")
+    wait_until(lambda: re.search("# <- quota", cluster.cli("explain", "random", check=False).stdout), timeout=60)
 
 
 def test_doctor_pages_for_real_and_names_remedies(cluster):
