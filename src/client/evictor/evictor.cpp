@@ -116,7 +116,7 @@ void Evictor::serve() {
     sys(SYS_write, ready_.doorbell, &one, sizeof one);
   };
   uint32_t announced = channel.mailbox.answered;
-  for (;;) {
+  for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
       announced = asked;
@@ -133,10 +133,7 @@ void Evictor::serve() {
       registration_result_ = sys(SYS_ioctl, ready_.userfaultfd, UFFDIO_REGISTER, &registration);
       publish(phase_, serving);
     }
-    // Yields, because the thread that will ring next may want this very CPU.
-    for (const SpinBudget spin(kSpinMicroseconds); channel.evictor_bell == bell && spin.pause();) {
-      sys(SYS_sched_yield);
-    }
+    spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) sleep_while(channel.evictor_bell, bell);
   }
 }

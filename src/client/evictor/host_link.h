@@ -13,21 +13,18 @@ struct HostLink {
     channel::Mailbox& mailbox = evictor.channel().mailbox;
     mailbox.call = call;
     mailbox.pages = pages;
-    const uint32_t asked = mailbox.asked.fetch_add(1) + 1;
+    const uint32_t previous = mailbox.asked.fetch_add(1);
     evictor.ring();
-    const SpinBudget spin(kSpinMicroseconds);
-    for (uint32_t answered = mailbox.answered; answered != asked; answered = mailbox.answered) {
-      if (spin.pause()) {
-        sys(SYS_sched_yield);
-      } else if (!sleep_while(mailbox.answered, answered, &kPatience)) {
-        mutex.admit_unhandled_signals();
-      }
+    spinner.spin_while(mailbox.answered, previous, kSpinMicroseconds);
+    while (mailbox.answered == previous) {
+      if (!sleep_while(mailbox.answered, previous, &kPatience)) mutex.admit_unhandled_signals();
     }
     return error_of(mailbox.refusal);
   }
 
   Mutex mutex;
   Evictor evictor;
+  IdleSpinner spinner;
 };
 
 }  // namespace farfence::client

@@ -100,4 +100,29 @@ class SpinBudget {
   uint64_t end_;
 };
 
+// Spins ahead of a sleep, but only while the CPU is idle. On a busy one a sleeper runs as soon as it is
+// woken, whereas a spinner waits for its turn.
+class IdleSpinner {
+ public:
+  void spin_while(const Word& word, uint32_t value, uint64_t microseconds) {
+    if (waits_to_skip_ != 0) {
+      --waits_to_skip_;
+      return;
+    }
+    for (const SpinBudget spin(microseconds); word == value && spin.pause();) {
+      const SpinBudget brief(kDisplacedMicroseconds);
+      sys(SYS_sched_yield);
+      if (brief.pause()) continue;
+      waits_to_skip_ = kWaitsBetweenProbes;
+      return;
+    }
+  }
+
+ private:
+  static constexpr uint64_t kDisplacedMicroseconds = 100;
+  static constexpr uint32_t kWaitsBetweenProbes = 256;  // Each may cost a time slice.
+
+  uint32_t waits_to_skip_ = 0;
+};
+
 }  // namespace farfence::client
