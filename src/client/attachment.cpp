@@ -4,13 +4,14 @@
 #include <new>
 
 #include "client/fork.h"
+#include "client/thread_exit.h"
 
 namespace farfence::client {
 namespace {
 
 constexpr std::array kServedCalls{SYS_mmap,    SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect,
                                   SYS_madvise, SYS_mlock,  SYS_mlock2, SYS_munlock,  SYS_munlockall,
-                                  SYS_mincore, SYS_msync,  SYS_clone};
+                                  SYS_mincore, SYS_msync,  SYS_clone,  SYS_exit};
 
 // Never destroyed: far memory is in use until the last instruction.
 alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
@@ -99,6 +100,9 @@ std::optional<long> handle_system_call(SystemCall& call) {
     case SYS_fork:
     case SYS_clone:
       return handle_fork(*attachment, call);
+    case SYS_exit:
+      prepare_thread_exit(attachment->arena);
+      return std::nullopt;
     case SYS_mmap:
       return handle_mmap(*attachment, call);
     case SYS_mremap: {

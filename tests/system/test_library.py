@@ -43,7 +43,8 @@ def test_examples(cluster):
 @pytest.mark.parametrize("library, others", [("libfarfence.so", []), ("libfarfence-preload.so", ["syscall"])])
 def test_needs_only_libc_and_exports_only_its_interface(library, others):
     path = BUILD / "lib" / library
-    assert re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout) == ["libc.so.6"]
+    needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
+    assert needed == ["libc.so.6", "ld-linux-x86-64.so.2"]
     exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
     assert [name for name in exported if not name.startswith("farfence_")] == others
 

@@ -9,6 +9,9 @@ constexpr PageRange kWholeArena{0, kArenaPages};
 // accessible so that they add none: a use after free then goes unnoticed instead of raising SIGSEGV.
 constexpr size_t kGuardedRegions = 8192;
 
+// Half of the least overdraft that the daemon gives a run. It kills a process whose pages cannot leave.
+constexpr uint64_t kAlwaysLockablePages = 1024;
+
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0; }
 
 }  // namespace
@@ -90,6 +93,13 @@ void Arena::discard(PageRange pages) {
     regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
   });
+}
+
+bool Arena::may_lock(PageRange pages) const {
+  uint64_t locked = pages.count;
+  regions_.for_each(kWholeArena,
+                    [&](const Region& region) { locked += region.usage.locked ? region.pages.count : 0; });
+  return locked <= std::max(kAlwaysLockablePages, host_.evictor.channel().statistics.quota_pages / 2);
 }
 
 void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {

@@ -35,6 +35,8 @@ class Arena {
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
   void discard(PageRange pages);
+  // Whether the cache has room for them beside the pages that are locked already.
+  [[nodiscard]] bool may_lock(PageRange pages) const;
   void set_flag(PageRange pages, bool Usage::* flag, bool value);
 
   long set_inherited(bool inherited);

@@ -182,7 +182,8 @@ long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
   const auto lock = [&](uintptr_t part, size_t part_bytes) {
     return sys(SYS_mlock2, part, part_bytes, flags);
   };
-  const auto lock_far = [&](const Region& region) {
+  const auto lock_far = [&](const Region& region) -> long {
+    if (!region.usage.locked && !arena_.may_lock(region.pages)) return -ENOMEM;
     const Span span = span_of(region.pages);
     const long result = lock(span.address, span.bytes);
     if (result == 0) arena_.set_flag(region.pages, &Usage::locked, true);

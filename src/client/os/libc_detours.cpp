@@ -1,6 +1,9 @@
 // libc makes a system call with `mov $number, %eax; syscall`. The five-byte `mov` becomes a jump to a thunk,
 // which repeats it and enters farfence_detour. Only one whole instruction changes, in one store, so other
 // threads may be running. The detour comes back to the `syscall` if the handler declines, or else after it.
+//
+// A thread ends in a loop that keeps the number in %edx. That `mov` is diverted likewise, and its handler
+// either declines or never returns.
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
@@ -53,16 +56,19 @@ namespace farfence::client {
 namespace {
 
 constexpr uint8_t kMoveToEax = 0xb8;
-constexpr uint16_t kSyscall = 0x050f;
+constexpr uint8_t kMoveToEdx = 0xba;
+constexpr std::array<uint8_t, 2> kSyscall{0x0f, 0x05};
+constexpr size_t kMaxPadding = 16;  // Before a loop.
 
 struct [[gnu::packed, gnu::may_alias]] Site {
   uint8_t opcode;
   int32_t operand;
-  uint16_t syscall;
-  uint8_t next_byte;
+  std::array<uint8_t, 3> following;
 };
 
 struct [[gnu::packed]] Thunk {
+  uint8_t displaced_opcode;
+  int32_t displaced_operand;
   uint8_t move_to_eax = kMoveToEax;
   int32_t number;
   uint16_t move_to_rcx = 0xb948;
@@ -93,18 +99,29 @@ std::span<uint8_t> libc_code() {
   return code;
 }
 
+// The `mov` that holds the number for the `syscall` at this address, if it is in one of the known places.
+Site* site_for(uint8_t* instruction) {
+  constexpr size_t kMoveBytes = offsetof(Site, following);
+  if (*(instruction - kMoveBytes) == kMoveToEax) return reinterpret_cast<Site*>(instruction - kMoveBytes);
+
+  constexpr std::array<uint8_t, 4> kLoopStart{0x31, 0xff, 0x89, 0xd0};  // xor %edi, %edi; mov %edx, %eax
+  uint8_t* loop = instruction - kLoopStart.size();
+  if (std::memcmp(loop, kLoopStart.data(), kLoopStart.size()) != 0) return nullptr;
+  for (size_t padding = 0; padding < kMaxPadding; ++padding) {
+    auto* site = reinterpret_cast<Site*>(loop - padding - kMoveBytes);
+    if (site->opcode == kMoveToEdx && site->operand == SYS_exit) return site;
+  }
+  return nullptr;
+}
+
 std::span<Site*> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site*> room) {
-  constexpr size_t kRareByteOffset = 6;  // The second byte of `syscall`.
   const uint8_t* end = code.data() + code.size() - 1;
   size_t count = 0;
-  for (uint8_t* at = code.data() + kRareByteOffset; count < room.size(); ++at) {
-    at = static_cast<uint8_t*>(std::memchr(at, kSyscall >> 8, end - at));
+  for (uint8_t* at = code.data() + (2 * kMaxPadding); count < room.size(); ++at) {
+    at = static_cast<uint8_t*>(std::memchr(at, kSyscall[1], end - at));  // The rarer byte.
     if (at == nullptr) break;
-    auto* site = reinterpret_cast<Site*>(at - kRareByteOffset);
-    if (site->opcode == kMoveToEax && site->syscall == kSyscall &&
-        std::ranges::count(numbers, int{site->operand}) != 0) {
-      room[count++] = site;
-    }
+    Site* site = at[-1] == kSyscall[0] ? site_for(at - 1) : nullptr;
+    if (site != nullptr && std::ranges::count(numbers, int{site->operand}) != 0) room[count++] = site;
   }
   return room.first(count);
 }
@@ -129,9 +146,9 @@ long protect_sites(std::span<Site*> sites, int protection) {
 
 void divert(Site* site, const Thunk* thunk) {
   constexpr uint8_t kJump = 0xe9;
-  const auto after_jump = reinterpret_cast<intptr_t>(site) + static_cast<intptr_t>(offsetof(Site, syscall));
+  const auto after_jump = reinterpret_cast<intptr_t>(site) + static_cast<intptr_t>(offsetof(Site, following));
   const auto distance = static_cast<int32_t>(reinterpret_cast<intptr_t>(thunk) - after_jump);
-  const auto bytes = std::bit_cast<uint64_t>(Site{kJump, distance, kSyscall, site->next_byte});
+  const auto bytes = std::bit_cast<uint64_t>(Site{kJump, distance, site->following});
   asm volatile("movq %1, %0" : "=m"(*site) : "r"(bytes));
 }
 
@@ -140,7 +157,7 @@ void divert(Site* site, const Thunk* thunk) {
 extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
   if (const std::optional<long> result = installed_handler(*call)) {
     call->number = *result;
-    call->instruction += sizeof kSyscall;
+    call->instruction += kSyscall.size();
   }
 }
 
@@ -166,8 +183,10 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
   if (page < 0) return kernel_failure("map a page near the C library", page);
   auto* thunks = reinterpret_cast<Thunk*>(page);
   for (size_t i = 0; i < sites.size(); ++i) {
-    thunks[i] = {.number = sites[i]->operand,
-                 .instruction = reinterpret_cast<uintptr_t>(sites[i]) + offsetof(Site, syscall)};
+    thunks[i] = {.displaced_opcode = sites[i]->opcode,
+                 .displaced_operand = sites[i]->operand,
+                 .number = sites[i]->operand,
+                 .instruction = reinterpret_cast<uintptr_t>(sites[i]) + offsetof(Site, following)};
   }
   long result = sys(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC);
   if (result == 0) result = protect_sites(sites, kReadWrite | PROT_EXEC);

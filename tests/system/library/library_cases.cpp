@@ -224,6 +224,24 @@ TEST_F(Library, AForkThatCannotBeBackedFails) {
   EXPECT_TRUE(holds(words(region), 1));
 }
 
+TEST_F(Library, ThreadsOnFarStacksAreJoinedAndTheStacksFreedAtOnce) {
+  const Region ballast = filled_region(1);
+  const std::jthread pressure([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fill(words(ballast), 1);
+  });
+  for (int i = 0; i < 200; ++i) {
+    const Region stack = Region::allocate(kMiB);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstack(&attributes, stack.data(), stack.size());
+    pthread_t thread{};
+    ASSERT_EQ(pthread_create(&thread, &attributes, [](void* value) { return value; }, &i), 0);
+    void* result = nullptr;
+    ASSERT_EQ(pthread_join(thread, &result), 0);
+    ASSERT_EQ(result, &i);
+  }
+}
+
 TEST_F(Library, ContainersLiveInFarMemory) {
   MemoryResource far;
   std::pmr::vector<uint64_t> numbers(&far);
