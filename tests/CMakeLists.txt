@@ -1,4 +1,5 @@
 add_subdirectory(programs)
+add_subdirectory(scale)
 add_subdirectory(system/library)
 add_subdirectory(sim)
 add_subdirectory(cache_sim)

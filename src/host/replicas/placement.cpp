@@ -7,6 +7,8 @@ namespace farfence::host {
 namespace {
 
 constexpr double kBatchShare = 0.9;
+// All hosts see the same stale loads. If slight differences counted, they would all crowd the same donors.
+constexpr double kClearlyEmptier = 0.96;
 
 // The highest fill at which the other donors, of those up to health `worst`, can absorb any one of them.
 double absorbable_fill(const FleetView& fleet, Health worst) {
@@ -72,7 +74,7 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   std::swap(candidates.front(), candidates[random() % candidates.size()]);
   if (candidates.size() == 1) return candidates.front();
   const DonorIndex rival = candidates[1 + random() % (candidates.size() - 1)];
-  return fleet[rival].fill() < fleet[candidates.front()].fill() ? rival : candidates.front();
+  return fleet[rival].fill() < kClearlyEmptier * fleet[candidates.front()].fill() ? rival : candidates.front();
 }
 
 }  // namespace farfence::host

@@ -25,7 +25,7 @@ struct PlacementRequest {
   std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
 };
 
-// The emptier of two donors drawn at random, which scatters each donor's partners and evens out load.
+// A donor drawn at random, which scatters each donor's partners; or a second one, if that is clearly emptier.
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
                                                  std::mt19937_64& random);
 

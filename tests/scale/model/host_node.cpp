@@ -1,0 +1,85 @@
+#include "model/host_node.h"
+
+#include <numeric>
+#include <stdexcept>
+
+namespace farfence::scale {
+namespace {
+
+constexpr uint64_t kTicket = 1;
+
+}  // namespace
+
+Process::Process(HostNode& host, uint32_t extents)
+    : Task(host.network.timeline),
+      Socket(host.network, host.node),
+      fleet_(host.fleet),
+      extents_(extents),
+      replicas_(Mapping::zeroed(sizeof(host::PartitionRecord)), Fd(), host.fleet),
+      repair_(replicas_.map, replicas_.grants, host.fleet, *this, kTicket) {
+  replicas_.record.ticket = kTicket;
+  wake();
+}
+
+Instant Process::step(Instant now) {
+  map().refresh();
+  if (!ready_) commit(now);
+  Instant due = repair_.run(outgoing_, now);
+  due = std::min(due, replicas_.grants.send(outgoing_, now));
+  outgoing_.flush(*this);
+  return ready_ ? due : std::min(due, now + host::Commitment::kPollInterval);
+}
+
+void Process::commit(Instant now) {
+  if (!commitment_) {
+    std::vector<Extent> all(extents_);
+    std::iota(all.begin(), all.end(), 0);
+    commitment_.emplace(map(), replicas_.grants, fleet_, std::move(all), host::Claim::latency, now);
+  }
+  const auto verdict = commitment_->step(now);
+  if (!verdict) return;
+  if (*verdict != channel::Refusal::none) throw std::runtime_error("the donors refused to hold that much");
+  commitment_.reset();
+  for (Extent extent = 0; extent < extents_; ++extent) replicas_.record.extents[extent].written = true;
+  ready_ = true;
+}
+
+void Process::receive(const Arrival& arrival, Instant now) {
+  wire::Reader reader(arrival.message);
+  const wire::Header& header = *reader.take<wire::Header>();
+  if (header.kind == wire::Kind::grant) {
+    replicas_.grants.on_reply(header, reader);
+  } else {
+    repair_.on_reply(header, reader, now);
+  }
+  if (ready_) wake();
+}
+
+void Process::relied_on(Extent /*extent*/, host::ExtentVersions& versions) const { versions.fill(kVersion); }
+
+void Process::lose(Page /*page*/, wire::Version /*version*/) { throw std::runtime_error("a page was lost"); }
+
+HostNode::HostNode(Network& its_network, Address seed, uint64_t random_seed,
+                   uint64_t scheduled_bits_per_second)
+    : Task(its_network.timeline),
+      Socket(its_network, its_network.add_node()),
+      fleet(*record_.as<host::HostRecord>(), {.incarnation = kIncarnation,
+                                              .seeds = {seed},
+                                              .random_seed = random_seed,
+                                              .wake = [this] { wake(); }}),
+      link(scheduled_bits_per_second) {}
+
+Instant HostNode::step(Instant now) {
+  const Instant due = fleet.tick(*this, now);
+  if (std::exchange(announced_, fleet.revision()) != announced_) {
+    for (Process& process : processes) process.wake();
+  }
+  return due;
+}
+
+void HostNode::receive(const Arrival& arrival, Instant now) {
+  fleet.on_reply(arrival.from.node.address(), arrival.message, now);
+  wake();
+}
+
+}  // namespace farfence::scale

@@ -1,0 +1,177 @@
+// Runs a fleet that no machine could hold; see docs/scale.md. Prints a line of JSON for each simulated
+// second, and a last one with the outcome.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/units.h"
+#include "model/world.h"
+
+namespace farfence::scale {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kStep = 100ms;
+constexpr int kStepsPerSecond = 1s / kStep;
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+double micros(Duration time) { return std::round(to_seconds(time) * 1e6); }
+
+void print(const Json& line) {
+  fmt::print("{}\n", line.dump());
+  std::fflush(stdout);
+}
+
+// Runs the world, and reports each second.
+class Observer {
+ public:
+  explicit Observer(World& world) : world_(world) { reset(); }
+
+  // False if `done` did not hold in time.
+  bool run_until(const std::function<bool()>& done, Duration limit) {
+    for (elapsed = {}; elapsed < limit && !done();) {
+      world_.run_for(kStep);
+      elapsed += kStep;
+      if (++steps_ == kStepsPerSecond) report();
+    }
+    if (steps_ != 0) report();
+    return done();
+  }
+
+  Duration elapsed{};
+  Histogram faults;
+  Duration worst_p99{};  // Of any second.
+  Duration longest_write{};
+
+ private:
+  void report() {
+    const Paging& paging = world_.paging;
+    const double seconds = to_seconds(steps_ * kStep);
+    const auto donors = static_cast<double>(world_.donors.size());
+    const auto gbit = [&](uint64_t bytes) {
+      return rounded(static_cast<double>(bytes) * 8e-9 / seconds / donors);
+    };
+    const auto sent = [&](wire::Kind kind) { return world_.network.sent[static_cast<size_t>(kind)]; };
+    const auto rate = [&](wire::Kind kind) {
+      return std::round(static_cast<double>(sent(kind).messages) / 2 / seconds / donors);
+    };
+    const std::vector<double> loads = world_.loads();
+    print({{"second", to_seconds(elapsed)},
+           {"fault_p50_us", micros(paging.faults.quantile(0.5))},
+           {"fault_p99_us", micros(paging.faults.quantile(0.99))},
+           {"donor_gbit",
+            {{"read_ahead", gbit(paging.pages_read * kPageBytes)},
+             {"write_back", gbit(2 * paging.pages_written * kPageBytes)},
+             {"copies", gbit((world_.copies_made() - copies_before_) * kExtentBytes)},
+             {"syncs", gbit(sent(wire::Kind::sync).bytes)}}},
+           {"donor_heartbeats", rate(wire::Kind::heartbeat)},
+           {"dropped", world_.network.dropped},
+           {"emptiest", rounded(loads.front())},
+           {"fullest", rounded(loads.back())}});
+    faults += paging.faults;
+    worst_p99 = std::max(worst_p99, paging.faults.quantile(0.99));
+    longest_write = std::max(longest_write, paging.longest_write);
+    reset();
+  }
+
+  void reset() {
+    world_.paging = {};
+    world_.network.sent = {};
+    world_.network.dropped = 0;
+    copies_before_ = world_.copies_made();
+    steps_ = 0;
+  }
+
+  World& world_;
+  uint64_t copies_before_ = 0;
+  int steps_ = 0;
+};
+
+// Returns the faults' p99 in the second before the change.
+Duration settle(World& world) {
+  world.start_paging();
+  world.run_for(300ms);
+  Observer steady(world);
+  steady.run_until([] { return false; }, 1s);
+  return steady.worst_p99;
+}
+
+Json run(const std::string& change, const WorldOptions& options, Duration limit) {
+  World world(options);
+  const Duration steady_p99 = settle(world);
+  const uint64_t copies_before = world.copies_made();
+  std::function<bool()> done;
+  if (change == "kill") {
+    world.kill(world.donors.back());
+    done = [&] { return world.repaired(); };
+  } else {
+    world.add_donor().store.grant_empty_copies();
+    done = [&, copies = copies_before, quiet_steps = 0]() mutable {
+      quiet_steps = std::exchange(copies, world.copies_made()) == copies ? quiet_steps + 1 : 0;
+      return quiet_steps > 10 * kStepsPerSecond;
+    };
+  }
+  Observer observer(world);
+  const bool finished = observer.run_until(done, limit);
+  return {{"seed", options.seed},
+          {"finished", finished},
+          {"seconds", to_seconds(observer.elapsed)},
+          {"steady_p99_us", micros(steady_p99)},
+          {"p99_us", micros(observer.faults.quantile(0.99))},
+          {"worst_second_p99_us", micros(observer.worst_p99)},
+          {"longest_fault_us", micros(observer.faults.longest())},
+          {"longest_write_us", micros(observer.longest_write)},
+          {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
+          {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes},
+          {"emptiest", rounded(world.loads().front())},
+          {"fullest", rounded(world.loads().back())}};
+}
+
+template <typename T>
+void add_quantity(CLI::App& app, const std::string& name, T& value, Result<T> (*parse)(std::string_view),
+                  const std::string& help) {
+  const auto assign = [=, &value](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error());
+    value = *parsed;
+  };
+  app.add_option_function<std::string>(name, assign, help);
+}
+
+}  // namespace
+}  // namespace farfence::scale
+
+int main(int argc, char** argv) try {
+  using namespace farfence;
+  scale::WorldOptions options{.seed = std::random_device()()};
+  std::string change;
+  Duration limit = 1h;
+
+  CLI::App app("A model of a large fleet in which one donor dies, or one joins.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("change", change)->required()->check(CLI::IsMember({"kill", "join"}));
+  app.add_option("--seed", options.seed);
+  app.add_option("--hosts", options.hosts)->check(CLI::Range(1, 20'000));
+  app.add_option("--donors", options.donors)->check(CLI::Range(3, 2000));
+  app.add_option("--processes", options.processes, "On each host")->check(CLI::PositiveNumber);
+  app.add_option("--writing-scans", options.writing_scans, "On each host");
+  app.add_option("--reading-scans", options.reading_scans, "On each host");
+  app.add_option("--faults", options.faults_per_second, "A second, on each host");
+  app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");
+  scale::add_quantity(app, "--stored", options.stored_bytes, parse_size, "On each donor [1.5TiB]");
+  scale::add_quantity(app, "--link", options.link.bits_per_second, parse_rate, "Of each node [25Gbit]");
+  scale::add_quantity(app, "--latency", options.link.latency, parse_duration,
+                      "One way, software included [9us]");
+  scale::add_quantity(app, "--limit", limit, parse_duration, "Stop this long after the change [1h]");
+  CLI11_PARSE(app, argc, argv);
+
+  spdlog::set_level(spdlog::level::warn);
+  scale::print(scale::run(change, options, limit));
+  return 0;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "fleet_model: {}\n", error.what());
+  return 1;
+}

@@ -1,0 +1,197 @@
+#include "model/paging.h"
+
+namespace farfence::scale {
+namespace {
+
+using host::Copy;
+using host::Direction;
+
+constexpr Duration kHedgeAfter = 700us;
+constexpr Duration kLongestHedge = 40ms;
+constexpr Duration kResendAfter = 20ms;
+constexpr Duration kBlockedPoll = 1ms;
+constexpr size_t kReadWindow = 120;
+constexpr size_t kLeastWriteWindow = 60;
+constexpr size_t kLargestWriteWindow = 768;
+
+const std::array<wire::SealedPage, wire::kMaxPagesPerMessage> kPages{};
+
+bool contains(const host::Copies& copies, const Copy& copy) {
+  return std::ranges::count(copies, copy.id(), &Copy::id) != 0;
+}
+
+}  // namespace
+
+Flow::Flow(HostNode& host, Paging& paging, Dice dice)
+    : Task(host.network.timeline),
+      Socket(host.network, host.node),
+      host_(host),
+      paging_(paging),
+      dice_(dice) {}
+
+Flow::Request& Flow::begin(Process& process, PageRange pages, Instant now) {
+  return requests_.emplace_back(process, pages, now);
+}
+
+void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traffic) {
+  // Nearly always the newest.
+  const auto place =
+      std::find_if(requests_.rbegin(), requests_.rend(), [&](auto& one) { return &one == &request; });
+  const auto count = static_cast<uint16_t>(request.pages.count);
+  writer_.clear().put(wire::Header{
+      .kind = kind, .count = count, .id = first_id_ + (requests_.rend() - place - 1), .stamp = kIncarnation});
+  if (kind == wire::Kind::read) writer_.put(wire::Read{});
+  std::array<wire::PageItem, wire::kMaxPagesPerMessage> items;
+  for (uint16_t index = 0; index < count; ++index) {
+    const auto offset = static_cast<uint16_t>((request.pages.first + index) % kExtentPages);
+    items[index] = {.copy = copy.id(), .version = kVersion, .offset = offset};
+  }
+  writer_.put_all<wire::PageItem>(std::span(items).first(count));
+  Socket::send(request.process->map().view()[copy.donor()].address, traffic, writer_.bytes(),
+               std::as_bytes(std::span(kPages).first(kind == wire::Kind::write ? count : 0)));
+  request.asked.push_back(copy);
+}
+
+void Flow::suspect_silent(const Request& request) {
+  for (const Copy& copy : request.asked) {
+    if (!contains(request.answered, copy)) host_.fleet.suspect(copy.donor());
+  }
+}
+
+void Flow::forget_done() {
+  for (; !requests_.empty() && requests_.front().due == kNever; ++first_id_) requests_.pop_front();
+}
+
+void Flow::receive(const Arrival& arrival, Instant now) {
+  wire::Reader reader(arrival.message);
+  const wire::Header& header = *reader.take<wire::Header>();
+  if (header.id < first_id_ || header.status != wire::Status::ok) return;
+  Request& request = requests_[header.id - first_id_];
+  const wire::PageItem& item = *reader.take<wire::PageItem>();
+  const Copy* copy = request.process->map().find(extent_of(request.pages.first), item.copy);
+  if (copy == nullptr) return;
+  const Direction direction = header.kind == wire::Kind::read ? Direction::in : Direction::out;
+  host_.link.set_credit(direction, copy->donor(), header.credit_kib_per_s);
+  if (request.due == kNever || item.status != wire::Status::ok) return;
+  request.answered.push_back(*copy);
+  on_answer(request, now);
+  forget_done();
+}
+
+Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging, Dice dice)
+    : Flow(host, paging, dice),
+      process_(process),
+      direction_(direction),
+      next_page_(dice_.below(process.extents() * kExtentPages)),
+      window_(direction == Direction::in ? kReadWindow : kLargestWriteWindow / 2) {}
+
+Instant Scan::step(Instant now) {
+  if (now >= first_due_) first_due_ = repeat_overdue(now);
+  while (now >= next_turn_ && in_flight_ < window_) {
+    const auto count =
+        std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
+    in_flight_ += count;
+    send(begin(process_, {next_page_, count}, now), now);
+    next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
+  }
+  return in_flight_ < window_ ? std::min(next_turn_, first_due_) : first_due_;
+}
+
+Instant Scan::repeat_overdue(Instant now) {
+  Instant first = kNever;
+  bool timed_out = false;
+  for (Request& request : requests_) {
+    if (now >= request.due && now >= next_turn_) {
+      timed_out |= !request.asked.empty();
+      suspect_silent(request);
+      send(request, now);
+    }
+    first = std::min(first, request.due);
+  }
+  if (timed_out && direction_ == Direction::out) window_ = std::max(window_ / 2, kLeastWriteWindow);
+  return first > now ? first : next_turn_;
+}
+
+host::Copies Scan::missing(const Request& request) const {
+  const Extent extent = extent_of(request.pages.first);
+  if (direction_ == Direction::in) return {process_.map().read_order(extent).front()};
+  host::Copies targets = process_.map().write_targets(extent);
+  const auto answered =
+      std::ranges::remove_if(targets, [&](auto& copy) { return contains(request.answered, copy); });
+  targets.erase(answered.begin(), answered.end());
+  return targets;
+}
+
+void Scan::send(Request& request, Instant now) {
+  request.asked.clear();
+  request.due = now + kBlockedPoll;
+  for (const Copy& copy : missing(request)) {
+    ask(request, copy, direction_ == Direction::in ? wire::Kind::read : wire::Kind::write, Traffic::bulk);
+    next_turn_ =
+        std::max(next_turn_, host_.link.book(direction_, copy.donor(), request.pages.count, false, now));
+    request.due = now + kResendAfter + 4 * host_.fleet.round_trip(copy.donor());
+  }
+  if (request.asked.empty()) {
+    process_.map().note_waiter(extent_of(request.pages.first), host::ExtentMap::Waiter::write);
+    if (process_.map().has_changed()) process_.wake();
+  }
+  first_due_ = std::min(first_due_, request.due);
+}
+
+void Scan::on_answer(Request& request, Instant now) {
+  if (direction_ == Direction::in) {
+    paging_.pages_read += request.pages.count;
+  } else {
+    const Extent extent = extent_of(request.pages.first);
+    const host::Copies targets = process_.map().write_targets(extent);
+    const auto answered = [&](const Copy& copy) { return contains(request.answered, copy); };
+    if (targets.empty() || !std::ranges::all_of(targets, answered)) return;
+    process_.map().note_write(extent, targets);
+    if (process_.map().has_changed()) process_.wake();
+    paging_.pages_written += request.pages.count;
+    paging_.longest_write = std::max(paging_.longest_write, now - request.began);
+    window_ = std::min(window_ + request.pages.count, kLargestWriteWindow);
+  }
+  request.due = kNever;
+  in_flight_ -= request.pages.count;
+  wake(next_turn_);
+}
+
+Faults::Faults(HostNode& host, double per_second, Paging& paging, Dice dice)
+    : Flow(host, paging, dice), per_second_(per_second), next_arrival_(host.network.timeline.now()) {}
+
+Instant Faults::step(Instant now) {
+  if (now >= next_arrival_) {
+    Process& process = host_.processes[dice_.below(host_.processes.size())];
+    begin(process, {static_cast<Page>(dice_.below(process.extents() * kExtentPages)), 1}, now);
+    host_.link.note_urgent_read(now);
+    next_arrival_ += Duration(std::llround(-1e9 * std::log1p(-dice_.fraction()) / per_second_));
+  }
+  Instant due = next_arrival_;
+  for (Request& request : requests_) {
+    if (now >= request.due) hedge(request, now);
+    due = std::min(due, request.due);
+  }
+  return due;
+}
+
+void Faults::hedge(Request& request, Instant now) {
+  const host::Copies order = request.process->map().read_order(extent_of(request.pages.first));
+  size_t next = 0;
+  if (!request.asked.empty()) {
+    suspect_silent(request);
+    const auto last = std::ranges::find(order, request.asked[0].id(), &Copy::id);
+    if (last != order.end()) next = static_cast<size_t>(last - order.begin() + 1) % order.size();
+    request.asked.clear();
+  }
+  ask(request, order[next], wire::Kind::read, Traffic::urgent);
+  const Duration backoff = std::min((now - request.began) / 4, kLongestHedge);
+  request.due = now + std::max(kHedgeAfter, backoff) + 3 * host_.fleet.round_trip(order[next].donor());
+}
+
+void Faults::on_answer(Request& request, Instant now) {
+  paging_.faults.record(now - request.began);
+  request.due = kNever;
+}
+
+}  // namespace farfence::scale

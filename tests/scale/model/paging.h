@@ -1,0 +1,90 @@
+// The traffic that paging makes. This part is a model: it keeps the windows and timeouts of
+// src/host/paging/{outbox,loader}.cpp, and asks the shipped extent map where, and the shipped scheduler when.
+#pragma once
+
+#include <deque>
+
+#include "base/dice.h"
+#include "base/histogram.h"
+#include "model/host_node.h"
+
+namespace farfence::scale {
+
+// Of the whole fleet, since it was last emptied.
+struct Paging {
+  Histogram faults;
+  Duration longest_write{};
+  uint64_t pages_read = 0;
+  uint64_t pages_written = 0;
+};
+
+// Requests for runs of pages, each repeated until it is answered.
+class Flow : public Task, private Socket {
+ protected:
+  struct Request {
+    Request(Process& of, PageRange range, Instant now) : process(&of), pages(range), began(now) {}
+
+    Process* process;
+    PageRange pages;
+    Instant began;
+    Instant due{};  // kNever once it is done.
+    host::Copies asked;
+    host::Copies answered;
+  };
+
+  Flow(HostNode& host, Paging& paging, Dice dice);
+
+  Request& begin(Process& process, PageRange pages, Instant now);
+  void ask(Request& request, const host::Copy& copy, wire::Kind kind, Traffic traffic);
+  void suspect_silent(const Request& request);
+  void forget_done();
+  virtual void on_answer(Request& request, Instant now) = 0;
+
+  HostNode& host_;
+  Paging& paging_;
+  Dice dice_;
+  std::deque<Request> requests_;
+
+ private:
+  void receive(const Arrival& arrival, Instant now) final;
+
+  uint64_t first_id_ = 0;  // Of the first in requests_.
+  wire::Writer writer_;
+};
+
+// Reads ahead, or writes back, as fast as it is let.
+class Scan final : public Flow {
+ public:
+  Scan(HostNode& host, Process& process, host::Direction direction, Paging& paging, Dice dice);
+
+ private:
+  Instant step(Instant now) override;
+  void on_answer(Request& request, Instant now) override;
+  Instant repeat_overdue(Instant now);
+  void send(Request& request, Instant now);
+  [[nodiscard]] host::Copies missing(const Request& request) const;
+
+  Process& process_;
+  host::Direction direction_;
+  Page next_page_;
+  size_t window_;
+  size_t in_flight_ = 0;
+  Instant next_turn_{};
+  Instant first_due_ = kNever;  // No request is due sooner.
+};
+
+// The demand reads of all a host's services: a Poisson process that never waits for the answers.
+class Faults final : public Flow {
+ public:
+  Faults(HostNode& host, double per_second, Paging& paging, Dice dice);
+
+ private:
+  Instant step(Instant now) override;
+  void on_answer(Request& request, Instant now) override;
+  void hedge(Request& request, Instant now);
+
+  double per_second_;
+  Instant next_arrival_;
+};
+
+}  // namespace farfence::scale

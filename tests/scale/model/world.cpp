@@ -1,0 +1,130 @@
+#include "model/world.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+namespace farfence::scale {
+namespace {
+
+constexpr Duration kStartUp = 2s;      // Over which hosts start, and then processes.
+constexpr uint64_t kBoundless = 1000;  // A donor that believes its link this much faster paces nobody.
+
+}  // namespace
+
+World::World(const WorldOptions& options) : network(options.link), options_(options) {
+  while (donors.size() < options.donors) add_donor();
+  run_for(kStartUp);
+  Dice dice(options.seed);
+  while (hosts_.size() < options.hosts) {
+    hosts_
+        .emplace_back(network, donors[0].node.address(), dice.next(),
+                      options.paced ? options.link.bits_per_second : 0)
+        .wake();
+    run_for(kStartUp / options.hosts);
+  }
+  run_for(100ms);
+  start_processes();
+  for (DonorNode& donor : donors) donor.store.grant_empty_copies();
+}
+
+DonorNode& World::add_donor() {
+  Node& node = network.add_node();
+  const Name name = Name::from(fmt::format("donor{}", donors.size()));
+  const donor::DonorConfig config{
+      .name = name,
+      .failure_domain = name,
+      .address = node.address(),
+      .seeds = {(donors.empty() ? node : donors[0].node).address()},
+      .link_bits_per_second = options_.link.bits_per_second * (options_.paced ? 1 : kBoundless)};
+  DonorNode& donor = donors.emplace_back(network, node, config, options_.stored_bytes * 4 / 3 / kExtentBytes);
+  donor_at_[node.address()] = &donor;
+  return donor;
+}
+
+void World::start_processes() {
+  const uint64_t extents = options_.stored_bytes / kExtentBytes * options_.donors / 2;
+  const uint64_t count = uint64_t{options_.hosts} * options_.processes;
+  if (extents < count || extents > count * kArenaExtents) {
+    throw std::runtime_error(fmt::format("{} processes cannot share {} extents", count, extents));
+  }
+  for (uint64_t index = 0; index < count; ++index) {
+    HostNode& host = hosts_[index % hosts_.size()];
+    host.processes.emplace_back(host, (extents + index) / count);
+    run_for(kStartUp / static_cast<int64_t>(count));
+  }
+  for (HostNode& host : hosts_) {
+    while (!std::ranges::all_of(host.processes, &Process::ready)) run_for(1ms);
+  }
+}
+
+void World::start_paging() {
+  Dice dice(options_.seed, 1);
+  for (HostNode& host : hosts_) {
+    for (uint32_t scan = 0; scan < options_.writing_scans + options_.reading_scans; ++scan) {
+      const auto direction = scan < options_.writing_scans ? host::Direction::out : host::Direction::in;
+      scans_
+          .emplace_back(host, host.processes[scan % options_.processes], direction, paging, Dice(dice.next()))
+          .wake();
+    }
+    if (options_.faults_per_second > 0) {
+      faults_.emplace_back(host, options_.faults_per_second, paging, Dice(dice.next())).wake();
+    }
+    run_for(100ms / Duration::rep{options_.hosts});
+  }
+}
+
+void World::for_each_extent(const std::function<void(const Place&)>& visit) {
+  for (HostNode& host : hosts_) {
+    for (Process& process : host.processes) {
+      for (Extent extent = 0; extent < process.extents(); ++extent) visit({&host, &process, extent});
+    }
+  }
+}
+
+bool World::has_two_copies(const Place& place) const {
+  const host::ExtentMap& map = place.process->map();
+  const auto is_full = [&](const host::Copy& copy) {
+    const DonorNode& donor = *donor_at_.at(map.view()[copy.donor()].address);
+    return !donor.node.dead &&
+           donor.store.holds_in_full({donor::caller_id(place.host->node.number), copy.id()});
+  };
+  return map.safe(place.extent) && std::ranges::count_if(map.copies(place.extent), is_full) >= 2;
+}
+
+void World::kill(DonorNode& donor) {
+  donor.node.dead = true;
+  for_each_extent([&](const Place& place) {
+    if (!has_two_copies(place)) harmed_.push_back(place);
+  });
+}
+
+bool World::repaired() {
+  while (!harmed_.empty() && has_two_copies(harmed_.back())) harmed_.pop_back();
+  return harmed_.empty();
+}
+
+uint64_t World::extents_short_of_copies() {
+  uint64_t count = 0;
+  for_each_extent([&](const Place& place) { count += has_two_copies(place) ? 0 : 1; });
+  return count;
+}
+
+std::vector<double> World::loads() const {
+  std::vector<double> loads;
+  for (const DonorNode& donor : donors) {
+    if (!donor.node.dead) loads.push_back(donor.store.committed_extents());
+  }
+  const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
+  for (double& load : loads) load /= mean;
+  std::ranges::sort(loads);
+  return loads;
+}
+
+uint64_t World::copies_made() const {
+  uint64_t copies = 0;
+  for (const HostNode& host : hosts_) copies += host.fleet.copies_repaired();
+  return copies;
+}
+
+}  // namespace farfence::scale

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "model/donor_node.h"
+#include "model/paging.h"
+
+namespace farfence::scale {
+
+struct WorldOptions {
+  uint64_t seed = 0;
+  uint32_t hosts = 300;
+  uint32_t processes = 48;  // On each host, as are the scans and the faults.
+  uint32_t writing_scans = 2;
+  uint32_t reading_scans = 2;
+  double faults_per_second = 2000;
+  uint32_t donors = 40;
+  uint64_t stored_bytes = uint64_t{1536} << 30;  // On each donor: three quarters of what it lends.
+  // The injected 3 µs, and 6 µs for the sockets and the code at both ends.
+  net::LinkInjection link{.latency = 9us, .bits_per_second = 25'000'000'000};
+  bool paced = true;
+};
+
+// A fleet whose processes have committed and written all their memory.
+class World {
+ public:
+  explicit World(const WorldOptions& options);
+
+  void start_paging();
+  void run_for(Duration time) { network.timeline.run_for(time); }
+  DonorNode& add_donor();
+  // Notes the extents that then have one copy.
+  void kill(DonorNode& donor);
+  // Whether each of those has two full copies on live donors again, and its host knows so.
+  bool repaired();
+
+  // Each of the live donors' loads over their mean, in ascending order.
+  [[nodiscard]] std::vector<double> loads() const;
+  [[nodiscard]] uint64_t copies_made() const;  // By repairs and moves.
+  // Asks the donors' stores about every extent.
+  [[nodiscard]] uint64_t extents_short_of_copies();
+
+  Network network;
+  Paging paging;
+  std::deque<DonorNode> donors;
+
+ private:
+  struct Place {
+    HostNode* host;
+    Process* process;
+    Extent extent;
+  };
+
+  void start_processes();
+  [[nodiscard]] bool has_two_copies(const Place& place) const;
+  void for_each_extent(const std::function<void(const Place&)>& visit);
+
+  WorldOptions options_;
+  std::map<Address, DonorNode*> donor_at_;
+  std::deque<HostNode> hosts_;
+  std::deque<Scan> scans_;
+  std::deque<Faults> faults_;
+  std::vector<Place> harmed_;
+};
+
+}  // namespace farfence::scale
