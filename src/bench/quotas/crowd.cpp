@@ -182,13 +182,15 @@ ServiceFigures service_figures(const std::vector<Program>& programs, const std::
 // How much slower than under an equal split the unluckiest program is. Scans are meant to lose their frames.
 Finding worst_against_equal(const std::vector<Program>& programs, const Trace& trace,
                             const std::vector<double>& equal) {
-  double worst = 0;
+  Finding worst{.at_most = 1.05};
   for (size_t i = 0; i < programs.size(); ++i) {
-    if (!is_worth_frames(programs[i])) continue;
-    worst = std::max(
-        worst, (1 + stall_of(programs[i], trace.miss_ratio(i))) / (1 + stall_of(programs[i], equal[i])));
+    const double ratio =
+        (1 + stall_of(programs[i], trace.miss_ratio(i))) / (1 + stall_of(programs[i], equal[i]));
+    if (!is_worth_frames(programs[i]) || ratio <= worst.value) continue;
+    worst.measure = "worst slowdown against an equal split (" + programs[i].name + ")";
+    worst.value = ratio;
   }
-  return {"worst slowdown against an equal split", worst, 1.05};
+  return worst;
 }
 
 Finding moved(const Experiment& experiment, const Trace& trace, std::optional<double> at_most) {

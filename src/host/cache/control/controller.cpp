@@ -16,6 +16,8 @@ constexpr double kFloorSpeedUp = 0.02;
 constexpr double kFloorMissesSaved = 0.15;
 constexpr double kFloorHysteresis = 1.5;
 constexpr double kLeastGainPerShare = 0.001;
+constexpr uint64_t kEpochsToSettle =
+    60;  // A new run's curve is rough, so its first moves may be undone freely.
 constexpr double kHeldReluctance = 1e6;
 constexpr size_t kMovesRemembered = 8;
 
@@ -36,9 +38,11 @@ Tenant* lowest(std::span<Tenant* const> tenants, Qualifies&& qualifies, Score&& 
   return best;
 }
 
+uint64_t most_for_scan(const Tenant& tenant) { return std::max(tenant.least, tenant.usable); }
+
 // The least quota above which no frame of the fair share is worth `strictness` times the usual amount.
 uint64_t floor_for(const Tenant& tenant, double strictness, uint64_t unit) {
-  uint64_t floor = tenant.fair_share;
+  uint64_t floor = std::min(tenant.fair_share, tenant.scanning ? most_for_scan(tenant) : kUnlimited);
   for (; floor > tenant.least; floor -= std::min(unit, floor - tenant.least)) {
     const double stall = tenant.stall.at(as_size(floor));
     const double saved = tenant.stall.at(as_size(minus_or_zero(floor, unit))) - stall;
@@ -67,9 +71,12 @@ void Controller::step(std::span<Tenant* const> tenants, uint64_t frames, Instant
   unit_ = std::max<uint64_t>(16, frames_ / tenants.size() / kUnitsPerShare);
   uint64_t assigned = 0;
   for (Tenant* tenant : tenants) {
+    ++tenant->epochs;
     update_curves(*tenant);
     tenant->limit = std::max(tenant->limit, tenant->least);
     tenant->quota = tenant->quota_at_epoch_start = std::clamp(tenant->quota, tenant->least, tenant->limit);
+    if (tenant->scanning)
+      move(*tenant, -1, minus_or_zero(tenant->quota, most_for_scan(*tenant)), Reason::scan);
     assigned += tenant->quota;
   }
   update_floors();
@@ -182,7 +189,7 @@ void Controller::move(Tenant& tenant, int direction, uint64_t frames, Reason rea
   if (frames == 0) return;
   const uint64_t from = tenant.quota;
   tenant.quota = direction > 0 ? from + frames : from - frames;
-  if (reason != Reason::spare) {
+  if (reason != Reason::spare && reason != Reason::scan && tenant.epochs > kEpochsToSettle) {
     if (tenant.direction == -direction) tenant.held_until = now_ + damping_.hold;
     tenant.direction = direction;
     tenant.last_move = now_;

@@ -11,6 +11,7 @@ namespace farfence::host {
 
 enum class Reason : uint8_t {
   spare,     // Nobody else had a use for the frames.
+  scan,      // A scan has no use for frames beyond its window.
   floor,     // A run below its fair share was slowed.
   utility,   // The frames saved more in one run than they cost in the other.
   overdrawn  // A reservation or a new run needed room.
@@ -30,10 +31,12 @@ struct Tenant {
   uint64_t least = 0;  // Its reservation, or a read-ahead window.
   uint64_t limit = 0;
   uint64_t usable = 0;  // More than this it could not fill soon.
+  bool scanning = false;
   bool latency = false;
   Curve measured;  // Stall time for each unit of running time.
 
   // Kept by the controller.
+  uint64_t epochs = 0;
   Curve smoothed;
   Curve stall;  // The hull of `smoothed`: what the replacement policy makes of a cliff.
   Curve cost;   // The hull of the weighted logarithm of the slowdown.

@@ -13,6 +13,11 @@ constexpr double kMissesRemembered = 100'000;
 // Threads are not counted: a process is taken to have as many as keep it running for this part of its stalls.
 constexpr double kLeastRunningPerStall = 0.25;
 
+Behaviour behaviour_of(const SteeredRun& steered) {
+  const auto largest = std::ranges::max_element(steered.accounts, {}, &Account::allowance);
+  return largest == steered.accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
+}
+
 const char* describe(Behaviour behaviour) {
   switch (behaviour) {
     case Behaviour::reusing:
@@ -32,6 +37,8 @@ const char* describe(const Move& move) {
   switch (move.reason) {
     case Reason::spare:
       return "it could use frames that no other run needed";
+    case Reason::scan:
+      return "it is scanning, and needs only a read-ahead window";
     case Reason::floor:
       return grew ? "it was slowed below its fair share" : "another run was slowed below its fair share";
     case Reason::utility:
@@ -129,6 +136,7 @@ uint64_t Steering::read_terms() {
     steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit}));
     steered.tenant.limit = run.limit;
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
+    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning;
     steered.tenant.latency = run.latency;
   }
   uint64_t frames = books_.ledger.frames();
@@ -165,9 +173,6 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
                      {"to_bytes", move.to * kPageBytes},
                      {"reason", describe(move)}});
   }
-  const auto largest = std::ranges::max_element(steered.accounts, {}, &Account::allowance);
-  const Behaviour behaviour =
-      largest == steered.accounts.end() ? Behaviour::filling : (*largest)->gauge().behaviour();
   uint64_t quota = 0;
   for (const Account* account : steered.accounts) quota += account->target();
 
@@ -179,7 +184,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
           {"limit_bytes", run.limit == kUnlimited ? 0 : run.limit * kPageBytes},
           {"quota_bytes", quota * kPageBytes},
           {"fair_share_bytes", tenant.fair_share * kPageBytes},
-          {"behaviour", describe(behaviour)},
+          {"behaviour", describe(behaviour_of(steered))},
           {"epoch_seconds", to_seconds(controller_.epoch())},
           {"curve", curve},
           {"moves", moves}};

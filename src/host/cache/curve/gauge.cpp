@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a process scans.
 constexpr uint64_t kTrialPages = 512;
+constexpr uint64_t kScannedPerStray = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
@@ -101,8 +102,10 @@ bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
 
 Curve Gauge::read(Instant now, Duration memory) {
   const double elapsed = to_seconds(now - std::exchange(last_read_, now));
-  const uint64_t misses = total_.misses - std::exchange(misses_at_last_read_, total_.misses);
-  miss_rate_ = elapsed > 0 ? static_cast<double>(misses) / elapsed : 0;
+  const Traffic before = std::exchange(at_last_read_, total_);
+  const uint64_t misses = total_.misses - before.misses;
+  const uint64_t stream_starts = std::min(misses, (total_.scanned - before.scanned) / kScannedPerStray);
+  miss_rate_ = elapsed > 0 ? static_cast<double>(misses - stream_starts) / elapsed : 0;
 
   // Evidence gathered at another size describes other pages.
   const auto pages = static_cast<double>(valued_pages_ + 1);

@@ -91,7 +91,7 @@ class Gauge {
   uint64_t valued_spent_ = 0;
   uint64_t valued_pages_ = 0;
   Instant last_read_;
-  uint64_t misses_at_last_read_ = 0;
+  Traffic at_last_read_;
   double pages_at_last_read_ = 1;
   double miss_rate_ = 0;
   double touch_rate_ = 0;  // A lower bound.

@@ -21,7 +21,7 @@ uint64_t window_frames(uint64_t frames, size_t runs);
 
 // The frames that a process with this many valued pages could put to use before the next tick.
 constexpr uint64_t with_room_to_grow(uint64_t valued, uint64_t window) {
-  return valued + valued / 8 + window;
+  return std::max(window, valued + valued / 8 + window / 2);
 }
 
 // Sets every member's `target` and `reserved`.

@@ -5,7 +5,6 @@
 namespace farfence::host {
 namespace {
 
-constexpr int64_t kScanPages = 64;   // A shorter stream is more likely one large object than a scan.
 constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reader may still be using.
 constexpr Duration kScarcityMemory = 1s;
 
@@ -23,9 +22,9 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
   }
-  replacement_.limit_unread(2 * streams_.total_window());
+  replacement_.limit_unread(streams_.most_unread());
 
-  if (absence != Absence::remote || (stream != nullptr && stream->reader >= kScanPages)) return;
+  if (absence != Absence::remote || (stream != nullptr && stream->is_scan())) return;
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
 }
@@ -41,8 +40,8 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   stop_watching(page);
   if (!fence_) {
     queues_.move(page, Place::main);
-  } else if (streams_.expects(page)) {
-    replacement_.admit_unread(page);
+  } else if (const Stream* stream = streams_.expecting(page)) {
+    replacement_.admit_unread(page, stream->is_scan());
   } else {
     replacement_.admit(page);
   }
@@ -85,13 +84,13 @@ void PartitionPolicy::forget(Page page) {
 }
 
 void PartitionPolicy::drop_behind(Stream& stream, Absence absence) {
-  const bool is_scan = stream.reader >= kScanPages;
+  if (absence != Absence::arriving) stream.fresh = absence == Absence::fresh;
+  if (!stream.is_scan()) return;
   uint64_t pages = 0;
   for (; stream.passed < stream.reader - kReaderReach; ++stream.passed) {
-    if (replacement_.mark_read(static_cast<Page>(stream.page_at(stream.passed)), is_scan)) ++pages;
+    if (replacement_.mark_spent(static_cast<Page>(stream.page_at(stream.passed)))) ++pages;
   }
-  if (absence != Absence::arriving) stream.fresh = absence == Absence::fresh;
-  if (is_scan) gauge_.count_streamed(pages, stream.fresh);
+  gauge_.count_streamed(pages, stream.fresh);
 }
 
 // A first touch costs as much as filling 30 to 70 pages ahead. The block grows with the evidence that the

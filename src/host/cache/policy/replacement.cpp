@@ -30,23 +30,26 @@ void Replacement::admit(Page page) {
   }
 }
 
-void Replacement::admit_unread(Page page) {
+void Replacement::admit_unread(Page page, bool for_scan) {
   notice_scout(page);
-  queues_.move(page, Place::unread);
+  queues_.move(page, Place::unread, for_scan ? 1 : 0);
 }
 
-bool Replacement::mark_read(Page page, bool by_scan) {
+bool Replacement::mark_spent(Page page) {
   if (queues_.place_of(page) != Place::unread) return false;
-  if (by_scan) {
-    queues_.move(page, Place::spent);
-  } else {
-    put_on_probation(page);
-  }
+  queues_.move(page, Place::spent);
   return true;
 }
 
 void Replacement::limit_unread(uint64_t most) {
-  while (queues_.size(Place::unread) > most) queues_.move(queues_.oldest(Place::unread), Place::spent);
+  while (queues_.size(Place::unread) > most) {
+    const Page page = queues_.oldest(Place::unread);
+    if (queues_.note_on(page) != 0) {
+      mark_spent(page);
+    } else {
+      put_on_probation(page);
+    }
+  }
 }
 
 std::optional<Replacement::Victim> Replacement::choose_victim() {

@@ -17,9 +17,9 @@ class Replacement {
   Replacement(PageQueues& queues, Dice& dice) : queues_(queues), dice_(dice), ghosts_(queues) {}
 
   void admit(Page page);
-  void admit_unread(Page page);
+  void admit_unread(Page page, bool for_scan);
   // False if the page was not waiting for its reader.
-  bool mark_read(Page page, bool by_scan);
+  bool mark_spent(Page page);
   // The oldest unread pages beyond `most` have been abandoned by their streams.
   void limit_unread(uint64_t most);
 

@@ -123,9 +123,17 @@ void Streams::note_write(Page page) {
   }
 }
 
-bool Streams::expects(Page page) const {
-  return std::ranges::any_of(
+const Stream* Streams::expecting(Page page) const {
+  const auto found = std::ranges::find_if(
       streams_, [&](const Stream& stream) { return stream.position_of(page, stream.frontier).has_value(); });
+  return found == streams_.end() ? nullptr : &*found;
+}
+
+// Streams advance at different speeds, so this errs on the high side.
+uint64_t Streams::most_unread() const {
+  uint64_t total = 0;
+  for (const Stream& stream : streams_) total += stream.frontier - stream.passed + stream.window;
+  return total;
 }
 
 uint64_t Streams::total_window() const {
@@ -141,7 +149,7 @@ uint64_t Streams::widest_window() const {
 // Moves the reader to the page, if the page belongs to the stream.
 bool Streams::advance(Stream& stream, Page page, Absence absence) const {
   const auto position = stream.position_of(page, stream.frontier + stream.window + kRaggedStride);
-  if (!position) return false;
+  if (!position || (*position < stream.reader && absence != Absence::arriving)) return false;
   // A reader passes the frontier unseen only over pages that were resident anyway.
   if (*position >= stream.frontier &&
       *position - first_absent(stream, stream.frontier, *position) >= kRaggedStride) {

@@ -27,6 +27,8 @@ struct Stream {
   Instant last_extended;
   uint64_t strays_before = 0;  // The partition's count of stray faults at `last_fault`.
 
+  // A shorter stream is more likely one large object.
+  [[nodiscard]] bool is_scan() const { return reader >= 64; }
   [[nodiscard]] int64_t page_at(int64_t position) const { return origin + position * stride; }
   // The page's position, if that is from `passed` up to but not including `end`.
   [[nodiscard]] std::optional<int64_t> position_of(Page page, int64_t end) const;
@@ -45,7 +47,8 @@ class Streams {
   void extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const;
   void note_write(Page page);
 
-  [[nodiscard]] bool expects(Page page) const;
+  [[nodiscard]] const Stream* expecting(Page page) const;
+  [[nodiscard]] uint64_t most_unread() const;
   [[nodiscard]] uint64_t total_window() const;
   [[nodiscard]] uint64_t widest_window() const;
 
