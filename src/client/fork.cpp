@@ -12,7 +12,7 @@ struct Birth {
   enum State : uint32_t { under_way, adopted, failed };
 
   Word state = under_way;
-  Message reason;
+  Message reason = Message({"the child died before it had joined the host daemon"});
 };
 
 void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
@@ -41,10 +41,9 @@ void await_adoption(HostLink& host, long child, const Birth& birth) {
   }
 }
 
-// Returns nothing if it must be tried again.
+// Returns nothing if the child did not adopt its snapshot. The program never learns its pid.
 std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments, Birth& birth) {
   HostLink& host = attachment.host;
-  const uint64_t incarnation = host.evictor.channel().daemon_incarnation;
   if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
   const uint64_t ticket = host.evictor.channel().mailbox.value;
 
@@ -60,11 +59,17 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   if (child > 0) await_adoption(host, child, birth);
   host.call(channel::Call::fork_end);
   if (child < 0 || birth.state == Birth::adopted) return child;
-
-  const bool daemon_restarted = host.evictor.channel().daemon_incarnation != incarnation;
-  if (birth.state == Birth::under_way && !daemon_restarted) return child;  // Somebody killed it.
   sys(SYS_wait4, child, nullptr, __WALL, nullptr);
-  if (daemon_restarted) return std::nullopt;
+  return std::nullopt;
+}
+
+long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth& birth) {
+  constexpr int kAttemptsWithOneDaemon = 4;  // It calls off a fork that takes too long.
+  for (int failures = 0; failures < kAttemptsWithOneDaemon;) {
+    const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
+    if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth)) return *child;
+    failures = attachment.host.evictor.channel().daemon_incarnation == incarnation ? failures + 1 : 0;
+  }
   complain({"cannot fork: ", birth.reason.view()});
   return -ENOMEM;
 }
@@ -80,8 +85,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   if (shared < 0) return shared;
   const std::lock_guard lock(attachment.host.mutex);
-  std::optional<long> child;
-  while (!child) child = fork_once(attachment, arguments, *new (reinterpret_cast<void*>(shared)) Birth);
+  const long child = fork_persistently(attachment, arguments, *reinterpret_cast<Birth*>(shared));
   sys(SYS_munmap, shared, sizeof(Birth));
   if (child == 0 && childs_stack != 0) call.stack = childs_stack;
   return child;

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <x86intrin.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -85,10 +86,12 @@ inline void publish(Word& word, uint32_t value) {
   wake(word);
 }
 
-// Bounds a spin, roughly: it takes the time-stamp counter to run at 3 GHz.
+inline constexpr uint64_t kTicksPerMicrosecond =
+    3000;  // Of the time-stamp counter: near enough to bound a spin.
+
 class SpinBudget {
  public:
-  explicit SpinBudget(uint64_t microseconds) : end_(__rdtsc() + (microseconds * 3000)) {}
+  explicit SpinBudget(uint64_t microseconds) : end_(__rdtsc() + (microseconds * kTicksPerMicrosecond)) {}
 
   // Returns whether any of the budget is left.
   [[nodiscard]] bool pause() const {
@@ -105,24 +108,21 @@ class SpinBudget {
 class IdleSpinner {
  public:
   void spin_while(const Word& word, uint32_t value, uint64_t microseconds) {
-    if (waits_to_skip_ != 0) {
-      --waits_to_skip_;
-      return;
-    }
     for (const SpinBudget spin(microseconds); word == value && spin.pause();) {
-      const SpinBudget brief(kDisplacedMicroseconds);
+      const uint64_t before = __rdtsc();
+      if (before < resting_until_) return;
       sys(SYS_sched_yield);
-      if (brief.pause()) continue;
-      waits_to_skip_ = kWaitsBetweenProbes;
-      return;
+      const uint64_t lost = __rdtsc() - before;
+      if (lost > kDisplacedTicks) resting_until_ = before + (std::min(lost, kLongestLossTicks) * kRestFactor);
     }
   }
 
  private:
-  static constexpr uint64_t kDisplacedMicroseconds = 100;
-  static constexpr uint32_t kWaitsBetweenProbes = 256;  // Each may cost a time slice.
+  static constexpr uint64_t kDisplacedTicks = 100 * kTicksPerMicrosecond;
+  static constexpr uint64_t kLongestLossTicks = 20'000 * kTicksPerMicrosecond;  // Longer is a stop signal.
+  static constexpr uint64_t kRestFactor = 200;  // So finding the CPU busy costs half a percent of the time.
 
-  uint32_t waits_to_skip_ = 0;
+  uint64_t resting_until_ = 0;
 };
 
 }  // namespace farfence::client
