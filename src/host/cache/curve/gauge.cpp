@@ -118,7 +118,7 @@ Curve Gauge::read(Instant now, Duration memory) {
   const Evidence evidence{pages, miss_rate_, victims_.survival(0), probes_.survival(1)};
   lock.unlock();
 
-  if (behaviour_ == Behaviour::idle) return {};
+  if (behaviour_ == Behaviour::idle || (misses == 0 && valued_pages_ <= kTrialPages)) return {};
   Curve curve = estimate_misses(evidence);
   touch_rate_ = curve.at(0);
   return curve;

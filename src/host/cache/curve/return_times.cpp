@@ -1,6 +1,7 @@
 #include "host/cache/curve/return_times.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace farfence::host {
@@ -11,15 +12,21 @@ constexpr double kPresumptionWeight = 0.01;  // In returns.
 
 }  // namespace
 
+Survival::Survival(const Bands& hazards) : hazards_(hazards) {
+  for (size_t band = 1; band < kBands; ++band) at_band_start_[band] = within(band - 1, band_start(band));
+}
+
 Survival::State Survival::at(double age) const {
-  State state;
-  for (size_t band = 0; band < kBands && band_start(band) < age; ++band) {
-    const double width = std::min(age, band_start(band + 1)) - band_start(band);
-    const double returning = -std::expm1(-hazards_[band] * width);
-    state.time_away += state.away * (hazards_[band] > 0 ? returning / hazards_[band] : width);
-    state.away *= 1 - returning;
-  }
-  return state;
+  age = std::min(age, band_start(kBands));
+  return within(std::min<size_t>(std::bit_width(static_cast<uint64_t>(age)), kBands - 1), age);
+}
+
+Survival::State Survival::within(size_t band, double age) const {
+  const auto [away, time_away] = at_band_start_[band];
+  const double width = age - band_start(band);
+  const double returning = -std::expm1(-hazards_[band] * width);
+  return {away * (1 - returning),
+          time_away + away * (hazards_[band] > 0 ? returning / hazards_[band] : width)};
 }
 
 void ReturnTimes::watch(Page page, double clock, double patience, Dice& dice) {

@@ -18,7 +18,7 @@ class Survival {
   // The first band ends at age 1, and each other at twice its start.
   static constexpr double band_start(size_t band) { return static_cast<double>((uint64_t{1} << band) / 2); }
 
-  explicit Survival(const Bands& hazards) : hazards_(hazards) {}
+  explicit Survival(const Bands& hazards);
 
   struct State {
     double away = 1;       // The fraction that has not come back yet.
@@ -27,7 +27,10 @@ class Survival {
   [[nodiscard]] State at(double age) const;
 
  private:
+  [[nodiscard]] State within(size_t band, double age) const;
+
   Bands hazards_;
+  std::array<State, kBands> at_band_start_;
 };
 
 // Estimates a Survival from a sample of evicted pages, on any clock that only rises.
