@@ -103,7 +103,9 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   const struct stat status = stat_of(file.get());
   size = std::max<size_t>(size, status.st_size / kPageBytes * kPageBytes);
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) return fail_errno("cannot grow it");
-  auto mapping = Mapping::shared(file.get(), size);
+  // A mapping can outlast its killed process by a moment, so it must not share the descriptor that is locked.
+  const Fd unlocked(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  auto mapping = Mapping::shared(unlocked.get(), size);
   FARFENCE_TRY(mapping);
   madvise(mapping->bytes().data(), size, MADV_DONTDUMP);
   FARFENCE_TRY(keep_from_swap(mapping->bytes()));
