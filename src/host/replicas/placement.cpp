@@ -10,36 +10,38 @@ constexpr double kBatchShare = 0.9;
 // All hosts see the same stale loads. If slight differences counted, they would all crowd the same donors.
 constexpr double kClearlyEmptier = 0.96;
 
+struct Domain {
+  double total = 0;
+  double largest = 0;
+};
+
 // The highest fill at which the other donors, of those up to health `worst`, can absorb any one of them.
 double absorbable_fill(const FleetView& fleet, Health worst) {
-  struct Domain {
-    double total = 0;
-    double largest = 0;
-  };
-  std::map<uint32_t, Domain> domains;
+  std::map<uint32_t, Domain> by_id;
   double total = 0;
   for (const DonorView& donor : fleet) {
     if (donor.health > worst || donor.draining || donor.capacity_extents == 0) continue;
-    Domain& domain = domains[donor.domain];
+    Domain& domain = by_id[donor.domain];
     domain.total += donor.capacity_extents;
     domain.largest = std::max<double>(domain.largest, donor.capacity_extents);
     total += donor.capacity_extents;
   }
-  const Domain* widest = nullptr;
-  for (const auto& [id, domain] : domains) {
-    if (widest == nullptr || domain.total > widest->total) widest = &domain;
+  if (by_id.size() < 2) return 1;
+  std::vector<Domain> domains;
+  for (const auto& [id, domain] : by_id) domains.push_back(domain);
+  std::ranges::sort(domains, std::greater(), &Domain::total);
+
+  // Of three donors, the two survivors must each hold every extent.
+  const auto is_one_donor = [](const Domain& domain) { return domain.total == domain.largest; };
+  if (domains.size() == 3 && std::ranges::all_of(domains, is_one_donor)) {
+    return domains[2].total / std::min(total / 2, total - domains[0].total);
   }
+  // At worst the surviving copies all lie in the widest other domain, whose room is then of no use. If that
+  // leaves only the dead donor, no room helps.
   double fill = 1;
-  for (const auto& [id, domain] : domains) {
-    // Every extent needs a copy outside the widest domain, however much room there is inside it.
-    if (domains.size() > 2 && &domain != widest) {
-      const double outside = total - widest->total;
-      fill = std::min(fill, (outside - domain.largest) / std::min(total / 2, outside));
-    }
-    // With two domains, a dead donor's copies can go nowhere but its own. If it is alone there, no room
-    // helps.
-    const double pool = domains.size() > 2 ? total : domain.total;
-    if (pool > domain.largest) fill = std::min(fill, 1 - domain.largest / pool);
+  for (size_t index = 0; index < domains.size(); ++index) {
+    const double pool = total - domains[index == 0 ? 1 : 0].total;
+    if (pool > domains[index].largest) fill = std::min(fill, 1 - domains[index].largest / pool);
   }
   return fill;
 }
@@ -74,7 +76,8 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
   std::swap(candidates.front(), candidates[random() % candidates.size()]);
   if (candidates.size() == 1) return candidates.front();
   const DonorIndex rival = candidates[1 + random() % (candidates.size() - 1)];
-  return fleet[rival].fill() < kClearlyEmptier * fleet[candidates.front()].fill() ? rival : candidates.front();
+  return fleet[rival].fill() < kClearlyEmptier * fleet[candidates.front()].fill() ? rival
+                                                                                  : candidates.front();
 }
 
 }  // namespace farfence::host
