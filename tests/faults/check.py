@@ -124,7 +124,8 @@ class Verdict:
         longest = max(spells(short), default=0)
         self.figures["resident_samples"] += len(samples)
         self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
-        self._note_most("deepest_shortfall_bytes", [each["reserved_bytes"] - each["resident_bytes"] for each in samples])
+        self._note_most("deepest_shortfall_bytes",
+                        [sample["reserved_bytes"] - sample["resident_bytes"] for sample in samples])
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
 
     def _check_status(self, samples):

@@ -1,6 +1,7 @@
 """A fleet to break: the daemons as an operator runs them, each at its own address, with recorders on them."""
 
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -36,8 +37,7 @@ class Rig(Cluster):
         """`donor_mib` and `domains` may have an entry for each donor."""
         farfence("keygen", self.dir / "key")
         self._link = link
-        self._fleet = flags(config="/dev/null", key_file=self.dir / "key",
-                            seeds=[self.address(f"donor{index}") for index in range(donors)])
+        self._first_donors = donors
         for index in range(donors):
             self.add_donor(donor_mib if isinstance(donor_mib, int) else donor_mib[index], domains and domains[index])
         for _ in range(hosts):
@@ -60,8 +60,11 @@ class Rig(Cluster):
             sampler.stop()
 
     def cli(self, command, *words, **how):
-        """An operator knows the donors that were added later too, so finds the fleet when its seeds are dead."""
-        return farfence(command, *self._fleet, *flags(seeds=list(map(self.address, self.donors))), *words, **how)
+        return farfence(command, *self._fleet_flags(), *words, **how)
+
+    def _fleet_flags(self):
+        seeds = [self.address(f"donor{index}") for index in range(max(self._first_donors, len(self.donors)))]
+        return flags(config="/dev/null", key_file=self.dir / "key", seeds=seeds)
 
     def socket(self, host=0):
         return self.memory / f"host{host}.sock"
@@ -111,7 +114,7 @@ class Rig(Cluster):
         elif empty:
             shutil.rmtree(options["state_dir"])
         with open(self.dir / f"{name}.log", "a") as log:
-            argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet, *flags(**options)]
+            argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet_flags(), *flags(**options)]
             self._daemons[name] = self.spawn(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def pid(self, name):
@@ -223,8 +226,9 @@ class Rig(Cluster):
         """Has every recorder read all its memory back, and holds the whole record against the promises."""
         for recorder in self.running():
             recorder.do("rest")
-        self.await_two_copies()
         self._stop_sampling()
+        with open(self.record / "status.jsonl", "a") as samples:
+            print(json.dumps({**self.await_two_copies(), "time": time.monotonic()}), file=samples)
         for recorder in self.running():
             recorder.finish()
         self.status()

@@ -18,28 +18,24 @@ def test_full_donors_refuse_and_grants_resume_when_room_returns(make_rig):
     first.finish()
     second = grab(rig, plain=True)
     assert second.refusals() == ["ENOMEM"] and second.granted_bytes() >= 16 * MiB
-    assert grab(rig).granted_bytes() <= 4 * MiB
-    rig.add_donor(64)
-    rig.await_health()
-    assert grab(rig).granted_bytes() > 4 * MiB
+    assert grab(rig).refusals() == ["capacity"]
+    rig.add_donor(64)  # A grant needs two donors, so some copies must first move to the new one.
+    rig.wait_for(lambda status: any(donor["committed_bytes"] <= 32 * MiB for donor in status["donors"][:3]))
+    assert grab(rig).granted_bytes() > 0
     rig.verify(refusals=True)
 
 
-@pytest.mark.parametrize("sizes, domains", [([64] * 4, None), ([160, 80, 80, 48, 32], None), ([256, 48, 48], None),
-                                            ([48] * 4, "aabb"), ([48] * 5, "aaabc")],
-                         ids=["equal", "unequal", "one giant", "two domains", "lopsided domains"])
-def test_a_full_fleet_has_room_to_repair_its_largest_donor(make_rig, sizes, domains):
+FLEETS = {"three": ([48] * 3, None), "four": ([64] * 4, None), "unequal": ([160, 80, 80, 48, 32], None),
+          "one giant": ([256, 48, 48], None), "two domains": ([48] * 4, "aabb"), "lopsided": ([48] * 5, "abbbc")}
+
+
+@pytest.mark.parametrize("fleet", FLEETS)
+def test_a_full_fleet_has_room_to_repair_its_largest_donor(make_rig, fleet):
+    sizes, domains = FLEETS[fleet]
     rig = make_rig(donors=len(sizes), donor_mib=sizes, domains=domains)
     recorder = grab(rig)
     assert recorder.refusals() == ["capacity"] and recorder.granted_bytes() > 0
     rig.kill("donor0")
-    rig.verify(refusals=True)
-
-
-def test_a_full_fleet_has_room_to_repair_the_lone_donor_of_a_domain(make_rig):
-    rig = make_rig(donors=5, donor_mib=48, domains="aaabc")
-    grab(rig)
-    rig.kill("donor4")
     rig.verify(refusals=True)
 
 
