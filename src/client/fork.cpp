@@ -67,7 +67,8 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   constexpr int kAttemptsWithOneDaemon = 4;  // It calls off a fork that takes too long.
   for (int failures = 0; failures < kAttemptsWithOneDaemon;) {
     const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
-    if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth)) return *child;
+    if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth))
+      return *child;
     failures = attachment.host.evictor.channel().daemon_incarnation == incarnation ? failures + 1 : 0;
   }
   complain({"cannot fork: ", birth.reason.view()});
