@@ -160,6 +160,20 @@ TEST_F(LedgerTest, ChildThatExecsCostsItsParentNothing) {
   EXPECT_LE(total_allowance(), kFrames);
 }
 
+TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfTheReservation) {
+  const auto run = open(spec("service", 8000, 8000));
+  const Reader& parent = start(run, 2 * kFrames);
+  run_for(2s);
+  Reader& child = start(run, 2 * kFrames, parent.process.held());
+  child.pages = 20;
+  run_for(2s);
+  EXPECT_GT(parent.process.held(), 7600);
+
+  child.pages = 2 * kFrames;
+  run_for(2s);
+  EXPECT_NEAR(child.process.held(), parent.process.held(), 400);
+}
+
 TEST_F(LedgerTest, OverdraftIsBounded) {
   host::FrameAccount& account = start(open(spec("pinned", 0, 256)), 1).process.account();
   while (account.overdraw(32)) ASSERT_LT(account.allowance(), kFrames / 4);

@@ -29,6 +29,7 @@ void Account::give_back(uint64_t frames) {
 }
 
 void Account::report(const FrameUsage& usage) {
+  total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
   total_misses_.store(usage.total_misses, std::memory_order_relaxed);
   total_stall_.store(usage.total_stall, std::memory_order_relaxed);
 
@@ -44,6 +45,11 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
   auto policy = std::make_unique<PartitionPolicy>(*this, gauge_, books_.ledger.fenced(), ~seed_);
   policy_ = policy.get();
   return policy;
+}
+
+void Account::update_member() {
+  member_.valued = gauge_.valued_pages();
+  if (inherited_ > 0) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
 }
 
 Account::Stalls Account::take_stalls() {

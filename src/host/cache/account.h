@@ -21,7 +21,12 @@ class Account final : public FrameAccount {
   // `on_close` comes first when the account is destroyed.
   Account(LockedLedger& books, Member& member, uint64_t seed, std::function<void(Account*)> on_close,
           Instant now)
-      : books_(books), member_(member), seed_(seed), gauge_(seed, now), on_close_(std::move(on_close)) {}
+      : books_(books),
+        member_(member),
+        seed_(seed),
+        inherited_(member.shared),
+        gauge_(seed, now),
+        on_close_(std::move(on_close)) {}
   ~Account() override;
 
   [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
@@ -33,6 +38,9 @@ class Account final : public FrameAccount {
   void report(const FrameUsage& usage) override;
 
   std::unique_ptr<PagePolicy> make_policy();
+
+  // Tells the ledger what has been measured. Needs its lock.
+  void update_member();
 
   struct Stalls {
     uint64_t misses = 0;
@@ -47,10 +55,12 @@ class Account final : public FrameAccount {
   LockedLedger& books_;
   Member& member_;
   uint64_t seed_;
+  uint64_t inherited_;
   Gauge gauge_;
   std::function<void(Account*)> on_close_;
   const PagePolicy* policy_ = nullptr;
   uint64_t queued_ = 0;  // Admissions that the shared queue knows of.
+  std::atomic<uint64_t> total_admitted_;
   std::atomic<uint64_t> total_misses_;
   std::atomic<Duration> total_stall_;
   Stalls taken_;

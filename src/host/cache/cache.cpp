@@ -45,9 +45,11 @@ class OpenRun final : public CacheRun {
 
   Membership join(int pid, uint64_t inherited, std::function<void()> wake, Instant now) override {
     const std::scoped_lock steering_lock(parts_.steering_mutex);
-    std::unique_lock lock(parts_.books.mutex);
-    Member& member = parts_.books.ledger.join(run_, pid, inherited, std::move(wake), now);
-    lock.unlock();
+    Member& member = [&]() -> Member& {
+      const std::scoped_lock lock(parts_.books.mutex);
+      return parts_.books.ledger.join(run_, pid, inherited, std::move(wake), now);
+    }();
+
     auto account = std::make_unique<Account>(
         parts_.books, member, ++parts_.joined, [this](Account* closed) { leave(closed); }, now);
     steered_.accounts.push_back(account.get());

@@ -70,7 +70,7 @@ bool Steering::tick(Instant now) {
   const std::scoped_lock lock(books_.mutex);
   for (const SteeredRun& steered : runs_) {
     steered.run->quota = steered.tenant.quota;
-    for (Account* account : steered.accounts) account->member().valued = account->gauge().valued_pages();
+    for (Account* account : steered.accounts) account->update_member();
   }
   return books_.ledger.tick(now);
 }

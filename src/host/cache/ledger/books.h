@@ -50,6 +50,8 @@ struct Member {
   Instant shared_until;
 
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
+  // A child of fork competes with its relatives only for about as many frames as it has faulted in itself.
+  uint64_t earned = kUnlimited;
   uint64_t demand = 0;  // What it would use.
   uint64_t growth = 0;  // The last rise in demand. It doubles while the process asks for more.
   Instant last_grew;

@@ -104,6 +104,7 @@ Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::function<void()
   member.pid = pid;
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
+  if (inherited > 0) member.earned = kWorkingMinimum;
   member.shared_until = now + kForkGrace;
   member.demand = kWorkingMinimum;
   member.last_complied = now;

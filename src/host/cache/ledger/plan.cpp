@@ -50,10 +50,10 @@ class Planner {
 
   [[nodiscard]] Claim claim_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    const uint64_t worth = tier == Tier::window ? window_
-                           : tier == Tier::rest ? kUnlimited
-                                                : with_room_to_grow(member.valued, window_);
-    return {kWorkingMinimum, std::min(member.demand, worth)};
+    if (tier == Tier::rest) return {kWorkingMinimum, member.demand};
+    const uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
+    const uint64_t earned = member.run->members.size() > 1 ? member.earned : kUnlimited;
+    return {kWorkingMinimum, std::min({member.demand, worth, earned})};
   }
 
   [[nodiscard]] Claim claim_beyond_reservation(const Run& run, Tier tier) const {
