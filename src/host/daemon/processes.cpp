@@ -162,7 +162,7 @@ void Processes::tend(int stop) {
       if (event.data.fd == stop) return;
       if (event.data.fd != children_changed_.get()) on_ended(event.data.fd);
     }
-    if (drain_eventfd(children_changed_.get())) tend_children();
+    if (drain_eventfd(children_changed_.get())) tend_next_child();
     std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
   }
 }

@@ -59,7 +59,7 @@ class Processes final : private Nursery {
   Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
   void watch(Watched watched);
   void on_ended(int pidfd);
-  void tend_children();
+  void tend_next_child();
   Result<std::shared_ptr<ServedProcess>> start_child(Birth birth);
 
   const StateDir& state_;

@@ -31,26 +31,26 @@ void Processes::on_birth(Birth birth) {
   eventfd_write(children_changed_.get(), 1);
 }
 
-void Processes::tend_children() {
-  for (;;) {
-    Child child;
-    std::unique_lock lock(mutex_);
-    const auto next = std::ranges::find_if(
-        children_, [](const auto& entry) { return entry.second.birth || entry.second.abandoned; });
-    if (next == children_.end()) return;
-    if (next->second.birth) {
-      Birth birth = *std::exchange(next->second.birth, std::nullopt);
-      lock.unlock();
-      auto process = start_child(std::move(birth));
-      if (!process) spdlog::error("cannot serve a forked child: {}", process.error());
-      lock.lock();
-      next->second.process = process.value_or(nullptr);
-      next->second.abandoned |= !process;
-    } else {
-      child = std::move(children_.extract(next).mapped());
-    }
-    child_started_.notify_all();
+// One at a time, so that ended processes are torn down in between.
+void Processes::tend_next_child() {
+  Child child;
+  std::unique_lock lock(mutex_);
+  const auto next = std::ranges::find_if(
+      children_, [](const auto& entry) { return entry.second.birth || entry.second.abandoned; });
+  if (next == children_.end()) return;
+  if (next->second.birth) {
+    Birth birth = *std::exchange(next->second.birth, std::nullopt);
+    lock.unlock();
+    auto process = start_child(std::move(birth));
+    if (!process) spdlog::error("cannot serve a forked child: {}", process.error());
+    lock.lock();
+    next->second.process = process.value_or(nullptr);
+    next->second.abandoned |= !process;
+  } else {
+    child = std::move(children_.extract(next).mapped());
   }
+  child_started_.notify_all();
+  eventfd_write(children_changed_.get(), 1);
 }
 
 Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
