@@ -128,7 +128,7 @@ TEST_P(Fork, SpawningLeavesMemoryAlone) {
 
 TEST_P(Fork, VforkChildSharesMemory) {
   const Bytes block = placed_block(1);
-  const pid_t child = vfork();  // NOLINT(*vfork*): the subject of the case.
+  const pid_t child = vfork();  // NOLINT(*vfork*,*unsafe*): the subject of the case.
   if (child == 0) {
     fill(block, 2);  // NOLINT(*Vfork*)
     _exit(0);

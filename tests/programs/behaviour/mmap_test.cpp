@@ -140,6 +140,17 @@ TEST_P(Mmap, PartialUnmapLeavesAHole) {
   expect_paged(hole, kZeros);
 }
 
+TEST_P(Mmap, BreakRegrowsAsZeros) {
+  constexpr intptr_t kBytes = kBlockPages * kPage;
+  sbrk(-reinterpret_cast<intptr_t>(sbrk(0)) & (kPage - 1));
+  const Bytes block = bytes_at(sbrk(kBytes), kBytes);
+  fill(block, 1);
+  place(block);
+  ASSERT_EQ(sbrk(-kBytes), block.data() + kBytes);
+  ASSERT_EQ(sbrk(kBytes), block.data());
+  expect_paged(block, kZeros);
+}
+
 TEST_P(Mmap, ReusedAddressesAreZero) {
   unmap(placed_block(1));
   expect_paged(map(kBlockPages * kPage), kZeros);

@@ -1,6 +1,9 @@
-// What daemons do to their own process: descriptors, signals and privileges.
+// What daemons do to their own process: descriptors, signals, privileges and exec.
 #include <grp.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -84,7 +87,9 @@ TEST_P(Process, PagesUnderAStormOfSignalsOnAFarStack) {
   const stack_t alternate{stack.data(), 0, stack.size()};
   must(sigaltstack(&alternate, nullptr));
   const Bytes block = placed_block(1);
-  handlers_block = placed_block(1);
+  handlers_block = map_apart(kBlockPages * kPage);
+  fill(handlers_block, 1);
+  place(handlers_block);
   struct sigaction action{};
   action.sa_handler = rewrite_next_page;
   action.sa_flags = SA_ONSTACK;
@@ -129,14 +134,21 @@ TEST_P(Process, DropsPrivileges) {
   expect_served(block);
 }
 
-TEST(Privileges, NoThreadKeepsThem) {
+long status_field(const std::filesystem::path& task, const std::string& name) {
+  std::ifstream status(task / "status");
+  std::string word;
+  while (status >> word && word != name) continue;
+  status >> word;
+  return std::stol(word);
+}
+
+TEST(Privileges, AnyThreadThatKeepsThemIsConfined) {
   if (geteuid() != 0) GTEST_SKIP() << "needs root";
   drop_privileges();
+  const long own_filters = status_field("/proc/self", "Seccomp_filters:");
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    std::ifstream status(task.path() / "status");
-    std::string line;
-    while (std::getline(status, line) && !line.starts_with("Uid:")) continue;
-    EXPECT_EQ(line, "Uid:\t65534\t65534\t65534\t65534");
+    EXPECT_TRUE(status_field(task, "Uid:") == kNobody ||
+                status_field(task, "Seccomp_filters:") > own_filters);
   }
 }
 
@@ -149,6 +161,31 @@ TEST(Privileges, ForkAfterChrootWorksOrFailsOrStopsLoudly) {
   if (child == 0) _exit(mismatch(block, 1).empty() ? 0 : 1);
   EXPECT_TRUE(child < 0 || succeeds(child));
   expect_paged(block, 1);
+}
+
+// Becomes another case, which checks that the new program's heap is far.
+void exec_heap_check(char** environment) {
+  must(execle("/proc/self/exe", "behaviour", "--gtest_filter=Heap.BlocksMadeInsideLibcAreFar", nullptr,
+              environment));
+}
+
+TEST(Exec, StaysFarWithAnotherEnvironment) {
+  std::string quota = "QUOTA_BYTES=" + std::to_string(quota_bytes());
+  exec_heap_check(std::array<char*, 2>{quota.data(), nullptr}.data());
+}
+
+// Container runtimes refuse this call by default.
+TEST(Exec, StaysFarWithoutTheUserfaultfdCall) {
+  std::array<sock_filter, 4> filter = {{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_userfaultfd, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{filter.size(), filter.data()};
+  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program));
+  exec_heap_check(environ);
 }
 
 }  // namespace

@@ -47,6 +47,13 @@ TEST_P(Mprotect, GeneratedCodeRuns) {
   EXPECT_HOLDS(block.subspan(kPage), 1);
 }
 
+TEST(WritableCode, BeyondTheQuotaWorksOrStopsLoudly) {
+  const Bytes block = map_filled(kBeyondQuota, 1);
+  protect(block, kReadWrite | PROT_EXEC);
+  fill(block, 2);
+  EXPECT_HOLDS(block, 2);
+}
+
 TEST_P(Mprotect, AlternatePagesDiffer) {
   const Bytes block = placed_block(1);
   for (size_t page = 0; page < kBlockPages; page += 2) protect(pages(block, page), PROT_READ);
@@ -116,7 +123,7 @@ TEST(LockedMapping, StaysResident) {
   EXPECT_HOLDS(block, 1);
 }
 
-TEST(LockedMapping, BeyondTheQuotaWorksOrFailsOrStopsLoudly) {
+TEST(LockedMapping, BeyondTheQuotaWorksOrFails) {
   const Bytes block = map_filled(kBeyondQuota, 1);
   if (mlock(block.data(), block.size()) == 0) {
     EXPECT_EQ(resident_pages(block), page_count(block));

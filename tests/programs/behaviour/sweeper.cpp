@@ -28,7 +28,7 @@ Version version = 1;
 void require(Bytes bytes) {
   const std::string wrong = mismatch(bytes, version);
   if (wrong.empty()) return;
-  std::cout << "WRONG: " << wrong << std::endl;
+  std::cout << "WRONG: " << wrong << '\n';
   _exit(1);
 }
 
@@ -47,6 +47,7 @@ void sweep_share(Bytes share, size_t stride) {
 void sweep() {
   constexpr size_t kPrime = 1'000'003;
   std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
   for (size_t i = 0; i < kThreads; ++i) threads.emplace_back(sweep_share, shares[i], i % 2 == 0 ? 1 : kPrime);
   threads.clear();
   ++version;
@@ -104,9 +105,10 @@ std::string obey(const std::string& command) {
 int main(int argc, char** argv) {
   using namespace behaviour;
   if (argc != 2) return 2;
+  std::cout << std::unitbuf;
   const size_t size = std::stoul(argv[1]) * kMiB / kThreads;
   for (size_t i = 0; i < kThreads; ++i) fill(shares.emplace_back(bytes_at(malloc(size), size)), version);
-  std::cout << "ready" << std::endl;
-  for (std::string command; std::getline(std::cin, command);) std::cout << obey(command) << std::endl;
+  std::cout << "ready" << '\n';
+  for (std::string command; std::getline(std::cin, command);) std::cout << obey(command) << '\n';
   check_all();
 }

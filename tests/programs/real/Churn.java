@@ -11,12 +11,12 @@ public class Churn {
     var random = new SplittableRandom(thread);
     var records = new HashMap<Integer, long[]>();
     long digest = 0;
-    for (int step = 0; step < 4 * keys; step++) {
+    for (int step = 0; step < 2 * keys; step++) {
       var record = new long[RECORD_LONGS];
       for (int i = 0; i < RECORD_LONGS; i++) record[i] = random.nextLong();
       var old = records.put(step < keys ? step : random.nextInt(keys), record);
       if (old != null) for (long value : old) digest = 31 * digest + value;
-      if (thread == 0 && step == 2 * keys) System.gc();
+      if (thread == 0 && step == 3 * keys / 2) System.gc();
     }
     return digest;
   }

@@ -15,7 +15,7 @@ matrix = numpy.random.default_rng(1).random((rows, COLUMNS))
 
 def sort_rows(first: int) -> str:
     """Writes to the worker's snapshot, which the parent must not see."""
-    share = matrix[first : first + rows // 8]
+    share = matrix[first:first + rows // 8]
     share.sort(axis=1)
     return hashlib.sha256(share).hexdigest()
 

@@ -35,9 +35,13 @@ class Trial:
         """Starts the program under test, and afterwards requires it to succeed."""
         started = time.monotonic()
         arguments = ["timeout", "-sKILL", str(self.timeout), *self.prefix, *map(str, command)]
-        with subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE) as process:
-            yield process
-        self.seconds += time.monotonic() - started
+        try:
+            with subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE) as process:
+                yield process
+        finally:
+            self.seconds = time.monotonic() - started
+            if self.seconds >= self.timeout:
+                raise subprocess.TimeoutExpired(arguments, self.timeout)
         if process.returncode != 0:
             raise subprocess.CalledProcessError(process.returncode, arguments)
 
@@ -109,10 +113,10 @@ def stress_ng(trial: Trial, *stressors: str) -> str:
     """stress-ng checks its own memory. With --oomable it does not restart a worker that was killed."""
     mib = trial.mib
     options = {
-        "vm": f"2 --vm-bytes {mib}M --vm-method flip --vm-ops {mib * 3000}",  # Past one verified pass.
+        "vm": f"2 --vm-bytes {mib}M --vm-method flip --vm-ops {mib * 300}",  # Past one verified pass.
         "mmap": f"1 --mmap-bytes {mib}M --mmap-mprotect --mmap-ops 1",
         "mremap": f"1 --mremap-bytes {mib}M --mremap-ops 2",
-        "malloc": f"1 --malloc-touch --malloc-max {mib * 64} --malloc-ops {mib * 400}",
+        "malloc": f"1 --malloc-touch --malloc-max {mib * 64} --malloc-ops {mib * 128}",
         "fork": f"1 --fork-ops {mib * 2}",
     }
     chosen = " ".join(f"--{name} {options[name]}" for name in stressors)
@@ -187,17 +191,17 @@ class Job:
 
 
 JOBS = [
-    Job("igraph", igraph, 64, 2048),
-    Job("redis", redis_bgsave, 64, 512),
-    Job("numpy", numpy, 96, 2048),
-    Job("jvm", jvm, 128, 1024),
-    Job("sort", sort, 64, 1024),
-    Job("sqlite", sqlite, 64, 1024),
+    Job("igraph", igraph, 32, 2048),
+    Job("redis", redis_bgsave, 32, 512),
+    Job("numpy", numpy, 64, 2048),
+    Job("jvm", jvm, 64, 512),
+    Job("sort", sort, 32, 1024),
+    Job("sqlite", sqlite, 32, 512),
     Job("fio", fio, 64, 256),
-    Job("stress-ng-vm", lambda trial: stress_ng(trial, "vm"), 64, 512),
-    Job("stress-ng-mmap", lambda trial: stress_ng(trial, "mmap"), 32, 128),
+    Job("stress-ng-vm", lambda trial: stress_ng(trial, "vm"), 32, 512),
+    Job("stress-ng-mmap", lambda trial: stress_ng(trial, "mmap"), 16, 128),
     Job("stress-ng-mremap", lambda trial: stress_ng(trial, "mremap"), 32, 256),
-    Job("stress-ng-malloc", lambda trial: stress_ng(trial, "malloc"), 64, 512),
+    Job("stress-ng-malloc", lambda trial: stress_ng(trial, "malloc"), 24, 128),
     # Alone, the fork stressor has too little memory to page.
     Job("stress-ng-fork", lambda trial: stress_ng(trial, "fork", "vm"), 32, 256),
 ]

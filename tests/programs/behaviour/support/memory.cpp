@@ -59,6 +59,13 @@ Bytes map_filled(size_t size, Version version) {
   return bytes;
 }
 
+Bytes map_apart(size_t size) {
+  constexpr size_t kMargin = 256 * kMiB;
+  const Bytes bytes = map(kMargin + size + kMargin, PROT_NONE).subspan(kMargin, size);
+  protect(bytes, kReadWrite);
+  return bytes;
+}
+
 void map_over(Bytes bytes, int protection) { map_at(bytes.data(), bytes.size(), protection, MAP_FIXED); }
 void unmap(Bytes bytes) { must(munmap(bytes.data(), bytes.size())); }
 void protect(Bytes bytes, int protection) { must(mprotect(bytes.data(), bytes.size(), protection)); }

@@ -16,6 +16,8 @@ long must(long result);
 // These throw on failure.
 Bytes map(size_t size, int protection = kReadWrite, int flags = 0);
 Bytes map_filled(size_t size, Version version);
+// Far from other mappings, so that reading ahead in this one brings none of their pages back.
+Bytes map_apart(size_t size);
 void map_over(Bytes bytes, int protection = kReadWrite);
 void unmap(Bytes bytes);
 void protect(Bytes bytes, int protection);

@@ -5,26 +5,25 @@
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <random>
 #include <stdexcept>
 #include <vector>
 
 namespace behaviour {
 namespace {
 
-constexpr size_t kBallastPages = kBeyondQuota / kPage;
+constexpr size_t kBallastPages = kBeyondQuota / 2 / kPage;
 constexpr size_t kPagesPerPush = 64;
 constexpr size_t kPushesPerSweep = kBallastPages / kPagesPerPush;
-constexpr size_t kSweepsBeforeGivingUp = 16;
+constexpr size_t kSweepsBeforeGivingUp = 64;
 
-const Bytes ballast = map(kBeyondQuota);
+const Bytes ballast = map_apart(kBallastPages * kPage);
 
-// The order is scattered, since a scan would only push out its own pages.
+// Replacement resists scans, so the touches are random: some pages come back soon, and displace any others.
 void push() {
-  static std::atomic<size_t> touched;
-  for (size_t i = 0; i < kPagesPerPush; ++i) {
-    const size_t step = touched++;
-    touch(pages(ballast, step * (step + 1) / 2 % kBallastPages));
-  }
+  static std::atomic<unsigned> pushes;
+  std::mt19937 random(pushes++);
+  for (size_t i = 0; i < kPagesPerPush; ++i) touch(pages(ballast, random() % kBallastPages));
 }
 
 void push_until_resident(Bytes bytes, size_t at_most) {
@@ -61,7 +60,7 @@ void expect_paged(Bytes bytes, Version version, const void* filled_at) {
 }
 
 void press() {
-  for (size_t i = 0; i < kPushesPerSweep; ++i) push();
+  for (size_t i = 0; i < 2 * kPushesPerSweep; ++i) push();
 }
 
 Pressure::Pressure()
@@ -70,8 +69,8 @@ Pressure::Pressure()
       }) {}
 
 void in_threads(unsigned count, const std::function<void(unsigned)>& body) {
-  std::vector<std::jthread> threads;
-  for (unsigned index = 0; index < count; ++index) threads.emplace_back(body, index);
+  std::vector<std::jthread> threads(count);
+  for (unsigned index = 0; index < count; ++index) threads[index] = std::jthread(body, index);
 }
 
 pid_t start_child(const std::function<void()>& body, pid_t (*fork_call)()) {

@@ -62,10 +62,13 @@ class Paged : public testing::TestWithParam<State> {
 
 std::string state_name(const testing::TestParamInfo<State>& info);
 
+// NOLINTBEGIN(bugprone-macro-parentheses)
 #define PAGED_SUITE(Suite)       \
   class Suite : public Paged {}; \
   INSTANTIATE_TEST_SUITE_P(      \
       , Suite, testing::Values(State::dirty, State::clean, State::evicted, State::moving), state_name)
+
+// NOLINTEND(bugprone-macro-parentheses)
 
 #define EXPECT_HOLDS(...) EXPECT_EQ(behaviour::mismatch(__VA_ARGS__), "")
 #define ASSERT_HOLDS(...) ASSERT_EQ(behaviour::mismatch(__VA_ARGS__), "")

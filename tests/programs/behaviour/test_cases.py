@@ -1,0 +1,74 @@
+"""Runs each GoogleTest case of this folder in a process of its own: natively, then in far memory."""
+
+import os
+import re
+import signal
+
+import pytest
+
+from local_cluster import BUILD, Cluster, MiB, execute
+
+PROGRAM = BUILD / "tests/programs/behaviour"
+QUOTA = 8 * MiB
+ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
+
+
+def list_cases():
+    listing = execute([PROGRAM, "--gtest_list_tests"]).stdout
+    suites = re.findall(r"^(\w+\.)\n((?:  .*\n)+)", listing, re.MULTILINE)
+    return [suite + line.split()[0] for suite, lines in suites for line in lines.splitlines()]
+
+
+@pytest.fixture(scope="module")
+def fast_cluster():
+    with Cluster(cache="64M", donor_size="2G") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def slow_cluster():
+    """Its pages stay on their way long enough for a call to meet them there."""
+    with Cluster(cache="64M", donor_size="2G", latency="200us") as cluster:
+        yield cluster
+
+
+def run_cases(pattern, directory, prefix=(), **environment):
+    argv = [*prefix, PROGRAM, f"--gtest_filter={pattern}", "--gtest_random_seed=1"]
+    return execute(argv, check=False, timeout=60, cwd=directory, env={**os.environ, **environment})
+
+
+def assert_passed(result):
+    assert result.returncode == 0 and "[  PASSED  ]" in result.stdout, (
+        f"status {result.returncode}\n{result.stdout}{result.stderr}")
+
+
+def kills_logged(cluster):
+    return cluster.logs()["host0"].count("killing process")
+
+
+def stopped_loudly(result, killed_with_a_reason):
+    """Like the kernel when memory runs out, the daemon gives its reason for a kill in its log."""
+    if " holds " in result.stdout or result.returncode == 0:
+        return False
+    return "farfence" in result.stderr or (killed_with_a_reason and result.returncode == -signal.SIGKILL)
+
+
+@pytest.mark.parametrize("case", list_cases())
+def test_case(case, request, tmp_path):
+    assert_passed(run_cases(case, tmp_path))
+    cluster = request.getfixturevalue("slow_cluster" if case.endswith("/moving") else "fast_cluster")
+    kills = kills_logged(cluster)
+    result = run_cases(case, tmp_path, cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA))
+    if not ("OrStopsLoudly" in case and stopped_loudly(result, kills_logged(cluster) > kills)):
+        assert_passed(result)
+
+
+@pytest.mark.parametrize("order", ["{}:$LD_PRELOAD", "$LD_PRELOAD:{}"], ids=["before", "after"])
+@pytest.mark.parametrize("allocator", ALLOCATORS)
+def test_own_allocator(allocator, order, fast_cluster, tmp_path):
+    cases = "Heap.*:Malloc.*/evicted:Fork.BothSidesWriteTheSamePages/evicted"
+    preload = ["sh", "-c", f'LD_PRELOAD={order.format(allocator)} exec "$@"', "sh"]
+    assert_passed(run_cases(cases, tmp_path, preload))
+    result = run_cases(cases, tmp_path, fast_cluster.prefix(limit=QUOTA) + preload, QUOTA_BYTES=str(QUOTA))
+    assert_passed(result)
+    assert result.stderr == ""
