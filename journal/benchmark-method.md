@@ -47,3 +47,9 @@ the measurements never live in the memory under test.
 
 The bare paths in `scenarios/floor.cpp` gave medians of 18.7-19.2 µs (ring) and 22 µs (same-CPU handler) on a 32-vCPU
 guest, and 23.8 and 27.4 µs when confined to two of its CPUs.
+
+## Calibrated again
+
+A better replacement policy then lifted the same workload to 98.4% hits, where p99 is only the 38th percentile of the
+misses and flatters us. On the real pager, 1/104 gave 96.4% and 1/80 gave 95.2%, so the head became 1/118 before the
+baseline was taken.

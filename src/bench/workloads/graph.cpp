@@ -9,7 +9,7 @@ namespace farfence::bench {
 namespace {
 
 // Half of all accesses go to this share of the graph. Chosen for 97% hits with a quarter of it cached.
-constexpr double kHeadShare = 1.0 / 176;
+constexpr double kHeadShare = 1.0 / 118;
 constexpr double kLeastDegree = 6;
 
 }  // namespace
