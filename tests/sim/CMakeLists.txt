@@ -9,7 +9,7 @@ target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)
 add_executable(simulator main.cpp)
 target_link_libraries(simulator PRIVATE farfence_sim absl::strings)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-add_test(NAME simulator COMMAND simulator 1 500)
+add_test(NAME simulator COMMAND simulator 1 $<IF:$<BOOL:${FARFENCE_FUZZ}>,100,500>)  # Sanitized, a seed takes 7 times as long.
 set_tests_properties(simulator PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)
