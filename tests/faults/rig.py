@@ -143,6 +143,9 @@ class Rig(Cluster):
     def heal(self):
         execute(["nft", "delete table ip cuts"])
 
+    def alive(self):
+        return sorted(self._daemons)
+
     def others(self, *names):
         return [node for node in self.donors + self.hosts if node not in names]
 
@@ -182,7 +185,7 @@ class Rig(Cluster):
 
     def status(self):
         """Fails if a daemon has ended that was not killed."""
-        for name in self._daemons:
+        for name in self.alive():
             self.pid(name)
         return super().status()
 

@@ -124,11 +124,12 @@ def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
     """The one donor that takes writes is then destroyed, so whatever it alone held would be lost."""
     rig = make_rig(donors=2)
     recorder = rig.recorder().do("work")
-    rig.pause("donor0")
+    recorder.await_progress()
+    rig.kill("donor0")  # If it were paused, it would find the writes in its socket afterwards.
     rig.await_problem("HOST_BLOCKED")
     recorder.await_progress(roles="r")
     rig.restart("donor1", empty=True)
-    rig.resume("donor0")
+    rig.start_node("donor0")
     recorder.await_progress()
     rig.verify()
 

@@ -95,3 +95,12 @@ def test_a_reservation_outlasts_it(rig):
         rig.recorders[1].await_progress(10000)
     assert rig.partitions("service")[0]["reserved_bytes"] == 24 * MiB
     assert rig.verify()["samples_below_reservation"] == 0
+
+
+def test_killed_while_a_script_starts_programs(rig):
+    script = rig.start(["bash", "-ec", "echo; until read -t 0; do test $(/bin/echo x | cat) = x; done"])
+    script.stdout.readline()
+    kill_at_random(rig, 30, 0.15)
+    script.communicate("\n", timeout=60)
+    assert script.returncode == 0
+    rig.wait_for(lambda status: status["hosts"] and status["committed_bytes"] == 0)

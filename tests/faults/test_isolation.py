@@ -5,7 +5,8 @@ import shutil
 import socket
 import struct
 
-from local_cluster import BUILD, MiB, execute, farfence, flags
+from local_cluster import BUILD, FARFENCE, MiB, execute, farfence, flags, wait_until
+from record import Recorder
 
 NOBODY = {"user": 65534, "group": 65534, "extra_groups": []}
 
@@ -93,10 +94,28 @@ def test_a_host_that_takes_anothers_name_frees_none_of_its_extents(rig):
 
 def test_a_host_with_another_key_is_granted_nothing(rig):
     farfence("keygen", rig.dir / "other.key")
-    stranger = rig.spawn([BUILD / "bin/farfence", "host", *flags(
+    stranger = rig.spawn([FARFENCE, "host", *flags(
         config="/dev/null", key_file=rig.dir / "other.key", seeds=rig.address("donor0"), listen=rig.address("host1"),
         cache="16M", socket=rig.socket(1), state_dir=rig.memory / "stranger", identity_dir=rig.dir / "stranger")])
     rig.wait_for(lambda _: rig.socket(1).exists())
     assert rig.recorder(host=1).refusals() == ["replicas"]
     status = rig.status()
     assert status["committed_bytes"] == 0 and len(status["hosts"]) == 1 and stranger.poll() is None
+
+
+def test_by_default_every_socket_is_on_loopback(own_network, make_cluster, tmp_path):
+    """For a local cluster at work, and for daemons that are given no address."""
+    cluster = make_cluster()
+    common = flags(config="/dev/null", key_file=cluster.dir / "cluster.key", seeds="127.0.0.1:7400")
+    memory = cluster.dir / "run"
+    cluster.spawn([FARFENCE, "donor", *common, *flags(size="64M", store=memory / "lone.store")])
+    cluster.spawn([FARFENCE, "host", *common, *flags(cache="16M", socket=memory / "lone.sock",
+                                                     state_dir=memory / "lone.state", identity_dir=tmp_path)])
+    cluster.spawn([FARFENCE, "metrics", *common])
+    Recorder(tmp_path, cluster.socket(), "recorder", 1, spawn=cluster.spawn, limit=4 * MiB)
+
+    def bound():
+        return [line.split()[4] for line in execute(["ss", "-Hlnut"]).stdout.splitlines()]
+
+    wait_until(lambda: {"127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"} <= set(bound()))
+    assert [address for address in bound() if not address.startswith("127.")] == []
