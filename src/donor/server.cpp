@@ -1,8 +1,8 @@
 #include "donor/server.h"
 
-#include <sched.h>
 #include <sys/eventfd.h>
 
+#include "base/spinner.h"
 #include "donor/commands.h"
 #include "net/waiter.h"
 
@@ -11,6 +11,7 @@ namespace farfence::donor {
 namespace {
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
+constexpr Duration kSpinFor = 10ms;
 constexpr Duration kHelpFor = 5ms;
 constexpr size_t kRepliesPerTick = 4;
 
@@ -25,45 +26,10 @@ class PortResponder : public Responder {
   net::ListenerPort& port_;
 };
 
-// Spinning saves a read the wake-up. But on a core that another thread wants, a spinner waits out that
-// thread's whole slice, where a sleeper would have preempted it. So it offers the core on every turn, and
-// sleeps for a while if the offer was taken.
-class Spinner {
- public:
-  void on_read(Instant now) {
-    if (now >= crowded_until_) spin_until_ = now + kSpinFor;
-  }
-
-  // False if the thread should sleep.
-  bool spin_once() {
-    const Instant before = clock_now();
-    if (before >= spin_until_) return false;
-    sched_yield();
-    if (const Instant after = clock_now(); after - before > kTaken) {
-      crowded_until_ = after + kCrowdedFactor * std::min<Duration>(after - before, kSpinFor);
-      spin_until_ = {};
-    }
-    return true;
-  }
-
- private:
-  static constexpr Duration kSpinFor = 10ms;
-  static constexpr Duration kTaken = 100us;
-  static constexpr int kCrowdedFactor = 200;  // Bounds the time lost to offers at half a percent.
-
-  Instant spin_until_{};
-  Instant crowded_until_{};
-};
-
 Fd make_event() {
   Fd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   FARFENCE_CHECK(event);
   return event;
-}
-
-size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace
@@ -105,7 +71,8 @@ void Server::serve_urgent() {
   while (!stopping_) {
     if (const auto request = port->receive()) {
       const Instant now = clock_now();
-      if (dispatch(*port, *request, Traffic::urgent, now) == wire::Kind::read) spinner.on_read(now);
+      if (dispatch(*port, *request, Traffic::urgent, now) == wire::Kind::read)
+        spinner.spin_for(kSpinFor, now);
     } else if (!spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
     }

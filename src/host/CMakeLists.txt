@@ -25,14 +25,18 @@ target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
 
 add_library(farfence_host STATIC
+  daemon/bulk_lanes.cpp
   daemon/client.cpp
   daemon/commands.cpp
+  daemon/demand_lanes.cpp
   daemon/door.cpp
   daemon/host_daemon.cpp
+  daemon/lane_thread.cpp
   daemon/processes.cpp
   daemon/processes_children.cpp
   daemon/runs.cpp
   daemon/served_process.cpp
+  daemon/stand_in.cpp
   daemon/userfault.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

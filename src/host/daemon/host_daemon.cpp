@@ -37,12 +37,6 @@ void claim_resources() {
   }
 }
 
-unsigned polling_cores(const HostOptions& options) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return options.polling_cores != 0 ? options.polling_cores : std::max(1, CPU_COUNT(&allowed) / 4);
-}
-
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   const auto port = caller.open_port();
@@ -55,10 +49,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .random_seed = random_value<uint64_t>(),
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
-  PollingBudget polling(polling_cores(options));
   Runs runs(cache, controller_bell, {options.process_commit_limit_bytes, options.user_reserve_limit_bytes},
             options.cache.standing);
-  Processes processes(state, runs, fleet, link, caller, polling);
+  Processes processes(state, runs, fleet, link, caller,
+                      options.polling_cores != 0 ? options.polling_cores : std::max(1U, usable_cores() / 4));
   FARFENCE_TRY(processes.restore());
 
   const auto operators =

@@ -1,61 +1,62 @@
 #pragma once
 
-#include <sched.h>
-
 #include <atomic>
 
-#include "base/time.h"
+#include "base/spinner.h"
 
 namespace farfence::host {
 
-// How many of the host's threads may poll at once. Batch work gets half of them at most.
-class PollingBudget {
+// How many of the host's threads may spin at once, near enough. Batch work starts to only while half the
+// budget is unused, and never keeps the latency class from it.
+class CoreBudget {
  public:
-  explicit PollingBudget(unsigned cores) : cores_(cores) {}
+  explicit CoreBudget(unsigned cores) : cores_(cores) {}
 
   bool take(bool latency_class) {
-    const unsigned most = latency_class ? cores_ : cores_ / 2;
-    if (taken_.load(std::memory_order_relaxed) >= most) return false;
-    if (++taken_ <= most) return true;
-    --taken_;
-    return false;
+    const unsigned most = latency_class ? cores_ : (cores_ + 1) / 2;
+    std::atomic<unsigned>& taken = latency_class ? by_latency_class_ : by_batch_class_;
+    const auto in_use = [&] { return by_latency_class_ + (latency_class ? 0 : by_batch_class_.load()); };
+    if (in_use() >= most) return false;
+    ++taken;
+    return true;
   }
-  void give_back() { --taken_; }
+  void give_back(bool latency_class) { --(latency_class ? by_latency_class_ : by_batch_class_); }
 
  private:
   const unsigned cores_;
-  std::atomic<unsigned> taken_ = 0;
+  std::atomic<unsigned> by_latency_class_ = 0;
+  std::atomic<unsigned> by_batch_class_ = 0;
 };
 
-// One thread's choice between polling and sleeping. Waking from a sleep costs more than a whole miss.
+// One thread's spinning, within a budget.
 class Poller {
  public:
-  explicit Poller(PollingBudget& budget) : budget_(budget) {}
+  explicit Poller(CoreBudget& budget) : budget_(budget) {}
   Poller(const Poller&) = delete;
   ~Poller() { stop(); }
 
-  void note_work(Instant now) { last_work_ = now; }
+  void poll_for(Duration time, Instant now) { spinner_.spin_for(time, now); }
 
   // Whether to look again at once, having found nothing to do.
-  bool keep_polling(Duration patience, bool latency_class, Instant now) {
-    if (now - last_work_ > patience) {
-      stop();
-    } else if (!polling_) {
+  bool keep_polling(bool latency_class, Instant now) {
+    if (!polling_ && spinner_.spinning(now)) {
       polling_ = budget_.take(latency_class);
+      as_latency_class_ = latency_class;
     }
-    if (polling_) sched_yield();
+    if (polling_ && !spinner_.spin_once()) stop();
     return polling_;
   }
 
  private:
   void stop() {
-    if (polling_) budget_.give_back();
+    if (polling_) budget_.give_back(as_latency_class_);
     polling_ = false;
   }
 
-  PollingBudget& budget_;
-  Instant last_work_{};
+  CoreBudget& budget_;
+  Spinner spinner_;
   bool polling_ = false;
+  bool as_latency_class_ = false;
 };
 
 }  // namespace farfence::host

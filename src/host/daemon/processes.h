@@ -14,7 +14,7 @@ namespace farfence::host {
 class Processes final : private Nursery {
  public:
   Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, net::Caller& caller,
-            PollingBudget& polling);
+            unsigned polling_cores);
   ~Processes() override;
 
   // Takes over the processes that the last daemon served.
@@ -64,7 +64,7 @@ class Processes final : private Nursery {
 
   const StateDir& state_;
   Runs& runs_;
-  const HostServices services_;
+  HostServices services_;
   Fd events_;
   Fd children_changed_;
   std::vector<std::shared_ptr<Userfault>> lingering_;  // Of the tending thread.

@@ -1,14 +1,11 @@
 #pragma once
 
 #include <optional>
-#include <thread>
 
+#include "host/daemon/bulk_lanes.h"
 #include "host/daemon/client.h"
-#include "host/daemon/polling.h"
+#include "host/daemon/demand_lanes.h"
 #include "host/daemon/runs.h"
-#include "host/daemon/userfault.h"
-#include "host/paging/partition.h"
-#include "net/caller.h"
 
 namespace farfence::host {
 
@@ -33,12 +30,12 @@ struct HostServices {
   Fleet& fleet;
   LinkScheduler& link;
   net::Caller& caller;
-  PollingBudget& polling;
+  CoreBudget polling;
+  CoreBudget stand_ins;
   Nursery& nursery;
 };
 
-// One process's partition, and the threads that drive it: one for the demand lane, and as many for bulk
-// lanes as its traffic has needed. Only they ever make calls on its address space.
+// One process's partition, and the threads that drive it. Only they ever make calls on its address space.
 class ServedProcess final : private Surroundings {
  public:
   struct Origin {
@@ -53,7 +50,7 @@ class ServedProcess final : private Surroundings {
   };
 
   // On failure the copies of a new process are released.
-  static Result<std::shared_ptr<ServedProcess>> start(const HostServices& host, Origin origin);
+  static Result<std::shared_ptr<ServedProcess>> start(HostServices& host, Origin origin);
   // Leaves the copies to the next daemon, unless the process was marked as ended.
   ~ServedProcess() override;
 
@@ -67,43 +64,28 @@ class ServedProcess final : private Surroundings {
   [[nodiscard]] PartitionReport report() { return partition_->report(); }
 
  private:
-  struct Worker {
-    Bell bell;
-    std::unique_ptr<net::CallerPort> port;
-    std::optional<Lane> lane;
-    std::thread thread;
-  };
-  static constexpr size_t kMostBulkLanes = 4;
-
-  ServedProcess(const HostServices& host, Origin origin);
-  Result<> open(Worker& worker, Traffic traffic);
-  Result<> start_bulk_lane(size_t index);
-  void run_demand_lane();
-  void run_bulk_lane(size_t index);
-  bool take_replies(Worker& worker, size_t most);
+  ServedProcess(HostServices& host, Origin origin);
   void on_fork(Fd child);
 
-  void wake_demand_lane() override { demand_.bell.ring(); }
-  void wake_bulk_lane() override { first_bulk_.bell.ring(); }
+  void wake_demand_lane() override { demand_.wake(); }
+  void wake_bulk_lane() override { bulk_.wake(); }
   void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
-  Result<ChildRecord> expect_child() override { return host_.nursery.expect_child(); }
-  void stop_expecting_child(uint64_t ticket) override { host_.nursery.stop_expecting_child(ticket); }
+  Result<ChildRecord> expect_child() override;
+  void stop_expecting_child(uint64_t ticket) override;
+  [[nodiscard]] bool one_demand_lane() const override { return demand_.stand_ins_idle(); }
 
-  const HostServices host_;
+  HostServices& host_;
   Origin origin_;
-  std::atomic<int> pid_;
+  std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.
-  std::atomic<bool> stopping_ = false;
-  std::atomic<bool> ended_ = false;
-  std::atomic<bool> demand_finished_ = false;
-  Worker demand_;
-  Worker first_bulk_;
-  // Each is started by the one before it, and only then rung by it.
-  std::array<std::unique_ptr<Worker>, kMostBulkLanes - 1> more_bulk_;
+  std::atomic<bool> ended_;
+  DemandLanes demand_;
+  BulkLanes bulk_;
   Membership membership_;
   std::optional<Partition> partition_;
+  std::optional<LaneSetting> setting_;
 };
 
 }  // namespace farfence::host

@@ -51,7 +51,7 @@ class Faults {
   absl::btree_set<Page> strays_woken_;
   uint64_t strays_woken_at_ = 0;  // A revision of the map.
   ReadAhead ahead_;
-  uint32_t hints_read_ = 0;
+  std::atomic<uint32_t> hints_read_ = 0;
   bool starved_ = false;
   Instant starved_since_ = kNever;
   bool queued_read_ahead_ = false;

@@ -7,7 +7,7 @@
 namespace farfence::host {
 
 // One thread's way through a partition: a socket, and room to work in outside the partition's lock.
-// A partition has one demand lane, which alone serves faults, and one or more bulk lanes.
+// Only demand lanes serve faults. A partition has one or more of each kind.
 struct Lane {
   Lane(Sender& socket, Traffic kind, uint64_t incarnation)
       : sender(socket), traffic(kind), outgoing(incarnation) {}
@@ -15,7 +15,8 @@ struct Lane {
   Sender& sender;
   const Traffic traffic;
   Outgoing outgoing;
-  size_t pages_awaited = 0;  // Read-ahead whose replies will come here. Under the partition's lock.
+  size_t pages_awaited = 0;     // Read-ahead whose replies will come here. Under the partition's lock.
+  size_t reads_unanswered = 0;  // Requests, counting any that were lost. For its own thread.
   std::vector<std::byte> plain;
   std::vector<wire::SealedPage> sealed;
 };

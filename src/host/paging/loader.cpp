@@ -126,6 +126,7 @@ void Loader::send_asked(Lane& lane) {
     while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
     const wire::Header header{.kind = wire::Kind::read, .count = count, .id = donor};
     if (const Address address = context_.map.view()[donor].address; address != Address{}) {
+      ++lane.reads_unanswered;
       wire::Writer& writer = lane.outgoing.add(address, lane.traffic, header).put(wire::Read{});
       for (const Asked& asked : rest.first(count)) writer.put(asked.item);
     }

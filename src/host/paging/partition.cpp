@@ -51,6 +51,8 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   Lock lock(mutex_);
   const Instant retry_faults = faults_.serve(faults, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
+  const Instant due = std::min(retry_faults, retry_reads);
+  demand_due_.store(due, std::memory_order_relaxed);
   const bool bulk_work =
       faults_.take_read_ahead() || eviction_.is_due(now) || faults_.starved_since() != kNever;
   const bool wake = bulk_work && !std::exchange(bulk_lane_woken_, true);
@@ -59,7 +61,7 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   if (wake) context_.surroundings.wake_bulk_lane();
   lock.lock();
   publish();
-  return std::min(retry_faults, retry_reads);
+  return due;
 }
 
 std::optional<Inheritance> Partition::on_fork() {
@@ -120,6 +122,7 @@ void Partition::on_reply(Bytes message, Lane& lane, Instant now) {
   }
 
   if (header->kind == wire::Kind::read) {
+    if (lane.reads_unanswered != 0) --lane.reads_unanswered;
     Delivery delivery = loader_.claim(*header, reader, lane, now);
     if (loader_.take_retry()) context_.surroundings.wake_demand_lane();
     if (context_.map.has_changed()) context_.surroundings.wake_bulk_lane();

@@ -38,6 +38,8 @@ class Partition final : private StoredPages {
 
   // The demand lane. Serves faults, hints and overdue reads, and returns when to call again.
   Instant serve(std::span<const Fault> faults, Lane& lane, Instant now);
+  // What the latest call to serve returned, on whichever lane.
+  [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
   // The demand lane has read the kernel's report of a fork, and has done nothing else since.
   // Nothing, unless the process prepared for it.
@@ -72,6 +74,7 @@ class Partition final : private StoredPages {
   Faults faults_{context_, loader_, outbox_, eviction_};
   Calls calls_{context_, loader_, outbox_, eviction_};
   Repair repair_;
+  std::atomic<Instant> demand_due_{};
   bool bulk_lane_woken_ = false;
 };
 

@@ -66,6 +66,8 @@ class Surroundings {
   virtual void stop_process(std::string_view reason) = 0;
 
   virtual Result<ChildRecord> expect_child() = 0;
+  // While a child is expected: only the lane that will read the report of the fork is serving faults.
+  [[nodiscard]] virtual bool one_demand_lane() const { return true; }
   // No child will adopt with this ticket from now on.
   virtual void stop_expecting_child(uint64_t ticket) = 0;
 };

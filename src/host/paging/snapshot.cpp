@@ -62,7 +62,9 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     context_.frozen = true;
     stage_ = Stage::freezing;
   }
-  if (stage_ != Stage::freezing || context_.table.count(PageState::installing) != 0) return std::nullopt;
+  if (stage_ != Stage::freezing || context_.table.count(PageState::installing) != 0 ||
+      !context_.surroundings.one_demand_lane())
+    return std::nullopt;
   for (const Extent extent : clones.open_extents()) clones.commit(extent);
   stage_ = Stage::ready;
   return Refusal::none;
