@@ -55,9 +55,7 @@ void DemandLanes::run() {
       partition.serve(reports.faults, thread_.lane(), now);
     }
     if (!reports.faults.empty()) post_stand_in(reports.last_thread, now);
-    for (StandIn& stand_in : stand_ins_) {
-      if (stand_in.is_late(now)) setting_->arena.wake({0, kArenaPages});
-    }
+    for (StandIn& stand_in : stand_ins_) stand_in.back_up(now);
 
     const bool latency_class = setting_->run.latency_class;
     if (asked || replied || any_posted())

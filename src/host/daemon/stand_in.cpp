@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kSwitchedBackIn = 1500ns;
 constexpr Duration kRetireAfter = 20ms;
 constexpr Duration kLateWake = 60us;
-constexpr Duration kSpinForReply = 100us;
+constexpr Duration kSpinForReply = 50us;
 constexpr Duration kGiveUpOnReply = 5ms;
 
 void set_policy(int tid, int policy) {
@@ -30,9 +30,10 @@ void StandIn::post(int cpu) {
   thread_.bell.ring();
 }
 
-bool StandIn::is_late(Instant now) {
+void StandIn::back_up(Instant now) {
   Instant since = owes_wake_since_.load(std::memory_order_relaxed);
-  return since < now - kLateWake && owes_wake_since_.compare_exchange_strong(since, kNever);
+  if (since < now - kLateWake && owes_wake_since_.compare_exchange_strong(since, kNever))
+    setting_.arena.wake(owed_);
 }
 
 void StandIn::run() {
@@ -66,17 +67,23 @@ void StandIn::stand_on(int cpu) {
     set_policy(0, SCHED_OTHER);
     if (serve_one()) served = now;
     if (thread_.stopping()) break;
-    looked = clock_now();
-    if (!wakes_.empty()) owes_wake_since_.store(looked, std::memory_order_relaxed);
-    set_policy(0, SCHED_IDLE);
-    if (wakes_.empty()) looked = clock_now();
-    // The woken thread takes the CPU as the call returns, so the debt is cleared before it.
-    owes_wake_since_.store(kNever, std::memory_order_relaxed);
-    if (!wakes_.empty()) setting_.arena.wake(wakes_.size() == 1 ? wakes_.front() : PageRange{0, kArenaPages});
-    wakes_.clear();
+    looked = step_back();
   }
   set_policy(0, SCHED_OTHER);
   sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
+// Goes back to idle priority and wakes the thread, which takes the CPU at once. Returns the time just before.
+Instant StandIn::step_back() {
+  if (!wakes_.empty()) {
+    owed_ = wakes_.size() == 1 ? wakes_.front() : PageRange{0, kArenaPages};
+    owes_wake_since_ = clock_now();
+  }
+  set_policy(0, SCHED_IDLE);
+  const Instant now = clock_now();
+  if (!wakes_.empty()) setting_.arena.wake(owed_);
+  wakes_.clear();
+  return now;
 }
 
 bool StandIn::serve_one() {

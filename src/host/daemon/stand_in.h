@@ -15,8 +15,7 @@ struct Handover {
 //
 // It waits at idle priority, so it runs exactly when the program's thread has blocked, and the kernel counts
 // the CPU as free when it wakes that thread. It serves at ordinary priority, so that it cannot be starved
-// while it holds a fault or a lock. That leaves the final wake-up, which the demand thread makes if it is
-// late.
+// while it holds a fault or a lock. That leaves the final wake-up, which the demand thread repeats.
 class StandIn {
  public:
   StandIn(const LaneSetting& setting, Handover& handover, CoreBudget& budget)
@@ -27,12 +26,13 @@ class StandIn {
   void post(int cpu);  // As far as the budget allows.
   static constexpr int kRetired = -1;
   [[nodiscard]] int cpu() const { return cpu_; }
-  // Whether it has mapped a page and been kept from waking the thread. Says so once.
-  [[nodiscard]] bool is_late(Instant now);
+  // Repeats its last wake-up a little later, since it may have been kept from making it.
+  void back_up(Instant now);
 
  private:
   void run();
   void stand_on(int cpu);
+  Instant step_back();
   bool serve_one();
   void see_through(Instant due);
 
@@ -43,6 +43,7 @@ class StandIn {
   std::atomic<int> cpu_ = kRetired;
   std::atomic<int> tid_ = 0;
   std::atomic<Instant> owes_wake_since_ = kNever;
+  std::atomic<PageRange> owed_{};
   Userfault::Reports reports_;
   std::vector<PageRange> wakes_;
   LaneThread thread_;

@@ -44,7 +44,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   mailbox.refusal = *verdict;
   mailbox.value = snapshot_ ? snapshot_->ticket() : 0;
   mailbox.answered.store(call_->number, std::memory_order_release);
-  context_.surroundings.wake_caller();
+  context_.answer_to_announce = true;
   call_.reset();
   return kNever;
 }

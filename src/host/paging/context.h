@@ -58,6 +58,10 @@ struct Context : PartitionParts {
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
 
+  // Waking another CPU takes as long as a miss, so it waits until the lock is released.
+  bool order_to_announce = false;
+  bool answer_to_announce = false;
+
   PageRange discarding;  // Faults here wait, and nothing is loaded.
   // Between the answer to fork_begin and the kernel's report of the fork, only the demand lane changes
   // what is mapped. So the table, when that lane reads the report, is exactly what the child got.

@@ -196,7 +196,7 @@ void Eviction::issue_victims() {
 void Eviction::issue() {
   context_.channel.order.issued.store(++issued_, std::memory_order_release);
   busy_ = true;
-  context_.surroundings.ring_evictor();
+  context_.order_to_announce = true;
 }
 
 void Eviction::order_discard(PageRange pages) {

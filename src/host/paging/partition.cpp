@@ -94,9 +94,13 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   Delivery fresh = loader_.claim_fresh();
   const bool backlog = loader_.has_backlog(now) || outbox_.has_backlog(now);
   const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
+  const bool ordered = std::exchange(context_.order_to_announce, false);
+  const bool answered = std::exchange(context_.answer_to_announce, false);
   publish();
   lock.unlock();
 
+  if (ordered) context_.surroundings.ring_evictor();
+  if (answered) context_.surroundings.wake_caller();
   if (unblocked) context_.surroundings.wake_demand_lane();
   lane.outgoing.flush(lane.sender);
   if (shipment.items.empty() && fresh.items.empty()) return {.due = due, .backlog = backlog};
