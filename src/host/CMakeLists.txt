@@ -36,6 +36,7 @@ add_library(farfence_host STATIC
   daemon/processes_children.cpp
   daemon/runs.cpp
   daemon/served_process.cpp
+  daemon/side_lane.cpp
   daemon/stand_in.cpp
   daemon/userfault.cpp
   state/state_dir.cpp)

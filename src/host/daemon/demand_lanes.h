@@ -6,13 +6,13 @@
 
 namespace farfence::host {
 
-// A partition's demand thread, and its stand-ins. The demand thread serves hints, overdue reads, and every
-// fault that no stand-in takes at once; and it posts a stand-in on the CPU that such a fault came from.
+// A partition's demand thread. It serves overdue reads, and every fault and hint that no side lane takes
+// first, and calls side lanes in while it is polling: a stand-in for one thread's faults, assistants for a
+// crowd.
 class DemandLanes {
  public:
   struct Duties {
     CoreBudget& polling;
-    CoreBudget& stand_ins;
     std::atomic<uint32_t>& polling_flag;  // For the process's hints.
     const std::atomic<int>& pid;
     std::function<void(Fd child)> on_fork;
@@ -22,23 +22,26 @@ class DemandLanes {
   void stop();
   // These may be called before start and after stop.
   void wake() { thread_.bell.ring(); }
-  void set_forking(bool forking) { handover_.forking = forking; }
-  [[nodiscard]] bool stand_ins_idle() const { return handover_.serving == 0; }
+  void set_forking(bool forking) { gate_.closed = forking; }
+  [[nodiscard]] bool side_lanes_idle() const { return gate_.inside == 0; }
 
  private:
   void run();
-  [[nodiscard]] bool any_posted() const;
   [[nodiscard]] bool should_read(Instant now);
-  void post_stand_in(int tid, Instant now);
+  void call_for_help(const Userfault::Reports& reports, Instant now);
+  [[nodiscard]] bool any_on_duty() const;
 
   const LaneSetting* setting_ = nullptr;
   std::optional<Duties> duties_;
   LaneThread thread_;
-  Handover handover_;
-  std::deque<StandIn> stand_ins_;
+  ForkGate gate_;
+  std::optional<StandIn> stand_in_;
+  std::deque<Assistant> assistants_;
+  bool polling_ = false;
   Instant unread_since_ = kNever;
-  Instant counting_since_{};
-  unsigned faults_counted_ = 0;
+  Instant assistant_called_at_{};
+  int lone_thread_ = 0;
+  unsigned lone_faults_ = 0;
 };
 
 }  // namespace farfence::host

@@ -19,7 +19,7 @@ Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkSchedu
                      net::Caller& caller, unsigned polling_cores)
     : state_(state),
       runs_(runs),
-      services_{fleet, link, caller, CoreBudget(polling_cores), CoreBudget(usable_cores()), *this},
+      services_{fleet, link, caller, CoreBudget(polling_cores), *this},
       events_(epoll_create1(EPOLL_CLOEXEC)),
       children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   add_to_epoll(events_.get(), children_changed_.get());

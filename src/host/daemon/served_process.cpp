@@ -36,7 +36,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
       LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
   FARFENCE_TRY(
       self->demand_.start(setting, {.polling = host.polling,
-                                    .stand_ins = host.stand_ins,
+
                                     .polling_flag = from.link.channel().hints.polling,
                                     .pid = self->pid_,
                                     .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));

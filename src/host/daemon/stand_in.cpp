@@ -1,13 +1,16 @@
 #include "host/daemon/stand_in.h"
 
+#include <fstream>
+
+#include "net/waiter.h"
+
 namespace farfence::host {
 namespace {
 
-// A longer gap between two looks at the clock means that another thread had the CPU, and has just left it.
-constexpr Duration kSwitchedBackIn = 1500ns;
 constexpr Duration kRetireAfter = 20ms;
-constexpr Duration kLateWake = 60us;
-constexpr Duration kSpinForReply = 50us;
+constexpr Duration kBackUpAfter = 30us;
+constexpr Duration kFollowEvery = 2ms;
+constexpr Duration kSpinForReply = 60us;
 constexpr Duration kGiveUpOnReply = 5ms;
 
 void set_policy(int tid, int policy) {
@@ -15,100 +18,94 @@ void set_policy(int tid, int policy) {
   sched_setscheduler(tid, policy, &none);
 }
 
+// proc_pid_stat(5), field 39. The name before it may hold any character, and ends at the last parenthesis.
+std::optional<int> last_cpu_of(int pid, int tid) {
+  constexpr int kFieldsAfterName = 37;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/task/{}/stat", pid, tid)), line, '\0');
+  size_t at = line.rfind(')');
+  for (int field = 0; field < kFieldsAfterName && at != std::string::npos; ++field)
+    at = line.find(' ', at + 1);
+  return at == std::string::npos ? std::nullopt : std::optional(std::stoi(line.substr(at)));
+}
+
 }  // namespace
 
 StandIn::~StandIn() {
-  if (tid_ != 0) set_policy(tid_, SCHED_OTHER);  // Or a busy CPU could keep it from ending.
+  if (own_tid_ != 0) set_policy(own_tid_, SCHED_OTHER);  // Or a busy CPU could keep it from ending.
   thread_.stop();
 }
 
-void StandIn::post(int cpu) {
-  if (!thread_.started() && !thread_.start(setting_, Traffic::urgent, "stand-in", [this] { run(); })) return;
-  latency_class_ = setting_.run.latency_class;
-  if (!budget_.take(latency_class_)) return;
-  cpu_ = cpu;
-  thread_.bell.ring();
+void StandIn::stand_in_for(int tid) {
+  if (!last_cpu_of(pid_, tid)) return;  // The process is in a namespace of its own.
+  followed_ = tid;
+  followed_at_ = {};
+  call_in();
 }
 
-void StandIn::back_up(Instant now) {
-  Instant since = owes_wake_since_.load(std::memory_order_relaxed);
-  if (since < now - kLateWake && owes_wake_since_.compare_exchange_strong(since, kNever))
-    setting_.arena.wake(owed_);
-}
-
-void StandIn::run() {
-  tid_ = gettid();
-  while (!thread_.stopping()) {
-    thread_.bell.take();
-    if (const int cpu = cpu_; cpu != kRetired) {
-      stand_on(cpu);
-      budget_.give_back(latency_class_);
-      cpu_ = kRetired;
-    } else if (thread_.take_replies(setting_.partition, 1) == 0) {
-      thread_.sleep(-1, kNever);
-    }
+bool StandIn::back_up(Instant now) {
+  Instant since = stepped_back_at_.load(std::memory_order_relaxed);
+  if (since > now - kBackUpAfter || !stepped_back_at_.compare_exchange_strong(since, kNever)) return false;
+  setting_.arena.wake(to_wake_);
+  set_policy(own_tid_, SCHED_OTHER);  // Now, rather than in the way of the next fault.
+  if (now - followed_at_ > kFollowEvery) {
+    followed_at_ = now;
+    follow();
   }
-  if (cpu_ != kRetired) budget_.give_back(latency_class_);
+  return true;
 }
 
-void StandIn::stand_on(int cpu) {
-  cpu_set_t allowed;
-  cpu_set_t only;
-  CPU_ZERO(&only);
-  CPU_SET(cpu, &only);
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || sched_setaffinity(0, sizeof only, &only) != 0)
-    return;
-  set_policy(0, SCHED_IDLE);
-  for (Instant looked = clock_now(), served = looked;
-       !thread_.stopping() && looked - served < kRetireAfter;) {
-    const Instant now = clock_now();
-    if (now - std::exchange(looked, now) < kSwitchedBackIn) continue;
+void StandIn::follow() {
+  const auto cpu = last_cpu_of(pid_, followed_);
+  if (!cpu || std::exchange(cpu_, *cpu) == *cpu) return;
+  cpu_set_t only{};
+  CPU_SET(*cpu, &only);
+  sched_setaffinity(own_tid_, sizeof only, &only);
+}
 
-    set_policy(0, SCHED_OTHER);
-    if (serve_one()) served = now;
-    if (thread_.stopping()) break;
-    looked = step_back();
+void StandIn::do_duty() {
+  own_tid_ = gettid();
+  for (Instant served_at = clock_now(); !thread_.stopping() && !gate_.closed;) {
+    if (net::wait_readable({setting_.arena.fd()}, served_at + kRetireAfter) == 0) break;
+    if (sched_getscheduler(0) != SCHED_OTHER) set_policy(0, SCHED_OTHER);
+    if (!gate_.pass([&] { return serve_one(); })) {
+      if (clock_now() - served_at > kRetireAfter) break;
+      continue;
+    }
+    served_at = clock_now();
+    step_back();
+    if (reports_.last_thread != followed_) break;
   }
   set_policy(0, SCHED_OTHER);
-  sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
-// Goes back to idle priority and wakes the thread, which takes the CPU at once. Returns the time just before.
-Instant StandIn::step_back() {
-  if (!wakes_.empty()) {
-    owed_ = wakes_.size() == 1 ? wakes_.front() : PageRange{0, kArenaPages};
-    owes_wake_since_ = clock_now();
-  }
-  set_policy(0, SCHED_IDLE);
-  const Instant now = clock_now();
-  if (!wakes_.empty()) setting_.arena.wake(owed_);
-  wakes_.clear();
-  return now;
-}
-
+// Waits for any read that it sends. What is left over is the demand thread's.
 bool StandIn::serve_one() {
-  ++handover_.serving;
   reports_.faults.clear();
-  if (!handover_.forking) setting_.arena.read_reports(reports_, 1);
-  if (!reports_.faults.empty()) {
-    const Userfault::DeferredWakes deferred(wakes_);
-    see_through(setting_.partition.serve(reports_.faults, thread_.lane(), clock_now()));
-  }
-  --handover_.serving;
-  return !reports_.faults.empty();
-}
+  setting_.arena.read_reports(reports_, 1);
+  if (reports_.faults.empty()) return false;
 
-// Waits for the reads that it has just sent. What is left over is the demand thread's.
-void StandIn::see_through(Instant due) {
+  const Userfault::DeferredWakes deferred(wakes_);
   Lane& lane = thread_.lane();
   const Instant started = clock_now();
-  for (Instant now = started; lane.reads_unanswered != 0 && wakes_.empty(); now = clock_now()) {
-    if (thread_.take_replies(setting_.partition, 1) != 0) continue;
-    if (now - started > kGiveUpOnReply || thread_.stopping()) break;
-    if (now >= due) due = setting_.partition.serve({}, lane, now);
-    if (now - started > kSpinForReply) thread_.sleep(-1, std::min(due, started + kGiveUpOnReply));
-  }
   lane.reads_unanswered = 0;
+  setting_.partition.serve(reports_.faults, lane, started);
+  for (Instant now = started; lane.reads_unanswered != 0 && wakes_.empty(); now = clock_now()) {
+    if (thread_.take_replies(setting_.partition, 1) != 0 || now - started < kSpinForReply) continue;
+    // Once the read has been hedged, the next fault matters more than this reply.
+    if (now - started > kGiveUpOnReply || setting_.arena.has_reports() || thread_.stopping()) break;
+    thread_.sleep(setting_.arena.fd(), started + kGiveUpOnReply);
+  }
+  return true;
+}
+
+void StandIn::step_back() {
+  if (wakes_.empty()) return;
+  to_wake_ = wakes_.size() == 1 ? wakes_.front() : PageRange{0, kArenaPages};
+  wakes_.clear();
+  stepped_back_at_ = clock_now();
+  set_policy(0, SCHED_IDLE);
+  setting_.arena.wake(to_wake_);
 }
 
 }  // namespace farfence::host

@@ -1,52 +1,39 @@
 #pragma once
 
-#include "host/daemon/lane_thread.h"
+#include "host/daemon/side_lane.h"
 
 namespace farfence::host {
 
-// What a partition's stand-ins share with its demand thread.
-struct Handover {
-  std::atomic<bool> forking = false;  // Only the demand thread may read faults.
-  std::atomic<unsigned> serving = 0;  // Stand-ins that may be reading or serving one.
-};
-
-// A demand lane that waits on the CPU of one of the program's threads, and serves that thread's faults there.
-// No CPU then has to be woken, which costs more than the rest of a miss.
+// While one thread makes all of a partition's faults, this lane sleeps on that thread's CPU and serves them
+// there. No other CPU then has to be woken, which costs as much as the rest of a miss.
 //
-// It waits at idle priority, so it runs exactly when the program's thread has blocked, and the kernel counts
-// the CPU as free when it wakes that thread. It serves at ordinary priority, so that it cannot be starved
-// while it holds a fault or a lock. That leaves the final wake-up, which the demand thread repeats.
-class StandIn {
+// It wakes the thread at idle priority, because the kernel then counts the CPU as free and leaves the thread
+// on it. It does everything else at ordinary priority, so that it cannot be starved while it holds a fault or
+// a lock. The demand thread repeats the wake-up, in case it was starved of that.
+class StandIn final : public SideLane {
  public:
-  StandIn(const LaneSetting& setting, Handover& handover, CoreBudget& budget)
-      : setting_(setting), handover_(handover), budget_(budget) {}
-  ~StandIn();
+  StandIn(const LaneSetting& setting, ForkGate& gate, const std::atomic<int>& pid)
+      : SideLane(setting, gate), pid_(pid) {}
+  ~StandIn() override;
 
-  // The rest is for the demand thread. A stand-in retires by itself when no fault has come for a while.
-  void post(int cpu);  // As far as the budget allows.
-  static constexpr int kRetired = -1;
-  [[nodiscard]] int cpu() const { return cpu_; }
-  // Repeats its last wake-up a little later, since it may have been kept from making it.
-  void back_up(Instant now);
+  // These two are for the demand thread.
+  void stand_in_for(int tid);
+  bool back_up(Instant now);  // Returns whether it has served a fault.
 
  private:
-  void run();
-  void stand_on(int cpu);
-  Instant step_back();
+  void do_duty() override;
   bool serve_one();
-  void see_through(Instant due);
+  void step_back();
+  void follow();
 
-  const LaneSetting& setting_;
-  Handover& handover_;
-  CoreBudget& budget_;
-  bool latency_class_ = false;
-  std::atomic<int> cpu_ = kRetired;
-  std::atomic<int> tid_ = 0;
-  std::atomic<Instant> owes_wake_since_ = kNever;
-  std::atomic<PageRange> owed_{};
-  Userfault::Reports reports_;
+  const std::atomic<int>& pid_;
+  std::atomic<int> followed_ = 0;
+  std::atomic<int> own_tid_ = 0;
+  std::atomic<Instant> stepped_back_at_ = kNever;
+  std::atomic<PageRange> to_wake_{};
   std::vector<PageRange> wakes_;
-  LaneThread thread_;
+  int cpu_ = -1;  // The demand thread's, like the next.
+  Instant followed_at_{};
 };
 
 }  // namespace farfence::host

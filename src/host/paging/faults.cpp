@@ -39,7 +39,9 @@ void Faults::serve_hints(Instant now) {
   channel::Hints& hints = context_.channel.hints;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
   if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
-  for (; hints_read_ != claimed; ++hints_read_) {
+  // One message's worth, which leaves the rest to other lanes.
+  for (size_t taken = 0; hints_read_ != claimed && taken < wire::kMaxPagesPerMessage;
+       ++hints_read_, ++taken) {
     // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
     constexpr int kTries = 64;
     auto& slot = hints.slots[hints_read_ % channel::kHintSlots];
