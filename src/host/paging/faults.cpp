@@ -102,13 +102,16 @@ bool Faults::serve_mapped(const Fault& fault) {
     context_.space.wake({page, 1});
     return true;
   }
-  if (const PageState state = context_.table.state(page); !is_mapped_dirty(state)) {
-    if (writes_must_wait()) return false;
+  const PageState state = context_.table.state(page);
+  if (!is_mapped_dirty(state) && writes_must_wait()) return false;
+  // Under the lock: a late call could otherwise unprotect the page's next, clean, life. A page that stays
+  // protected stays clean, as it would be to the next daemon, so repair must go on keeping its copies.
+  if (!context_.space.unprotect(page)) return false;
+  if (!is_mapped_dirty(state)) {
     context_.table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     context_.policy.on_first_write(page);
   }
-  // Under the lock: a late call could otherwise unprotect the page's next, clean, life.
-  return context_.space.unprotect(page);
+  return true;
 }
 
 bool Faults::serve_absent(const Fault& fault, Instant now) {

@@ -210,6 +210,8 @@ void Partition::lose(Page page, wire::Version version) {
     return;
   }
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
+    // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
+    if (context_.frozen || !context_.space.unprotect(page)) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;
   }
