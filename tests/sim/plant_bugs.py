@@ -13,45 +13,40 @@ SEEDS = 500  # As many as CTest runs.
 
 
 @dataclass(frozen=True)
-class Bug:
-    name: str
+class Edit:
     path: str
     sound: str
     broken: str
 
 
-BUGS = [
-    Bug(
-        "free a frame after one acknowledgement",
-        "src/host/paging/outbox.cpp",
-        "if (missing.empty()) {",
-        "if (missing.size() < targets.size()) { missing.clear();",
-    ),
-    Bug(
-        "the donor accepts an old version",
-        "src/donor/store/body.cpp",
-        "label.version >= version &&",
-        "label.version == version &&",
-    ),
-    Bug(
-        "the host accepts an old version",
-        "src/host/paging/loader_delivery.cpp",
-        "} else if (item.version == context_.table.version(item.tag)) {",
-        "} else { context_.table.set_version(item.tag, item.version);",
-    ),
-    Bug(
-        "count an acknowledgement from a replaced replica",
-        "src/host/paging/outbox.cpp",
-        "if (missing.empty()) {",
-        "if (slot.acknowledgements.size() >= targets.size()) missing.clear(); if (missing.empty()) {",
-    ),
-    Bug(
-        "commit without a grant",
-        "src/host/replicas/commitment.cpp",
-        "return !map_.write_targets(extent).empty();",
-        "return !map_.copies(extent).empty();",
-    ),
-]
+OUTBOX = "src/host/paging/outbox.cpp"
+BUGS = {
+    "free a frame after one acknowledgement": [
+        Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
+    ],
+    "the donor accepts an old version": [
+        Edit("src/donor/store/body.cpp", "label.version >= version &&", "label.version == version &&"),
+    ],
+    # Donors also refuse to send one, so that guard goes too.
+    "the host accepts an old version": [
+        Edit(
+            "src/host/paging/loader_delivery.cpp",
+            "} else if (item.version == context_.table.version(item.tag)) {",
+            "} else { context_.table.set_version(item.tag, item.version);",
+        ),
+        Edit("src/host/paging/loader.cpp", ".version = context_.table.version(page),", ".version = 1,"),
+    ],
+    "count an acknowledgement from a replaced replica": [
+        Edit(
+            OUTBOX,
+            "if (missing.empty()) {",
+            "if (slot.acknowledgements.size() >= targets.size()) { missing.clear(); } if (missing.empty()) {",
+        ),
+    ],
+    "commit without a grant": [
+        Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
+    ],
+}
 
 
 def simulate(tree: Path) -> list[str]:
@@ -62,15 +57,16 @@ def simulate(tree: Path) -> list[str]:
     return sorted({line for line in output.splitlines() if line.startswith("seed ")}, key=output.index)
 
 
-def is_caught(tree: Path, bug: Bug) -> bool:
-    file = tree / bug.path
-    source = file.read_text()
-    if source.count(bug.sound) != 1:
-        sys.exit(f"cannot plant '{bug.name}': {bug.path} does not have `{bug.sound}` exactly once")
-    file.write_text(source.replace(bug.sound, bug.broken))
+def is_caught(tree: Path, name: str, edits: list[Edit]) -> bool:
+    sources = {edit: (tree / edit.path).read_text() for edit in edits}
+    for edit, source in sources.items():
+        if source.count(edit.sound) != 1:
+            sys.exit(f"cannot plant '{name}': {edit.path} does not have `{edit.sound}` exactly once")
+        (tree / edit.path).write_text(source.replace(edit.sound, edit.broken))
     failures = simulate(tree)
-    file.write_text(source)
-    print(f"{bug.name}: caught by {len(failures)} of {SEEDS} seeds", *failures[:1], sep="\n    ", flush=True)
+    for edit, source in sources.items():
+        (tree / edit.path).write_text(source)
+    print(f"{name}: caught by {len(failures)} of {SEEDS} seeds", *failures[:1], sep="\n    ", flush=True)
     return bool(failures)
 
 
@@ -81,7 +77,7 @@ def main() -> int:
         subprocess.run(["cmake", "-GNinja", "-S", tree, "-B", tree / "build"], check=True, stdout=subprocess.DEVNULL)
         if failures := simulate(tree):
             sys.exit(f"the simulator fails with no bug planted: {failures[0]}")
-        return 0 if all([is_caught(tree, bug) for bug in BUGS]) else 1
+        return 0 if all([is_caught(tree, name, edits) for name, edits in BUGS.items()]) else 1
 
 
 if __name__ == "__main__":

@@ -81,7 +81,7 @@ class Scenario {
     }
     const auto recovered = [&] {
       mischief_.review_damage();
-      if (world_.promises.damaged.count() > 1) forget_dead_donor();
+      if (some_page_is_lost()) forget_dead_donor();
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
     };
     if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full()) {
@@ -122,6 +122,12 @@ class Scenario {
     bool idle = true;
     world_.for_each_process([&](const Process& process) { idle &= process.program->idle(); });
     return idle;
+  }
+
+  [[nodiscard]] bool some_page_is_lost() const {
+    bool lost = world_.promises.damaged.count() > 1;
+    world_.for_each_process([&](const Process& process) { lost |= process.beyond_saving.any(); });
+    return lost;
   }
 
   [[nodiscard]] bool some_donor_is_full() const {
