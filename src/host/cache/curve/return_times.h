@@ -16,7 +16,7 @@ class Survival {
   using Bands = std::array<double, kBands>;
 
   // The first band ends at age 1, and each other at twice its start.
-  static constexpr double band_start(size_t band) { return static_cast<double>((uint64_t{1} << band) / 2); }
+  static constexpr double band_start(size_t band) { return static_cast<double>((uint64_t{1} << band) >> 1); }
 
   explicit Survival(const Bands& hazards);
 
