@@ -55,7 +55,7 @@ TEST(Controller, TakesAnIdleProcessesFrames) {
   EXPECT_LT(share_left(program(Shape::idle, 0.75), program(Shape::zipf, 4), 30s), 0.03);
 }
 TEST(Controller, NeverGivesAnIdleProcessesFramesToAScan) {
-  EXPECT_GT(share_left(program(Shape::idle, 0.75), program(Shape::scan, 4), 30s), 0.74);
+  EXPECT_GT(share_left(program(Shape::idle, 0.75), program(Shape::scan, 4), 120s), 0.74);
 }
 TEST(Controller, KeepsAScanFromAServiceThatFits) {
   EXPECT_GT(share_left(program(Shape::uniform, 0.75), program(Shape::scan, 4), 30s), 0.75);

@@ -11,6 +11,7 @@ constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a p
 constexpr uint64_t kTrialPages = 512;
 constexpr uint64_t kScannedPerStray = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
+constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
 
@@ -82,17 +83,19 @@ void Gauge::classify(Instant now) {
 }
 
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
+  // More probes would only drain an idle process. Those that are out will show when it wakes.
+  if (behaviour_ == Behaviour::idle) return false;
   double rate = std::min(kProbesPerMiss * miss_rate_, kMostProbesPerSecond);
   if (frames_contested && valued_pages_ > kTrialPages) {
     rate = std::clamp(kProbesPerTouch * touch_rate_, std::max(rate, kFewestProbesPerSecond),
                       kMostProbesPerSecond);
     if (!std::exchange(ever_contested_, true)) probe_credit_ += kFirstProbes;
-    if (behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages &&
-        !std::exchange(tried_, true)) {
+    const bool untried = last_trial_ <= filling_until_ && last_read_ > last_trial_ + kTrialInterval;
+    if (untried && behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages) {
       trial_pages_due_ = kTrialPages;
+      last_trial_ = last_read_;
     }
   }
-  if (behaviour_ == Behaviour::filling) tried_ = false;
   probe_credit_ += rate * to_seconds(elapsed);
   const auto probes = static_cast<uint64_t>(probe_credit_);
   probe_credit_ -= static_cast<double>(probes);

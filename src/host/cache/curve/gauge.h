@@ -97,7 +97,7 @@ class Gauge {
   double touch_rate_ = 0;  // A lower bound.
   double probe_credit_ = 0;
   bool ever_contested_ = false;
-  bool tried_ = false;
+  Instant last_trial_ = Instant::min();
 };
 
 }  // namespace farfence::host

@@ -63,7 +63,9 @@ std::optional<Page> PartitionPolicy::choose_victim() {
 
 std::optional<Page> PartitionPolicy::choose_probe(Instant now) {
   now_ = now;
-  if (gauge_.take_trial_page()) return replacement_.choose_oldest_spent();
+  while (gauge_.take_trial_page()) {
+    if (const auto page = replacement_.choose_oldest_spent()) return page;
+  }
   if (!gauge_.take_probe()) return std::nullopt;
   const auto page = replacement_.choose_at_random(gauge_.values_spent_pages());
   if (page) {
