@@ -29,12 +29,11 @@ Snapshot::~Snapshot() {
 std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  if (const size_t unsafe = hasten_repair(); unsafe != 0) {
+  const size_t unsafe = hasten_repair();
+  // A further failure sets repair back, but only repair that stands still is a reason to refuse.
+  if (unsafe < std::exchange(last_unsafe_, unsafe) || unsafe == 0) last_progress_ = now;
+  if (unsafe != 0) {
     start_again();
-    if (unsafe < fewest_unsafe_) {
-      fewest_unsafe_ = unsafe;
-      last_progress_ = now;
-    }
     return now - last_progress_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
   }
   if (stage_ == Stage::repairing) {

@@ -45,7 +45,7 @@ class Snapshot {
   ChildRecord child_;
   Claim claim_;
   Stage stage_ = Stage::repairing;
-  size_t fewest_unsafe_ = SIZE_MAX;
+  size_t last_unsafe_ = SIZE_MAX;
   Instant last_progress_;
   uint64_t revision_at_cloning_ = 0;
   std::optional<Instant> refused_at_;
