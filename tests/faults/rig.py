@@ -158,6 +158,18 @@ class Rig(Cluster):
                                        **terms))
         return self.recorders[-1]
 
+    def clean_recorder(self, *words, **terms):
+        """A recorder with no dirty page. One pass may not do, since a slow write-back can be recalled."""
+        recorder = self.recorder(*words, **terms)
+
+        def writes_nothing():
+            before = self.counter("pages_written")
+            recorder.do("clean")
+            return self.counter("pages_written") == before
+
+        wait_until(writes_nothing, PATIENCE)
+        return recorder
+
     def load(self, **terms):
         """Sets to work one unmodified program, and one on the library that has a reservation."""
         return [self.recorder("plain", plain=True, **terms).do("work"),

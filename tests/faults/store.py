@@ -29,10 +29,15 @@ def slots(path, every):
 
 
 def tear_pages(path, every=7):
-    """Returns how many."""
+    """Returns a function that tells whether they have all been written anew."""
+    def second_halves():
+        with open(path, "rb") as file:
+            return [os.pread(file.fileno(), PAGE // 2, offset) for offset in torn]
+
     torn = [page + PAGE // 2 for _, page in slots(path, every)]
     overwrite(path, torn, PAGE // 2)
-    return len(torn)
+    rubbish = second_halves()
+    return lambda: all(now != then for now, then in zip(second_halves(), rubbish))
 
 
 def swap_pages(path):

@@ -26,8 +26,8 @@ def test_a_donor_is_cut_off_and_returns(make_rig, deaf, dumb):
 
 @pytest.mark.parametrize("both_ways", [True, False], ids=["both", "deaf"])
 def test_a_host_cut_off_from_everything_waits_and_starts_no_repair(rig, both_ways):
-    rig.recorder("idle", size=96 * MiB).do("clean")
-    reader = rig.recorder(roles="rr").do("clean").do("work")
+    rig.clean_recorder("idle", size=96 * MiB)
+    reader = rig.clean_recorder(roles="rr").do("work")
     committed = rig.status()["committed_bytes"]
     rig.cut(rig.donors, ["host0"], both_ways)
     rig.outlast_grace()

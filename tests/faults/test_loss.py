@@ -17,7 +17,7 @@ def lost_pages(recorder):
 
 def test_two_donors_are_destroyed(make_rig):
     rig = make_rig(donors=3)
-    recorder = rig.recorder(size=96 * MiB).do("clean")
+    recorder = rig.clean_recorder(size=96 * MiB)
     spared = rig.node("donor2")["committed_bytes"]
     rig.restart("donor0", "donor1", empty=True)
     lost = lost_pages(recorder)
@@ -38,7 +38,7 @@ def test_two_donors_are_destroyed(make_rig):
 
 def test_only_pages_that_are_damaged_on_both_donors_are_lost(make_rig):
     rig = make_rig(donors=2)
-    recorder = rig.recorder().do("clean")
+    recorder = rig.clean_recorder()
     store.tear_pages(rig.store("donor0"), every=6)
     store.tear_pages(rig.store("donor1"), every=10)
     lost = lost_pages(recorder)
@@ -48,7 +48,7 @@ def test_only_pages_that_are_damaged_on_both_donors_are_lost(make_rig):
 
 def test_old_pages_are_not_served_even_if_no_others_are_left(make_rig):
     rig = make_rig(donors=2)
-    recorder = rig.recorder().do("clean")
+    recorder = rig.clean_recorder()
     old = rig.copy_store("donor0")
     recorder.do("work").await_progress(3000, roles="s")
     recorder.do("sweep")
@@ -62,7 +62,7 @@ def test_old_pages_are_not_served_even_if_no_others_are_left(make_rig):
 
 def test_pages_are_lost_on_an_operators_word_and_not_on_a_timeout(make_rig):
     rig = make_rig(donors=2)
-    recorder = rig.recorder().do("clean")
+    recorder = rig.clean_recorder()
     rig.kill("donor0")
     rig.restart("donor1", empty=True)
     rig.add_donor()
