@@ -60,9 +60,8 @@ Copying a shared body (4 MiB) and giving memory back (a hole punch) happen under
 
 ## Credit
 
-Shares are max-min fair over 10 ms periods. A caller that uses 80% of its share is taken to want more; the others
-are charged what they used. Repair has between 30% and 50% of the link. The cap costs nothing that was asked for,
-since the target repair needs 22%. In a fluid test, 300 writers and one puller settle at 60% and 30%.
+The first design, max-min shares over 10 ms periods, passed its fluid test and failed with 300 hosts. See
+[credit.md](credit.md).
 
 ## Known limits
 

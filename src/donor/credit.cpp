@@ -1,94 +1,62 @@
 #include "donor/credit.h"
 
-#include <algorithm>
-#include <cmath>
-#include <numeric>
+#include <utility>
 
 namespace farfence::donor {
 
 namespace {
 
-constexpr double kHungry = 0.8;       // A caller that uses this much of its share is taken to want more.
-constexpr double kIdle = 1e-5;        // Of the link. A caller that is slower is forgotten.
-constexpr double kPagingFloor = 0.1;  // Of the link, however many demand reads there are.
-constexpr Duration kMemory = 20ms;
+// Parts of the link. One caller's messages are evenly spaced, but those of many collide, and need more slack.
+constexpr double kUsableAlone = 0.9;
+constexpr double kUsableShared = 0.75;
+constexpr double kPagingFloor = 0.1;
+constexpr double kRepairShare = 0.35;
+constexpr double kRepairShareUncontested = 0.5;
+constexpr double kRepairRamp = 0.08;  // Above its recent rate, so that paging has time to make way.
 
-double sum(const std::vector<double>& rates) { return std::accumulate(rates.begin(), rates.end(), 0.0); }
+// A debt of N times this divides the budget by N + 1. Below two messages, the credit oscillates.
+constexpr double kDebtPerCaller = 128 << 10;
+constexpr double kMostDebt = 1024 * kDebtPerCaller;
+constexpr double kMemoryBytes = 6e6;  // Rates are averaged over the time that the link needs for this.
+constexpr Duration kSharedFor = 20ms;
 
 }  // namespace
 
-double fair_level(std::vector<double> demands, double budget) {
-  std::ranges::sort(demands);
-  for (size_t i = 0; i + 1 < demands.size(); ++i) {
-    const double even = budget / static_cast<double>(demands.size() - i);
-    if (demands[i] >= even) return even;
-    budget -= demands[i];
-  }
-  return budget;
-}
-
-CreditPool::CreditPool(double link_rate) : link_rate_(link_rate) {
-  share_out(classes_[static_cast<size_t>(Flow::paging)], {}, kUsable * link_rate);
-  share_out(classes_[static_cast<size_t>(Flow::repair)], {}, kRepairCap * link_rate);
-}
+CreditPool::CreditPool(double link_rate) : link_rate_(link_rate) { advance(0, {}); }
 
 double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instant now) {
   const std::lock_guard lock(mutex_);
-  end_period_if_due(now);
-  Class& of = classes_[static_cast<size_t>(flow)];
-  Usage& usage = of.callers[caller];
-  usage.bytes += bytes;
-  // Many may arrive within one period, so each newcomer's share follows their number at once.
-  if (usage.is_new) usage.share = of.budget / static_cast<double>(of.callers.size());
-  return usage.share;
+  Account& account = accounts_[static_cast<size_t>(flow)];
+  if (std::exchange(account.last_caller, caller) != caller) account.shared_at = now;
+  advance(flow == Flow::repair ? bytes : 0, now);
+  // A caller that is alone keeps to the budget by itself. Its bursts only make up for lost time.
+  if (now - account.shared_at < kSharedFor)
+    account.debt = std::min(account.debt + static_cast<double>(bytes), kMostDebt);
+  return account.share;
 }
 
 void CreditPool::tick(Instant now) {
   const std::lock_guard lock(mutex_);
-  end_period_if_due(now);
+  advance(0, now);
 }
 
-void CreditPool::end_period_if_due(Instant now) {
-  const Duration elapsed = now - period_start_;
-  if (elapsed < kPeriod) return;
-  period_start_ = now;
-  auto& [paging, repair] = classes_;
-  auto paging_demands = measure_demands(paging, elapsed);
-  auto repair_demands = measure_demands(repair, elapsed);
+void CreditPool::advance(size_t repair_bytes, Instant now) {
+  const double elapsed = to_seconds(std::max(now, updated_) - updated_);
+  updated_ = std::max(now, updated_);
+  const auto follow = [&, memory = kMemoryBytes / link_rate_](double& rate, uint64_t bytes) {
+    rate = (rate * memory + static_cast<double>(bytes)) / (memory + elapsed);
+  };
+  follow(urgent_rate_, urgent_bytes_.exchange(0, std::memory_order_relaxed));
+  follow(repair_rate_, repair_bytes);
+  for (Account& account : accounts_) account.debt = std::max(account.debt - account.budget * elapsed, 0.0);
 
-  const double urgent = static_cast<double>(urgent_bytes_.exchange(0)) / to_seconds(elapsed);
-  const double bulk = kUsable * link_rate_ - urgent;
-  const double repair_budget =
-      std::clamp(bulk - sum(paging_demands), kRepairFloor * link_rate_, kRepairCap * link_rate_);
-  const double paging_budget =
-      std::max(bulk - std::min(sum(repair_demands), repair_budget), kPagingFloor * link_rate_);
-  share_out(paging, std::move(paging_demands), paging_budget);
-  share_out(repair, std::move(repair_demands), repair_budget);
-}
-
-std::vector<double> CreditPool::measure_demands(Class& of, Duration elapsed) const {
-  const double kept = std::exp(-to_seconds(elapsed) / to_seconds(kMemory));
-  std::vector<double> demands;
-  for (auto it = of.callers.begin(); it != of.callers.end();) {
-    Usage& usage = it->second;
-    const double measured = static_cast<double>(usage.bytes) / to_seconds(elapsed);
-    usage.rate = std::max(measured, kept * usage.rate + (1 - kept) * measured);
-    if (usage.rate < kIdle * link_rate_) {
-      it = of.callers.erase(it);
-      continue;
-    }
-    demands.push_back(usage.rate >= kHungry * usage.share ? link_rate_ : usage.rate);
-    usage.bytes = 0;
-    usage.is_new = false;
-    ++it;
-  }
-  return demands;
-}
-
-void CreditPool::share_out(Class& among, std::vector<double> demands, double budget) {
-  among.budget = budget;
-  among.level = fair_level(std::move(demands), budget);
-  for (auto& [caller, usage] : among.callers) usage.share = among.level;
+  auto& [paging, repair] = accounts_;
+  const bool crowded = now - paging.shared_at < kSharedFor;
+  const double usable = (crowded ? kUsableShared : kUsableAlone) * link_rate_;
+  paging.budget = std::max(usable - urgent_rate_ - repair_rate_, kPagingFloor * link_rate_);
+  repair.budget = std::min((paging.debt > 0 ? kRepairShare : kRepairShareUncontested) * link_rate_,
+                           repair_rate_ + kRepairRamp * link_rate_);
+  for (Account& account : accounts_) account.share = account.budget / (1 + account.debt / kDebtPerCaller);
 }
 
 }  // namespace farfence::donor

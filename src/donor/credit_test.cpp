@@ -2,36 +2,53 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <vector>
+
 namespace farfence::donor {
 namespace {
 
 constexpr double kLink = 1e9;
+constexpr size_t kMessageBytes = 32 << 10;
+constexpr Duration kStep = 10us;
+constexpr Duration kSettling = 300ms;
+constexpr Duration kMeasured = 1s;
 
-// Moves as much as it wants, or as its credit allows. Both are parts of the link.
+// Spaces its messages by what it wants, or by the last credit that it heard. Both are parts of the link.
 struct Mover {
   Flow flow;
   double wants;
-  double credit = 0.01;
-
-  [[nodiscard]] double rate() const { return std::min(wants, credit); }
+  double credit = 1;
+  Instant due{};
+  double rate = 0;  // As measured.
 };
 
 class CreditTest : public testing::Test {
  protected:
   void run(double urgent = 0) {
-    for (int step = 0; step < 200; ++step, now += 1ms) {
-      pool.spend_urgent(static_cast<size_t>(urgent * kLink / 1000));
+    run_for(kSettling, urgent);
+    for (Mover& mover : movers) mover.rate = 0;
+    run_for(kMeasured, urgent);
+  }
+
+  void run_for(Duration time, double urgent) {
+    for (const Instant end = now + time; now < end; now += kStep) {
+      pool.spend_urgent(static_cast<size_t>(urgent * kLink * to_seconds(kStep)));
       for (size_t i = 0; i < movers.size(); ++i) {
+        Mover& mover = movers[i];
+        if (now < mover.due || mover.wants == 0) continue;
+        const Duration gap(std::llround(1e9 * kMessageBytes / kLink / std::min(mover.wants, mover.credit)));
+        mover.due = std::max(mover.due, now - kStep) + gap;
+        mover.rate += kMessageBytes / kLink / to_seconds(kMeasured);
         const CallerId id{static_cast<uint8_t>(i), static_cast<uint8_t>(i >> 8)};
-        const auto bytes = static_cast<size_t>(movers[i].rate() * kLink / 1000);
-        if (bytes > 0) movers[i].credit = pool.spend(id, movers[i].flow, bytes, now) / kLink;
+        mover.credit = pool.spend(id, mover.flow, kMessageBytes, now) / kLink;
       }
     }
   }
 
   [[nodiscard]] double total(Flow flow) const {
     double sum = 0;
-    for (const Mover& mover : movers) sum += mover.flow == flow ? mover.rate() : 0;
+    for (const Mover& mover : movers) sum += mover.flow == flow ? mover.rate : 0;
     return sum;
   }
 
@@ -43,19 +60,19 @@ class CreditTest : public testing::Test {
 TEST_F(CreditTest, WhatModestCallersLeaveGoesToTheRest) {
   movers = {{Flow::paging, 0.1}, {Flow::paging, 1}, {Flow::paging, 1}};
   run();
-  EXPECT_NEAR(movers[0].rate(), 0.1, 0.01);
-  EXPECT_NEAR(movers[1].rate(), 0.4, 0.01);
+  EXPECT_NEAR(movers[0].rate, 0.1, 0.01);
+  EXPECT_NEAR(movers[1].rate, 0.325, 0.02);
   movers[2].wants = 0;
   run();
-  EXPECT_NEAR(movers[1].rate(), 0.8, 0.01);
+  EXPECT_NEAR(movers[1].rate, 0.65, 0.02);
 }
 
 TEST_F(CreditTest, RepairKeepsItsShareAgainstAFleetOfWriters) {
   movers.assign(300, {Flow::paging, 1});
   movers.push_back({Flow::repair, 1});
   run();
-  EXPECT_NEAR(total(Flow::repair), 0.3, 0.01);
-  EXPECT_NEAR(total(Flow::paging), 0.6, 0.01);
+  EXPECT_NEAR(total(Flow::repair), 0.35, 0.02);
+  EXPECT_NEAR(total(Flow::paging), 0.4, 0.02);
 }
 
 TEST_F(CreditTest, RepairAloneLeavesHalfTheLink) {
