@@ -249,6 +249,7 @@ class WorkloadCommand {
     CLI::App& app = add_command(parent, kind);
     invocation_.add_options(app, 10s);
     add_workload_options(app, workload_);
+    app.add_flag("--timeline", workload_.timeline, "Also print a line of JSON for each second");
     app.add_option("--meter-fd", meter_fd_)->group("");
     app.callback([this, &app] {
       workload_.seed = invocation_.setup.seed;

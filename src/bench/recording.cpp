@@ -19,6 +19,23 @@ Duration p99_between(const Reading& earlier, const Reading& later) {
   return accesses.count() == 0 ? later.time - earlier.time : accesses.quantile(0.99);
 }
 
+Report report_between(const Reading& start, const Reading& end) {
+  const Timings timings = between(start, end);
+  const Histogram accesses = timings.accesses();
+  return {.duration = end.time - start.time,
+          .accesses = accesses.count(),
+          .misses = end.misses - start.misses,
+          .queries = timings.queries.count(),
+          .access_p50 = accesses.quantile(0.5),
+          .access_p99 = accesses.quantile(0.99),
+          .access_p999 = accesses.quantile(0.999),
+          .miss_p50 = timings.misses.quantile(0.5),
+          .miss_p99 = timings.misses.quantile(0.99),
+          .query_p99 = timings.queries.quantile(0.99),
+          .longest_read = timings.reads.longest(),
+          .longest_write = timings.writes.longest()};
+}
+
 double microseconds(Duration duration) { return std::chrono::duration<double, std::micro>(duration).count(); }
 
 }  // namespace
@@ -52,33 +69,23 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
           {"longest_write_us", microseconds(report.longest_write)}};
 }
 
-void Recording::tick(Instant now) {
-  if (now - second_.time < 1s) return;
+std::optional<Report> Recording::tick(Instant now) {
+  if (now - second_.time < 1s) return std::nullopt;
   const Reading reading = meter_.read(now);
   worst_second_p99_ = std::max(worst_second_p99_, p99_between(second_, reading));
+  const Report second = report_between(second_, reading);
   second_ = reading;
+  return second;
 }
 
 Report Recording::report(Instant now) const {
   const Reading end = meter_.read(now);
-  const Timings timings = between(start_, end);
-  const Histogram accesses = timings.accesses();
   // What is left of the last second counts if it is most of one, or all that there is.
   const bool count_rest = now - second_.time >= 500ms || second_.time == start_.time;
-  return {.duration = now - start_.time,
-          .accesses = accesses.count(),
-          .misses = end.misses - start_.misses,
-          .queries = timings.queries.count(),
-          .wrong_reads = meter_.wrong_reads,
-          .access_p50 = accesses.quantile(0.5),
-          .access_p99 = accesses.quantile(0.99),
-          .access_p999 = accesses.quantile(0.999),
-          .miss_p50 = timings.misses.quantile(0.5),
-          .miss_p99 = timings.misses.quantile(0.99),
-          .query_p99 = timings.queries.quantile(0.99),
-          .worst_second_p99 = std::max(worst_second_p99_, count_rest ? p99_between(second_, end) : 0ns),
-          .longest_read = timings.reads.longest(),
-          .longest_write = timings.writes.longest()};
+  Report report = report_between(start_, end);
+  report.wrong_reads = meter_.wrong_reads;
+  report.worst_second_p99 = std::max(worst_second_p99_, count_rest ? p99_between(second_, end) : 0ns);
+  return report;
 }
 
 }  // namespace farfence::bench

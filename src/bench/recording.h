@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 
 #include "bench/meter.h"
 
@@ -32,8 +33,8 @@ class Recording {
  public:
   Recording(const Meter& meter, Instant now) : meter_(meter), start_(meter.read(now)), second_(start_) {}
 
-  // Call many times a second.
-  void tick(Instant now);
+  // Call many times a second. Returns the figures of a second that has just ended.
+  std::optional<Report> tick(Instant now);
   [[nodiscard]] Report report(Instant now) const;
 
  private:

@@ -1,7 +1,9 @@
 #include "bench/workloads/driver.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <latch>
 #include <thread>
@@ -13,6 +15,19 @@
 
 namespace farfence::bench {
 namespace {
+
+// A line of JSON, made without the heap.
+void print_second(const Report& second) {
+  const auto micros = [](Duration time) { return 1e6 * to_seconds(time); };
+  fmt::memory_buffer line;
+  fmt::format_to(std::back_inserter(line),
+                 R"({{"ended":{:.3f},"seconds":{:.3f},"accesses":{},"misses":{},"access_p99_us":{:.1f},)"
+                 R"("miss_p99_us":{:.1f},"longest_read_us":{:.1f},"longest_write_us":{:.1f}}}{})",
+                 to_seconds(std::chrono::system_clock::now().time_since_epoch()), to_seconds(second.duration),
+                 second.accesses, second.misses, micros(second.access_p99), micros(second.miss_p99),
+                 micros(second.longest_read), micros(second.longest_write), '\n');
+  std::ignore = write(STDOUT_FILENO, line.data(), line.size());
+}
 
 // Lives on the stack, as the workload does, so that the only far memory in use is the workload's data.
 class Driver {
@@ -51,7 +66,8 @@ class Driver {
     Recording recording(meter_, start);
     while (running() && clock_now() - start < duration) {
       std::this_thread::sleep_for(kTick);
-      recording.tick(clock_now());
+      const auto second = recording.tick(clock_now());
+      if (second && options_.timeline) print_second(*second);
     }
     return recording.report(clock_now());
   }

@@ -30,8 +30,9 @@ struct WorkloadOptions {
   double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.
   double warm_up = 0;  // Accesses for each page, at full speed, before anything is measured.
   bool hints = false;
-  bool sleep = false;   // Sleep between queries, where the default is to spin.
-  bool reread = false;  // Check all of the memory once more at the end.
+  bool sleep = false;     // Sleep between queries, where the default is to spin.
+  bool reread = false;    // Check all of the memory once more at the end.
+  bool timeline = false;  // Print the figures of each second as it ends.
 
   static WorkloadOptions defaults(Kind kind);
   // The words after `farfence bench workload` that give these options.
