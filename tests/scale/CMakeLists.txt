@@ -5,4 +5,7 @@ add_executable(fleet_model
   ${donor}/credit.cpp ${donor}/directory.cpp ${donor}/donor.cpp ${donor}/syncer.cpp)
 target_include_directories(fleet_model BEFORE PRIVATE model/hollow .)
 target_link_libraries(fleet_model PRIVATE farfence_pager farfence_net ${XXHASH_LIBRARY} nlohmann_json::nlohmann_json)
-set_target_properties(fleet_model PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+
+add_executable(spread spread.cpp)
+target_link_libraries(spread PRIVATE farfence_base)
+set_target_properties(fleet_model spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

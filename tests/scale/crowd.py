@@ -1,0 +1,93 @@
+#!/usr/bin/python3
+"""Fills one host with checking programs until SIGINT or SIGTERM, then prints what they saw as JSON.
+
+phases.py reads that. Of the 48 processes, one is a busy graph service whose latency is followed, 36 are quiet ones,
+and 11 are scans that rewrite what they read.
+"""
+
+import argparse
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
+from local_cluster import FARFENCE, flags, wait_until  # noqa: E402
+
+PATIENCE = 600
+
+
+class Program:
+    """`farfence bench workload KIND` under `farfence run`. It reads all its memory back before it ends."""
+
+    def __init__(self, socket, terms, kind, **options):
+        self.output = tempfile.NamedTemporaryFile("w+")
+        workload = flags(duration="24h", json=True, timeline=True, sleep=True, reread=True, **options)
+        self.process = subprocess.Popen([FARFENCE, "run", *flags(socket=socket, **terms), "--",
+                                         FARFENCE, "bench", "workload", kind, *workload], stdout=self.output)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.process.kill()
+        self.process.wait()
+        self.output.close()
+
+    def is_warm(self):
+        assert self.process.poll() is None, f"{self.process.args} ended with status {self.process.returncode}"
+        return Path(self.output.name).stat().st_size > 0
+
+    def lines(self):
+        return [json.loads(line) for line in Path(self.output.name).read_text().splitlines()]
+
+
+def await_warm(programs):
+    wait_until(lambda: all(program.is_warm() for program in programs), PATIENCE, "the programs to fill their memory")
+
+
+def finish(programs):
+    """Ends the programs. Returns the totals, and the worst of each second with the first program's p99."""
+    for program in programs:
+        program.process.terminate()
+    statuses = [program.process.wait(PATIENCE) for program in programs]
+    record = {"processes": len(programs), "failed": len(statuses) - statuses.count(0), "accesses": 0, "wrong_reads": 0,
+              "seconds": {}}
+    for program in programs:
+        for line in program.lines():
+            if "ended" not in line:
+                record["accesses"] += line["accesses"]
+                record["wrong_reads"] += line["wrong_reads"]
+                continue
+            second = record["seconds"].setdefault(int(line["ended"]), {})
+            for figure in ["longest_read_us", "longest_write_us"] + ["access_p99_us"] * (program is programs[0]):
+                second[figure] = max(second.get(figure, 0), line[figure])
+    return record
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--socket", help="the host daemon's")
+    parser.add_argument("--pace", type=float, default=1, help="1 is 380 queries and 3 MiB of scans a second")
+    args = parser.parse_args()
+
+    programs = [Program(args.socket, {"name": "probe", "reserve": "8M", "limit": "8M"}, "graph", size="32M",
+                        rate=200 * args.pace)]
+    programs += [Program(args.socket, {"name": f"service{index}", "reserve": "2M", "limit": "2M"}, "graph", size="8M",
+                         rate=5 * args.pace, warm_up=4) for index in range(36)]
+    programs += [Program(args.socket, {"name": f"scan{index}", "limit": "4M"}, "scan", size="16M", rewrite=True,
+                         rate=args.pace) for index in range(11)]
+    endings = [signal.SIGINT, signal.SIGTERM]
+    signal.pthread_sigmask(signal.SIG_BLOCK, endings)
+    await_warm(programs)
+    print("All are warm.", file=sys.stderr, flush=True)
+    signal.sigwait(endings)
+    record = finish(programs)
+    print(json.dumps(record))
+    return record["failed"] != 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

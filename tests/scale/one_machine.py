@@ -1,0 +1,142 @@
+#!/usr/bin/python3
+"""Takes one dimension at a time to full size on this machine, and prints the figures as JSON. See docs/scale.md."""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import time
+from pathlib import Path
+
+from crowd import Program, await_warm, finish
+from local_cluster import BUILD, Cluster, GiB, MiB
+
+
+def cpu_seconds(pids):
+    ticks = sum(int(field) for pid in pids
+                for field in Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def cores(pids, seconds):
+    before = cpu_seconds(pids)
+    time.sleep(seconds)
+    return round((cpu_seconds(pids) - before) / seconds, 2)
+
+
+def kernel_bytes(pid, field):
+    return 1024 * int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+def fullest(status):
+    loads = [donor["committed_bytes"] for donor in status["donors"] if donor["state"] == "up"]
+    return round(max(loads) * len(loads) / sum(loads), 3)
+
+
+def fleet(hosts=300, donors=40, donor_mib=512, link="25Gbit", rate=2, idle_seconds=10):
+    """Many hosts and donors. A checking program runs on every host, a donor is killed, and another joins."""
+    began = time.monotonic()
+    with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size=f"{2 * donor_mib + 256}M", link=link) as cluster, \
+            contextlib.ExitStack() as stack:
+        figures = {"ready_seconds": round(time.monotonic() - began, 2)}
+        status = cluster.status()
+        daemons = [node["pid"] for node in status["hosts"] + status["donors"]]
+        figures["idle_cores"] = cores(daemons, idle_seconds)
+
+        size = f"{donor_mib * donors // 2 // hosts}M"
+        programs = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "scan", size=size, writes=0.5,
+                                                rate=rate)) for host in range(hosts)]
+        await_warm(programs)
+        figures["fullest_at_first"] = fullest(cluster.status())
+        status = cluster.wait_for(lambda status: fullest(status) <= 1.15, timeout=120)
+        figures["fullest_before"] = fullest(status)
+        figures["killed_gib"] = round(status["donors"][-1]["committed_bytes"] / GiB, 2)
+
+        began = time.monotonic()
+        cluster.kill(status["donors"][-1]["name"])
+        cluster.wait_for(lambda status: status["single_copy_bytes"] > 0)
+        status = cluster.wait_for(lambda status: status["single_copy_bytes"] == 0, timeout=600)
+        figures["repair_seconds"] = round(time.monotonic() - began, 1)
+        figures["fullest_after"] = fullest(status)
+
+        began = time.monotonic()
+        cluster.up(empty=True)
+        status = cluster.wait_for(lambda status: status["donors"][-1]["committed_bytes"] * donors
+                                  >= 0.8 * status["committed_bytes"] and fullest(status) <= 1.15, timeout=600)
+        figures["refill_seconds"] = round(time.monotonic() - began, 1)
+        figures["fullest_refilled"] = fullest(status)
+
+        record = finish(programs)
+        for longest in "longest_read_us", "longest_write_us":
+            figures[longest] = max(second[longest] for second in record["seconds"].values())
+        return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
+
+
+class Spread:
+    """spread.cpp, with `cache` bytes reserved."""
+
+    def __init__(self, cluster, space, touched, cache):
+        self.process = cluster.start([BUILD / "tests" / "spread", space, touched], reserve=cache, limit=cache)
+
+    def answer(self):
+        return json.loads(self.process.stdout.readline())
+
+    def ask(self, command):
+        print(command, file=self.process.stdin, flush=True)
+        return self.answer()
+
+
+def metadata_bytes(daemon, programs):
+    """All the daemon's memory but its code, and the kernel's page tables for it and for the programs."""
+    return (sum(kernel_bytes(daemon, field) for field in ("RssAnon", "RssShmem"))
+            + sum(kernel_bytes(pid, "VmPTE") for pid in [daemon] + [program.process.pid for program in programs]))
+
+
+def host(processes=48, space_mib=120 << 10, cache_mib=16 << 10, scan_mib=32 << 10):
+    """One host whose processes have all committed a large address space. The last has a large cache, and scans."""
+    space, small = space_mib * MiB, min(512, scan_mib // 4) * MiB
+    with Cluster(donors=4, cache=f"{cache_mib + 8 * processes + 512}M",
+                 donor_size=f"{processes * space_mib + 1024}M") as cluster:
+        daemon, programs, figures = cluster.pid("host0"), [], {}
+
+        def start(name, *sizes):
+            programs.append(Spread(cluster, *sizes))
+            figures[name] = {"write": programs[-1].answer(), "read": programs[-1].ask("scan"),
+                             "miss": programs[-1].ask("miss")}
+
+        start("small_space_alone", small, small, small // 8)
+        programs.pop().process.communicate()
+        start("large_space_alone", space, small, small // 8)
+        idlers = [Spread(cluster, space, 16 * MiB, 4 * MiB) for _ in range(processes - 2)]
+        for idler in idlers:
+            idler.answer()
+        figures["large_space_crowded"] = {"miss": programs[0].ask("miss")}
+
+        before = metadata_bytes(daemon, programs + idlers)
+        start("large_cache_crowded", space, scan_mib * MiB, cache_mib * MiB)
+        metadata = metadata_bytes(daemon, programs + idlers)
+        for idler in idlers:
+            idler.ask("scan")
+        committed = cluster.node("host0")["committed_bytes"]
+        return figures | {"committed_gib": round(committed / GiB, 1), "metadata_mib": round(metadata / MiB),
+                          "metadata_percent_of_committed": round(100 * metadata / committed, 4),
+                          "scan_metadata_percent_of_written": round(100 * (metadata - before) / scan_mib / MiB, 3)}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for scenario in fleet, host:
+        command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
+        command.set_defaults(scenario=scenario)
+        for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):
+            command.add_argument("--" + name.replace("_", "-"), type=type(default), default=default, help=str(default))
+    options = vars(parser.parse_args())
+    figures = options.pop("scenario")(**options)
+    print(json.dumps(figures))
+    return bool(figures.get("failed"))
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())

@@ -1,0 +1,37 @@
+"""Small forms of the runs in docs/scale.md. The model's time is simulated, so its figures can be held to limits."""
+
+import json
+
+import one_machine
+from local_cluster import BUILD, execute, flags
+
+
+def model(change, **options):
+    options = {"seed": 1, "hosts": 60, "donors": 8, "processes": 4, "link": "2Gbit", "faults": 500, **options}
+    return json.loads(execute([BUILD / "tests" / "fleet_model", change, *flags(**options)]).stdout.splitlines()[-1])
+
+
+def test_a_modelled_repair_gets_its_share_and_spares_faults():
+    outcome = model("kill", stored="2G")
+    assert outcome["finished"] and outcome["single_copy_bytes"] == 0
+    # The grace period, then the rate that repairs 1.5 TiB among 39 donors in the rest of a minute.
+    assert outcome["seconds"] <= 3 + 1.1 * outcome["copied_bytes"] * 8 / 7 / (0.24 * 2e9)
+    assert outcome["worst_second_p99_us"] <= 1.5 * outcome["steady_p99_us"]
+    assert model("kill", stored="2G", unpaced=True, limit="5s")["p99_us"] > 4 * outcome["p99_us"]
+
+
+def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
+    outcome = model("join", hosts=300, donors=40, stored="2G", writing_scans=0, reading_scans=0, faults=0)
+    assert outcome["finished"] and outcome["single_copy_bytes"] == 0
+    assert 0.85 <= outcome["emptiest"] and outcome["fullest"] <= 1.15
+    assert outcome["copied_bytes"] <= 1.25 * (2 << 30), "copies went back and forth"
+
+
+def test_a_fleet_survives_a_donor():
+    figures = one_machine.fleet(hosts=12, donors=6, donor_mib=128, idle_seconds=0.1)
+    assert figures["accesses"] > 0 and figures["failed"] == figures["wrong_reads"] == 0
+
+
+def test_metadata_stays_small_on_a_crowded_host():
+    figures = one_machine.host(processes=4, space_mib=256, cache_mib=16, scan_mib=64)
+    assert figures["committed_gib"] >= 1 and figures["metadata_mib"] < 64
