@@ -1,6 +1,6 @@
 // spread SPACE TOUCHED: commits SPACE, and writes TOUCHED of it, in 2 MiB pieces that are evenly spread.
-// Then obeys lines on standard input: "scan" reads it all in order, and "miss" reads at random. Every page that
-// it reads is checked, and every step is answered with a line of JSON.
+// Then obeys lines on standard input: "scan" reads it all in order, and "miss" reads at random. Every page
+// that it reads is checked, and every step is answered with a line of JSON.
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -84,7 +84,8 @@ void run(uint64_t space, uint64_t touched) {
   if (touched == 0 || touched > space || touched % (kPiecePages * kPageBytes) != 0) {
     throw std::runtime_error("TOUCHED must be a multiple of 2 MiB, and no more than SPACE");
   }
-  void* base = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* base =
+      mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (base == MAP_FAILED) throw std::system_error(errno, std::system_category(), "mmap");
   Spread spread(static_cast<uint64_t*>(base), space, touched);
   spread.fill();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/dice.h"
 #include "host/replicas/fleet.h"
 
 namespace farfence::host {
@@ -10,6 +11,8 @@ namespace {
 
 // Long enough for a donor process to restart, so that an upgrade copies nothing.
 constexpr Duration kGrace = 3s;
+// Hosts add a part of this, each its own, or all their sync requests would reach the donors in one burst.
+constexpr Duration kGraceSpread = 250ms;
 // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
 constexpr Duration kRestWithCopies = 2s;
 constexpr Duration kRestWithout = 6s;
@@ -48,8 +51,9 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     }
   }
   if (donor.pulse.silent(now)) {
+    const Duration grace = kGrace + kGraceSpread * Dice(options_.random_seed).below(1000) / 1000;
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
-    const bool past_grace = now - std::max(donor.pulse.unanswered_since(), cut_off_at_) > kGrace;
+    const bool past_grace = now - std::max(donor.pulse.unanswered_since(), cut_off_at_) > grace;
     view.health = past_grace ? Health::down : Health::silent;
     update(index, view);
   }

@@ -132,6 +132,8 @@ void Scan::send(Request& request, Instant now) {
     request.due = now + kResendAfter + 4 * host_.fleet.round_trip(copy.donor());
   }
   if (request.asked.empty()) {
+    on_answer(request, now);  // Those that have not answered may be targets no more.
+    if (request.due == kNever) return;
     process_.map().note_waiter(extent_of(request.pages.first), host::ExtentMap::Waiter::write);
     if (process_.map().has_changed()) process_.wake();
   }
