@@ -11,8 +11,8 @@
 namespace farfence {
 
 // Spinning saves a wake-up, which costs more than a whole miss. But on a core that another thread wants, a
-// spinner waits out that thread's whole slice, where a sleeper would have preempted it. So it offers the core
-// on every turn, and sleeps for a while if the offer was taken. For one thread.
+// spinner waits out that thread's whole slice, where a sleeper would have preempted it. So it often offers
+// the core, and sleeps for a while if the offer was taken. For one thread.
 class Spinner {
  public:
   void spin_for(Duration time, Instant now) {
@@ -24,6 +24,8 @@ class Spinner {
   bool spin_once() {
     const Instant before = clock_now();
     if (!spinning(before)) return false;
+    if (before < next_offer_) return true;
+    next_offer_ = before + kOfferEvery;
     sched_yield();
     if (const Instant after = clock_now(); after - before > kTaken && was_preempted()) {
       crowded_until_ = after + kCrowdedFactor * std::min<Duration>(after - before, kLongestSlice);
@@ -33,6 +35,7 @@ class Spinner {
   }
 
  private:
+  static constexpr Duration kOfferEvery = 8us;  // An offer takes a microsecond, in which work goes unseen.
   static constexpr Duration kTaken = 500us;
   static constexpr Duration kLongestSlice = 4ms;
   static constexpr int kCrowdedFactor = 50;  // Bounds the time lost to offers at two percent.
@@ -45,6 +48,7 @@ class Spinner {
   }
 
   Instant until_{};
+  Instant next_offer_{};
   Instant crowded_until_{};
   long preemptions_ = 0;
 };

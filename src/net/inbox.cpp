@@ -7,13 +7,17 @@ namespace {
 
 // So that a flood of rubbish cannot keep a thread from its other work.
 constexpr int kMaxReadsPerCall = 64;
+constexpr Duration kAboutDue = 1us;
 
 }  // namespace
 
 std::optional<Delivery> Inbox::receive(Gate& gate) {
   for (int reads = 0; reads < kMaxReadsPerCall; ++reads) {
     if (!delay_line_.empty()) {
-      if (auto released = delay_line_.release(clock_now())) return released;
+      // A system call now would make the message later than the link says.
+      Instant now = clock_now();
+      for (const Instant due = delay_line_.next_due(); now < due && due - now < kAboutDue;) now = clock_now();
+      if (auto released = delay_line_.release(now)) return released;
     }
     if (unread_.empty()) unread_ = socket_.receive(*received_, from_);
     if (unread_.empty()) break;

@@ -10,6 +10,7 @@ constexpr Duration kLatencyPollFor = 10ms;
 constexpr Duration kBatchPollFor = 300us;
 // A stand-in on the right CPU reads its fault within a few microseconds.
 constexpr Duration kLeaveToStandIn = 15us;
+constexpr Duration kBetweenReadsWhileHinted = 5us;
 constexpr Duration kWatchSideLanes = 500us;
 constexpr unsigned kFaultsForStandIn = 16;
 constexpr size_t kMostAssistants = 3;
@@ -34,13 +35,14 @@ void DemandLanes::run() {
   Partition& partition = setting_->partition;
   Poller poller(duties_->polling);
   Userfault::Reports reports;
-  for (bool hint_went_first = false; !thread_.stopping();) {
-    const bool replied = thread_.take_replies(partition, 4) != 0;
+  while (!thread_.stopping()) {
+    // Each needless system call is time in which work goes unseen.
+    const bool expects_reply = thread_.lane().reads_unanswered != 0 || !polling_;
+    const bool replied = expects_reply && thread_.take_replies(partition, 4) != 0;
     const Instant now = clock_now();
     reports.faults.clear();
-    // A hint goes ahead of the look for faults, but never twice running.
-    hint_went_first = !hint_went_first && partition.has_hints();
-    if (!hint_went_first && should_read(now)) setting_->arena.read_reports(reports, SIZE_MAX);
+    if (partition.has_hints()) hinted_at_ = now;
+    if (should_read(now)) setting_->arena.read_reports(reports, SIZE_MAX);
     if (reports.child) duties_->on_fork(std::exchange(reports.child, {}));
     const bool asked = !reports.faults.empty() || partition.has_hints();
     if (thread_.bell.take() || asked || now >= partition.demand_due()) {
@@ -67,7 +69,10 @@ bool DemandLanes::any_on_duty() const {
 }
 
 bool DemandLanes::should_read(Instant now) {
-  if (!stand_in_->on_duty() || gate_.closed || !polling_) return true;
+  if (gate_.closed || !polling_) return true;
+  if (now - hinted_at_ < kLatencyPollFor && now - read_at_ < kBetweenReadsWhileHinted) return false;
+  read_at_ = now;
+  if (!stand_in_->on_duty()) return true;
   unread_since_ = setting_->arena.has_reports() ? std::min(unread_since_, now) : kNever;
   if (unread_since_ > now - kLeaveToStandIn) return false;
   unread_since_ = kNever;

@@ -38,6 +38,8 @@ class DemandLanes {
   std::optional<StandIn> stand_in_;
   std::deque<Assistant> assistants_;
   bool polling_ = false;
+  Instant hinted_at_{};
+  Instant read_at_{};
   Instant unread_since_ = kNever;
   Instant assistant_called_at_{};
   int lone_thread_ = 0;
