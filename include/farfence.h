@@ -87,7 +87,7 @@ farfence_error farfence_free(void* address, size_t bytes);
  * fault would sleep. Costs a few nanoseconds for a resident page. Returns how many addresses were absent. */
 size_t farfence_fetch(const void* const* addresses, size_t count);
 
-/* The same for addresses that are about to be written: absent pages arrive ready for writing. */
+/* The same for addresses that are about to be written: their pages are also made ready for writing. */
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count);
 
 /* Whether an access would be served locally just now. */

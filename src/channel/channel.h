@@ -135,8 +135,9 @@ struct Channel {
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;
-  // By the daemon, for hints: the page is mapped.
+  // By the daemon, for hints: the page is mapped; and a write to it would not fault either.
   alignas(kPageBytes) PageBits resident;
+  alignas(kPageBytes) PageBits unprotected;
   // By the process: the page is far, allocated, and writable. Only such pages are made dirty ahead of need.
   // A child of fork starts with its parent's bits.
   alignas(kPageBytes) PageBits writable;

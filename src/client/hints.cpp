@@ -22,6 +22,12 @@ class Fetcher {
     return page < kArenaPages && !channel_.resident.test(page);
   }
 
+  [[nodiscard]] bool would_fault(const void* address) const {
+    const uint64_t page = page_of(address);
+    return is_absent(address) || (for_write_ && page < kArenaPages && !channel_.unprotected.test(page) &&
+                                  channel_.writable.test(page));
+  }
+
   // Returns how many were absent.
   [[gnu::noinline]] size_t fetch(Addresses addresses) const {
     size_t absent = 0;
@@ -44,8 +50,8 @@ class Fetcher {
     uint32_t count = 0;
     size_t absent = 0;
     for (const void* address : batch) {
-      if (!is_absent(address)) continue;
-      ++absent;
+      if (!would_fault(address)) continue;
+      if (is_absent(address)) ++absent;
       const uint32_t hint = (page_of(address) + 1) | (for_write_ ? channel::kHintForWrite : 0);
       if (count == 0 || hints[count - 1] != hint) hints[count++] = hint;
     }
@@ -59,7 +65,7 @@ class Fetcher {
   void await(Addresses batch) const {
     const SpinBudget spin(kSpinMicroseconds);
     for (const void* address : batch) {
-      while (is_absent(address)) {
+      while (would_fault(address)) {
         if (channel_.hints.polling.load(std::memory_order_relaxed) == 0) {
           // The fault wakes the daemon, and unlike a touch it cannot raise a signal.
           sys(SYS_madvise, arena_.address_of(page_of(address)), kPageBytes,
@@ -81,7 +87,7 @@ class Fetcher {
   if (attachment == nullptr) return 0;
   const Fetcher fetcher(*attachment, for_write);
   for (size_t i = 0; i < addresses.size(); ++i) {
-    if (fetcher.is_absent(addresses[i])) [[unlikely]]
+    if (fetcher.would_fault(addresses[i])) [[unlikely]]
       return fetcher.fetch(addresses.subspan(i));
   }
   return 0;

@@ -32,7 +32,7 @@ struct Context : PartitionParts {
   explicit Context(const PartitionParts& parts)
       : PartitionParts(parts),
         map(replicas.map),
-        table(replicas.record, channel.resident),
+        table(replicas.record, channel),
         sealer(replicas.record.key) {}
 
   [[nodiscard]] uint64_t free_frames() const {

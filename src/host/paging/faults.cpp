@@ -52,15 +52,15 @@ void Faults::serve_hints(Instant now) {
       hints_read_ = claimed - 1;
       continue;
     }
-    const Page page = (hint & ~channel::kHintForWrite) - 1;
-    if (!context_.committed(page) || context_.table.version(page) == kLostVersion) continue;
-    const PageState state = context_.table.state(page);
-    if (state == PageState::absent || state == PageState::loading || state == PageState::outbox) {
-      try_serve({.page = page,
-                 .write = (hint & channel::kHintForWrite) != 0 && context_.channel.writable.test(page)},
-                now);
-    }
+    serve_hint((hint & ~channel::kHintForWrite) - 1, (hint & channel::kHintForWrite) != 0, now);
   }
+}
+
+void Faults::serve_hint(Page page, bool for_write, Instant now) {
+  if (!context_.committed(page) || context_.table.version(page) == kLostVersion) return;
+  const bool write = for_write && context_.channel.writable.test(page);
+  const bool mapped = is_mapped(context_.table.state(page));
+  if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped}, now);
 }
 
 bool Faults::try_serve(const Fault& fault, Instant now) {

@@ -36,6 +36,7 @@ class Faults {
   bool find_frame(bool write, Instant now);
 
   void serve_hints(Instant now);
+  void serve_hint(Page page, bool for_write, Instant now);
   [[nodiscard]] bool writes_must_wait() const;
   void refuse_strays();
   void refuse(Page page);

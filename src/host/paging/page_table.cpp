@@ -4,8 +4,8 @@
 
 namespace farfence::host {
 
-PageTable::PageTable(PartitionRecord& record, channel::PageBits& resident)
-    : record_(record), resident_(resident) {
+PageTable::PageTable(PartitionRecord& record, channel::Channel& channel)
+    : record_(record), channel_(channel) {
   for (Extent extent = 0; extent < record.extent_limit; ++extent) {
     if (!written(extent)) continue;
     for (const auto& version : std::span(record.versions).subspan(first_page_of(extent), kExtentPages)) {
@@ -20,7 +20,9 @@ void PageTable::set_state(Page page, PageState state) {
   ++counts_[static_cast<size_t>(state)];
   held_by_extent_.as<uint16_t>()[extent_of(page)] +=
       int{state != PageState::absent} - int{before != PageState::absent};
-  if (is_mapped(before) != is_mapped(state)) resident_.set(page, is_mapped(state));
+  if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
+  if (is_mapped_dirty(before) != is_mapped_dirty(state))
+    channel_.unprotected.set(page, is_mapped_dirty(state));
 }
 
 void PageTable::set_version(Page page, wire::Version version) {

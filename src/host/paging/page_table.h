@@ -25,7 +25,7 @@ enum class PageState : uint8_t {
 // Each page's state and version: nine bytes for each page that was touched.
 class PageTable {
  public:
-  PageTable(PartitionRecord& record, channel::PageBits& resident);
+  PageTable(PartitionRecord& record, channel::Channel& channel);
 
   [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
   void set_state(Page page, PageState state);
@@ -56,7 +56,7 @@ class PageTable {
 
  private:
   PartitionRecord& record_;
-  channel::PageBits& resident_;
+  channel::Channel& channel_;
   Mapping states_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
   std::array<uint64_t, static_cast<size_t>(PageState::outbox) + 1> counts_{kArenaPages};
