@@ -12,6 +12,7 @@ struct Birth {
   enum State : uint32_t { under_way, adopted, failed };
 
   Word state = under_way;
+  bool door_closed = false;  // A daemon that is starting or stopping serves calls, but admits nobody.
   Message reason = Message({"the child died before it had joined the host daemon"});
 };
 
@@ -20,6 +21,8 @@ void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
   attachment.invitation.hello.ticket = ticket;
   if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0))) {
     birth.reason = failure->reason;
+    birth.door_closed = failure->error == FARFENCE_ERROR_UNREACHABLE &&
+                        sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
     publish(birth.state, Birth::failed);
     sys(SYS_exit_group, EXIT_FAILURE);
   }
@@ -69,6 +72,11 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
     const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
     if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth))
       return *child;
+    if (birth.door_closed) {
+      sys(SYS_nanosleep, &kPatience, nullptr);
+      attachment.host.mutex.admit_unhandled_signals();
+      continue;
+    }
     failures = attachment.host.evictor.channel().daemon_incarnation == incarnation ? failures + 1 : 0;
   }
   complain({"cannot fork: ", birth.reason.view()});

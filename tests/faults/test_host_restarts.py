@@ -27,6 +27,15 @@ def test_killed_at_random_moments(rig, roles):
     rig.verify()
 
 
+def test_asked_to_stop_while_programs_fork(rig):
+    rig.load(roles="fff", size=8 * MiB)
+    for _ in range(8):
+        rig.kill("host0", signal_number=signal.SIGTERM)
+        rig.start_node("host0")
+        rig.await_progress(100)
+    rig.verify()
+
+
 def test_programs_wait_however_long_it_is_away(rig):
     rig.load(roles="rwsaf")
     rig.kill("host0", signal_number=signal.SIGTERM)

@@ -80,7 +80,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                format_size(options.cache.bytes), processes.list().size());
   on_ready(address);
   processes.tend(stop);
-  return {};
+  // Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
+  std::_Exit(EXIT_SUCCESS);
 }
 
 }  // namespace

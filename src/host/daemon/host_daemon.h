@@ -27,7 +27,7 @@ struct HostOptions {
   unsigned polling_cores = 0;                      // Zero picks a quarter of the machine's.
 };
 
-// Serves until SIGTERM or SIGINT. Programs then wait for the next daemon.
+// Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.
 // `on_ready` is given the address listened on, once programs can attach.
 Result<> run_host(const HostOptions& options, const std::function<void(Address)>& on_ready);
 
