@@ -6,6 +6,7 @@ import contextlib
 import json
 import os
 import re
+import statistics
 import time
 from pathlib import Path
 
@@ -34,10 +35,20 @@ def fullest(status):
     return round(max(loads) * len(loads) / sum(loads), 3)
 
 
-def fleet(hosts=300, donors=40, donor_mib=512, link="25Gbit", rate=2, idle_seconds=10):
+def kill_and_repair(cluster):
+    victim = cluster.status()["donors"][-1]
+    began = time.monotonic()
+    cluster.kill(victim["name"])
+    cluster.wait_for(lambda status: status["single_copy_bytes"] > 0)
+    cluster.wait_for(lambda status: status["single_copy_bytes"] == 0, timeout=600)
+    return {"killed_gib": round(victim["committed_bytes"] / GiB, 2),
+            "repair_seconds": round(time.monotonic() - began, 1)}
+
+
+def fleet(hosts=300, donors=40, donor_mib=512, rate=2, idle_seconds=10):
     """Many hosts and donors. A checking program runs on every host, a donor is killed, and another joins."""
     began = time.monotonic()
-    with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size=f"{2 * donor_mib + 256}M", link=link) as cluster, \
+    with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size=f"{2 * donor_mib + 256}M") as cluster, \
             contextlib.ExitStack() as stack:
         figures = {"ready_seconds": round(time.monotonic() - began, 2)}
         status = cluster.status()
@@ -51,14 +62,9 @@ def fleet(hosts=300, donors=40, donor_mib=512, link="25Gbit", rate=2, idle_secon
         figures["fullest_at_first"] = fullest(cluster.status())
         status = cluster.wait_for(lambda status: fullest(status) <= 1.15, timeout=120)
         figures["fullest_before"] = fullest(status)
-        figures["killed_gib"] = round(status["donors"][-1]["committed_bytes"] / GiB, 2)
 
-        began = time.monotonic()
-        cluster.kill(status["donors"][-1]["name"])
-        cluster.wait_for(lambda status: status["single_copy_bytes"] > 0)
-        status = cluster.wait_for(lambda status: status["single_copy_bytes"] == 0, timeout=600)
-        figures["repair_seconds"] = round(time.monotonic() - began, 1)
-        figures["fullest_after"] = fullest(status)
+        figures |= kill_and_repair(cluster)
+        figures["fullest_after"] = fullest(cluster.status())
 
         began = time.monotonic()
         cluster.up(empty=True)
@@ -71,6 +77,38 @@ def fleet(hosts=300, donors=40, donor_mib=512, link="25Gbit", rate=2, idle_secon
         for longest in "longest_read_us", "longest_write_us":
             figures[longest] = max(second[longest] for second in record["seconds"].values())
         return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
+
+
+def saturated(hosts=24, donors=6, donor_mib=1024, link="1Gbit"):
+    """Links so slow that they, and not the cores, are the limit, as in the model. Scans fill them; a donor is killed."""
+    size = f"{(donor_mib * donors // 2 // hosts - 32) // 2}M"
+    with Cluster(hosts=hosts, donors=donors, cache="32M", donor_size=f"{2 * donor_mib}M", link=link) as cluster, \
+            contextlib.ExitStack() as stack:
+        def everywhere(*what, **options):
+            return [stack.enter_context(Program(cluster.socket(host), *what, **options)) for host in range(hosts)]
+
+        services = everywhere({"reserve": "8M", "limit": "8M"}, "graph", size="32M", rate=400, warm_up=4)
+        await_warm(services)
+        readers, writers = (everywhere({"limit": "8M"}, "scan", size=size, writes=writes) for writes in (0, 1))
+        await_warm(readers + writers)
+        time.sleep(10)
+        killed = time.time()
+        figures = kill_and_repair(cluster)
+        figures["failed"] = finish(services + readers + writers)["failed"]
+
+        def seconds(programs, start, end):
+            return [line for program in programs for line in program.lines()
+                    if killed + start + 1 <= line.get("ended", 0) <= killed + end]
+
+        def donor_gbit(programs, *window):
+            rates = [line["accesses"] / line["seconds"] for line in seconds(programs, *window)]
+            return statistics.mean(rates) * len(programs) * 4096 * 8e-9 / donors
+
+        for name, window in ("steady", (-5, 0)), ("repair", (3.5, figures["repair_seconds"] - 1)):
+            figures[name] = {"miss_p99_us": statistics.median(line["miss_p99_us"] for line in seconds(services, *window)),
+                             "read_ahead_gbit": round(donor_gbit(readers + writers, *window), 2),
+                             "write_back_gbit": round(2 * donor_gbit(writers, *window), 2)}
+        return figures
 
 
 class Spread:
@@ -127,7 +165,7 @@ def host(processes=48, space_mib=120 << 10, cache_mib=16 << 10, scan_mib=32 << 1
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, host:
+    for scenario in fleet, saturated, host:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):
