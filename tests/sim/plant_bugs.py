@@ -40,7 +40,8 @@ BUGS = {
         Edit(
             OUTBOX,
             "if (missing.empty()) {",
-            "if (slot.acknowledgements.size() >= targets.size()) { missing.clear(); } if (missing.empty()) {",
+            "if (std::ranges::count_if(slot.acknowledgements, &Acknowledgement::copy) >= std::ssize(targets)) {"
+            " missing.clear(); } if (missing.empty()) {",
         ),
     ],
     "commit without a grant": [
@@ -67,7 +68,8 @@ def is_caught(tree: Path, name: str, edits: list[Edit]) -> bool:
     for edit, source in sources.items():
         (tree / edit.path).write_text(source)
     print(f"{name}: caught by {len(failures)} of {SEEDS} seeds", *failures[:1], sep="\n    ", flush=True)
-    return bool(failures)
+    # A crash suggests that the edit no longer fits the code, and shows nothing about the checks.
+    return any(not line.endswith("crashed") for line in failures)
 
 
 def main() -> int:

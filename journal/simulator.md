@@ -1,0 +1,74 @@
+# The simulator, and what it found
+
+`docs/simulator.md` says what it runs and checks. Seeds below are as they were when the bug was found; any
+change to the logic reshuffles them.
+
+## Choices
+
+**Check at the steps that can break a promise, not everything at every step.** Decrypting every page after every
+event would cost hundreds of times the run. A page's safety changes only when it is dropped, its frame is freed, its
+extent gives up a copy, a donor writes or frees, or a store is damaged. Checking there costs about a fifth of a
+25 ms seed. Pages that a donor pulls are the exception: they are checked at the next of those events.
+
+**Read the stores' bytes, not the donor.** A read through the donor verifies checksums, which would find the damage
+for it.
+
+**Preempt on one thread.** A partition unlocks to send and to install. There the simulator may run the rest of the
+world for up to 2 ms before it returns, so lanes overlap as real threads do. A kill is an exception thrown from a
+call on the kernel or the network.
+
+**Let the hosts say when the next donor may fail.** The simulator waits for their report of two copies, checks it
+against the stores, and strikes again. That tests the status as well as the repair.
+
+## Bugs
+
+| Seed | Bug | Fix |
+|--:|---|---|
+| 2 | The donor repeated a remembered sync result after its generation had changed. The host rightly ignored it and asked again, for ever | Such a sync is done afresh |
+| 23, 40 | A fault report that was older than its extent's release poisoned the page. The poison outlasted the next commitment, so new memory raised `SIGBUS` | Wake first, and poison only if the thread comes back |
+| 2576, 2877 | With all four places taken, repair gave up an incomplete copy that was out of reach. It held writes that the other absent donors had missed, which were then on one donor | Give up only a copy that is no page's second. Otherwise writes wait |
+| 2947 | That fix, after a daemon restart, took a donor not yet heard from to be in failure domain 0 | An unknown domain counts as another |
+| 24099 | A write fault during a fork marked the page dirty, but the kernel refused to unprotect it. Repair keeps no copies of a dirty page, and the next daemon would take it for clean | Dirty only once unprotected |
+
+The last came up once in tens of thousands of seeds, so the 500 in CI are a guard against regressions and no proof.
+Reading the code around it showed the same gap where a lost page's last copy is found mapped. Modelling a reboot
+showed that a host then uses the names of copies and syncs again, so the donor now ties a sync to an incarnation.
+
+## Where the simulator was wrong
+
+- It took a store with the right contents for a holder. A page that is dirtied but not changed gets a new version,
+  and the old one is then worthless. The check now needs the version too.
+- It required a reservation's frames to be in the partition's allowance. They are set aside, and drawn as needed.
+- It required a commitment to succeed the instant that the faults ended. A donor that was down is missed until its
+  next heartbeat, up to 500 ms later, and the refusal meanwhile is explicit. It now waits a second.
+- It forgot a dead donor only while two were damaged. Waiting for that donor is right whenever it might hold a page
+  that the others lack (seed 4408).
+
+## Reads during a lone failure
+
+No access may wait 250 ms, and none does. The 10 ms target for reads is counted but not required, and is missed. In
+58 of 238 lone failures some read waited longer, for up to about 90 ms in the seven that were examined. Most had no
+frame to be read into: these partitions have 64 to 200 frames, mostly dirty, and their write-backs were stuck on
+the failed donor. Letting a read overdraw once write-backs have stalled cut that to 37. Another cause seen, and not
+mended, is a read of a write-protected mapping's page that is still in the outbox.
+
+## Planted bugs
+
+`tests/sim/plant_bugs.py` edits a scratch copy, so the shipped code has no switches.
+
+| Bug | Seeds of 500 that catch it | By the check for |
+|---|--:|---|
+| Free a frame after one acknowledgement | 339 | Two copies |
+| The donor accepts an old version | 80 | Two copies |
+| The host asks for any version and accepts an old one | 11 | Latest write |
+| Count an acknowledgement from a replaced replica | 18 | Two copies |
+| Commit without a grant | 493 | Refusal |
+
+Removing only the host's version check was caught by none of the 500. Donors refuse to send an old version, so it
+takes a stale reply that arrives during a later read of the same page.
+
+## Fuzzers
+
+`donor_fuzz` ran 169,000 inputs in a minute and `host_fuzz` 1,500 in 40 s, both under the address and
+undefined-behaviour sanitizers. Neither found anything. Each input of the second is a whole fleet, so it is slow, and
+that run was shallow.
