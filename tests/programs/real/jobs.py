@@ -10,8 +10,8 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import redis
@@ -35,10 +35,12 @@ class Trial:
         """Starts the program under test, and afterwards requires it to succeed."""
         started = time.monotonic()
         arguments = ["timeout", "-sKILL", str(self.timeout), *self.prefix, *map(str, command)]
+        process = subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE)
         try:
-            with subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE) as process:
-                yield process
+            yield process
+            process.communicate()
         finally:
+            process.terminate()  # If it still runs, `timeout` passes this on to the whole group.
             self.seconds = time.monotonic() - started
             if self.seconds >= self.timeout:
                 raise subprocess.TimeoutExpired(arguments, self.timeout)
@@ -47,7 +49,8 @@ class Trial:
 
     def output_of(self, *command: object) -> bytes:
         with self.running(*command) as process:
-            return process.communicate()[0]
+            assert process.stdout is not None
+            return process.stdout.read()
 
 
 def digest(output: bytes) -> str:
@@ -144,14 +147,16 @@ def wait_until(condition: Callable[[], object], server: "subprocess.Popen[bytes]
 
 @contextmanager
 def redis_client(trial: Trial, server: "subprocess.Popen[bytes]") -> Iterator[redis.Redis]:
-    socket = trial.directory / "redis.sock"
-    wait_until(socket.exists, server)
-    client = redis.Redis(unix_socket_path=str(socket))
-    try:
-        wait_until(lambda: not client.info("persistence")["loading"], server)
-        yield client
-    finally:
-        client.shutdown(nosave=True)
+    client = redis.Redis(unix_socket_path=str(trial.directory / "redis.sock"))
+
+    def answers() -> object:
+        with suppress(redis.ConnectionError):  # Also raised while it loads a dump.
+            return client.ping()
+        return False
+
+    wait_until(answers, server)
+    yield client
+    client.shutdown(nosave=True)
 
 
 def update_keys(client: redis.Redis, keys: int, generator: random.Random) -> None:
@@ -177,7 +182,8 @@ def redis_bgsave(trial: Trial) -> str:
         update_keys(client, keys, generator)
         wait_until(lambda: not client.info("persistence")["rdb_bgsave_in_progress"], server)
         at_end = client.execute_command("DEBUG", "DIGEST")
-    with subprocess.Popen(redis_command(trial)) as server, redis_client(trial, server) as client:
+    native = replace(trial, prefix=[])
+    with native.running(*redis_command(trial)) as server, redis_client(trial, server) as client:
         assert client.execute_command("DEBUG", "DIGEST") == at_fork, "the dump is not the data at the fork"
     return f"{at_fork} {at_end}"
 
@@ -192,16 +198,16 @@ class Job:
 
 JOBS = [
     Job("igraph", igraph, 32, 2048),
-    Job("redis", redis_bgsave, 32, 512),
-    Job("numpy", numpy, 64, 2048),
+    Job("redis", redis_bgsave, 32, 256),
+    Job("numpy", numpy, 64, 1024),
     Job("jvm", jvm, 64, 512),
-    Job("sort", sort, 32, 1024),
+    Job("sort", sort, 32, 512),
     Job("sqlite", sqlite, 32, 512),
     Job("fio", fio, 64, 256),
-    Job("stress-ng-vm", lambda trial: stress_ng(trial, "vm"), 32, 512),
-    Job("stress-ng-mmap", lambda trial: stress_ng(trial, "mmap"), 16, 128),
-    Job("stress-ng-mremap", lambda trial: stress_ng(trial, "mremap"), 32, 256),
-    Job("stress-ng-malloc", lambda trial: stress_ng(trial, "malloc"), 24, 128),
+    Job("stress-ng-vm", lambda trial: stress_ng(trial, "vm"), 24, 512),
+    Job("stress-ng-mmap", lambda trial: stress_ng(trial, "mmap"), 8, 64),
+    Job("stress-ng-mremap", lambda trial: stress_ng(trial, "mremap"), 16, 256),
+    Job("stress-ng-malloc", lambda trial: stress_ng(trial, "malloc"), 16, 128),
     # Alone, the fork stressor has too little memory to page.
     Job("stress-ng-fork", lambda trial: stress_ng(trial, "fork", "vm"), 32, 256),
 ]

@@ -41,7 +41,6 @@ class Measurement:
         room = f"{4 * self.native.mib + 1024}M"
         with Cluster(cache=room, donors=4, donor_size=room) as cluster:
             outcome = run_far(self.job, self.native, cluster, limit, kill_at_misses, sample_seconds=0.1)
-        print(f"{self.job.name}, limit {limit}: {outcome.seconds:.1f} s", file=sys.stderr)
         assert outcome.output == self.expected, "wrong output"
         assert kill_at_misses is None or outcome.misses_at_kill, "no donor was killed"
         return outcome
@@ -75,7 +74,9 @@ def measure(job: Job, timeout: float, resident_only: bool) -> str:
             cells.append(f"over {timeout:.0f} s")
         except (AssertionError, subprocess.CalledProcessError) as error:
             cells.append(f"FAILED: {error}")
-    return f"| {' | '.join(cells)} |"
+    row = f"| {' | '.join(cells)} |"
+    print(row, file=sys.stderr)  # As progress.
+    return row
 
 
 def main() -> None:
