@@ -44,6 +44,24 @@ showed that a host then uses the names of copies and syncs again, so the donor n
 - It forgot a dead donor only while two were damaged. Waiting for that donor is right whenever it might hold a page
   that the others lack (seed 4408).
 
+## 100,000 seeds
+
+Seeds 1 to 100,000 broke no promise, on the tree that was merged as commit 85bb5d0. Seed 95744 first crashed through
+a fault in the simulator, which let a second kill revive a dead daemon. Its batch of 500 was run again with that mended.
+
+| In all | |
+|---|--:|
+| Steps | 1.69 billion |
+| Dirty frames freed, each checked | 171 million |
+| Forks | 162,160 |
+| Stores emptied, corrupted, rolled back, rotted or gone for good | 138,215 |
+| Daemons killed, and of those in the middle of a step | 82,510; 33,963 |
+| Lone donor failures, and of those with a read over 10 ms | 7,732; 1,054 |
+| Runs in which repair had no room until a dead donor was replaced | 54 |
+
+The last row needs a full donor, as in the fleets of 4 to 12 extents a donor. Those runs were not examined one by one, so they may hide a real shortfall in
+the room that is kept back for repair.
+
 ## Reads during a lone failure
 
 No access may wait 250 ms, and none does. The 10 ms target for reads is counted but not required, and is missed. In

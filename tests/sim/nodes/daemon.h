@@ -38,7 +38,7 @@ class Daemon {
   void on_exit(Process& process);
 
   // It stops dead after this many more calls on the kernel or the network.
-  void doom(uint32_t calls) { calls_left_ = calls; }
+  void doom(uint32_t calls) { calls_left_ = std::min(calls, calls_left_.value_or(calls)); }
   [[nodiscard]] bool is_doomed() const { return calls_left_.has_value(); }
 
   // Runs a step of one of its threads, unless it is paused or dead.
