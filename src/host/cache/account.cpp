@@ -48,6 +48,7 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
 }
 
 void Account::update_member() {
+  member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   member_.valued = gauge_.valued_pages();
   if (inherited_ > 0) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
 }

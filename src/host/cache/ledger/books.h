@@ -49,6 +49,7 @@ struct Member {
   uint64_t shared = 0;
   Instant shared_until;
 
+  bool scanning = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
   // A child of fork competes with its relatives only for about as many frames as it has faulted in itself.
   uint64_t earned = kUnlimited;

@@ -10,8 +10,8 @@ namespace {
 enum class Stalls : uint8_t { ignored, honoured };
 
 // Beyond reservations, frames go first to all runs' windows, then to their quotas, then to any pages that
-// may be used again, and last to scans.
-enum class Tier : uint8_t { window, quota, reuse, rest };
+// may be used again, then to new memory being filled in order, and last to known scans.
+enum class Tier : uint8_t { window, quota, reuse, unproven, rest };
 
 class Planner {
  public:
@@ -33,7 +33,7 @@ class Planner {
                                              ClaimOf&& claim_of) {
     std::vector<uint64_t> parts(claimants.size());
     std::vector<Claim> claims;
-    for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::rest}) {
+    for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::unproven, Tier::rest}) {
       claims.clear();
       for (const auto& claimant : claimants) {
         const Claim claim = claim_of(claimant, tier);
@@ -51,7 +51,8 @@ class Planner {
   [[nodiscard]] Claim claim_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
     if (tier == Tier::rest) return {kWorkingMinimum, member.demand};
-    const uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
+    uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
+    if (tier == Tier::unproven && !member.scanning) worth = kUnlimited;
     const uint64_t earned = member.run->members.size() > 1 ? member.earned : kUnlimited;
     return {kWorkingMinimum, std::min({member.demand, worth, earned})};
   }
@@ -66,7 +67,7 @@ class Planner {
     // Forking must not multiply the window.
     uint64_t valued = 0;
     for (const Member& member : run.members) valued += member.valued;
-    if (tier != Tier::rest) sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
+    if (tier < Tier::unproven) sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, run.quota);
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_);
     const uint64_t own = with_slack(run.reservation);
