@@ -38,11 +38,9 @@ Tenant* lowest(std::span<Tenant* const> tenants, Qualifies&& qualifies, Score&& 
   return best;
 }
 
-uint64_t most_for_scan(const Tenant& tenant) { return std::max(tenant.least, tenant.usable); }
-
 // The least quota above which no frame of the fair share is worth `strictness` times the usual amount.
 uint64_t floor_for(const Tenant& tenant, double strictness, uint64_t unit) {
-  uint64_t floor = std::min(tenant.fair_share, tenant.scanning ? most_for_scan(tenant) : kUnlimited);
+  uint64_t floor = tenant.fair_share;
   for (; floor > tenant.least; floor -= std::min(unit, floor - tenant.least)) {
     const double stall = tenant.stall.at(as_size(floor));
     const double saved = tenant.stall.at(as_size(minus_or_zero(floor, unit))) - stall;
@@ -74,9 +72,11 @@ void Controller::step(std::span<Tenant* const> tenants, uint64_t frames, Instant
     ++tenant->epochs;
     update_curves(*tenant);
     tenant->limit = std::max(tenant->limit, tenant->least);
+    if (tenant->scanning) {
+      tenant->limit = tenant->least;  // So it takes nothing from the others' fair shares either.
+      move(*tenant, -1, minus_or_zero(tenant->quota, tenant->limit), Reason::scan);
+    }
     tenant->quota = tenant->quota_at_epoch_start = std::clamp(tenant->quota, tenant->least, tenant->limit);
-    if (tenant->scanning)
-      move(*tenant, -1, minus_or_zero(tenant->quota, most_for_scan(*tenant)), Reason::scan);
     assigned += tenant->quota;
   }
   update_floors();

@@ -30,8 +30,8 @@ struct Tenant {
   // Given for each epoch.
   uint64_t least = 0;  // Its reservation, or a read-ahead window.
   uint64_t limit = 0;
-  uint64_t usable = 0;  // More than this it could not fill soon.
-  bool scanning = false;
+  uint64_t usable = 0;    // More than this it could not fill soon.
+  bool scanning = false;  // And with next to no pages that it reuses.
   bool latency = false;
   Curve measured;  // Stall time for each unit of running time.
 

@@ -136,7 +136,7 @@ uint64_t Steering::read_terms() {
     steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit}));
     steered.tenant.limit = run.limit;
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
-    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning;
+    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued < 2 * window;
     steered.tenant.latency = run.latency;
   }
   uint64_t frames = books_.ledger.frames();
