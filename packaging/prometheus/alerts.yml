@@ -46,7 +46,7 @@ groups:
         annotations: {summary: "{{ $labels.donor }} does not answer"}
 
       - alert: FarfenceUnwatched
-        expr: absent(farfence_health)
+        expr: absent(farfence_health) or farfence_problem{code="NO_ANSWER"}
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The farfence exporter is not being scraped"}
+        annotations: {summary: "The farfence exporter is not being scraped, or reaches no seed"}

@@ -130,7 +130,7 @@ class Verdict:
 
     def _check_status(self, samples):
         self.figures["status_samples"] += len(samples)
-        lost = max((sample["lost_bytes"] for sample in samples), default=0)
+        lost = max((sample["lost_bytes"] or 0 for sample in samples), default=0)
         self._require(self._loss or not lost, "no loss", f"status showed {lost} bytes lost")
         hidden = [sample["time"] for sample in samples
                   if sample["health"] == "ok" and (sample["lost_bytes"] or sample["single_copy_bytes"])]

@@ -82,10 +82,11 @@ class DonorFailures {
     return clock_now();
   }
 
-  uint64_t single_copy_bytes() {
+  // Null, which is neither zero nor more, while it is unknown.
+  nlohmann::json single_copy_bytes() {
     jobs_.check();
     const nlohmann::json status = cluster_.status();
-    if (status.at("lost_bytes") != 0) give_up("status shows {} LOST", format_size(status.at("lost_bytes")));
+    if (status.at("lost_bytes") > 0) give_up("status shows {} LOST", format_size(status.at("lost_bytes")));
     return status.at("single_copy_bytes");
   }
 

@@ -35,6 +35,18 @@ Json measure_repair(Fleet& fleet, const Survey& survey) {
           {"seconds_left", rate > 0 ? Json(1 + total_of(before, "single_copy_bytes") / rate) : Json()}};
 }
 
+std::string summary_of(const Survey& survey, const Json& report) {
+  if (no_seed_answers(survey)) return "the state of the fleet is unknown";
+  const auto up_of = [](const std::vector<Node>& nodes) {
+    return fmt::format("{} of {}", nodes.size() - silent_among(nodes).size(), nodes.size());
+  };
+  const std::string nodes =
+      fmt::format("{} hosts and {} donors up", up_of(survey.hosts), up_of(survey.donors));
+  if (!any_answers(survey.donors)) return nodes;
+  return fmt::format("{}; {} of {} committed", nodes, size_of(report, "committed_bytes"),
+                     size_of(report, "capacity_bytes"));
+}
+
 void print_problems(const Json& report) {
   for (const Json& problem : report.at("problems")) {
     say("");
@@ -81,12 +93,7 @@ Result<int> status(const Invocation& call) {
     print_json(report);
     return 0;
   }
-  const auto up_of = [](const std::vector<Node>& nodes) {
-    return fmt::format("{} of {}", nodes.size() - silent_among(nodes).size(), nodes.size());
-  };
-  say(fmt::format("{}: {} hosts and {} donors up; {} of {} committed",
-                  absl::AsciiStrToUpper(text_of(report, "health")), up_of(survey.hosts), up_of(survey.donors),
-                  size_of(report, "committed_bytes"), size_of(report, "capacity_bytes")));
+  say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
   print_problems(report);
   print_nodes(report);
   return 0;

@@ -114,7 +114,7 @@ Survey Fleet::survey() {
   }
   add_hosts_without_address(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
-  if (silent_among(survey.donors).size() < survey.donors.size()) {
+  if (any_answers(survey.donors)) {
     std::erase_if(survey.donors, [](const Node& donor) { return donor.name.empty(); });
   }
   sort_by_name(survey.hosts);
@@ -123,7 +123,9 @@ Survey Fleet::survey() {
 }
 
 Result<std::vector<Node>> Fleet::chosen_hosts(const Settings& settings) {
-  std::vector<Node> hosts = survey().hosts;
+  const Survey found = survey();
+  if (no_seed_answers(found)) return fail("no seed answers; see `farfence status`");
+  const std::vector<Node>& hosts = found.hosts;
   if (!settings.has("host")) return hosts;
   const std::string name = settings.get("host");
   const bool is_index = local_ && std::ranges::all_of(name, absl::ascii_isdigit);

@@ -30,6 +30,24 @@ uint64_t unverified_bytes(const Survey& survey) {
   return bytes;
 }
 
+// Zero is a claim, which needs witnesses.
+Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
+
+Json totals_of(const Survey& survey) {
+  const bool all_hosts_heard = silent_among(survey.hosts).empty() && !no_seed_answers(survey);
+  const bool all_copies_seen = all_hosts_heard || silent_among(survey.donors).empty();
+  const bool a_donor_heard = any_answers(survey.donors);
+  const uint64_t unverified = unverified_bytes(survey);
+  return {
+      {"single_copy_bytes",
+       null_if_unproven(total_of(survey.hosts, "single_copy_bytes") + unverified, all_copies_seen)},
+      {"unverified_bytes", null_if_unproven(unverified, all_copies_seen)},
+      {"lost_bytes", null_if_unproven(total_of(survey.hosts, "lost_bytes"), all_hosts_heard)},
+      {"capacity_bytes", null_if_unproven(total_of(survey.donors, "capacity_bytes"), a_donor_heard)},
+      {"committed_bytes", null_if_unproven(total_of(survey.donors, "committed_bytes"), a_donor_heard)},
+  };
+}
+
 std::vector<std::string> silences(const std::vector<Node>& nodes) {
   std::vector<std::string> causes;
   for (const Node& node : nodes) {
@@ -109,6 +127,20 @@ void check_donors(const Survey& survey, Problems& problems) {
   }
 }
 
+Problems problems_in(const Survey& survey) {
+  if (no_seed_answers(survey)) {
+    return {{"NO_ANSWER", "error", "no seed answers: " + some_of(silences(survey.donors)),
+             "Nothing is known of the hosts, the other donors or the pages.",
+             "Start one of those donors, check the network and the key, or name a live donor with --seeds."}};
+  }
+  Problems problems;
+  check_pages(survey, problems);
+  check_hosts(survey, problems);
+  check_donors(survey, problems);
+  std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
+  return problems;
+}
+
 Json describe(const Node& node, Json if_silent) {
   Json entry = node.status.value_or(std::move(if_silent));
   entry["name"] = node.name;
@@ -123,6 +155,7 @@ Json describe(const Node& node, Json if_silent) {
 }
 
 void object_to_silent_hosts(const Survey& survey, std::vector<std::string>& objections) {
+  if (no_seed_answers(survey)) objections.emplace_back("no seed answers, so no host could be asked");
   if (const auto silent = silent_among(survey.hosts); !silent.empty()) {
     objections.push_back("these hosts do not answer, and may depend on it: " + some_of(silent));
   }
@@ -150,23 +183,14 @@ void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector
 }  // namespace
 
 Json report_on(const Survey& survey) {
-  Problems problems;
-  check_pages(survey, problems);
-  check_hosts(survey, problems);
-  check_donors(survey, problems);
-  std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
-
+  const Problems problems = problems_in(survey);
   Json report{
       {"health", problems.empty() ? "ok" : problems.front().severity},
       {"problems", problems},
-      {"single_copy_bytes", total_of(survey.hosts, "single_copy_bytes") + unverified_bytes(survey)},
-      {"unverified_bytes", unverified_bytes(survey)},
-      {"lost_bytes", total_of(survey.hosts, "lost_bytes")},
-      {"capacity_bytes", total_of(survey.donors, "capacity_bytes")},
-      {"committed_bytes", total_of(survey.donors, "committed_bytes")},
       {"hosts", Json::array()},
       {"donors", Json::array()},
   };
+  report.update(totals_of(survey));
   for (const Node& host : survey.hosts)
     report["hosts"].push_back(describe(host, {{"partitions", Json::array()}}));
   for (const Node& donor : survey.donors) {

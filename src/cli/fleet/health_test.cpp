@@ -58,6 +58,21 @@ TEST_F(Health, ASilentHostIsNeitherHealthyNorFullyReplicated) {
   EXPECT_EQ(report_on(survey).at("single_copy_bytes"), 3 * kExtentBytes);
 }
 
+TEST_F(Health, WhatNobodyCanVouchForIsNotZero) {
+  EXPECT_EQ(report_on(survey).at("lost_bytes"), 0);
+  survey.hosts[0].status = fail("no answer");
+  EXPECT_TRUE(report_on(survey).at("lost_bytes").is_null());
+  for (Node& node : survey.donors) node.status = fail("no answer");
+  EXPECT_TRUE(report_on(survey).at("single_copy_bytes").is_null());
+
+  survey.hosts.clear();
+  EXPECT_EQ(verdict(), "error NO_ANSWER");
+  for (const char* key : {"single_copy_bytes", "unverified_bytes", "lost_bytes", "committed_bytes"}) {
+    EXPECT_TRUE(report_on(survey).at(key).is_null()) << key;
+  }
+  EXPECT_FALSE(objections_to_forgetting(survey, survey.donors[0], /*is_host=*/false).empty());
+}
+
 TEST_F(Health, ErrorsComeFirst) {
   survey.donors[0].status = fail("no answer");
   host()["single_copy_bytes"] = kExtentBytes;

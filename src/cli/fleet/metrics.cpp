@@ -64,7 +64,8 @@ class Exposition {
 
   void add(std::span<const Metric> metrics, const Labels& labels, const Json& object) {
     for (const Metric& metric : metrics) {
-      if (object.contains(metric.key)) add(metric.name, metric.help, labels, object.at(metric.key));
+      const Json value = object.value(metric.key, Json());
+      if (!value.is_null()) add(metric.name, metric.help, labels, value);
     }
   }
 

@@ -43,6 +43,11 @@ uint64_t total_of(const std::vector<Node>& nodes, const char* key);
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
                    const char* key);
 std::vector<std::string> silent_among(const std::vector<Node>& nodes);
+inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(nodes).size() < nodes.size(); }
+// Hosts are found through donors, so then nothing is known.
+inline bool no_seed_answers(const Survey& survey) {
+  return survey.hosts.empty() && !any_answers(survey.donors);
+}
 // The donors that take new copies, leaving out `except`.
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
 size_t failure_domains_of(const std::vector<Node>& donors);
