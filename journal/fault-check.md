@@ -1,6 +1,6 @@
 # The independent check of the promises
 
-The checker was written from the brief and the documents, by a model that wrote none of the product before it. It
+The checker was written from the requirements and the documents, by a model that wrote none of the product before it. It
 shares no paging or replica code with farfence. It did then write the fixes below, so those are checked only by the
 tests that found them and by the simulator. [docs/guarantees.md](../docs/guarantees.md) maps each promise to its tests.
 
@@ -46,13 +46,14 @@ No run of the unaltered product gave a wrong read. The faults were in progress, 
 | `fork` failed while donors flapped | Each new failure looked like a stalled repair. Seen once, on two cores | `440aa5b` |
 | `fork` failed during `SIGTERM` of the host daemon, which took 10 s | The daemon served calls after it had stopped admitting and freeing children | `4b54ce0` |
 
+With every seed dead, status found no host and gave `single_copy_bytes` 0. That let the suite's own wait for two copies
+pass vacuously, until it also required a host. Such totals are now null.
+
 Still so, and stated in the guarantees:
 
-- With every seed dead, status finds no host, says `error`, and gives `single_copy_bytes` 0. That let the suite's own wait
-  for two copies pass vacuously, until it also required a host.
 - `fork` waits for the repair of all its process's pages. For 100 GiB that will be long; it was not measured.
 - One donor added to a full fleet gives no grant until copies have moved to it.
-- A user may claim the latency class, and commit without a bound across runs.
+- A user may claim the latency class. What a user commits across runs is bounded only if the operator sets `user-commit-limit`.
 
 ## Where the tests were wrong
 

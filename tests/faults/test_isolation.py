@@ -53,6 +53,29 @@ def test_the_operator_bounds_what_a_user_may_reserve(make_rig):
     execute([*as_nobody(rig, reserve="4M"), "true"], **NOBODY)
 
 
+def test_the_operator_bounds_what_a_user_may_commit_over_all_runs(make_rig):
+    rig = make_rig(user_commit_limit="128M")
+    hold = ["/usr/bin/python3", "-c",
+            "import mmap, sys; held = mmap.mmap(-1, 80 << 20, mmap.MAP_PRIVATE); print(flush=True); sys.stdin.read()"]
+
+    def is_granted(words, **user):
+        outcome = execute([*words, *hold], input="", check=False, **user)
+        assert outcome.returncode == 0 or "Cannot allocate memory" in outcome.stderr, outcome.stderr
+        return outcome.returncode == 0
+
+    first = rig.spawn([*as_nobody(rig), *hold], **NOBODY)
+    of_root = rig.start(hold)
+    assert first.stdout.readline() and of_root.stdout.readline()
+    assert not is_granted(as_nobody(rig), **NOBODY)
+    assert is_granted(as_nobody(rig), **{**NOBODY, "user": 65533})
+    assert is_granted(rig.prefix())
+    rig.restart("host0")
+    rig.await_health()
+    assert not is_granted(as_nobody(rig), **NOBODY)
+    first.kill()
+    wait_until(lambda: is_granted(as_nobody(rig), **NOBODY))
+
+
 def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
     rig = make_rig(reservations=["graph=32M", "own=8M@nobody"], user_reserve_limit="1M")
     refused = execute([*as_nobody(rig, name="graph"), "true"], check=False, **NOBODY)

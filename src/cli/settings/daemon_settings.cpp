@@ -110,6 +110,7 @@ Options host_options() {
              {"identity-dir", Type::path, "This host's identity, on disk", "/var/lib/farfence"},
              {"process-commit-limit", Type::size, "The most far memory for one process", "128GiB"},
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
+             {"user-commit-limit", Type::size, "The most far memory for one user, root aside"},
              {"polling-cores", Type::count, "Cores that may spin for replies (default: a quarter of them)"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
              {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
@@ -140,6 +141,7 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   host->identity_dir = settings.get("identity-dir");
   host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");
   host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
+  host->user_commit_limit_bytes = settings.get_or<uint64_t>("user-commit-limit", UINT64_MAX);
   host->polling_cores = settings.get_or<uint64_t>("polling-cores", 0);
   return host;
 }

@@ -49,8 +49,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .random_seed = random_value<uint64_t>(),
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
-  Runs runs(cache, controller_bell, {options.process_commit_limit_bytes, options.user_reserve_limit_bytes},
-            options.cache.standing);
+  Runs runs(
+      cache, controller_bell,
+      {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},
+      options.cache.standing);
   Processes processes(state, runs, fleet, link, caller,
                       options.polling_cores != 0 ? options.polling_cores : std::max(1U, usable_cores() / 4));
   FARFENCE_TRY(processes.restore());

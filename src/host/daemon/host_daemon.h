@@ -24,6 +24,7 @@ struct HostOptions {
   net::LinkInjection injection;
   uint64_t process_commit_limit_bytes = uint64_t{128} << 30;
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
+  uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.
   unsigned polling_cores = 0;                      // Zero picks a quarter of the machine's.
 };
 

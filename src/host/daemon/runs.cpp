@@ -37,6 +37,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Runs::join(const channel::RunToken& 
   run->token = token;
   run->owner = user;
   run->cache = std::move(*cache);
+  run->terms.user = terms_of(user);
   apply(*run, spec);
   runs_[token] = run;
   return run;
@@ -59,6 +60,15 @@ uint64_t Runs::reserved_by(uint32_t user) const {
     if (const auto run = weak.lock(); run && run->owner == user) bytes += run->spec.reserve_bytes;
   }
   return bytes;
+}
+
+std::shared_ptr<UserTerms> Runs::terms_of(uint32_t user) const {
+  for (const auto& [token, weak] : runs_) {
+    if (const auto run = weak.lock(); run && run->owner == user) return run->terms.user;
+  }
+  auto terms = std::make_shared<UserTerms>();
+  if (user != 0) terms->limit_extents = limits_.user_commit_bytes / kExtentBytes;
+  return terms;
 }
 
 Result<> Runs::await_reservation(const Run& run) {

@@ -21,6 +21,7 @@ struct Run {
 struct RunLimits {
   uint64_t process_commit_bytes = 0;
   uint64_t user_reserve_bytes = 0;
+  uint64_t user_commit_bytes = 0;
 };
 
 struct Refused {
@@ -49,6 +50,7 @@ class Runs {
  private:
   void apply(Run& run, const channel::RunSpec& spec) const;
   [[nodiscard]] uint64_t reserved_by(uint32_t user) const;
+  [[nodiscard]] std::shared_ptr<UserTerms> terms_of(uint32_t user) const;
 
   Cache& cache_;
   Bell& controller_;

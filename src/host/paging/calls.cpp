@@ -17,7 +17,9 @@ Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& evictio
 Calls::~Calls() { charge_run(0); }
 
 void Calls::charge_run(uint64_t extents) {
-  context_.run.committed_extents += extents - std::exchange(charged_, extents);
+  const uint64_t change = extents - std::exchange(charged_, extents);
+  context_.run.committed_extents += change;
+  context_.run.user->committed_extents += change;
   context_.channel.statistics.committed_pages = extents * kExtentPages;
 }
 
@@ -77,10 +79,12 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   return Refusal::invalid;
 }
 
-bool Calls::within_limits(uint64_t own_extents, uint64_t more_in_run) const {
+// Whether all that is charged, and `for_child` more, is allowed.
+bool Calls::within_limits(uint64_t for_child) const {
   const RunTerms& run = context_.run;
-  return more_in_run == 0 || (own_extents <= run.process_limit_extents &&
-                              run.committed_extents + more_in_run <= run.run_limit_extents);
+  return charged_ <= run.process_limit_extents &&
+         run.committed_extents + for_child <= run.run_limit_extents &&
+         run.user->committed_extents + for_child <= run.user->limit_extents;
 }
 
 Calls::Verdict Calls::commit(Call& call, Instant now) {
@@ -89,8 +93,9 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
     }
-    if (!within_limits(charged_ + missing.size(), missing.size())) return Refusal::limit;
+    // Charged before the check, so that two processes cannot both take the last of a limit.
     charge_run(charged_ + missing.size());
+    if (!missing.empty() && !within_limits(0)) return Refusal::limit;
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
                         now);
   }
@@ -165,7 +170,7 @@ Calls::Verdict Calls::flush(Call& call) {
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
-    if (!within_limits(0, charged_)) return Refusal::limit;
+    if (charged_ != 0 && !within_limits(charged_)) return Refusal::limit;
     auto child = context_.surroundings.expect_child();
     if (!child) {
       spdlog::error("cannot prepare a fork: {}", child.error());

@@ -46,7 +46,7 @@ class Calls {
   void release(PageRange pages);
   bool forget(Page page);
   [[nodiscard]] std::vector<PageRange> parts_in_use(PageRange pages) const;
-  [[nodiscard]] bool within_limits(uint64_t own_extents, uint64_t more_in_run) const;
+  [[nodiscard]] bool within_limits(uint64_t for_child) const;
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
   void charge_run(uint64_t extents);
 
