@@ -1,5 +1,5 @@
 add_library(farfence_bench STATIC
-  interrupt.cpp meter.cpp recording.cpp
+  flags.cpp interrupt.cpp meter.cpp recording.cpp
   harness/cluster.cpp harness/cpu_use.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/floor.cpp scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp

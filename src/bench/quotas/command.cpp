@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
 #include <random>
+
+#include "bench/flags.h"
 
 namespace farfence::bench {
 namespace {
@@ -66,9 +67,7 @@ void make_quotas_command(CLI::App& app, TestbedFactory make_testbed) {
   }
   app.footer(footer);
   app.add_option("case", request->cases)->required()->check(CLI::IsMember(names));
-  app.add_option("--cache", request->cache_bytes, "Every size scales with it. Default: 512MiB")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
-      ->check(CLI::Range(uint64_t{128} << 20, uint64_t{64} << 30));
+  add_size(app, "--cache", request->cache_bytes, "Every size scales with it", 128 * kMiB, 64 * kGiB);
   app.add_option("--seed", request->seed, "Default: a fresh one");
   app.add_option("--pace", request->pace, "Multiplies every program's rate")->check(CLI::Range(0.01, 100.0));
   app.add_option("--settle", request->settling_seconds, "Seconds before a steady state is measured")
