@@ -31,6 +31,4 @@ Result<> check_userfaultfd() {
               fail_errno("cannot open /dev/userfaultfd").value());
 }
 
-std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
-
 }  // namespace farfence::cli

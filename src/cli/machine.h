@@ -1,15 +1,11 @@
 // What a host needs of its machine. Every error names its remedy.
 #pragma once
 
-#include <filesystem>
-
 #include "base/result.h"
 
 namespace farfence::cli {
 
 Result<> check_kernel();
 Result<> check_userfaultfd();
-
-std::filesystem::path this_program();
 
 }  // namespace farfence::cli

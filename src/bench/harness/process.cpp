@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -17,7 +16,11 @@ namespace {
 
 constexpr Duration kCommandPatience = 2min;
 
-Fd open_pidfd(pid_t pid) { return Fd(must(syscall(SYS_pidfd_open, pid, 0), "watch a process")); }
+Fd watch(pid_t pid) {
+  Fd pidfd = open_pidfd(pid);
+  must(pidfd.get(), "watch a process");
+  return pidfd;
+}
 
 std::string describe_ending(int status) {
   if (WIFSIGNALED(status)) return fmt::format("was killed by SIG{}", sigabbrev_np(WTERMSIG(status)));
@@ -27,10 +30,7 @@ std::string describe_ending(int status) {
 }  // namespace
 
 Process::Process(const Command& command, int fd, int child_fd) {
-  std::vector<char*> argv;
-  for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));
-  argv.push_back(nullptr);
-
+  const std::vector<char*> argv = argv_of(command);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, fd, child_fd);
@@ -41,7 +41,7 @@ Process::Process(const Command& command, int fd, int child_fd) {
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) give_up("cannot start {}: {}", command[0], std::generic_category().message(error));
-  pidfd_ = open_pidfd(pid_);
+  pidfd_ = watch(pid_);
 }
 
 Process::~Process() {
@@ -89,7 +89,7 @@ Duration time_of(const Command& command) {
 void kill_together(const std::vector<pid_t>& pids) {
   std::vector<Fd> dying;
   for (const pid_t pid : pids) {
-    dying.push_back(open_pidfd(pid));
+    dying.push_back(watch(pid));
     must(kill(pid, SIGKILL), "kill a process");
   }
   for (const Fd& pidfd : dying) net::wait_readable({pidfd.get()}, clock_now() + kCommandPatience);
@@ -99,10 +99,6 @@ Fd new_shared_file(size_t bytes) {
   Fd file(must(memfd_create("farfence-bench", MFD_CLOEXEC), "make shared memory"));
   must(ftruncate(file.get(), static_cast<off_t>(bytes)), "size shared memory");
   return file;
-}
-
-std::string sibling_program(const std::string& name) {
-  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
 }  // namespace farfence::bench

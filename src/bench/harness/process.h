@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/process.h"
 #include "base/time.h"
 
 namespace farfence::bench {
@@ -50,8 +51,5 @@ void kill_together(const std::vector<pid_t>& pids);
 
 // Zeroed memory for a child to map.
 Fd new_shared_file(size_t bytes);
-
-// A program installed beside this one.
-std::string sibling_program(const std::string& name);
 
 }  // namespace farfence::bench

@@ -1,6 +1,7 @@
 // run and bench: the commands that become another program.
 #include <unistd.h>
 
+#include "base/process.h"
 #include "cli/commands/commands.h"
 #include "cli/local/cluster.h"
 #include "cli/local/process.h"
@@ -50,7 +51,7 @@ Result<int> run(const Invocation& call) {
 
 Result<int> bench(const Invocation& call) {
   std::vector<std::string> words = call.program;
-  words.insert(words.begin(), this_program().replace_filename("farfence-bench"));
+  words.insert(words.begin(), sibling_program("farfence-bench"));
   execv(words.front().c_str(), argv_of(words).data());
   return fail_errno("cannot run {}", words.front());
 }

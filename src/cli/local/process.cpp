@@ -1,12 +1,11 @@
 #include "cli/local/process.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 
 #include "base/fd.h"
-#include "cli/machine.h"
+#include "base/process.h"
 #include "net/waiter.h"
 
 namespace farfence::cli {
@@ -41,12 +40,6 @@ bool ended_by(const Fd& process, Instant deadline) {
 
 }  // namespace
 
-std::vector<char*> argv_of(std::vector<std::string>& words) {
-  std::vector<char*> argv(words.size() + 1);
-  for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
-  return argv;
-}
-
 Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesystem::path& lock,
                            const std::filesystem::path& log) {
   arguments.insert(arguments.begin(), this_program());
@@ -66,12 +59,9 @@ std::optional<pid_t> holder_of(const std::filesystem::path& lock) {
 
 Result<> stop_processes(const std::vector<pid_t>& pids) {
   std::vector<Fd> processes;
-  const auto send = [](const Fd& process, int signal) {
-    return syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0) == 0;
-  };
   for (const pid_t pid : pids) {
-    Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-    if (process && send(process, SIGTERM) && send(process, SIGCONT)) {
+    Fd process = open_pidfd(pid);
+    if (process && send_signal(process, SIGTERM) && send_signal(process, SIGCONT)) {
       processes.push_back(std::move(process));
     } else if (errno != ESRCH) {
       return fail_errno("cannot stop process {}", pid);
@@ -79,7 +69,7 @@ Result<> stop_processes(const std::vector<pid_t>& pids) {
   }
   const Instant deadline = clock_now() + kGrace;
   for (const Fd& process : processes) {
-    if (!ended_by(process, deadline)) send(process, SIGKILL);
+    if (!ended_by(process, deadline)) send_signal(process, SIGKILL);
   }
   for (const Fd& process : processes) ended_by(process, kNever);
   return {};

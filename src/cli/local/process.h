@@ -21,7 +21,4 @@ std::optional<pid_t> holder_of(const std::filesystem::path& lock);
 // Asks them all to stop, kills those that have not within a few seconds, and returns once they are gone.
 Result<> stop_processes(const std::vector<pid_t>& pids);
 
-// For exec. Points into `words`.
-std::vector<char*> argv_of(std::vector<std::string>& words);
-
 }  // namespace farfence::cli

@@ -6,11 +6,11 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <csignal>
 #include <filesystem>
 #include <fstream>
 
 #include "base/linux.h"
+#include "base/process.h"
 
 namespace farfence::host {
 namespace {
@@ -54,10 +54,6 @@ Result<ClientLink> ClientLink::create() {
   }
   return map_link(std::move(memory), std::move(doorbell));
 }
-
-Fd open_pidfd(int pid, unsigned flags) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, flags))); }
-
-void kill_through(const Fd& pidfd) { syscall(SYS_pidfd_send_signal, pidfd.get(), SIGKILL, nullptr, 0); }
 
 Result<> check_userfaultfd(int fd) { return check_kind(fd, "userfaultfd"); }
 

@@ -34,8 +34,6 @@ struct Task {
   uint64_t inode = 0;
 };
 
-Fd open_pidfd(int pid, unsigned flags = 0);
-void kill_through(const Fd& pidfd);
 Result<> check_userfaultfd(int fd);
 
 struct RetakenClient {

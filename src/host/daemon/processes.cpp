@@ -4,6 +4,9 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <csignal>
+
+#include "base/process.h"
 
 namespace farfence::host {
 namespace {
@@ -69,7 +72,7 @@ Result<> Processes::take_over(Mapping record, Task evictor, std::shared_ptr<Run>
   // Otherwise it is ending, or has tampered with its descriptors. That must not keep its neighbours waiting.
   const auto give_up = [&](const std::string& cause) {
     spdlog::warn("giving up process {}: {}", client.pid, cause);
-    kill_through(evictor.pidfd);
+    send_signal(evictor.pidfd, SIGKILL);
     state_.remove_record(client);
     return Result<>();
   };

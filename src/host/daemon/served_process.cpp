@@ -4,6 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
+#include <csignal>
+
+#include "base/process.h"
+
 namespace farfence::host {
 namespace {
 
@@ -88,7 +92,7 @@ void ServedProcess::wake_caller() { wake_futex(origin_.link.channel().mailbox.an
 void ServedProcess::stop_process(std::string_view reason) {
   if (pid_ == 0 || ended_.exchange(true)) return;
   spdlog::error("killing process {}: {}", pid_.load(), reason);
-  kill_through(pidfd_);
+  send_signal(pidfd_, SIGKILL);
 }
 
 }  // namespace farfence::host

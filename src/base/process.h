@@ -1,0 +1,33 @@
+// Starting, watching and signalling processes.
+#pragma once
+
+#include <sys/syscall.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace farfence {
+
+// Readable once the process has ended. On failure it is empty, and errno says why.
+inline Fd open_pidfd(pid_t pid, unsigned flags = 0) {
+  return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, flags)));
+}
+
+inline bool send_signal(const Fd& pidfd, int signal) {
+  return syscall(SYS_pidfd_send_signal, pidfd.get(), signal, nullptr, 0) == 0;
+}
+
+// For exec, which changes none of the words. It points into them.
+inline std::vector<char*> argv_of(const std::vector<std::string>& words) {
+  std::vector<char*> argv(words.size() + 1);
+  for (size_t i = 0; i < words.size(); ++i) argv[i] = const_cast<char*>(words[i].c_str());
+  return argv;
+}
+
+inline std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+inline std::string sibling_program(const std::string& name) { return this_program().replace_filename(name); }
+
+}  // namespace farfence
