@@ -25,6 +25,7 @@ target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
 
 add_library(farfence_host STATIC
+  daemon/assistant.cpp
   daemon/bulk_lanes.cpp
   daemon/client.cpp
   daemon/commands.cpp
@@ -36,8 +37,6 @@ add_library(farfence_host STATIC
   daemon/processes_children.cpp
   daemon/runs.cpp
   daemon/served_process.cpp
-  daemon/side_lane.cpp
-  daemon/stand_in.cpp
   daemon/userfault.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

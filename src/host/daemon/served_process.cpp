@@ -42,7 +42,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
       self->demand_.start(setting, {.polling = host.polling,
 
                                     .polling_flag = from.link.channel().hints.polling,
-                                    .pid = self->pid_,
+
                                     .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));
   FARFENCE_TRY(self->bulk_.start(setting, host.polling, from.link.doorbell.get()));
   return self;

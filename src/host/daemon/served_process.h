@@ -73,7 +73,7 @@ class ServedProcess final : private Surroundings {
   void stop_process(std::string_view reason) override;
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
-  [[nodiscard]] bool one_demand_lane() const override { return demand_.side_lanes_idle(); }
+  [[nodiscard]] bool one_demand_lane() const override { return demand_.assistants_idle(); }
 
   HostServices& host_;
   Origin origin_;

@@ -1,7 +1,5 @@
 #include "host/daemon/userfault.h"
 
-#include <poll.h>
-
 #include "base/linux.h"
 #include "host/paging/page_table.h"
 
@@ -15,14 +13,6 @@ constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
 // A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
 constexpr uint64_t kPagemapSwapType = 31;
 
-thread_local std::vector<PageRange>* deferred_wakes = nullptr;
-
-// Returns whether the wake-up is put off.
-bool defer_wake(PageRange pages) {
-  if (deferred_wakes != nullptr) deferred_wakes->push_back(pages);
-  return deferred_wakes != nullptr;
-}
-
 bool is_mapped(uint64_t entry) {
   return (entry & kPagemapPresent) != 0 ||
          ((entry & kPagemapSwapped) != 0 && (entry & kPagemapSwapType) != kPagemapSwapType);
@@ -32,37 +22,28 @@ bool is_mapped(uint64_t entry) {
 
 Result<> Userfault::enable(int fd) {
   uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
-                             kernel::kUffdFeaturePoison};
+                 .features = UFFD_FEATURE_EVENT_FORK | kernel::kUffdFeatureMove | kernel::kUffdFeaturePoison};
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
   }
   return {};
 }
 
-void Userfault::read_reports(Reports& reports, size_t most) {
+Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
   std::array<uffd_msg, 32> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
   const ssize_t size = read(fd_.get(), messages.data(), std::min(most, messages.size()) * sizeof(uffd_msg));
+  Fd child;
   for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
-    if (message.event == UFFD_EVENT_FORK) reports.child = Fd(static_cast<int>(message.arg.fork.ufd));
+    if (message.event == UFFD_EVENT_FORK) child = Fd(static_cast<int>(message.arg.fork.ufd));
     const auto& fault = message.arg.pagefault;
     const uint64_t page = (fault.address - arena_) / kPageBytes;
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
-    reports.faults.push_back({.page = static_cast<Page>(page),
-                              .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                              .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
-    reports.last_thread = static_cast<int>(fault.feat.ptid);
+    faults.push_back({.page = static_cast<Page>(page),
+                      .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                      .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
   }
+  return child;
 }
-
-bool Userfault::has_reports() const {
-  pollfd watch{.fd = fd_.get(), .events = POLLIN};
-  return poll(&watch, 1, 0) > 0;
-}
-
-Userfault::DeferredWakes::DeferredWakes(std::vector<PageRange>& pages) { deferred_wakes = &pages; }
-
-Userfault::DeferredWakes::~DeferredWakes() { deferred_wakes = nullptr; }
 
 bool Userfault::address_space_lives() const {
   // Private memory has no page cache to continue from, so this fails either way; but only one way with ESRCH.
@@ -90,14 +71,12 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
-  const uint64_t mode =
-      (writable ? 0 : UFFDIO_COPY_MODE_WP) | (defer_wake(pages) ? UFFDIO_COPY_MODE_DONTWAKE : 0);
   uint32_t done = 0;
   for (uint32_t most = pages.count; done < pages.count;) {
     uffdio_copy copy{.dst = address_of(pages.first + done),
                      .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
                      .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
-                     .mode = mode};
+                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
     ioctl(fd_.get(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       done += static_cast<uint32_t>(copy.copy / kPageBytes);
@@ -111,8 +90,7 @@ AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* con
 }
 
 bool Userfault::unprotect(Page page) {
-  uffdio_writeprotect request{.range = {address_of(page), kPageBytes},
-                              .mode = defer_wake({page, 1}) ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0};
+  uffdio_writeprotect request{.range = {address_of(page), kPageBytes}};
   if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
   if (errno == EAGAIN) return false;
   wake({page, 1});  // The mapping is gone, as the thread will find.

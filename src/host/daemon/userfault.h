@@ -17,22 +17,9 @@ class Userfault final : public AddressSpace {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
-  struct Reports {
-    std::vector<Fault> faults;
-    int last_thread = 0;  // Of the last fault, by its id in the process's own namespace.
-    Fd child;             // The descriptor of a child of fork. Reading stops at one.
-  };
-  // Blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
-  void read_reports(Reports& reports, size_t most);
-  [[nodiscard]] bool has_reports() const;
-
-  // While one lives, its thread's calls wake nobody, but list the pages whose waiters are to be woken.
-  class DeferredWakes {
-   public:
-    explicit DeferredWakes(std::vector<PageRange>& pages);
-    DeferredWakes(const DeferredWakes&) = delete;
-    ~DeferredWakes();
-  };
+  // Appends waiting faults. If it reads the report of a fork it stops there, and returns the child's
+  // descriptor. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
+  Fd read_reports(std::vector<Fault>& faults, size_t most);
 
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const;

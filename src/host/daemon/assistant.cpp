@@ -1,22 +1,25 @@
-#include "host/daemon/side_lane.h"
+#include "host/daemon/assistant.h"
 
 #include "net/waiter.h"
 
 namespace farfence::host {
 
-void SideLane::call_in() {
-  const auto run = [this] {
-    for (; !thread_.stopping();
-         thread_.bell.sleep([&] { net::wait_readable({thread_.bell.fd()}, kNever); })) {
-      if (!thread_.bell.take() || thread_.stopping()) continue;
+void Assistant::call_in() {
+  if (!thread_.started() && !thread_.start(setting_, Traffic::urgent, "assistant", [this] { run(); })) return;
+  on_duty_ = true;
+  thread_.bell.ring();
+}
+
+void Assistant::run() {
+  while (!thread_.stopping()) {
+    if (thread_.bell.take()) {
       do_duty();
       thread_.lane().reads_unanswered = 0;  // The demand thread asks again for what is overdue.
       on_duty_ = false;
+    } else {
+      thread_.bell.sleep([&] { net::wait_readable({thread_.bell.fd()}, kNever); });
     }
-  };
-  if (on_duty_ || (!thread_.started() && !thread_.start(setting_, Traffic::urgent, "side lane", run))) return;
-  on_duty_ = true;
-  thread_.bell.ring();
+  }
 }
 
 void Assistant::do_duty() {
@@ -40,10 +43,10 @@ void Assistant::do_duty() {
 bool Assistant::step() {
   Partition& partition = setting_.partition;
   if (thread_.take_replies(partition, 4) != 0) return true;
-  reports_.faults.clear();
-  if (!partition.has_hints()) setting_.arena.read_reports(reports_, 1);
-  if (reports_.faults.empty() && !partition.has_hints()) return false;
-  partition.serve(reports_.faults, thread_.lane(), clock_now());
+  faults_.clear();
+  if (!partition.has_hints()) setting_.arena.read_reports(faults_, 1);
+  if (faults_.empty() && !partition.has_hints()) return false;
+  partition.serve(faults_, thread_.lane(), clock_now());
   return true;
 }
 
