@@ -60,7 +60,7 @@ void Faults::serve_hint(Page page, bool for_write, Instant now) {
   if (!context_.committed(page) || context_.table.version(page) == kLostVersion) return;
   const bool write = for_write && context_.channel.writable.test(page);
   const bool mapped = is_mapped(context_.table.state(page));
-  if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped}, now);
+  if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped, .hinted = true}, now);
 }
 
 bool Faults::try_serve(const Fault& fault, Instant now) {
@@ -75,6 +75,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
         return serve_absent(fault, now);
       }
       loader_.expedite(page, fault.write, now);
+      if (early_wakes_.came_too_soon(page)) return true;
       consult_policy(fault, Absence::arriving, now);
       start_read_ahead();
       return true;
@@ -129,6 +130,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
   if (version != 0) {
     loader_.demand(page, fault.write, now);
+    if (!fault.hinted) early_wakes_.on_read_started(page);
   } else {
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
     const auto installed = context_.space.install({page, 1}, kZeros.data(), writable);

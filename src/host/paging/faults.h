@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "host/paging/early_wakes.h"
 #include "host/paging/eviction.h"
 #include "host/paging/loader.h"
 
@@ -26,6 +27,8 @@ class Faults {
   [[nodiscard]] Instant starved_since() const { return starved_since_; }
   // Whether read-ahead was queued since the last call.
   bool take_read_ahead() { return std::exchange(queued_read_ahead_, false); }
+  // Pages whose threads are to be woken once their reads have been sent.
+  EarlyWakes::Pages take_early_wakes() { return early_wakes_.take(); }
 
  private:
   // Each returns false if the fault must wait.
@@ -51,6 +54,7 @@ class Faults {
   std::vector<Page> strays_;  // Faults outside the committed extents.
   absl::btree_set<Page> strays_woken_;
   uint64_t strays_woken_at_ = 0;  // A revision of the map.
+  EarlyWakes early_wakes_;
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
   bool starved_ = false;

@@ -56,8 +56,10 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   const bool bulk_work =
       faults_.take_read_ahead() || eviction_.is_due(now) || faults_.starved_since() != kNever;
   const bool wake = bulk_work && !std::exchange(bulk_lane_woken_, true);
+  const EarlyWakes::Pages early = faults_.take_early_wakes();
   lock.unlock();
   lane.outgoing.flush(lane.sender);
+  for (const Page page : early) context_.space.wake({page, 1});
   if (wake) context_.surroundings.wake_bulk_lane();
   lock.lock();
   publish();

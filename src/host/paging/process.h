@@ -14,6 +14,7 @@ struct Fault {
   Page page = 0;
   bool write = false;
   bool protection = false;  // The page was mapped, and write-protected.
+  bool hinted = false;      // No thread sleeps on it.
 
   bool operator==(const Fault&) const = default;
 };
