@@ -121,6 +121,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool stalled = outbox_.stalled(now);
+  // With most pages about to go, speed matters more than which go first.
+  const bool collapsing = context_.table.held() > 2 * context_.frames.target();
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
@@ -149,6 +151,18 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       cost += dirty ? kCostOfMove : kCostOfDrop;
     }
     take(*page);
+    if (collapsing) take_neighbours(*page, dirty ? PageState::dirty : PageState::clean, count);
+  }
+}
+
+// Each run of pages costs about as much to remove as a single page.
+void Eviction::take_neighbours(Page page, PageState state, uint64_t count) {
+  for (const int step : {1, -1}) {
+    for (Page next = page + step; extent_of(next) == extent_of(page); next += step) {
+      if (context_.table.state(next) != state || victims_.size() == count || !outbox_.has_room()) break;
+      context_.policy.forget(next);
+      take(next);
+    }
   }
 }
 

@@ -49,6 +49,7 @@ class Eviction {
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
+  void take_neighbours(Page page, PageState state, uint64_t count);
   void issue_victims();
   void issue();
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
