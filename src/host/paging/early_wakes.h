@@ -10,15 +10,12 @@
 namespace farfence::host {
 
 // Waking a sleeping CPU can take longer than reading a page from a donor. So a thread is woken as soon as its
-// read has been sent, and the two overlap. A thread that comes too soon only faults again; where most do,
-// because wake-ups are quick or donors far, this is tried only now and then.
+// read has been sent, and the two overlap. A thread that comes too soon only faults again.
 class EarlyWakes {
  public:
   using Pages = std::vector<Page>;
 
   void on_read_started(Page page) {
-    if (standing_ <= 0 && ++passed_over_ % kTryEvery != 0) return;
-    standing_ = std::min(standing_ + 1, kBestStanding);
     recent_[next_++ % recent_.size()] = page + 1;
     due_.push_back(page);
   }
@@ -28,19 +25,12 @@ class EarlyWakes {
     auto* const woken = std::ranges::find(recent_, page + 1);
     if (woken == recent_.end()) return false;
     *woken = 0;
-    standing_ = std::max(standing_ - kCostOfTooSoon, -kCostOfTooSoon);
     return true;
   }
 
   Pages take() { return std::exchange(due_, {}); }
 
  private:
-  static constexpr int kBestStanding = 64;
-  static constexpr int kCostOfTooSoon = 2;
-  static constexpr unsigned kTryEvery = 16;
-
-  int standing_ = kBestStanding / 8;
-  unsigned passed_over_ = 0;
   std::array<Page, 16> recent_{};
   size_t next_ = 0;
   Pages due_;

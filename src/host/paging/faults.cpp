@@ -130,7 +130,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
   if (version != 0) {
     loader_.demand(page, fault.write, now);
-    if (!fault.hinted) early_wakes_.on_read_started(page);
+    if (!fault.hinted && context_.run.latency_class) early_wakes_.on_read_started(page);
   } else {
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
     const auto installed = context_.space.install({page, 1}, kZeros.data(), writable);
