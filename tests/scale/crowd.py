@@ -74,9 +74,9 @@ def main():
     args = parser.parse_args()
 
     programs = [Program(args.socket, {"name": "probe", "reserve": "8M", "limit": "8M"}, "graph", size="32M",
-                        rate=200 * args.pace)]
+                        rate=200 * args.pace, warm_up=4)]
     programs += [Program(args.socket, {"name": f"service{index}", "reserve": "2M", "limit": "2M"}, "graph", size="8M",
-                         rate=5 * args.pace, warm_up=4) for index in range(36)]
+                         rate=5 * args.pace, warm_up=1) for index in range(36)]
     programs += [Program(args.socket, {"name": f"scan{index}", "limit": "4M"}, "scan", size="16M", rewrite=True,
                          rate=args.pace) for index in range(11)]
     endings = [signal.SIGINT, signal.SIGTERM]

@@ -79,8 +79,8 @@ def fleet(hosts=300, donors=40, donor_mib=512, rate=2, idle_seconds=10):
         return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
 
 
-def saturated(hosts=24, donors=6, donor_mib=1024, link="1Gbit"):
-    """Links so slow that they, and not the cores, are the limit, as in the model. Scans fill them; a donor is killed."""
+def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):
+    """Links so slow that they, not the cores, are the limit, as in the model. Scans fill them; a donor dies."""
     size = f"{(donor_mib * donors // 2 // hosts - 32) // 2}M"
     with Cluster(hosts=hosts, donors=donors, cache="32M", donor_size=f"{2 * donor_mib}M", link=link) as cluster, \
             contextlib.ExitStack() as stack:
@@ -105,7 +105,8 @@ def saturated(hosts=24, donors=6, donor_mib=1024, link="1Gbit"):
             return statistics.mean(rates) * len(programs) * 4096 * 8e-9 / donors
 
         for name, window in ("steady", (-5, 0)), ("repair", (3.5, figures["repair_seconds"] - 1)):
-            figures[name] = {"miss_p99_us": statistics.median(line["miss_p99_us"] for line in seconds(services, *window)),
+            p99s = [line["miss_p99_us"] for line in seconds(services, *window)]
+            figures[name] = {"miss_p99_us": statistics.median(p99s),
                              "read_ahead_gbit": round(donor_gbit(readers + writers, *window), 2),
                              "write_back_gbit": round(2 * donor_gbit(writers, *window), 2)}
         return figures
