@@ -77,6 +77,27 @@ assert memory[::4096] == marks
     assert program.wait(timeout=60) == 0
 
 
+def test_counters_outlast_the_host_daemon(cluster):
+    program = cluster.spawn(python("""
+def counters():
+    statistics = (ctypes.c_uint64 * 8)()
+    assert library.farfence_get_statistics(statistics) == 0
+    return statistics[:4]
+assert memory[::4096] == marks
+before = counters()
+print("ready")
+input()
+library.farfence_discard(address, ctypes.c_size_t(4096))
+assert memory[0] == 0
+after = counters()
+assert all(0 < earlier <= later for earlier, later in zip(before, after)), (before, after)
+"""), env=cluster.env())
+    assert program.stdout.readline() == "ready\n"
+    cluster.restart("host0")
+    print(file=program.stdin, flush=True)
+    assert program.wait(timeout=60) == 0
+
+
 def test_a_call_that_waits_for_the_daemon_can_be_interrupted(cluster):
     program = cluster.spawn(python("""
 print("ready")

@@ -61,9 +61,13 @@ struct Context : PartitionParts {
   PageTable table;
   const PageSealer sealer;
   FrameUsage usage;
-  uint64_t faults = 0;
-  uint64_t pages_read = 0;
-  uint64_t pages_written = 0;
+  // A process's counters go on from where an earlier daemon left them.
+  const uint64_t earlier_misses = channel.statistics.misses;
+  uint64_t faults = channel.statistics.faults;
+  uint64_t pages_read = channel.statistics.pages_read;
+  uint64_t pages_written = channel.statistics.pages_written;
+
+  [[nodiscard]] uint64_t misses() const { return earlier_misses + usage.total_misses; }
 
   // Waking another CPU takes as long as a miss, so it waits until the lock is released.
   bool order_to_announce = false;

@@ -159,7 +159,7 @@ void Partition::publish() {
   context_.usage.held = context_.table.held();
   context_.frames.report(context_.usage);
   channel::Statistics& statistics = context_.channel.statistics;
-  statistics.misses.store(context_.usage.total_misses, kRelaxed);
+  statistics.misses.store(context_.misses(), kRelaxed);
   statistics.faults.store(context_.faults, kRelaxed);
   statistics.pages_read.store(context_.pages_read, kRelaxed);
   statistics.pages_written.store(context_.pages_written, kRelaxed);
@@ -176,7 +176,7 @@ PartitionReport Partition::report() {
                          .quota_pages = context_.frames.target(),
                          .reserved_pages = context_.frames.reserved(),
                          .lost_pages = context_.table.lost(),
-                         .misses = context_.usage.total_misses,
+                         .misses = context_.misses(),
                          .faults = context_.faults,
                          .pages_read = context_.pages_read,
                          .pages_written = context_.pages_written,
