@@ -6,8 +6,10 @@
 // `mailbox.asked` rise. So the program's threads need no descriptor.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 
 #include "base/geometry.h"
@@ -86,6 +88,24 @@ struct Mailbox {
   uint64_t value;
 };
 
+// ---- Drops: the process discards resident pages by itself, and the daemon learns of it when it next looks.
+//
+// Nobody waits for the turn. In its turn, and with no order unsettled, the process unmaps pages whose
+// `resident` bits are set, and lists them. The daemon begins each turn by forgetting the listed pages, and
+// needs a turn to clear a `resident` bit, to carry out a call, or to conclude that a page has vanished.
+
+inline constexpr uint32_t kDropSlots = 256;
+inline constexpr uint32_t kDropPages = 256;  // In one slot.
+
+struct Drops {
+  enum class Turn : uint32_t { nobody, process, daemon };
+
+  alignas(64) std::atomic<Turn> turn;
+  alignas(64) std::atomic<uint32_t> listed;  // By the process.
+  std::atomic<uint32_t> forgotten;           // By the daemon.
+  std::array<PageRange, kDropSlots> ranges;
+};
+
 // ---- Hints. Losing one costs only time.
 
 inline constexpr uint32_t kHintSlots = 1024;
@@ -118,6 +138,18 @@ struct PageBits {
   [[nodiscard]] bool test(Page page) const {
     return ((words[page / 64].load(std::memory_order_acquire) >> (page % 64)) & 1) != 0;
   }
+  // The first page from `page` on whose bit is `value`, or `end` if none comes before it.
+  [[nodiscard]] Page find(bool value, Page page, Page end) const {
+    for (; page < end; page += 64 - (page % 64)) {
+      const uint64_t word = words[page / 64].load(std::memory_order_acquire);
+      const uint64_t matches = (value ? word : ~word) >> (page % 64);
+      if (matches != 0) return std::min<Page>(page + std::countr_zero(matches), end);
+    }
+    return end;
+  }
+  [[nodiscard]] bool all(bool value, PageRange pages) const {
+    return find(!value, pages.first, pages.end()) == pages.end();
+  }
   // For one writer at a time.
   void set(Page page, bool value) {
     const uint64_t bit = uint64_t{1} << (page % 64);
@@ -131,13 +163,16 @@ struct Channel {
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
   Order order;
   Mailbox mailbox;
+  Drops drops;
   Hints hints;
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;
-  // By the daemon, for hints: the page is mapped; and a write to it would not fault either.
+  // By the daemon: the page is mapped; and a write to it would not fault either.
   alignas(kPageBytes) PageBits resident;
   alignas(kPageBytes) PageBits unprotected;
+  // By the daemon: the page may hold something. Set before it is installed, and cleared once it is discarded.
+  alignas(kPageBytes) PageBits used;
   // By the process: the page is far, allocated, and writable. Only such pages are made dirty ahead of need.
   // A child of fork starts with its parent's bits.
   alignas(kPageBytes) PageBits writable;

@@ -20,7 +20,7 @@ add_library(farfence_client OBJECT
   attachment.cpp fork.cpp hints.cpp interface.cpp thread_exit.cpp
   evictor/evictor.cpp evictor/page_remover.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
-  os/libc_detours.cpp os/mutex.cpp)
+  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 
 farfence_loaded_library(farfence)

@@ -4,6 +4,7 @@ add_subdirectory(cache)
 add_library(farfence_pager STATIC
   link/link_scheduler.cpp
   paging/calls.cpp
+  paging/drops.cpp
   paging/eviction.cpp
   paging/faults.cpp
   paging/loader.cpp

@@ -25,6 +25,7 @@ class Evictor {
 
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
+  [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
   [[nodiscard]] long process_id() const { return process_id_; }
 
  private:

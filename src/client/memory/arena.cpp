@@ -1,5 +1,7 @@
 #include "client/memory/arena.h"
 
+#include "client/memory/shortcuts.h"
+
 namespace farfence::client {
 namespace {
 
@@ -74,7 +76,7 @@ farfence_error Arena::protect(PageRange pages, int protection) {
   // The kernel moves only writable pages, so a dirty one could not leave afterwards.
   if (!writable && regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
-    host_.call(channel::Call::flush, pages);
+    if (may_be_dirty(host_.evictor.channel(), pages)) host_.call(channel::Call::flush, pages);
   }
   if (on_pages(SYS_mprotect, pages, protection) < 0) return FARFENCE_ERROR_SYSTEM;
   regions_.for_each(pages, [&](Region region) {

@@ -1,5 +1,7 @@
 #include "client/memory/commitment.h"
 
+#include "client/memory/shortcuts.h"
+
 namespace farfence::client {
 namespace {
 
@@ -33,7 +35,8 @@ void Commitment::empty(PageRange pages) {
     pages = {first, std::max(pages.end(), first_page_of(idle.end)) - first};
     set_committed(idle, false);
   }
-  if (const farfence_error error = host_.call(release ? Call::release : Call::discard, pages)) {
+  const bool done = !release && discard_alone(host_.evictor.channel(), host_.evictor.arena_address(), pages);
+  if (const auto error = done ? FARFENCE_OK : host_.call(release ? Call::release : Call::discard, pages)) {
     stop_program({"cannot discard far memory: ", farfence_error_message(error)});
   }
   if (!release && idle.first < idle.end) keep_spare(idle);

@@ -40,7 +40,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (!verdict) return now + Commitment::kPollInterval;
 
   ++refusals_[static_cast<size_t>(*verdict)];
-  context_.discarding = {};
+  context_.table.mark_empty(std::exchange(context_.discarding, {}));
   charge_run(context_.map.open_extents().size());
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;

@@ -2,7 +2,7 @@
 
 #include "host/cache/cache.h"
 #include "host/link/link_scheduler.h"
-#include "host/paging/page_table.h"
+#include "host/paging/drops.h"
 
 namespace farfence::host {
 
@@ -59,6 +59,7 @@ struct Context : PartitionParts {
 
   ExtentMap& map;
   PageTable table;
+  Drops drops{channel.drops, table, policy};
   const PageSealer sealer;
   FrameUsage usage;
   // A process's counters go on from where an earlier daemon left them.

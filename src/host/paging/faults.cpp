@@ -23,6 +23,7 @@ constexpr std::array<std::byte, kPageBytes> kZeros{};
 Instant Faults::serve(std::span<const Fault> faults, Instant now) {
   context_.faults += faults.size();
   starved_ = false;
+  context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
   std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); });
   for (const Fault& fault : faults) {
@@ -65,7 +66,7 @@ void Faults::serve_hint(Page page, bool for_write, Instant now) {
 
 bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
-  if (context_.discarding.contains(page)) return false;
+  if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   switch (context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
@@ -96,10 +97,11 @@ bool Faults::serve_mapped(const Fault& fault) {
   const Page page = fault.page;
   if (!fault.protection) {
     // Nearly always the report is merely old. If the page has vanished unseen, its contents are unknown.
-    if (context_.space.poison(page)) {
+    context_.drops.while_still([&] {
+      if (!is_mapped(context_.table.state(page)) || !context_.space.poison(page)) return;
       context_.poisoned = true;
       spdlog::warn("a process dropped a far page without telling farfence; it gets SIGBUS there");
-    }
+    });
     context_.space.wake({page, 1});
     return true;
   }
@@ -132,6 +134,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     loader_.demand(page, fault.write, now);
     if (!fault.hinted && context_.run.latency_class) early_wakes_.on_read_started(page);
   } else {
+    context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
     const auto installed = context_.space.install({page, 1}, kZeros.data(), writable);
     if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
@@ -174,6 +177,7 @@ void Faults::refuse_strays() {
 }
 
 void Faults::refuse(Page page) {
+  context_.table.mark_used(page);
   context_.poisoned |= context_.space.poison(page);
   context_.space.wake({page, 1});
 }

@@ -8,8 +8,9 @@ PageTable::PageTable(PartitionRecord& record, channel::Channel& channel)
     : record_(record), channel_(channel) {
   for (Extent extent = 0; extent < record.extent_limit; ++extent) {
     if (!written(extent)) continue;
-    for (const auto& version : std::span(record.versions).subspan(first_page_of(extent), kExtentPages)) {
-      if (version.load(std::memory_order_relaxed) == kLostVersion) ++lost_;
+    for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
+      if (version(page) != 0) mark_used(page);
+      if (version(page) == kLostVersion) ++lost_;
     }
   }
 }
@@ -20,9 +21,21 @@ void PageTable::set_state(Page page, PageState state) {
   ++counts_[static_cast<size_t>(state)];
   held_by_extent_.as<uint16_t>()[extent_of(page)] +=
       int{state != PageState::absent} - int{before != PageState::absent};
+  if (before == PageState::absent && state != before) mark_used(page);
   if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
   if (is_mapped_dirty(before) != is_mapped_dirty(state))
     channel_.unprotected.set(page, is_mapped_dirty(state));
+}
+
+void PageTable::mark_empty(Page page) {
+  // The last daemon may have left the first two set.
+  for (channel::PageBits* bits : {&channel_.resident, &channel_.unprotected, &channel_.used})
+    bits->set(page, false);
+}
+
+void PageTable::mark_empty(PageRange pages) {
+  for (Page page = pages.first; (page = channel_.used.find(true, page, pages.end())) != pages.end(); ++page)
+    mark_empty(page);
 }
 
 void PageTable::set_version(Page page, wire::Version version) {

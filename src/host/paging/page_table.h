@@ -29,6 +29,10 @@ class PageTable {
 
   [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
   void set_state(Page page, PageState state);
+  // For the channel's `used` bits. Leaving `absent` marks a page too. Empty is unmapped, with no version.
+  void mark_used(Page page) { channel_.used.set(page, true); }
+  void mark_empty(Page page);
+  void mark_empty(PageRange pages);
 
   [[nodiscard]] wire::Version version(Page page) const {
     return written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;

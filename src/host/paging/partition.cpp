@@ -9,6 +9,7 @@ namespace {
 
 // A fork that has used up its overdraft and still has not happened is called off. The process tries again.
 constexpr Duration kLongestFreeze = 1s;
+constexpr Duration kAwaitTurn = 200us;
 
 }  // namespace
 
@@ -33,7 +34,9 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
 void Partition::take_over(Instant now) {
   for (uint32_t slot = 0; slot < channel::kOutboxSlots; ++slot) {
     const Page page = context_.channel.outbox_pages[slot] - 1;
-    const bool only_copy = context_.committed(page) && context_.table.state(page) == PageState::absent;
+    // An absent page whose bit says resident came back from the outbox, and was then dropped by the process.
+    const bool only_copy = context_.committed(page) && context_.table.state(page) == PageState::absent &&
+                           !context_.channel.resident.test(page);
     if (only_copy && outbox_.lend_exactly(slot)) {
       outbox_.fill(slot, page, now);
     } else {
@@ -85,9 +88,12 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   if (!calls_.in_progress() && context_.frozen && faults_.starved_since() < now - kLongestFreeze) {
     calls_.abandon_fork();
   }
-  calls_.accept();
-  Instant due = calls_.step(lane.outgoing, now);
-  if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
+  Instant due = now + kAwaitTurn;
+  context_.drops.while_still([&] {
+    calls_.accept();
+    due = calls_.step(lane.outgoing, now);
+    if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
+  });
   due = std::min(due, loader_.send_read_ahead(lane, now));
   outbox_.review(now);
   const Shipment shipment = outbox_.claim(now);
@@ -171,7 +177,7 @@ void Partition::publish() {
 PartitionReport Partition::report() {
   const Lock lock(mutex_);
   ExtentMap& map = context_.map;
-  if (map.refresh()) context_.surroundings.wake_bulk_lane();
+  if (map.refresh() || context_.drops.pending()) context_.surroundings.wake_bulk_lane();
   PartitionReport report{.resident_pages = context_.table.held(),
                          .quota_pages = context_.frames.target(),
                          .reserved_pages = context_.frames.reserved(),

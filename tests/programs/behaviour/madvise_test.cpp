@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <linux/mman.h>
+
+#include <array>
 
 #include "support/paged.h"
 
@@ -13,6 +16,55 @@ TEST_P(Madvise, DontNeedGivesZeros) {
   EXPECT_HOLDS(pages(block, 0, 5), 1);
   EXPECT_HOLDS(pages(block, 205, 51), 1);
   expect_paged(pages(block, 5, 200), kZeros);
+}
+
+TEST_P(Madvise, DontNeedOfSinglePagesLastsThroughForkAndEviction) {
+  const Bytes block = placed_block(1);
+  for (size_t index = 0; index < kBlockPages; index += 2) advise(pages(block, index), MADV_DONTNEED);
+  const auto check = [&] {
+    for (size_t index = 0; index < kBlockPages; ++index) ASSERT_HOLDS(pages(block, index), index % 2);
+  };
+  EXPECT_TRUE(succeeds(start_child(check)));
+  evict(block);
+  check();
+}
+
+TEST_P(Madvise, DontNeedInAChildEmptiesOnlyItsOwnPages) {
+  const Bytes block = placed_block(1);
+  EXPECT_TRUE(succeeds(start_child([&] {
+    for (size_t index = 0; index < kBlockPages; ++index) advise(pages(block, index), MADV_DONTNEED);
+    expect_paged(block, kZeros);
+  })));
+  EXPECT_HOLDS(block, 1);
+}
+
+TEST_P(Madvise, DontNeedRightAfterAFirstWriteBesideOtherThreads) {
+  constexpr unsigned kThreads = 4;
+  const Bytes block = placed_block(1);
+  in_threads(kThreads, [&](unsigned thread) {
+    for (Version version = 2; version < 500; ++version) {
+      const Bytes page = pages(block, (version * kThreads + thread) % 64);
+      fill(page, version);
+      ASSERT_HOLDS(page, version);
+      advise(page, MADV_DONTNEED);
+      if (version % 3 == 0) advise(page, MADV_DONTNEED);
+      if (version % 5 < 2) continue;
+      ASSERT_HOLDS(page, kZeros);
+    }
+  });
+  expect_paged(pages(block, 0, 64), kZeros);
+}
+
+TEST_P(Madvise, DontNeedLeavesAPipeItsSplicedPage) {
+  const Bytes page = pages(placed_block(1), 7);
+  std::array<int, 2> ends{};
+  must(pipe(ends.data()));
+  const iovec gift{page.data(), kPage};
+  must(vmsplice(ends[1], &gift, 1, 0));
+  advise(page, MADV_DONTNEED);
+  const Bytes received = map(kPage);
+  must(read(ends[0], received.data(), kPage));
+  EXPECT_HOLDS(received, 1, page.data());
 }
 
 TEST_P(Madvise, DontNeedWorksOnInaccessiblePages) {

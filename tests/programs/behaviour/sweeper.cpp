@@ -1,5 +1,6 @@
 // A multi-threaded program that fills its heap and then obeys commands, one to a line, answering each:
 //   sweep        every thread checks and rewrites its share, half in order and half scattered
+//   purge        every thread empties and refills the pages of a mapping of its own, one call to a page
 //   fork         a child checks everything; answers "ok" or the error's name
 //   spawn        a child sweeps until this process ends
 //   grow MIB     allocates in each way there is; answers "ok" or the error's name for each
@@ -25,8 +26,8 @@ constexpr size_t kThreads = 4;
 std::vector<Bytes> shares;
 Version version = 1;
 
-void require(Bytes bytes) {
-  const std::string wrong = mismatch(bytes, version);
+void require(Bytes bytes, Version expected = version) {
+  const std::string wrong = mismatch(bytes, expected);
   if (wrong.empty()) return;
   std::cout << "WRONG: " << wrong << '\n';
   _exit(1);
@@ -51,6 +52,27 @@ void sweep() {
   for (size_t i = 0; i < kThreads; ++i) threads.emplace_back(sweep_share, shares[i], i % 2 == 0 ? 1 : kPrime);
   threads.clear();
   ++version;
+}
+
+void purge_block() {
+  constexpr size_t kBatch = 32;
+  const Bytes block = map_filled(kMiB, 1);
+  protect(block, PROT_READ);  // Leaves the donors an old version, which must never come back.
+  protect(block, kReadWrite);
+  require(block, 1);
+  for (size_t first = 0; first < page_count(block); first += kBatch) {
+    const Bytes batch = pages(block, first, kBatch);
+    for (size_t i = 0; i < kBatch; ++i) advise(pages(batch, i), MADV_DONTNEED);
+    require(batch, kZeros);
+    fill(batch, 2);
+  }
+  require(block, 2);
+  unmap(block);
+}
+
+void purge() {
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) thread = std::jthread(purge_block);
 }
 
 std::string outcome(bool succeeded) { return succeeded ? "ok" : strerrorname_np(errno); }
@@ -93,6 +115,8 @@ std::string obey(const std::string& command) {
     spawn();
   } else if (command == "sweep") {
     sweep();
+  } else if (command == "purge") {
+    purge();
   } else {
     return "unknown command";
   }

@@ -131,6 +131,19 @@ def test_faults_wait_while_the_host_daemon_is_away(cluster):
     finish_sweeps(sweeper, count)
 
 
+def test_discarded_pages_stay_empty_through_restarts_of_the_host_daemon(cluster):
+    """A process drops resident pages by itself, even while no daemon runs."""
+    sweeper = Sweeper(cluster, 4)
+    for delay in range(8):
+        sweeper.tell("\n".join(["purge"] * 5))
+        assert sweeper.answer() == "ok"
+        time.sleep(delay / 300)
+        cluster.kill("host0")
+        cluster.up()
+        assert [sweeper.answer() for _ in range(4)] == ["ok"] * 4
+    sweeper.finish()
+
+
 def test_allocation_past_capacity_fails_and_harms_nothing(make_cluster):
     sweeper = Sweeper(make_cluster(cache="16M", donor_size="256M"), 64)
     assert sweeper.ask("grow 1024") == "ENOMEM ENOMEM ENOMEM ENOMEM"
