@@ -40,8 +40,7 @@ std::string summary_of(const Survey& survey, const Json& report) {
   const auto up_of = [](const std::vector<Node>& nodes) {
     return fmt::format("{} of {}", nodes.size() - silent_among(nodes).size(), nodes.size());
   };
-  const std::string nodes =
-      fmt::format("{} hosts and {} donors up", up_of(survey.hosts), up_of(survey.donors));
+  std::string nodes = fmt::format("{} hosts and {} donors up", up_of(survey.hosts), up_of(survey.donors));
   if (!any_answers(survey.donors)) return nodes;
   return fmt::format("{}; {} of {} committed", nodes, size_of(report, "committed_bytes"),
                      size_of(report, "capacity_bytes"));
