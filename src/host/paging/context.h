@@ -37,10 +37,7 @@ struct PartitionParts {
 // What the parts of one partition share, under its lock.
 struct Context : PartitionParts {
   explicit Context(const PartitionParts& parts)
-      : PartitionParts(parts),
-        map(replicas.map),
-        table(replicas.record, channel),
-        sealer(replicas.record.key) {}
+      : PartitionParts(parts), map(replicas.map), table(replicas, channel), sealer(replicas.record.key) {}
 
   [[nodiscard]] uint64_t free_frames() const {
     const uint64_t allowance = frames.allowance();

@@ -4,9 +4,9 @@
 
 namespace farfence::host {
 
-PageTable::PageTable(PartitionRecord& record, channel::Channel& channel)
-    : record_(record), channel_(channel) {
-  for (Extent extent = 0; extent < record.extent_limit; ++extent) {
+PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
+    : record_(replicas.record), channel_(channel) {
+  for (const Extent extent : replicas.map.open_extents()) {
     if (!written(extent)) continue;
     for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
       if (version(page) != 0) mark_used(page);

@@ -25,7 +25,7 @@ enum class PageState : uint8_t {
 // Each page's state and version: nine bytes for each page that was touched.
 class PageTable {
  public:
-  PageTable(PartitionRecord& record, channel::Channel& channel);
+  PageTable(Replicas& replicas, channel::Channel& channel);
 
   [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
   void set_state(Page page, PageState state);
