@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
 constexpr Duration kSpinFor = 10ms;
-constexpr Duration kHelpFor = 5ms;
 constexpr size_t kRepliesPerTick = 4;
 
 class PortResponder : public Responder {
@@ -42,7 +41,7 @@ Server::Server(Donor& donor, net::Listener& listener)
       stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
       urgent_([this] { serve_urgent(); }) {
-  summon(0, kNever);
+  summon(0);
 }
 
 Server::~Server() {
@@ -89,28 +88,27 @@ void Server::serve_bulk(size_t index) {
     const Instant now = clock_now();
     if (request) {
       busy_since = std::min(busy_since, now);
-      if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1, now + kHelpFor);
+      if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
       dispatch(*port, *request, Traffic::bulk, now);
       continue;
     }
     busy_since = kNever;
-    const Instant needed_until = self.needed_until;
-    if (now < needed_until) {
-      net::wait_readable({port->fd(), stopped_.get()}, std::min(port->next_due(), needed_until));
+    if (index == 0) {  // Each datagram would wake every thread that slept on the socket.
+      net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
     } else if (port->next_due() != kNever) {
       net::wait_readable({stopped_.get()}, port->next_due());
     } else {
       std::unique_lock lock(summons_mutex_);
-      self.summoned.wait(lock, [&] { return stopping_ || self.needed_until.load() != needed_until; });
+      self.summoned.wait(lock, [&] { return stopping_ || std::exchange(self.wanted, false); });
     }
   }
 }
 
-void Server::summon(size_t index, Instant until) {
+void Server::summon(size_t index) {
   BulkThread& bulk = bulk_[index];
   const std::lock_guard lock(summons_mutex_);
   if (stopping_) return;
-  bulk.needed_until = until;
+  bulk.wanted = true;
   bulk.summoned.notify_one();
   if (!bulk.thread.joinable()) bulk.thread = std::jthread([this, index] { serve_bulk(index); });
 }

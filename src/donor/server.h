@@ -1,6 +1,6 @@
 // The threads that run a Donor on real sockets:
 //   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
-//   - one for the bulk socket, joined by more while it cannot keep up;
+//   - one for the bulk socket, joined by more until they have emptied it;
 //   - the one that calls `run`, for syncs, heartbeats and upkeep.
 #pragma once
 
@@ -25,7 +25,7 @@ class Server {
   static constexpr size_t kMaxBulkThreads = 6;
 
   struct BulkThread {
-    std::atomic<Instant> needed_until{};
+    bool wanted = false;  // Under summons_mutex_.
     std::condition_variable summoned;
     std::jthread thread;
   };
@@ -34,7 +34,7 @@ class Server {
   wire::Kind dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic, Instant now);
   void serve_urgent();
   void serve_bulk(size_t index);
-  void summon(size_t index, Instant until);
+  void summon(size_t index);
 
   Donor& donor_;
   net::Listener& listener_;

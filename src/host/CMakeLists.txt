@@ -12,6 +12,7 @@ add_library(farfence_pager STATIC
   paging/outbox.cpp
   paging/page_table.cpp
   paging/partition.cpp
+  paging/prefetch.cpp
   paging/snapshot.cpp
   replicas/balance.cpp
   replicas/commitment.cpp

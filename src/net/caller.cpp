@@ -15,6 +15,7 @@ namespace farfence::net {
 namespace {
 
 constexpr size_t kMaxPartialReplies = 64;
+constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
 // Requests wait for a handshake, up to this many for each listener and for this long.
 constexpr size_t kMaxWaitingRequests = 16;
 constexpr Duration kMaxWait = 1s;
@@ -65,6 +66,17 @@ class UdpCaller final : public Caller {
     return found == peers_.end() ? std::nullopt : found->second.problem();
   }
 
+  [[nodiscard]] double framing() const override {
+    const double datagram = narrowest_datagram_.load(std::memory_order_relaxed);
+    return (datagram + kIpAndUdpHeaderBytes + kEthernetBytes) / (datagram - sizeof(Envelope));
+  }
+
+  // A lost race is made good by the next send.
+  void note_path(const Session& session) {
+    const uint32_t datagram = session.datagram_bytes.load(std::memory_order_relaxed);
+    if (datagram < narrowest_datagram_.load(std::memory_order_relaxed)) narrowest_datagram_ = datagram;
+  }
+
   Peer& peer_at(Address listener) {
     const std::scoped_lock lock(mutex_);
     return peers_.try_emplace(listener, keys_).first->second;
@@ -83,6 +95,7 @@ class UdpCaller final : public Caller {
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;
   uint32_t seat_count_ = 0;
+  std::atomic<uint32_t> narrowest_datagram_ = kMaxDatagramBytes;
 };
 
 class UdpCallerPort final : public CallerPort, Gate {
@@ -146,6 +159,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     transmit(socket_, link_, *route.session,
              {to, Purpose::request, lane_of(seat_.index, traffic), counter, socket_.address().port, head,
               payload});
+    caller_.note_path(*route.session);
     if (traffic == Traffic::bulk && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
       chase_at_ = std::min(chase_at_, route.probe_at);

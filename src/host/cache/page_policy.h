@@ -24,7 +24,9 @@ enum class Absence : uint8_t {
 
 struct ReadAhead {
   std::vector<PageRange> ranges;  // Nearest first. The pager skips what is resident or not committed.
-  bool for_write = false;         // The stream rewrites its pages, so spare it their second fault.
+  // If the fault is a scan's marker: the last page that was asked for before `ranges`.
+  std::optional<Page> batch_end;
+  bool for_write = false;  // The stream rewrites its pages, so spare it their second fault.
 };
 
 // Which of one partition's pages come early and which leave next. Called under the partition's lock, on the

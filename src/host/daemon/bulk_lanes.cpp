@@ -5,13 +5,12 @@
 namespace farfence::host {
 namespace {
 
-constexpr Duration kPollFor = 100us;
+constexpr size_t kRepliesPerRound = 4;  // A shipment alone brings two.
 
 }  // namespace
 
-Result<> BulkLanes::start(const LaneSetting& setting, CoreBudget& polling, int doorbell) {
+Result<> BulkLanes::start(const LaneSetting& setting, int doorbell) {
   setting_ = &setting;
-  polling_ = &polling;
   doorbell_ = doorbell;
   return first_.start(setting, Traffic::bulk, "bulk", [this] { run(0, first_); });
 }
@@ -37,17 +36,15 @@ void BulkLanes::call_in(size_t index) {
 void BulkLanes::run(size_t index, LaneThread& self) {
   Partition& partition = setting_->partition;
   const int doorbell = index == 0 ? doorbell_ : -1;
-  Poller poller(*polling_);
   for (Instant due{}; !self.stopping();) {
-    const bool replied = self.take_replies(partition, 2) != 0;
+    const bool replied = self.take_replies(partition, kRepliesPerRound) != 0;
     const bool rung = self.bell.take() || (index == 0 && drain_eventfd(doorbell));
     const Instant now = clock_now();
-    if (replied || rung) poller.poll_for(kPollFor, now);
     if (replied || rung || now >= due) {
       const Partition::Next next = partition.maintain(self.lane(), now);
       due = next.due;
-      if (next.backlog && index + 1 < kMostLanes) call_in(index + 1);
-    } else if (!poller.keep_polling(false, now)) {
+      if (next.backlog && index + 1 < kMostBulkLanes) call_in(index + 1);
+    } else {
       self.sleep(doorbell, due);
     }
   }

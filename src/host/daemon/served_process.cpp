@@ -44,7 +44,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                                     .polling_flag = from.link.channel().hints.polling,
 
                                     .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));
-  FARFENCE_TRY(self->bulk_.start(setting, host.polling, from.link.doorbell.get()));
+  FARFENCE_TRY(self->bulk_.start(setting, from.link.doorbell.get()));
   return self;
 }
 

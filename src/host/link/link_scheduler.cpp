@@ -15,12 +15,14 @@ constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::
 // A demand read waits behind one bulk message at most.
 constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 10us, .pages_per_message = 8};
 
+constexpr Duration kLongestTurn = 100us;
+constexpr size_t kMostMessagesPerTurn = 4;
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr double kLatencyClassShare = 0.5;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
 
-Duration time_for(size_t pages, double bytes_per_second) {
-  return Duration(static_cast<int64_t>(1e9 * static_cast<double>(pages * kBytesPerPage) / bytes_per_second));
+Duration time_for(double bytes, double bytes_per_second) {
+  return Duration(static_cast<int64_t>(1e9 * bytes / bytes_per_second));
 }
 
 }  // namespace
@@ -41,15 +43,16 @@ Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages,
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
   const Instant earliest = now - pace.burst;
   Side& side = sides_[static_cast<size_t>(direction)];
+  const double bytes = static_cast<double>(pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
 
-  Instant next = side.all.book(time_for(pages, bytes_per_second_ * pace.share), earliest);
+  Instant next = side.all.book(time_for(bytes, bytes_per_second_ * pace.share), earliest);
   DonorShare& share = side.donors[donor];
   if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
-    next = std::max(next, share.queue.book(time_for(pages, credit * 1024.0), earliest));
+    next = std::max(next, share.queue.book(time_for(bytes, credit * 1024.0), earliest));
   }
   // The latency class is charged like the rest, but waits only for its own kind.
   if (latency_class) {
-    const Duration cost = time_for(pages, bytes_per_second_ * kLatencyClassShare);
+    const Duration cost = time_for(bytes, bytes_per_second_ * kLatencyClassShare);
     return std::min(next, side.latency_class.book(cost, earliest));
   }
   return next;
@@ -75,6 +78,12 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
 
 size_t LinkScheduler::pages_per_message(Instant now) const {
   return (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).pages_per_message;
+}
+
+size_t LinkScheduler::pages_per_turn(Instant now) const {
+  const size_t message = pages_per_message(now);
+  if (urgent_reads_about(now)) return message;
+  return message * std::clamp<size_t>(pages_in(kLongestTurn) / message, 1, kMostMessagesPerTurn);
 }
 
 size_t LinkScheduler::pages_in(Duration time) const {

@@ -22,11 +22,15 @@ class LinkScheduler {
 
   [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, bool latency_class,
                              Instant now);
+  // The bytes on the wire for each byte of a message.
+  void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
 
   // A latency-class thread waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
   [[nodiscard]] size_t pages_per_message(Instant now) const;
+  // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.
+  [[nodiscard]] size_t pages_per_turn(Instant now) const;
   // How many pages the link carries in this time.
   [[nodiscard]] size_t pages_in(Duration time) const;
 
@@ -49,6 +53,7 @@ class LinkScheduler {
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
 
   double bytes_per_second_;
+  std::atomic<double> framing_ = 1;
   std::array<Side, 2> sides_;
   std::atomic<Instant> last_urgent_read_{};
 };

@@ -97,7 +97,8 @@ Instant Eviction::evict(bool pressed, Instant now) {
     readmit(pinned_);
     retry_pinned_at_ = kNever;
   }
-  if (now >= retry_unwritable_at_) {
+  if (now >= retry_unwritable_at_ || (awaiting_outbox_ && !outbox_.stalled(now))) {
+    awaiting_outbox_ = false;
     readmit(unwritable_);
     retry_unwritable_at_ = kNever;
   }
@@ -139,6 +140,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     if (no_replicas || (dirty && (stalled || !outbox_.has_room()))) {
       if (no_replicas) context_.map.note_waiter(extent_of(*page), ExtentMap::Waiter::write);
       set_aside(*page, true, unwritable_);
+      awaiting_outbox_ |= !no_replicas && !outbox_.short_of_replicas();
       // Readmitting costs time for each page, so a long list waits longer.
       retry_unwritable_at_ =
           std::min(retry_unwritable_at_, now + kRetryUnwritable + Duration(context_.table.mapped() * 100));

@@ -67,6 +67,7 @@ class Eviction {
   std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
   Instant retry_pinned_at_ = kNever;
   Instant retry_unwritable_at_ = kNever;
+  bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.
 };
 
 }  // namespace farfence::host

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kRetryWaiting = 2ms;
 constexpr uint64_t kOverdraftStep = 32;
-constexpr uint64_t kFramesLeftForDemand = 8;
 // While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
 constexpr uint64_t kFramesLeftForReads = 48;
 // No page can leave during a fork, and the thread that forks may itself need one.
@@ -78,7 +77,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       loader_.expedite(page, fault.write, now);
       if (early_wakes_.came_too_soon(page)) return true;
       consult_policy(fault, Absence::arriving, now);
-      start_read_ahead();
+      prefetch_.start(ahead_);
       return true;
     case PageState::outbox:
       return serve_from_outbox(fault);
@@ -130,6 +129,10 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   }
   if (!find_frame(fault.write, now)) return false;
   consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
+  if (version != 0 && prefetch_.is_batch(ahead_)) {
+    prefetch_.start_batch(fault, ahead_, now);
+    return true;
+  }
   if (version != 0) {
     loader_.demand(page, fault.write, now);
     if (!fault.hinted && context_.run.latency_class) early_wakes_.on_read_started(page);
@@ -142,7 +145,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
       context_.admit(page, writable || installed.stop == AddressSpace::Stop::present, Arrival::fresh);
     }
   }
-  start_read_ahead();
+  prefetch_.start(ahead_);
   return true;
 }
 
@@ -210,29 +213,9 @@ bool Faults::find_frame(bool write, Instant now) {
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
   ahead_.ranges.clear();
+  ahead_.batch_end.reset();
   ahead_.for_write = false;
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
-}
-
-void Faults::start_read_ahead() {
-  if (ahead_.ranges.empty() || context_.frozen) return;
-  uint64_t wanted = kFramesLeftForDemand;
-  for (const PageRange range : ahead_.ranges) wanted += range.count;
-  if (context_.free_frames() < wanted) context_.frames.ask(wanted - context_.free_frames());
-
-  const bool may_dirty = !eviction_.short_of_replicas();
-  uint64_t room = context_.free_frames();
-  for (const PageRange range : ahead_.ranges) {
-    for (Page page = range.first; page != range.end() && room > kFramesLeftForDemand; ++page) {
-      if (!context_.committed(page)) break;
-      if (context_.table.state(page) != PageState::absent || context_.discarding.contains(page)) continue;
-      const wire::Version version = context_.table.version(page);
-      if (version == kLostVersion || (version == 0 && !context_.channel.writable.test(page))) continue;
-      loader_.read_ahead(page, may_dirty && (ahead_.for_write || version == 0));
-      queued_read_ahead_ = true;
-      --room;
-    }
-  }
 }
 
 }  // namespace farfence::host

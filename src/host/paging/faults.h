@@ -3,8 +3,7 @@
 #include <vector>
 
 #include "host/paging/early_wakes.h"
-#include "host/paging/eviction.h"
-#include "host/paging/loader.h"
+#include "host/paging/prefetch.h"
 
 namespace farfence::host {
 
@@ -12,8 +11,8 @@ namespace farfence::host {
 // A fault that cannot be served yet waits here; one on a page that is loading waits in the kernel.
 class Faults {
  public:
-  Faults(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction)
-      : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction) {}
+  Faults(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, Prefetch& prefetch)
+      : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), prefetch_(prefetch) {}
 
   // Serves these, the hints, and the faults that were waiting. Returns when to call again.
   Instant serve(std::span<const Fault> faults, Instant now);
@@ -25,8 +24,6 @@ class Faults {
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
   // Since when a fault has been waiting for a frame.
   [[nodiscard]] Instant starved_since() const { return starved_since_; }
-  // Whether read-ahead was queued since the last call.
-  bool take_read_ahead() { return std::exchange(queued_read_ahead_, false); }
   // Pages whose threads are to be woken once their reads have been sent.
   EarlyWakes::Pages take_early_wakes() { return early_wakes_.take(); }
 
@@ -44,12 +41,12 @@ class Faults {
   void refuse_strays();
   void refuse(Page page);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
-  void start_read_ahead();
 
   Context& context_;
   Loader& loader_;
   Outbox& outbox_;
   Eviction& eviction_;
+  Prefetch& prefetch_;
   std::vector<Fault> waiting_;
   std::vector<Page> strays_;  // Faults outside the committed extents.
   absl::btree_set<Page> strays_woken_;
@@ -59,7 +56,6 @@ class Faults {
   std::atomic<uint32_t> hints_read_ = 0;
   bool starved_ = false;
   Instant starved_since_ = kNever;
-  bool queued_read_ahead_ = false;
 };
 
 }  // namespace farfence::host

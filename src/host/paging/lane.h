@@ -6,6 +6,8 @@
 
 namespace farfence::host {
 
+inline constexpr int kMostBulkLanes = 8;
+
 // One thread's way through a partition: a socket, and room to work in outside the partition's lock.
 // Only demand lanes serve faults. A partition has one or more of each kind.
 struct Lane {

@@ -10,8 +10,11 @@ constexpr Duration kHedgeAfter = 700us;
 constexpr Duration kLongestHedge = 40ms;
 // Read-ahead that a thread waits for gets longer, since it queues behind other read-ahead.
 constexpr Duration kExpediteAfter = 3ms;
+constexpr Duration kAwaitBatchFor = 5ms;
 constexpr Duration kAbandonAfter = 50ms;
-constexpr size_t kLeastWindow = 120;
+// A lane that awaits more pages than this, and than its part of what a round trip holds, leaves the next turn
+// to another.
+constexpr size_t kLeastWindow = 60;
 
 }  // namespace
 
@@ -30,6 +33,17 @@ void Loader::read_ahead(Page page, bool write) {
   const bool fresh = context_.table.version(page) == 0;
   loads_[page] = {.write = write, .speculative = true};
   (fresh ? fresh_ : ahead_).push_back(page);
+}
+
+void Loader::await(Page page, bool write, Instant now) {
+  context_.table.set_state(page, PageState::loading);
+  loads_[page] = {};
+  expedite(page, write, now);
+  loads_[page].due = now + kAwaitBatchFor;
+}
+
+void Loader::queue_after(Page last, Page page) {
+  ahead_.insert(std::find(ahead_.rbegin(), ahead_.rend(), last).base(), page);
 }
 
 void Loader::expedite(Page page, bool write, Instant now) {
@@ -136,45 +150,61 @@ void Loader::send_asked(Lane& lane) {
 }
 
 Instant Loader::send_read_ahead(Lane& lane, Instant now) {
-  while (!ahead_.empty() && now >= next_turn_) {
-    if (!ask_next_ahead(lane, now)) return expire_read_ahead(now);
+  for (; !ahead_.empty(); ++turns_) {
+    if (lane.pages_awaited > kLeastWindow + context_.link.pages_in(round_trip_ / kMostBulkLanes))
+      return expire_read_ahead(now);
+    if (now < next_turn_) break;
+    const size_t turn = context_.link.pages_per_turn(now);
+    for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
   }
   return std::min(expire_read_ahead(now), ahead_.empty() ? kNever : next_turn_);
 }
 
-// Sends one message's worth. False if the lane awaits enough already.
-bool Loader::ask_next_ahead(Lane& lane, Instant now) {
+// Sound copies take turns, so that a scan draws on two donors' links and cores at once.
+const Copy& Loader::copy_for_turn(const Copies& order) const {
+  const Copy& copy = order[turns_ % order.size()];
+  const bool sound =
+      copy.complete && context_.map.view()[copy.donor()].up() && !context_.fleet.suspected(copy.donor());
+  return sound ? copy : order[0];
+}
+
+// Sends one message's worth, and returns how many pages that was.
+size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   Expiry expiry{.sent_at = now};
-  for (const size_t most = context_.link.pages_per_message(now); !ahead_.empty() && asked_.size() < most;) {
+  const size_t most = context_.link.pages_per_message(now);
+  for (size_t index = 0; index < std::min(most, ahead_.size()); ++index) loads_.prefetch(ahead_[index]);
+  Copies order;
+  for (Extent extent = kArenaExtents; !ahead_.empty() && asked_.size() < most;) {
     const Page page = ahead_.front();
     if (Load* load = loading(page);
         load != nullptr && load->attempts == 0 && context_.table.version(page) != 0) {
-      const Copies order = context_.map.read_order(extent_of(page));
+      if (std::exchange(extent, extent_of(page)) != extent_of(page)) order = context_.map.read_order(extent);
       if (order.empty()) {
         cancel(page);
         continue;
       }
-      const DonorIndex donor = order[0].donor();
+      const Copy& copy = copy_for_turn(order);
       if (asked_.empty()) {
-        const Duration round_trip = context_.fleet.round_trip(donor);
-        if (lane.pages_awaited >= kLeastWindow + context_.link.pages_in(round_trip / 2)) return false;
-        expiry.due = now + kAbandonAfter + 4 * round_trip;
-      } else if (asked_.front().donor != donor) {
+        round_trip_ = context_.fleet.round_trip(copy.donor());
+        expiry.due = now + kAbandonAfter + 4 * round_trip_;
+      } else if (asked_.front().donor != copy.donor()) {
         break;
       }
-      ask(order[0], page, *load, now);
+      ask(copy, page, *load, now);
+      if (load->wanted()) load->due = now + kExpediteAfter + 4 * round_trip_;
       load->bulk = &lane;
       ++lane.pages_awaited;
       expiry.pages.push_back(page);
     }
     ahead_.pop_front();
   }
-  if (asked_.empty()) return true;
+  const size_t pages = asked_.size();
+  if (pages == 0) return 0;
   next_turn_ =
-      context_.link.book(Direction::in, asked_.front().donor, asked_.size(), context_.run.latency_class, now);
+      context_.link.book(Direction::in, asked_.front().donor, pages, context_.run.latency_class, now);
   send_asked(lane);
   expiries_.push_back(std::move(expiry));
-  return true;
+  return pages;
 }
 
 Instant Loader::expire_read_ahead(Instant now) {

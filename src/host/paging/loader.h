@@ -30,9 +30,16 @@ class Loader {
  public:
   explicit Loader(Context& context) : context_(context) {}
 
-  // These two take a frame for an absent page.
+  // These three take a frame for an absent page.
   void demand(Page page, bool write, Instant now);
   void read_ahead(Page page, bool write);
+  // A thread waits for it, but it is to go with the read-ahead, once it is queued; or else when it is
+  // overdue.
+  void await(Page page, bool write, Instant now);
+
+  void queue(Page page) { ahead_.push_back(page); }
+  // At the front, if `last` has left the queue.
+  void queue_after(Page last, Page page);
   // A thread waits for a page that is loading.
   void expedite(Page page, bool write, Instant now);
   // For a page that is loading. Its waiters fault again.
@@ -86,7 +93,8 @@ class Loader {
   void retry(Page page, Load& load, Instant now);
   void ask(const Copy& copy, Page page, Load& load, Instant now);
   void send_asked(Lane& lane);
-  bool ask_next_ahead(Lane& lane, Instant now);
+  [[nodiscard]] const Copy& copy_for_turn(const Copies& order) const;
+  size_t ask_next_ahead(Lane& lane, Instant now);
   Instant expire_read_ahead(Instant now);
   void on_refusal(const wire::Header& header, const wire::PageItem& item, Load& load, Instant now);
   void claim_page(Page page, const wire::SealedPage* sealed, Delivery& delivery);
@@ -102,6 +110,8 @@ class Loader {
   std::deque<Expiry> expiries_;
   std::vector<Asked> asked_;
   Instant next_turn_{};
+  uint64_t turns_ = 0;
+  Duration round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;
 };
 

@@ -28,7 +28,9 @@ void install_run(AddressSpace& space, std::span<Delivery::Item> run, const std::
 Delivery Loader::claim(const wire::Header& header, wire::Reader reader, const Lane& lane, Instant now) {
   Delivery delivery{.donor = static_cast<DonorIndex>(header.id)};
   if (context_.frozen && lane.traffic == Traffic::bulk) return delivery;
-  for (const wire::PageItem& item : reader.take<wire::PageItem>(header.count)) {
+  const auto items = reader.take<wire::PageItem>(header.count);
+  for (const wire::PageItem& item : items) loads_.prefetch(item.tag);
+  for (const wire::PageItem& item : items) {
     const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
     Load* load = loading(item.tag);
     if (load == nullptr || load->attempts == 0) continue;

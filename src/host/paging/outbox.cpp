@@ -144,6 +144,10 @@ Shipment Outbox::claim(Instant now) {
   Shipment shipment;
   if (!has_backlog(now)) return shipment;
   const size_t most = context_.link.pages_per_message(now);
+  for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
+    __builtin_prefetch(&slots_[queued_[index].slot]);
+    __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
+  }
   for (; !queued_.empty() && shipment.items.size() < most; queued_.pop_front()) {
     if (!is_live(queued_.front())) continue;
     const uint32_t index = queued_.front().slot;
@@ -209,7 +213,11 @@ void Outbox::finish(const Shipment& shipment) {
 }
 
 void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
-  for (const wire::PageItem& item : reader.take<wire::PageItem>(header.count)) {
+  const auto items = reader.take<wire::PageItem>(header.count);
+  for (const wire::PageItem& item : items) {
+    if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);
+  }
+  for (const wire::PageItem& item : items) {
     if (item.tag >= slots_.size()) continue;
     Slot& slot = slots_[item.tag];
     if (slot.stage < Slot::Stage::queued || slot.version == 0 || slot.version != item.version) continue;

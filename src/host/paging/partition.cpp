@@ -57,7 +57,7 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   const Instant due = std::min(retry_faults, retry_reads);
   demand_due_.store(due, std::memory_order_relaxed);
   const bool bulk_work =
-      faults_.take_read_ahead() || eviction_.is_due(now) || faults_.starved_since() != kNever;
+      prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever;
   const bool wake = bulk_work && !std::exchange(bulk_lane_woken_, true);
   const EarlyWakes::Pages early = faults_.take_early_wakes();
   lock.unlock();
@@ -88,6 +88,7 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   if (!calls_.in_progress() && context_.frozen && faults_.starved_since() < now - kLongestFreeze) {
     calls_.abandon_fork();
   }
+  if (faults_.starved_since() == kNever) prefetch_.resume();
   Instant due = now + kAwaitTurn;
   context_.drops.while_still([&] {
     calls_.accept();

@@ -71,7 +71,8 @@ class Partition final : private StoredPages {
   Loader loader_{context_};
   Outbox outbox_{context_};
   Eviction eviction_{context_, outbox_};
-  Faults faults_{context_, loader_, outbox_, eviction_};
+  Prefetch prefetch_{context_, loader_, eviction_};
+  Faults faults_{context_, loader_, outbox_, eviction_, prefetch_};
   Calls calls_{context_, loader_, outbox_, eviction_};
   Repair repair_;
   std::atomic<Instant> demand_due_{};

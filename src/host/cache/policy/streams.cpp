@@ -101,6 +101,8 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
 
 void Streams::extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const {
   if (stream.reader < stream.marker) return;
+  if (stream.reader == stream.marker && stream.frontier > stream.reader + 1)
+    ahead.batch_end = static_cast<Page>(stream.page_at(stream.frontier - 1));
   const auto share = static_cast<int64_t>(budget / streams_.size());
   const int64_t unclaimed = static_cast<int64_t>(budget) - static_cast<int64_t>(total_window());
   const int64_t room = std::max({share, stream.window + unclaimed, int64_t{1}});
