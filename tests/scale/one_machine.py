@@ -7,6 +7,7 @@ import json
 import os
 import re
 import statistics
+import sys
 import time
 from pathlib import Path
 
@@ -112,14 +113,30 @@ def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):
         return figures
 
 
+def throughput(hosts=4, donors=4, link="200Mbit", seconds=8):
+    """One reading scan on each host, over links so slow that the cores are no limit."""
+    with Cluster(hosts=hosts, donors=donors, cache="16M", link=link) as cluster, contextlib.ExitStack() as stack:
+        scans = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "scan", size="32M"))
+                 for host in range(hosts)]
+        await_warm(scans)
+        time.sleep(seconds)
+        recent = [scan.lines()[1 - seconds:] for scan in scans]
+        pages = sum(statistics.mean(line["accesses"] / line["seconds"] for line in lines) for lines in recent)
+        return {"gbit": round(pages * 4096 * 8e-9, 3), "failed": finish(scans)["failed"]}
+
+
 class Spread:
     """spread.cpp, with `cache` bytes reserved."""
 
     def __init__(self, cluster, space, touched, cache):
         self.process = cluster.start([BUILD / "tests" / "spread", space, touched], reserve=cache, limit=cache)
+        self.verbose = touched >= GiB
 
     def answer(self):
-        return json.loads(self.process.stdout.readline())
+        line = self.process.stdout.readline()
+        if self.verbose:
+            print(time.strftime("%T"), line, end="", file=sys.stderr)
+        return json.loads(line)
 
     def ask(self, command):
         print(command, file=self.process.stdin, flush=True)
@@ -166,7 +183,7 @@ def host(processes=48, space_mib=120 << 10, cache_mib=16 << 10, scan_mib=32 << 1
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, saturated, host:
+    for scenario in fleet, saturated, throughput, host:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):
