@@ -14,7 +14,7 @@ constexpr Duration kAwaitBatchFor = 5ms;
 constexpr Duration kAbandonAfter = 50ms;
 // A lane that awaits more pages than this, and than its part of what a round trip holds, leaves the next turn
 // to another.
-constexpr size_t kLeastWindow = 60;
+constexpr size_t kLeastWindow = 20;
 
 }  // namespace
 
