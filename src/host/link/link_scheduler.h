@@ -26,7 +26,7 @@ class LinkScheduler {
   void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
 
-  // A latency-class thread waits for a donor. For a while, bulk traffic leaves it more room.
+  // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
   [[nodiscard]] size_t pages_per_message(Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.

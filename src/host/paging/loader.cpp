@@ -25,7 +25,8 @@ Loader::Load* Loader::loading(Page page) {
 void Loader::demand(Page page, bool write, Instant now) {
   context_.table.set_state(page, PageState::loading);
   want(page, loads_[page] = {.write = write}, now);
-  if (context_.run.latency_class) context_.link.note_urgent_read(now);
+  // A service need not declare itself. But a scan's own few misses must not slow the link for it.
+  if (context_.run.latency_class || context_.policy.headroom() == 0) context_.link.note_urgent_read(now);
 }
 
 void Loader::read_ahead(Page page, bool write) {
