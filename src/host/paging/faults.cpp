@@ -108,7 +108,12 @@ bool Faults::serve_mapped(const Fault& fault) {
   if (!is_mapped_dirty(state) && writes_must_wait()) return false;
   // Under the lock: a late call could otherwise unprotect the page's next, clean, life. A page that stays
   // protected stays clean, as it would be to the next daemon, so repair must go on keeping its copies.
-  if (!context_.space.unprotect(page)) return false;
+  // The bit goes first for a thread that waits in its fault, and may call mprotect the moment that it wakes.
+  if (!fault.hinted) context_.channel.unprotected.set(page, true);
+  if (!context_.space.unprotect(page)) {
+    context_.channel.unprotected.set(page, is_mapped_dirty(state));
+    return false;
+  }
   if (!is_mapped_dirty(state)) {
     context_.table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     context_.policy.on_first_write(page);
