@@ -17,7 +17,7 @@ constexpr uint64_t kSpinMicroseconds = 50;
 
 // libc changes the identity only of the threads that it made, so this one stays root if the program drops
 // its privileges. Hence it gives up every system call that it does not need.
-void confine_this_thread() {
+MaybeFailure confine_this_thread() {
   constexpr std::array<uint32_t, 6> kNeeded{SYS_futex,   SYS_ioctl,           SYS_write,
                                             SYS_madvise, SYS_process_madvise, SYS_sched_yield};
   constexpr uint8_t kCount = kNeeded.size();
@@ -33,7 +33,8 @@ void confine_this_thread() {
   code[kCount + 4] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
   const sock_fprog program{code.size(), code.data()};
   sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program);
+  const long result = sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program);
+  return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
 }
 
 }  // namespace
@@ -71,8 +72,9 @@ int Evictor::run() {
   failure_ = join_daemon();
   if (failure_) return 0;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
+  if (sys(SYS_getuid) == 0 || sys(SYS_geteuid) == 0) failure_ = confine_this_thread();
+  if (failure_) return 0;
   publish(phase_, serving);
-  if (sys(SYS_getuid) == 0 || sys(SYS_geteuid) == 0) confine_this_thread();
   serve();
 }
 
