@@ -25,6 +25,7 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
+ROLES = "rwsafpx"
 MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
@@ -98,7 +99,7 @@ class Recorder:
                     [None, "latency", "batch"].index(run_class)]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if reserve and "f" not in roles:  # A run's processes divide its reservation.
+        if reserve and not set("fpx") & set(roles):  # Children divide a reservation, and discards empty it.
             self.watch_reservation(reserve)
 
     def _note_terms(self, **terms):
@@ -122,7 +123,7 @@ class Recorder:
             sampler.stop()
 
     def tell(self, command):
-        """Gives the command: work, rest, sweep or clean. Does not wait for it to be obeyed."""
+        """Gives the command: work, rest, sweep, clean or seal. Does not wait for it to be obeyed."""
         print(command, file=self.process.stdin, flush=True)
 
     def do(self, command):
@@ -145,11 +146,11 @@ class Recorder:
     def threads(self, roles):
         return [path for path in history.of_threads(self.dir) if path.stem[0] in roles]
 
-    def progress(self, roles="rwsaf"):
+    def progress(self, roles=ROLES):
         """How many events each thread of those roles has recorded."""
         return np.array([history.length(path) for path in self.threads(roles)])
 
-    def await_progress(self, events=1000, roles="rwsaf"):
+    def await_progress(self, events=1000, roles=ROLES):
         goal = self.progress(roles) + events
         wait_until(lambda: (self.progress(roles) >= goal).all() or self.process.poll() is not None, PATIENCE,
                    what=f"{self.name} to make progress")
@@ -176,7 +177,7 @@ def main():
     parser.add_argument("--socket", default=os.environ.get("FARFENCE_SOCKET", "/run/farfence/host.sock"))
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--mib", type=int, default=128, help="each client's memory; it gets an eighth as cache")
-    parser.add_argument("--roles", default="rwsaf", help="a letter for each thread; see clients/worker.h")
+    parser.add_argument("--roles", default="rwsafp", help="a letter for each thread; see clients/worker.h")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     own, status_words = sys.argv[1:], None
     if "--" in own:
@@ -186,7 +187,7 @@ def main():
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
                  Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
-                          **{**terms, "roles": args.roles.replace("f", "w")})]
+                          **{**terms, "roles": re.sub("[fpx]", "w", args.roles)})]
     sampler = None if status_words is None else sample_status(args.record,
                                                               lambda *words: farfence(*words, *status_words))
     for recorder in recorders:

@@ -158,3 +158,17 @@ def test_a_donor_dies_during_the_drain_of_another(make_rig):
     rig.kill("donor0")
     rig.await_progress()
     rig.verify()
+
+
+@pytest.mark.parametrize("victim", ["donor0", "donor2"], ids=["source", "destination"])
+def test_a_donor_is_destroyed_while_copies_move_to_new_ones(make_rig, victim):
+    rig = make_rig(donors=2, link="1Gbit")
+    rig.load(roles="rws", size=48 * MiB)
+    rig.add_donor()
+    rig.add_donor()
+    wait_until(lambda: rig.store("donor2").exists() and rig.store("donor2").stat().st_blocks * 512 > 4 * MiB)
+    rig.restart("host0")
+    rig.restart(victim, empty=True)
+    rig.await_progress()
+    rig.wait_for(lambda status: all(donor["committed_bytes"] for donor in status["donors"]))
+    rig.verify()

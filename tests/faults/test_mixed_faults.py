@@ -6,6 +6,8 @@ import time
 
 import pytest
 
+from local_cluster import MiB
+
 
 def hinder(rig, dice):
     """Makes a fault that destroys nothing, and returns what ends it."""
@@ -27,6 +29,7 @@ def test_mixed_faults(make_rig, seed):
     rig = make_rig(donors=4, hosts=2)
     rig.recorder(host=0, plain=True, roles="rwsf").do("work")
     rig.recorder(host=1, roles="rwsa").do("work")
+    rig.recorder(host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency").do("work")
     dice = random.Random(seed)
     for _ in range(3):
         rig.await_health()

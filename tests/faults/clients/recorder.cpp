@@ -1,9 +1,9 @@
 // recorder PREFIX ROLES PIECE_BYTES PIECES SEED [ATTACHMENT...]
 //
 // Allocates pieces until it has them all or one is refused, fills them, and says "ok". Then it obeys its
-// input, and says "ok" to each line: "work" until the next line, "rest", "sweep" to read everything, or
-// "clean" to write back every dirty page. At the end of the input it sweeps once more. ROLES has a letter for
-// each thread; see worker.h.
+// input, and says "ok" to each line: "work" until the next line, "rest", "sweep" to read everything,
+// "clean" to write back every dirty page, or "seal" for a lone thread to leave every page read-only. At the
+// end of the input it sweeps once more. ROLES has a letter for each thread; see worker.h.
 #include <sys/mman.h>
 
 #include <deque>
@@ -62,6 +62,7 @@ void obey_input(const Region& region, std::deque<Worker>& workers) {
     working.clear();
     if (line == "work") working = start_all(workers, std::mem_fn(&Worker::work));
     if (line == "sweep") run_all(workers, &Worker::sweep);
+    if (line == "seal") run_all(workers, &Worker::seal);
     if (line == "clean") clean(region, workers);
   }
 }

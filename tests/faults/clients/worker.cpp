@@ -1,10 +1,13 @@
 #include "worker.h"
 
+#include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
+#include <numeric>
 #include <thread>
 
 #include "memory.h"
@@ -39,15 +42,24 @@ Worker::Worker(const Region& region, Role role, size_t index, size_t workers, ui
       cell_offset_(index * cell_words_),
       salt_(Dice(seed, index).next()),
       dice_(salt_),
-      history_(std::move(history)) {}
+      history_(std::move(history)) {
+  if (role != Role::purger && role != Role::splitter) return;
+  void* address = nullptr;
+  FARFENCE_CHECK(allocate(kPatchPages * kPageBytes, &address) == FARFENCE_OK);
+  patch_ = static_cast<std::byte*>(address);
+}
+
+std::byte* Worker::address_of(uint32_t page) const {
+  if (page < region_.pages()) {
+    return region_.pieces[page / region_.piece_pages] + page % region_.piece_pages * kPageBytes;
+  }
+  const uint32_t beyond = page - region_.pages();
+  if (patch_ != nullptr) return patch_ + beyond * kPageBytes;
+  return blocks_.at(beyond / kBlockPages) + beyond % kBlockPages * kBlockStride;
+}
 
 std::span<uint64_t> Worker::cell(uint32_t page) const {
-  const uint32_t beyond = page - region_.pages();
-  std::byte* start =
-      page < region_.pages()
-          ? region_.pieces[page / region_.piece_pages] + page % region_.piece_pages * kPageBytes
-          : blocks_.at(beyond / kBlockPages) + beyond % kBlockPages * kBlockStride;
-  return {reinterpret_cast<uint64_t*>(start) + cell_offset_, cell_words_};
+  return {reinterpret_cast<uint64_t*>(address_of(page)) + cell_offset_, cell_words_};
 }
 
 // A cell starts with its stamp. The rest ties that to the page and the worker. Stamp zero is all zeros.
@@ -92,11 +104,26 @@ void Worker::fill() {
 void Worker::sweep() {
   for (uint32_t page = 0; page < region_.pages(); ++page) access(page, false);
   for (uint32_t block = 0; block < kBlocks; ++block) access_block(block, false);
+  for (uint32_t page = 0; patch_ != nullptr && page < kPatchPages; ++page)
+    access(region_.pages() + page, false);
+}
+
+// Makes each page read-only the moment that it is written, as a compiler does with the code that it makes.
+void Worker::seal() {
+  std::vector<uint32_t> pages(region_.pages());
+  std::iota(pages.begin(), pages.end(), 0);
+  std::ranges::sort(pages, {}, [&](uint32_t page) { return scramble(salt_ + page); });
+  for (const uint32_t page : pages) {
+    access(page, false);
+    access(page, true);
+    protect({page, 1}, PROT_READ);
+  }
 }
 
 // Half of the accesses go to a sixteenth of the pages, so that some are written again as they leave.
 void Worker::step() {
   const uint32_t pages = region_.pages();
+  if (patch_ != nullptr) return purge();
   if (role_ == Role::scanner) return access(steps_++ % pages, true);
   access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
 }
@@ -105,8 +132,8 @@ void Worker::work(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
     if (role_ == Role::allocator) change_a_block();
-    if (role_ == Role::forker) reap_child(WNOHANG);
-    if (role_ == Role::forker && !child_) fork_child();
+    reap_child(WNOHANG);
+    if ((role_ == Role::forker || role_ == Role::splitter) && !child_) fork_child();
     std::this_thread::sleep_for(kRest);
   }
   reap_child(0);
@@ -142,6 +169,32 @@ void Worker::change_a_block() {
   }
   note_zeroed(block);
   access_block(block, true);
+}
+
+void Worker::protect(PageRange pages, int protection) const {
+  FARFENCE_CHECK(mprotect(address_of(pages.first), pages.count * kPageBytes, protection) == 0);
+}
+
+// What was just touched is resident, so the process discards it by itself. Often nothing is touched
+// afterwards, so that an old version has time to come back.
+void Worker::purge() {
+  constexpr uint32_t kLongestRun = 4;
+  const uint32_t spread = dice_.chance(0.5) ? kPatchPages - kLongestRun : kPatchPages / 16;
+  const PageRange run{static_cast<uint32_t>(region_.pages() + dice_.below(spread)),
+                      static_cast<uint32_t>(1 + dice_.below(kLongestRun))};
+  const auto touch = [&](bool write) {
+    for (uint32_t page = run.first; page < run.end(); ++page) access(page, write);
+  };
+  if (dice_.chance(0.8)) touch(dice_.chance(0.7));
+  const bool read_only = dice_.chance(0.2);
+  if (read_only) protect(run, PROT_READ);
+  if (dice_.chance(0.4)) {
+    discard(address_of(run.first), run.count * kPageBytes);
+    for (uint32_t page = run.first; page < run.end(); ++page)
+      history_.add({.kind = Kind::zeroed, .page = page});
+  }
+  if (dice_.chance(0.4)) touch(!read_only && dice_.chance(0.5));
+  if (read_only) protect(run, PROT_READ | PROT_WRITE);
 }
 
 void Worker::fork_child() {

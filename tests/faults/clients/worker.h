@@ -18,6 +18,8 @@ enum class Role : char {
   scanner = 's',    // Writes every page in order.
   allocator = 'a',  // A writer that also allocates, discards and frees.
   forker = 'f',     // A writer that also forks. The child reads and writes while its parent goes on.
+  purger = 'p',     // In a patch of its own, also discards and protects a few pages at a time.
+  splitter = 'x',   // A purger that also forks. So does its child purge.
 };
 
 // The memory that all workers use, in equal pieces.
@@ -40,6 +42,7 @@ class Worker {
   void fill();
   void work(const std::stop_token& stop);
   void sweep();
+  void seal();
   void finish() const { history_.add({.kind = Kind::finished}); }
 
  private:
@@ -48,7 +51,10 @@ class Worker {
   static constexpr uint32_t kBlockPages = 24;
   static constexpr size_t kBlockStride = 128 * kPageBytes;
   static constexpr size_t kBlockBytes = kBlockPages * kBlockStride;
+  // A purger has no blocks, so its patch takes their numbers.
+  static constexpr uint32_t kPatchPages = 1024;
 
+  [[nodiscard]] std::byte* address_of(uint32_t page) const;
   [[nodiscard]] std::span<uint64_t> cell(uint32_t page) const;
   [[nodiscard]] uint64_t word(uint32_t page, uint32_t stamp, size_t index) const;
   [[nodiscard]] uint32_t stamp_in(uint32_t page) const;
@@ -59,6 +65,9 @@ class Worker {
   void access_block(uint32_t block, bool write);
   void note_zeroed(uint32_t block) const;
   void change_a_block();
+
+  void protect(PageRange pages, int protection) const;
+  void purge();
 
   void fork_child();
   void reap_child(int options);
@@ -73,6 +82,7 @@ class Worker {
   uint32_t last_stamp_ = 0;
   uint32_t steps_ = 0;
   std::array<std::byte*, kBlocks> blocks_{};
+  std::byte* patch_ = nullptr;
   uint32_t forks_ = 0;
   std::optional<pid_t> child_;
 };
