@@ -149,7 +149,7 @@ def metadata_bytes(daemon, programs):
             + sum(kernel_bytes(pid, "VmPTE") for pid in [daemon] + [program.process.pid for program in programs]))
 
 
-def host(processes=48, space_mib=120 << 10, cache_mib=16 << 10, scan_mib=32 << 10):
+def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10):
     """One host whose processes have all committed a large address space. The last has a large cache, and scans."""
     space, small = space_mib * MiB, min(512, scan_mib // 4) * MiB
     with Cluster(donors=4, cache=f"{cache_mib + 8 * processes + 512}M",
