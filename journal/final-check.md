@@ -1,0 +1,73 @@
+# The final check
+
+Made at commit `3cf0d5f` by a model that had written none of the product or its tests. It then wrote two small fixes and the
+new tests, which that commit includes. No run of the unaltered product gave a wrong read or a `SIGBUS`.
+
+## What is promised, and what was unchecked
+
+The five promises and their lesser parts are in [guarantees.md](../docs/guarantees.md) and [fault-check.md](fault-check.md).
+The latest speed work could break them in ways that no fault test reached.
+
+| Promise | Mechanism | Gap | Now |
+|---|---|---|---|
+| Latest write; a discarded page reads zeros | A process unmaps resident pages by itself | Not simulated. The recorder discarded only 12 MiB blocks, and never forked among small discards | Two new roles, in `test_shortcuts.py` and the mixed faults |
+| A process stays within its limit | `mprotect` skips its flush by the channel's bits | No test | One, which failed |
+| Latest write | Assistants, early wake-ups, write hints | The rig gave a host one polling core, which left none for an assistant | Four cores, in the latency class; assistants were seen to start |
+| A child's snapshot | Scans read in batches | No test set the batch class beside `fork` | One does |
+| Two copies | Rebalancing | Tested only with programs at rest and no fault in mid-move | Under writes, with the host daemon killed and either end destroyed |
+
+Three bugs were planted in `drops.cpp` to try the new tests. Keeping a dropped page's version, and a new daemon ignoring
+the list, both showed as old writes. With the daemon ignoring the process's turn, the tests had not ended after 60 s.
+
+## What was run
+
+On one machine of 32 cores, at a load of up to 96.
+
+| Run | Result |
+|---|---|
+| `tests/faults` | 129 of 129 pass |
+| `test_mixed_faults.py`, 12 fresh seeds | All pass |
+| The same faults for 170 s, under four recorders, on seeds 839952759 and 344187401 | 8.9 million accesses, 2,122 forks, none of 44,344 samples below the reservation. **The second failed:** five forks were refused |
+| That seed again for 100 s, four times, to find the cause | 11.9 million accesses. **One failed** in the same way |
+| Simulator, 3,000 seeds from 449312818 | None broke a promise. One needed a donor replaced |
+| `plant_bugs.py` | All five caught, by 338, 63, 25, 15 and 494 of 500 seeds |
+
+## What was found
+
+| Found | Cause | State |
+|---|---|---|
+| 4.3 MiB resident under a limit of 1 MiB, in a program that makes each page read-only as soon as it is written | The daemon woke the writer before it set the page's bit. `mprotect` then skipped the flush, and the dirty page could never leave | Fixed in `4daa59f` |
+| The evictor confined itself only after the program had gone on, and ignored a failure to | Found by reading | Fixed in `e4f09d1` |
+| `fork` gave `ENOMEM` with the fleet a third full | In the run that was examined, outages had left the donors with 308, 312, 28 and 8 MiB, and batch work may fill one to 307. A snapshot must lie on its parent's donors | Open, and stated in the guarantees. The refusal is explicit, but the checker still admits none for `fork` |
+| One copy for as long as a donor stayed dead (seed 449315348; donors of 12, 12 and 4 extents) | A host daemon started after the death, kept no room back for a donor that it had not heard, and granted the last extents | Open, and stated in the guarantees |
+
+By reading, the first fix leaves narrow races: a write hint served during `mprotect`, and a page's two bits being set
+one after the other. Each would keep one page resident until it is writable again, and lose nothing.
+
+## Tests that their authors changed after a failure
+
+| Change | Verdict |
+|---|---|
+| Simulator: a holder needs the right version too | Stricter |
+| Simulator: reserved frames need not be in the allowance | Sound. Each eviction is still checked against the reservation, and a run that has filled its frames must get the rest in 100 ms |
+| Simulator: a second's wait before the last commitment | Sound. The promise allows an explicit refusal, and grants must still resume |
+| Simulator: a dead donor is forgotten once a page is lost | Sound. Every `SIGBUS` is still held against the stores |
+| Simulator: a dead donor is replaced if repair has no room | **Too lenient.** It hides the last finding above, and perhaps others among the 54 such runs in 100,000. Left, since that finding is open |
+| Two short readings in a row | Meets the promise of 100 ms, but is weaker than "no sample below". The kernel offers no atomic count, and the simulator checks each eviction exactly. The guarantees now say so |
+| A kill for pinned pages is loud if the log gives the reason | Acceptable: it needs `SIGKILL`, a new line in the log and no wrong byte. The user still sees only "Killed" |
+| The evictor may stay root if confined | The test only counts filters. The filter does allow just six calls, on a descriptor table of the thread's own, but with any arguments. The manual now says so |
+| The fence test runs unpaced for 3 s | As strict: the seed and the bound of half a point stayed. It does not check p99 |
+| The modelled repair bounds the whole p99, not the worst second, at 1.5x | **Loosened,** in a commit about something else. The worst second is 1.65x, so it would fail. It is bounded again, at the target of 2x for a repair's worst second. Other seeds have reached 3.2x |
+| stress-ng `vm` does a tenth of the operations | Still verifies: memory corrupted from outside was caught at this count, and missed at a third of it |
+| Mending is judged by the store; programs at rest are made clean first | Sound |
+| Grants after a donor is added wait for copies to move | Weaker, and stated in the guarantees |
+| A Python fetch no longer has to spare later misses | The library's `AHintBringsThePageIn` checks that |
+
+No test is skipped except for lack of privilege. Changes made before a test's first commit could be judged only from the journal.
+
+## Still unchecked
+
+- The simulator has no model of drops or assistants, so only real processes, by chance, reach their races.
+- Stall and speed targets. With faults overlapping, the longest read here took 1.5 s, which may include a host daemon's absence.
+- Repair at full size, separate machines and real power loss: see [scale.md](../docs/scale.md) for what was run elsewhere.
+- A full tmpfs under load, and `fork` of a process of many GiB.
