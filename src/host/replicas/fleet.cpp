@@ -26,6 +26,9 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
       view_[donor].health = Health::gone;
     } else {
       move_to(donor, record.donors[donor].address);
+      view_[donor].capacity_extents = record.donors[donor].capacity_extents;
+      if (view_[donor].capacity_extents != 0)
+        view_[donor].domain = domain_named(record.donors[donor].failure_domain);
     }
   }
   for (const Address seed : options_.seeds) {

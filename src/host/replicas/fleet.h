@@ -96,6 +96,7 @@ class Fleet {
   std::optional<DonorIndex> add(Address address);
   void move_to(DonorIndex donor, Address address);
   void give_up(DonorIndex donor);
+  uint32_t domain_named(const Name& name);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   Instant watch(DonorIndex donor, Instant now);

@@ -84,7 +84,9 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info) != asked) return;
 
   if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
-  const auto domain = domains_.emplace(info->failure_domain.view(), domains_.size()).first->second;
+  const uint32_t domain = domain_named(info->failure_domain);
+  record_.donors[asked].failure_domain = info->failure_domain;
+  record_.donors[asked].capacity_extents = info->capacity_extents;
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
                  .domain = domain,
@@ -159,6 +161,7 @@ std::optional<DonorIndex> Fleet::add(Address address) {
   donors_[donor] = {};
   record_.donors[donor].identity = 0;
   record_.donors[donor].name = {};
+  record_.donors[donor].capacity_extents = 0;
   move_to(donor, address);
   record_.donors[donor].gone = false;
   record_.donor_count = static_cast<uint32_t>(view_.size());
@@ -172,6 +175,10 @@ void Fleet::move_to(DonorIndex donor, Address address) {
   view_[donor].address = address;
   view_[donor].health = Health::silent;
   ++revision_;
+}
+
+uint32_t Fleet::domain_named(const Name& name) {
+  return domains_.emplace(name.view(), domains_.size()).first->second;
 }
 
 void Fleet::give_up(DonorIndex donor) {

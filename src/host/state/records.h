@@ -25,6 +25,9 @@ struct DonorRecord {
   std::atomic<Address> address;    // Zero once another donor answers there.
   std::atomic<bool> gone;          // Its store no longer exists, or an operator said so.
   Name name;
+  // As last heard. A daemon that starts while the donor is dead must still keep room back for its repair.
+  Name failure_domain;
+  std::atomic<uint32_t> capacity_extents;
 };
 
 struct HostRecord {
