@@ -1,8 +1,17 @@
 # Baseline
 
-Later speed is measured against the first version that ran the main job end to end. These are the figures of the
-candidate, `b7d2433`. **It is not tagged, because its tests did not pass on a fresh machine.** The quota controller
-was already in it (`5ceb2d0`), so the figures are not those of an even split of unreserved frames.
+Later speed is measured against the tag `baseline`, **`6e59850`**: the first commit at which the whole of `.ci/run` was seen
+to pass on a fresh Debian 12, in 8 min 15 s. It already had the quota controller (`5ceb2d0`) and the early wake-up.
+
+| `farfence bench speed --duration 2s`, three runs | Median (range) |
+|---|---|
+| Access p99 with hints | 41 µs (36-42), against a floor of 24 (19-27) |
+| Access p99, unmodified | 70 µs (61-75), against a floor of 25 (25-26) |
+| Random misses a second: four threads; batched | 33k (31-35); 122k (114-130) |
+| Scans, GiB/s: forward; strided; rewriting | 1.76 (1.74-1.80); 0.60 (0.58-0.70); 0.44 (0.41-0.78) |
+
+The machine and settings were as below. The rest of this entry is about an earlier candidate, `b7d2433`, which was measured
+before any speed work. It was not tagged, because its tests did not pass on a fresh machine.
 
 ## Method
 
@@ -63,7 +72,7 @@ Three of the 18 targets are met. Cores are the daemons'.
 During the first command the vCPUs waited 5.1 s in all for the physical machine, against 0.3 s during the demo. That
 may be why the tails beside scans are longer here than there.
 
-## Why there is no tag
+## Why that candidate failed
 
 | Stage of `.ci/run` | Time | Result |
 |---|---|---|
