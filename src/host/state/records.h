@@ -15,7 +15,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 1;
+inline constexpr uint64_t kStateFormat = 2;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
