@@ -73,3 +73,11 @@ The goal of under 5% with everything resident is still not shown for any program
   faults. Scattered touches after a discard each cost a trip to the daemon, which is probably most of what is left of `malloc`.
 - **`mremap`** costs a first touch and a copy for each page. Moving resident pages instead would need a call that renumbers them
   in the daemon's table and survives a restart halfway.
+
+## A late report of a write
+
+A whole run of the tests, on a loaded machine, left one page of a read-only block resident for good. The report of a write
+can be served after its thread has been woken some other way and has gone on to `mprotect`, and the page then comes back dirty
+in a mapping that it cannot leave. Such a report now only wakes the thread, and is served if it comes again. In the same change,
+a page's `unprotected` bit is set before its `resident` bit. With 24 copies of the case at once, 92 of 400 runs failed before and
+none after. We did not try the two changes apart.

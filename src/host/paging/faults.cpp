@@ -66,6 +66,7 @@ void Faults::serve_hint(Page page, bool for_write, Instant now) {
 bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
+  if (fault.write && !context_.channel.writable.test(page) && !came_back(page)) return true;
   switch (context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
@@ -90,6 +91,17 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     default:
       return serve_mapped(fault);
   }
+}
+
+// A report of a write may be older than the mprotect that took writing away, and would then leave a dirty
+// page that can never leave. So the thread is first woken, and only one that comes back is served.
+bool Faults::came_back(Page page) {
+  constexpr size_t kMostDoubted = 4096;
+  if (doubted_.erase(page) != 0) return true;
+  if (doubted_.size() == kMostDoubted) doubted_.clear();
+  doubted_.insert(page);
+  context_.space.wake({page, 1});
+  return false;
 }
 
 bool Faults::serve_mapped(const Fault& fault) {

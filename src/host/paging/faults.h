@@ -38,6 +38,7 @@ class Faults {
   void serve_hints(Instant now);
   void serve_hint(Page page, bool for_write, Instant now);
   [[nodiscard]] bool writes_must_wait() const;
+  bool came_back(Page page);
   void refuse_strays();
   void refuse(Page page);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
@@ -50,7 +51,8 @@ class Faults {
   std::vector<Fault> waiting_;
   std::vector<Page> strays_;  // Faults outside the committed extents.
   absl::btree_set<Page> strays_woken_;
-  uint64_t strays_woken_at_ = 0;  // A revision of the map.
+  uint64_t strays_woken_at_ = 0;   // A revision of the map.
+  absl::btree_set<Page> doubted_;  // Written to, by report, though not writable.
   EarlyWakes early_wakes_;
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;

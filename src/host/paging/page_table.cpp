@@ -22,9 +22,10 @@ void PageTable::set_state(Page page, PageState state) {
   held_by_extent_.as<uint16_t>()[extent_of(page)] +=
       int{state != PageState::absent} - int{before != PageState::absent};
   if (before == PageState::absent && state != before) mark_used(page);
+  // The process takes a resident page that is not unprotected for a clean one, so the order matters.
+  if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);
   if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
-  if (is_mapped_dirty(before) != is_mapped_dirty(state))
-    channel_.unprotected.set(page, is_mapped_dirty(state));
+  if (is_mapped_dirty(before) && !is_mapped_dirty(state)) channel_.unprotected.set(page, false);
 }
 
 void PageTable::mark_empty(Page page) {
