@@ -2,7 +2,7 @@
 
 Made at commit `3cf0d5f` by a model that had written none of the product or its tests. It then wrote two small fixes and the
 new tests, which that commit includes. No run of the unaltered product gave a wrong read or a `SIGBUS`. Both open findings were then
-fixed, and [the check was repeated](#the-recheck) at `3ec3aa4`. Each fix brought a new defect.
+fixed, and [the check was repeated](#the-recheck) at `3ec3aa4`. Each fix brought a new defect, and one of those is open.
 
 ## What is promised, and what was unchecked
 
@@ -87,11 +87,15 @@ too. In two, another donor also restarted empty. The first has one death and som
 
 | Found | Cause | State |
 |---|---|---|
-| **After a fork, one donor's death left 32 MiB with one copy** until the program ended, in two runs of two. Status said `SINGLE_COPY`, and nothing was lost | `4ef847b` lets a fork use the room kept for repair. Four donors of 512 MiB held 252, 252, 64 and 64, and after the fork 504, 504, 64 and 64. The third died before copies had moved. Its pages' other copies were on the fourth, so only the two full donors could take them | Open at `3ec3aa4`, where the guarantees do not state it |
-| **A program hung when its host daemon was upgraded** from `3cf0d5f`, with no error, for the 30 s that it was watched. Restarting the older daemon instead passed | `214723b` made `DonorRecord` larger and left `kStateFormat` at 1, so the older record is misread instead of refused. Only state from a build before that commit is affected | Open at `3ec3aa4` |
+| **After a fork, one donor's death left 32 MiB with one copy** until the program ended, in two runs of two. Status said `SINGLE_COPY`, and nothing was lost | `4ef847b` lets a fork use the room kept for repair. Four donors of 512 MiB held 252, 252, 64 and 64, and after the fork 504, 504, 64 and 64. The third died before copies had moved. Its pages' other copies were on the fourth, so only the two full donors could take them | **Open** at `8ba7a8e`, where the guarantees do not state it |
+| **A program hung when its host daemon was upgraded** from `3cf0d5f`, with no error, for the 30 s that it was watched. Restarting the older daemon instead passed | `214723b` made `DonorRecord` larger and left `kStateFormat` at 1, so the older record is misread instead of refused. Only state from a build before that commit is affected | Fixed in `700d705`. The new daemon refuses and names both formats, and the older one can then take over again |
 
 Both were found by reading the fixes and then staged by hand. The suite has no test for either, and none for the
 remembered size of a donor.
+
+`8ba7a8e` then took up the two `mprotect` races named above ([overheads.md](overheads.md#a-late-report-of-a-write)). There,
+`tests/faults` passed 129 of 129, and none of 1,000 fresh seeds from 830985815 broke a promise or needed a donor replaced.
+The long runs were not repeated on it, nor was its own measurement.
 
 ## Still unchecked
 
