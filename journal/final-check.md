@@ -39,7 +39,7 @@ On one machine of 32 cores, at a load of up to 96.
 |---|---|---|
 | 4.3 MiB resident under a limit of 1 MiB, in a program that makes each page read-only as soon as it is written | The daemon woke the writer before it set the page's bit. `mprotect` then skipped the flush, and the dirty page could never leave | Fixed in `4daa59f` |
 | The evictor confined itself only after the program had gone on, and ignored a failure to | Found by reading | Fixed in `e4f09d1` |
-| `fork` gave `ENOMEM` with the fleet a third full | In the run that was examined, outages had left the donors with 308, 312, 28 and 8 MiB, and batch work may fill one to 307. A snapshot must lie on its parent's donors | Fixed in `4ef847b`, at a cost: see the recheck |
+| `fork` gave `ENOMEM` with the fleet a third full | In the run that was examined, outages had left the donors with 308, 312, 28 and 8 MiB, and batch work may fill one to 307. A snapshot must lie on its parent's donors | `4ef847b` fixed it at the cost of promise 5 (see the recheck), and was reverted. Open, and stated in the guarantees |
 | One copy for as long as a donor stayed dead (seed 449315348; donors of 12, 12 and 4 extents) | A host daemon started after the death, kept no room back for a donor that it had not heard, and granted the last extents | Fixed in `214723b`, for a donor that the host has heard before |
 
 By reading, the first fix leaves narrow races: a write hint served during `mprotect`, and a page's two bits being set
@@ -87,7 +87,7 @@ too. In two, another donor also restarted empty. The first has one death and som
 
 | Found | Cause | State |
 |---|---|---|
-| **After a fork, one donor's death left 32 MiB with one copy** until the program ended, in two runs of two. Status said `SINGLE_COPY`, and nothing was lost | `4ef847b` lets a fork use the room kept for repair. Four donors of 512 MiB held 252, 252, 64 and 64, and after the fork 504, 504, 64 and 64. The third died before copies had moved. Its pages' other copies were on the fourth, so only the two full donors could take them | **Open** at `8ba7a8e`, where the guarantees do not state it |
+| **After a fork, one donor's death left 32 MiB with one copy** until the program ended, in two runs of two. Status said `SINGLE_COPY`, and nothing was lost | `4ef847b` lets a fork use the room kept for repair. Four donors of 512 MiB held 252, 252, 64 and 64, and after the fork 504, 504, 64 and 64. The third died before copies had moved. Its pages' other copies were on the fourth, so only the two full donors could take them | Closed by reverting `4ef847b`: an explicit refusal is safer than a late repair |
 | **A program hung when its host daemon was upgraded** from `3cf0d5f`, with no error, for the 30 s that it was watched. Restarting the older daemon instead passed | `214723b` made `DonorRecord` larger and left `kStateFormat` at 1, so the older record is misread instead of refused. Only state from a build before that commit is affected | Fixed in `700d705`. The new daemon refuses and names both formats, and the older one can then take over again |
 
 Both were found by reading the fixes and then staged by hand. The suite has no test for either, and none for the

@@ -26,8 +26,6 @@ add_library(farfence_pager STATIC
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
 
-farfence_unit_test(placement_test SOURCES replicas/placement_test.cpp LIBRARIES farfence_pager)
-
 add_library(farfence_host STATIC
   daemon/assistant.cpp
   daemon/bulk_lanes.cpp

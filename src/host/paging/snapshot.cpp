@@ -82,10 +82,7 @@ size_t Snapshot::hasten_repair() {
 }
 
 void Snapshot::start_cloning() {
-  // The fleet's load is fresh only after a refusal.
-  const uint32_t ceiling =
-      refused_at_ ? ceiling_for_clones(context_.fleet.view(), claim_, 2 * context_.map.open_extents().size())
-                  : context_.fleet.ceiling(claim_);
+  const uint32_t ceiling = context_.fleet.ceiling(claim_);
   Replicas& child = *child_.replicas;
   for (const Extent extent : context_.map.open_extents()) {
     child.map.open(extent);

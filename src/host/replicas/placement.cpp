@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 namespace farfence::host {
 namespace {
@@ -58,22 +57,6 @@ uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
   const double fill = std::min(absorbable_fill(fleet, Health::silent), absorbable_fill(fleet, Health::down));
   return static_cast<uint32_t>(fill * (claim == Claim::batch ? kBatchShare : 1) * wire::kFullCeiling);
-}
-
-uint32_t ceiling_for_clones(const FleetView& fleet, Claim claim, uint64_t clones) {
-  const uint32_t ceiling = ceiling_for(fleet, claim);
-  std::set<uint32_t> domains;
-  uint64_t capacity = 0;
-  uint64_t committed = clones;
-  for (const DonorView& donor : fleet) {
-    if (donor.health == Health::gone || donor.capacity_extents == 0) continue;
-    committed += donor.committed_extents;
-    if (!donor.up() || donor.draining) continue;
-    if (!domains.insert(donor.domain).second) return ceiling;
-    capacity += donor.capacity_extents;
-  }
-  return domains.size() > 2 && committed * wire::kFullCeiling <= capacity * ceiling ? wire::kFullCeiling
-                                                                                    : ceiling;
 }
 
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,

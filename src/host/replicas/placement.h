@@ -19,10 +19,6 @@ enum class Claim : uint8_t { batch, latency, repair };
 uint32_t ceiling_for(const FleetView& fleet, Claim claim);
 [[nodiscard]] bool has_room(const DonorView& donor, uint32_t ceiling);
 
-// A clone can go only where its original is, and after an outage that may be a few full donors of an empty
-// fleet. So where any donor can take any other's copies, the ceiling is held against the fleet as a whole.
-uint32_t ceiling_for_clones(const FleetView& fleet, Claim claim, uint64_t clones);
-
 struct PlacementRequest {
   uint32_t ceiling = 0;
   std::span<const DonorIndex> holders;   // Never chosen.
