@@ -37,3 +37,8 @@ Sharing extents between parent and child on the host would need reference counts
 partitions, and a lock between them, which the fence forbids. So each donor clones its copy lazily, and the child
 owns its copies from the start. The fork waits until the parent has two complete copies: a clone of a single survivor
 would be lost with that donor, while the paused partner held the pages under the parent's name.
+
+The price is that a fork needs room on its parent's donors. After outages had piled copies onto two of four donors, forks were
+refused with the fleet a third full. We let a fork fill a donor if the fleet as a whole had room (4ef847b), reasoning that total
+room is what repair needs. It is not: with 504, 504, 64 and 64 MiB held of 512, the third donor's death left 32 MiB whose other
+copy was on the fourth, and nowhere to put them. We reverted it. The real cure is to move an extent before cloning it.
