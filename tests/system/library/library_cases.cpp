@@ -176,11 +176,14 @@ TEST_F(Library, HintsChangeNothingAndTakeAnyAddress) {
 
 TEST_F(Library, AHintBringsThePageIn) {
   const Region region = filled_region(1);
-  const void* address = region.data() + (kBeyondLimit / 2);
+  // Which pages have left is the policy's choice.
+  size_t offset = kBeyondLimit / 2;
+  while (offset + kPage < kBeyondLimit && farfence_is_resident(region.data() + offset)) offset += kPage;
+  const void* address = region.data() + offset;
   ASSERT_FALSE(farfence_is_resident(address));
   while (farfence_fetch(&address, 1) != 0) continue;
   const uint64_t misses = statistics().misses;
-  EXPECT_TRUE(holds(words(region, kBeyondLimit / 2, kPage), 1));
+  EXPECT_TRUE(holds(words(region, offset, kPage), 1));
   EXPECT_EQ(statistics().misses, misses);
 }
 
