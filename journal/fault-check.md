@@ -79,3 +79,11 @@ Still so, and stated in the guarantees:
 
 Speeds and stalls, which belong to the benchmarks. Real power loss and separate machines, for which `record.py` is meant.
 A donor's tmpfs filled by another program. Anything larger than 200 MiB, two or three hosts, and five donors.
+
+## One page short of a reservation
+
+One sample in 2,282 showed a service 4 KiB below its reservation, about once in dozens of runs of the suite. Sampling
+without pause showed why: eviction stopped exactly at the reservation, so a busy service sat on it in 16% of readings,
+and five of 2,173 read one to three pages low. The pager's table never counts a page that is not mapped, so we take
+those for the kernel's counts not being atomic. But those counts are what a user's monitor sees, and what the promise is
+checked by. Eviction now stops 32 pages higher. The lowest of 3,206 readings was then at least 16 pages above.

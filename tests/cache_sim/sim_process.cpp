@@ -75,7 +75,7 @@ void SimProcess::make_room() {
   if (free_frames() < wanted) frames.ask(wanted);
   const uint64_t ceiling = std::min(frames.target(), frames.allowance());
   if (usage_.held + wanted > ceiling + slack / 2) {
-    const uint64_t least = std::min(frames.reserved(), ceiling - 1);
+    const uint64_t least = std::min(host::eviction_floor(frames.reserved()), ceiling - 1);
     while (usage_.held + wanted > ceiling && usage_.held > least) {
       const auto victim = membership_.policy->choose_victim();
       FARFENCE_CHECK(victim);

@@ -26,8 +26,8 @@ class FrameAccount {
   [[nodiscard]] virtual uint64_t allowance() const = 0;
   // The quota that the controller wants.
   [[nodiscard]] virtual uint64_t target() const = 0;
-  // This process's part of its run's reservation. Eviction never takes the mapped pages below it, so the
-  // target is at least reserved() + eviction_slack(reserved()).
+  // This process's part of its run's reservation. Eviction never takes the mapped pages below its
+  // eviction_floor, and the target leaves eviction_slack above that.
   [[nodiscard]] virtual uint64_t reserved() const = 0;
 
   // Raises the allowance at once by up to `frames`, as far as the free pool and the policy allow. It may
@@ -40,6 +40,9 @@ class FrameAccount {
 
   virtual void report(const FrameUsage& usage) = 0;
 };
+
+// A little above the reservation: the kernel's counts are not atomic, and read low while pages come and go.
+constexpr uint64_t eviction_floor(uint64_t reserved) { return reserved == 0 ? 0 : reserved + 32; }
 
 // The frames that a partition of this size keeps free or on their way out.
 constexpr uint64_t eviction_slack(uint64_t frames) {

@@ -66,6 +66,13 @@ uint64_t Eviction::frames_to_keep_free() const {
   return eviction_slack(context_.frames.target()) + context_.policy.headroom();
 }
 
+// How many pages may be chosen, at most.
+uint64_t Eviction::spare_pages() const {
+  const PageTable& table = context_.table;
+  return std::min(table.mapped() - std::min(table.mapped(), eviction_floor(context_.frames.reserved())),
+                  table.queued() - std::min(table.queued(), kWorkingPages));
+}
+
 // Frames to free, beyond those that are on their way out.
 int64_t Eviction::shortfall(Instant now) const {
   const uint64_t quota = std::min(context_.frames.target(), context_.frames.allowance());
@@ -106,8 +113,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
   const PageTable& table = context_.table;
   if (!busy_ && (pressed || is_due(now) || table.held() > context_.frames.target())) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
-    const uint64_t spare = std::min(table.mapped() - std::min(table.mapped(), context_.frames.reserved()),
-                                    table.queued() - std::min(table.queued(), kWorkingPages));
+    const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
     choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free(), now);
     if (!victims_.empty()) {
@@ -170,8 +176,8 @@ void Eviction::take_neighbours(Page page, PageState state, uint64_t count) {
 
 void Eviction::order_probes(Instant now) {
   const PageTable& table = context_.table;
-  while (victims_.size() < channel::kOrderSteps && table.queued() > kWorkingPages &&
-         table.mapped() > context_.frames.reserved() && outbox_.has_room() && !short_of_replicas()) {
+  while (victims_.size() < channel::kOrderSteps && spare_pages() != 0 && outbox_.has_room() &&
+         !short_of_replicas()) {
     const auto page = context_.policy.choose_probe(now);
     if (!page) break;
     if (table.state(*page) == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty()) {

@@ -44,6 +44,7 @@ class Eviction {
   };
 
   [[nodiscard]] uint64_t frames_to_keep_free() const;
+  [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
   void follow_quota();
   void choose_victims(uint64_t count, bool hurried, Instant now);

@@ -19,7 +19,14 @@ constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b 
 
 // What a reservation costs the cache: eviction's slack comes on top of it.
 constexpr uint64_t with_slack(uint64_t reserved) {
-  return reserved == 0 ? 0 : reserved + eviction_slack(reserved);
+  return reserved == 0 ? 0 : eviction_floor(reserved) + eviction_slack(eviction_floor(reserved));
+}
+
+// The largest reservation that fits in `frames` with its slack.
+constexpr uint64_t without_slack(uint64_t frames) {
+  uint64_t reserved = minus_or_zero(frames, with_slack(frames) - frames);
+  while (with_slack(reserved + 1) <= frames) ++reserved;
+  return reserved;
 }
 
 // What a partition and the ledger tell each other without the lock.

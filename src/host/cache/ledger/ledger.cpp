@@ -189,8 +189,7 @@ Result<> Ledger::check_room(const Run& run, uint64_t reservation) const {
   const uint64_t room = minus_or_zero(unreserved() + with_slack(run.reservation), kept_back(frames_));
   if (with_slack(reservation) <= room) return {};
   return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
-              mebibytes(reservation), mebibytes(minus_or_zero(room, eviction_slack(room))),
-              mebibytes(frames_));
+              mebibytes(reservation), mebibytes(without_slack(room)), mebibytes(frames_));
 }
 
 void Ledger::set_reservation(Run& run, uint64_t reservation) {

@@ -92,13 +92,6 @@ class Planner {
   Stalls stalls_;
 };
 
-// The largest reservation that fits in `target` with its slack.
-uint64_t without_slack(uint64_t target) {
-  uint64_t reserved = minus_or_zero(target, eviction_slack(target));
-  while (with_slack(reserved + 1) <= target) ++reserved;
-  return reserved;
-}
-
 void divide_reservation(Run& run) {
   std::vector<Claim> claims;
   for (const Member& member : run.members) {
