@@ -8,6 +8,7 @@ add_library(farfence_pager STATIC
   paging/eviction.cpp
   paging/faults.cpp
   paging/loader.cpp
+  paging/loader_ahead.cpp
   paging/loader_delivery.cpp
   paging/outbox.cpp
   paging/page_table.cpp

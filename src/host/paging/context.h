@@ -54,6 +54,16 @@ struct Context : PartitionParts {
     ++usage.total_admitted;
   }
 
+  // Takes note of what a reply to a read or write says of its donor, whose index is the low half of the id.
+  // False if there is no such donor.
+  bool hear(const wire::Header& header, Direction direction) {
+    if (static_cast<uint32_t>(header.id) >= map.view().size()) return false;
+    const auto donor = static_cast<DonorIndex>(header.id);
+    if (header.status == wire::Status::not_joined) fleet.suspect(donor);
+    link.set_credit(direction, donor, header.credit_kib_per_s);
+    return true;
+  }
+
   ExtentMap& map;
   PageTable table;
   Drops drops{channel.drops, table, policy};

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "host/paging/context.h"
-#include "host/paging/lane.h"
+#include "host/paging/flights.h"
 
 namespace farfence::host {
 
@@ -14,15 +14,15 @@ struct Delivery {
   struct Item {
     Page page = 0;
     wire::Version version = 0;
-    const wire::SealedPage* sealed = nullptr;  // Null for zeros.
+    const std::byte* contents = nullptr;
     bool writable = false;
-    enum class Fate : uint8_t { mapped, was_present, refused, forged } fate = Fate::refused;
+    enum class Fate : uint8_t { mapped, was_present, refused } fate = Fate::refused;
   };
-  absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;
-  DonorIndex donor = 0;
+  absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
 };
 
-// Brings pages in. A page is `loading` or `installing` exactly while it has a Load here.
+// Brings pages in. A page that is `loading` or `installing` has a Load here if a thread waits for it.
+// Otherwise it is read-ahead, which is queued, in a flight or in a delivery.
 //
 // A demand read goes out at once on the demand lane, and is hedged to each copy in turn for as long as it
 // takes. Read-ahead goes out on a bulk lane at the link's pace, once, unless a thread comes to wait for it.
@@ -37,9 +37,9 @@ class Loader {
   // overdue.
   void await(Page page, bool write, Instant now);
 
-  void queue(Page page) { ahead_.push_back(page); }
+  void queue(AheadPage page) { ahead_.push_back(page); }
   // At the front, if `last` has left the queue.
-  void queue_after(Page last, Page page);
+  void queue_after(Page last, AheadPage page);
   // A thread waits for a page that is loading.
   void expedite(Page page, bool write, Instant now);
   // For a page that is loading. Its waiters fault again.
@@ -49,14 +49,14 @@ class Loader {
   Instant send_demands(Lane& lane, Instant now);
   Instant send_read_ahead(Lane& lane, Instant now);
   // More read-ahead could go now, if another lane would take it.
-  [[nodiscard]] bool has_backlog(Instant now) const {
-    return !fresh_.empty() || (!ahead_.empty() && now >= next_turn_);
-  }
+  [[nodiscard]] bool has_backlog(Instant now) const { return !fresh_.empty() || has_turn(now); }
 
-  // claim, then deliver outside the lock, then finish.
-  Delivery claim(const wire::Header& header, wire::Reader reader, const Lane& lane, Instant now);
-  Delivery claim_fresh();
-  void deliver(Delivery& delivery, Lane& lane) const;
+  // open outside the lock, claim, deliver outside the lock, finish.
+  void open(const wire::Header& header, wire::Reader reader, Lane& lane) const;
+  // Takes the lane's replies. The delivery is good until that lane opens another.
+  void claim(Lane& lane, Delivery& delivery, Instant now);
+  void claim_fresh(Delivery& delivery);
+  void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);
 
   // Some thread has waited for a page for a second or so, and no copy has supplied it.
@@ -72,42 +72,43 @@ class Loader {
     bool mend = false;         // A donor has a forged copy, so the page is to be written afresh.
     uint8_t attempts = 0;
     DonorIndex donor = 0;  // Last asked.
-    Lane* bulk = nullptr;  // The lane that awaits it.
-    Instant wanted_at{};   // When a thread began to wait.
-    Instant sent_at{};
+    Instant wanted_at{};
     Instant due{};
-
-    [[nodiscard]] bool wanted() const { return wanted_at != Instant{}; }
   };
   struct Asked {
     DonorIndex donor;
     wire::PageItem item;
   };
-  struct Expiry {
-    Instant sent_at;
-    Instant due;
-    absl::InlinedVector<Page, wire::kMaxPagesPerMessage> pages;
-  };
 
-  void want(Page page, Load& load, Instant now);
+  Load& want(Page page, const Load& load, Instant now);
+  // The page is on its way in this flight, so it is not asked for again yet.
+  void follow(const Flight& flight, Load& load) const;
   void retry(Page page, Load& load, Instant now);
-  void ask(const Copy& copy, Page page, Load& load, Instant now);
-  void send_asked(Lane& lane);
+  void ask(const Copy& copy, Page page);
+  void send_asked(Lane& lane, uint32_t flight = 0);
+  [[nodiscard]] bool is_loading(Page page) const {
+    return page < kArenaPages && context_.table.state(page) == PageState::loading;
+  }
+  [[nodiscard]] Load* load_of(Page page);
+
+  [[nodiscard]] bool has_turn(Instant now) const { return !ahead_.empty() && now >= next_turn_; }
   [[nodiscard]] const Copy& copy_for_turn(const Copies& order) const;
   size_t ask_next_ahead(Lane& lane, Instant now);
-  Instant expire_read_ahead(Instant now);
-  void on_refusal(const wire::Header& header, const wire::PageItem& item, Load& load, Instant now);
-  void claim_page(Page page, const wire::SealedPage* sealed, Delivery& delivery);
-  [[nodiscard]] Load* loading(Page page);
-  void erase(Page page);
+  void expire_read_ahead(Instant now);
+  // Cancels a page that is loading, unless a thread waits for it.
+  void abandon(Page page);
+
+  void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
+  void on_forgery(Page page);
+  void claim_page(AheadPage page, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
   absl::flat_hash_map<Page, Load> loads_;
   // These four may name pages whose loads have ended.
   std::vector<Page> wanted_;
-  std::deque<Page> ahead_;
-  std::deque<Page> fresh_;  // Read-ahead of zeros.
-  std::deque<Expiry> expiries_;
+  std::deque<AheadPage> ahead_;
+  std::deque<AheadPage> fresh_;  // Read-ahead of zeros.
+  Flights flights_;
   std::vector<Asked> asked_;
   Instant next_turn_{};
   uint64_t turns_ = 0;

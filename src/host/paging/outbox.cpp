@@ -213,6 +213,7 @@ void Outbox::finish(const Shipment& shipment) {
 }
 
 void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
+  if (!context_.hear(header, Direction::out)) return;
   const auto items = reader.take<wire::PageItem>(header.count);
   for (const wire::PageItem& item : items) {
     if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);

@@ -95,12 +95,14 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
     due = calls_.step(lane.outgoing, now);
     if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
   });
+  Delivery delivery;
+  claim_replies(lane, delivery, now);
   due = std::min(due, loader_.send_read_ahead(lane, now));
   outbox_.review(now);
   const Shipment shipment = outbox_.claim(now);
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
-  Delivery fresh = loader_.claim_fresh();
+  loader_.claim_fresh(delivery);
   const bool backlog = loader_.has_backlog(now) || outbox_.has_backlog(now);
   const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
   const bool ordered = std::exchange(context_.order_to_announce, false);
@@ -112,11 +114,12 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   if (answered) context_.surroundings.wake_caller();
   if (unblocked) context_.surroundings.wake_demand_lane();
   lane.outgoing.flush(lane.sender);
-  if (shipment.items.empty() && fresh.items.empty()) return {.due = due, .backlog = backlog};
+  if (shipment.items.empty() && delivery.items.empty()) return {.due = due, .backlog = backlog};
+  loader_.deliver(delivery);
   outbox_.send(shipment, lane);
   lock.lock();
   outbox_.finish(shipment);
-  receive(std::move(fresh), lock, lane, now);
+  finish(delivery, now);
   return {.due = now, .backlog = backlog};
 }
 
@@ -124,23 +127,14 @@ void Partition::on_reply(Bytes message, Lane& lane, Instant now) {
   wire::Reader reader(message);
   const auto* header = reader.take<wire::Header>();
   if (header == nullptr) return;
-  Lock lock(mutex_);
-  const bool paging = header->kind == wire::Kind::read || header->kind == wire::Kind::write;
-  if (paging) {
-    if (header->id >= context_.map.view().size()) return;
-    const auto donor = static_cast<DonorIndex>(header->id);
-    if (header->status == wire::Status::not_joined) context_.fleet.suspect(donor);
-    const Direction direction = header->kind == wire::Kind::read ? Direction::in : Direction::out;
-    context_.link.set_credit(direction, donor, header->credit_kib_per_s);
-  }
-
   if (header->kind == wire::Kind::read) {
     if (lane.reads_unanswered != 0) --lane.reads_unanswered;
-    Delivery delivery = loader_.claim(*header, reader, lane, now);
-    if (loader_.take_retry()) context_.surroundings.wake_demand_lane();
-    if (context_.map.has_changed()) context_.surroundings.wake_bulk_lane();
-    receive(std::move(delivery), lock, lane, now);
-  } else if (header->kind == wire::Kind::write) {
+    loader_.open(*header, reader, lane);
+    if (lane.traffic == Traffic::urgent) receive(lane, now);
+    return;
+  }
+  const Lock lock(mutex_);
+  if (header->kind == wire::Kind::write) {
     outbox_.on_reply(*header, reader);
     if (faults_.any_waiting() && context_.free_frames() != 0) context_.surroundings.wake_demand_lane();
   } else if (header->kind == wire::Kind::grant) {
@@ -151,14 +145,29 @@ void Partition::on_reply(Bytes message, Lane& lane, Instant now) {
   }
 }
 
-void Partition::receive(Delivery delivery, Lock& lock, Lane& lane, Instant now) {
+// A demand lane maps each reply at once. A bulk lane leaves them for maintain, to map several with one call.
+void Partition::receive(Lane& lane, Instant now) {
+  Delivery delivery;
+  Lock lock(mutex_);
+  claim_replies(lane, delivery, now);
   if (delivery.items.empty()) return;
   lock.unlock();
-  loader_.deliver(delivery, lane);
+  loader_.deliver(delivery);
   lock.lock();
+  finish(delivery, now);
+  if (calls_.in_progress()) context_.surroundings.wake_bulk_lane();
+}
+
+void Partition::claim_replies(Lane& lane, Delivery& delivery, Instant now) {
+  if (lane.replies.empty()) return;
+  loader_.claim(lane, delivery, now);
+  if (loader_.take_retry()) context_.surroundings.wake_demand_lane();
+  if (context_.map.has_changed()) context_.surroundings.wake_bulk_lane();
+}
+
+void Partition::finish(const Delivery& delivery, Instant now) {
   loader_.finish(delivery, now);
-  if (faults_.any_waiting()) context_.surroundings.wake_demand_lane();
-  if (lane.traffic == Traffic::urgent && calls_.in_progress()) context_.surroundings.wake_bulk_lane();
+  if (!delivery.items.empty() && faults_.any_waiting()) context_.surroundings.wake_demand_lane();
 }
 
 void Partition::publish() {

@@ -61,7 +61,9 @@ class Partition final : private StoredPages {
   using Lock = std::unique_lock<SpinningMutex>;
 
   void take_over(Instant now);
-  void receive(Delivery delivery, Lock& lock, Lane& lane, Instant now);
+  void receive(Lane& lane, Instant now);
+  void claim_replies(Lane& lane, Delivery& delivery, Instant now);
+  void finish(const Delivery& delivery, Instant now);
   void publish();
   void relied_on(Extent extent, ExtentVersions& versions) const override;
   void lose(Page page, wire::Version version) override;

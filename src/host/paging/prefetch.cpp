@@ -15,12 +15,13 @@ void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant 
   // More than all streams' windows together: these have been overtaken.
   if (waiting_.size() > context_.frames.target() / 2) waiting_.clear();
   loader_.await(marker.page, marker.write, now);
+  const bool write = ahead.for_write && !eviction_.short_of_replicas();
   if (const auto last = std::find_if(waiting_.rbegin(), waiting_.rend(),
                                      [&](const Wish& wish) { return wish.page == *ahead.batch_end; });
       last != waiting_.rend()) {
-    waiting_.insert(last.base(), {.page = marker.page, .marker = true});
+    waiting_.insert(last.base(), {.page = marker.page, .write = write, .marker = true});
   } else {
-    loader_.queue_after(*ahead.batch_end, marker.page);
+    loader_.queue_after(*ahead.batch_end, {marker.page, write});
   }
   for (const PageRange range : ahead.ranges) {
     for (Page page = range.first; page != range.end(); ++page) waiting_.push_back({page, ahead.for_write});
@@ -66,7 +67,7 @@ void Prefetch::grant_waiting() {
 bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
   const Page page = wish.page;
   if (wish.marker) {
-    loader_.queue(page);
+    loader_.queue({page, may_dirty && wish.write});
     return true;
   }
   if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
