@@ -16,6 +16,7 @@ add_library(farfence_pager STATIC
   paging/prefetch.cpp
   paging/snapshot.cpp
   replicas/balance.cpp
+  replicas/clone_room.cpp
   replicas/commitment.cpp
   replicas/copy_register.cpp
   replicas/extent_map.cpp

@@ -125,7 +125,10 @@ class Rig(Cluster):
         for name in names:
             os.kill(self.pid(name), signal_number)
         for name in names:
-            self._daemons.pop(name).wait(PATIENCE)
+            self.await_exit(name)
+
+    def await_exit(self, name):
+        return self._daemons.pop(name).wait(PATIENCE)
 
     def restart(self, *names, empty=False):
         self.kill(*names)

@@ -39,6 +39,17 @@ def test_a_full_fleet_has_room_to_repair_its_largest_donor(make_rig, fleet):
     rig.verify(refusals=True)
 
 
+def test_a_host_daemon_that_starts_after_a_death_keeps_the_same_room_back(make_rig):
+    rig = make_rig(donors=3, donor_mib=[96, 96, 32])
+    rig.kill("donor2")
+    witnessed = grab(rig)
+    witnessed.finish()
+    rig.restart("host0")
+    rig.await_health()
+    assert 0 < grab(rig).granted_bytes() == witnessed.granted_bytes() <= 32 * MiB
+    rig.verify(refusals=True)
+
+
 def test_hosts_that_race_for_the_last_room_lose_nothing(make_rig):
     rig = make_rig(donors=3, hosts=3, donor_mib=96)
     for host in range(3):

@@ -113,3 +113,23 @@ def test_killed_while_a_script_starts_programs(rig):
     script.communicate("\n", timeout=60)
     assert script.returncode == 0
     rig.wait_for(lambda status: status["hosts"] and status["committed_bytes"] == 0)
+
+
+def test_state_of_another_format_is_refused_and_left_alone(rig):
+    def swap_format(number):
+        with open(rig.memory / "host0.state" / "host", "r+b") as state:
+            before = int.from_bytes(state.read(8), "little")
+            state.seek(0)
+            state.write(number.to_bytes(8, "little"))
+        return before
+
+    rig.load()
+    rig.kill("host0")
+    current = swap_format(1)
+    rig.start_node("host0")
+    assert rig.await_exit("host0") != 0
+    assert f"has state format 1, but this daemon reads format {current}" in rig.logs()["host0"]
+    assert swap_format(current) == 1
+    rig.start_node("host0")
+    rig.await_progress()
+    rig.verify()

@@ -29,15 +29,16 @@ Snapshot::~Snapshot() {
 std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  const size_t unsafe = hasten_repair();
-  // A further failure sets repair back, but only repair that stands still is a reason to refuse.
-  if (unsafe < std::exchange(last_unsafe_, unsafe) || unsafe == 0) last_progress_ = now;
-  if (unsafe != 0) {
-    start_again();
-    return now - last_progress_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
-  }
+  if (stage_ != Stage::repairing && !all_safe()) start_again(now);
   if (stage_ == Stage::repairing) {
-    if (refused_at_ && !context_.fleet.hear_afresh(*refused_at_, Health::up, now)) return std::nullopt;
+    if (room_) {
+      if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
+      room_.reset();
+      last_progress_ = now;
+    }
+    if (!hasten_repair(now)) {
+      return now - last_progress_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
+    }
     stage_ = Stage::draining;
   }
   if (stage_ == Stage::draining) {
@@ -45,17 +46,13 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     start_cloning();
     // The clones count as complete only if the originals are, by a view no older than the child's.
     context_.map.refresh();
-    if (hasten_repair() != 0) start_again();
+    if (!all_safe()) start_again(now);
   }
   if (stage_ == Stage::cloning) {
     child_.replicas->grants.send(outgoing, now);
     if (!child_.replicas->grants.idle()) return std::nullopt;
     if (!std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); })) {
-      start_again();
-      const bool donors_steady = context_.map.revision() == revision_at_cloning_;
-      if (donors_steady && refused_at_) return Refusal::capacity;
-      if (donors_steady) refused_at_ = now;
-      return std::nullopt;
+      return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
     context_.frozen = true;
@@ -69,16 +66,37 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   return Refusal::none;
 }
 
-// Returns how many extents are short of complete copies, and puts the first few ahead of other repairs.
-size_t Snapshot::hasten_repair() {
+bool Snapshot::all_safe() const {
+  const ExtentMap& map = context_.map;
+  return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
+}
+
+// Puts a few extents at a time ahead of other repairs, and returns whether all are safe. A further failure
+// sets repair back, but only repair that stands still is a reason to refuse.
+bool Snapshot::hasten_repair(Instant now) {
   constexpr size_t kHastenedAtOnce = 16;
-  size_t unsafe = 0;
-  for (const Extent extent : context_.map.open_extents()) {
-    if (!context_.map.safe(extent) && ++unsafe <= kHastenedAtOnce) {
-      context_.map.note_waiter(extent, ExtentMap::Waiter::read);
-    }
+  ExtentMap& map = context_.map;
+  const auto safe = [&](Extent extent) { return map.safe(extent); };
+  const auto hastened = [&] {
+    return std::ranges::subrange(unsafe_.begin(), unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
+  };
+  if (const auto done = std::ranges::remove_if(hastened(), safe); !done.empty()) {
+    unsafe_.erase(done.begin(), done.end());
+    last_progress_ = now;
   }
-  return unsafe;
+  if (unsafe_.empty()) std::ranges::remove_copy_if(map.open_extents(), std::back_inserter(unsafe_), safe);
+  for (const Extent extent : hastened()) map.note_waiter(extent, ExtentMap::Waiter::read);
+  return unsafe_.empty();
+}
+
+// Other processes may take the room that is made, but not for ever.
+std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
+  constexpr unsigned kMostRefusals = 8;
+  start_again(now);
+  if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
+  if (++refusals_ > kMostRefusals) return Refusal::capacity;
+  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, now);
+  return std::nullopt;
 }
 
 void Snapshot::start_cloning() {
@@ -96,7 +114,8 @@ void Snapshot::start_cloning() {
   stage_ = Stage::cloning;
 }
 
-void Snapshot::start_again() {
+void Snapshot::start_again(Instant now) {
+  last_progress_ = now;
   child_.replicas->release_all();
   context_.frozen = false;
   stage_ = Stage::repairing;

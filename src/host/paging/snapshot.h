@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "host/paging/eviction.h"
 #include "host/paging/loader.h"
+#include "host/replicas/clone_room.h"
 
 namespace farfence::host {
 
@@ -35,9 +37,11 @@ class Snapshot {
  private:
   enum class Stage : uint8_t { repairing, draining, cloning, freezing, ready, handed_over };
 
-  [[nodiscard]] size_t hasten_repair();
+  [[nodiscard]] bool all_safe() const;
+  [[nodiscard]] bool hasten_repair(Instant now);
+  std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
-  void start_again();
+  void start_again(Instant now);
 
   Context& context_;
   Loader& loader_;
@@ -45,10 +49,11 @@ class Snapshot {
   ChildRecord child_;
   Claim claim_;
   Stage stage_ = Stage::repairing;
-  size_t last_unsafe_ = SIZE_MAX;
+  std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
   Instant last_progress_;
   uint64_t revision_at_cloning_ = 0;
-  std::optional<Instant> refused_at_;
+  unsigned refusals_ = 0;
+  std::optional<CloneRoom> room_;  // Being made, after a refusal.
 };
 
 }  // namespace farfence::host

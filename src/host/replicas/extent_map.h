@@ -54,6 +54,8 @@ class ExtentMap {
   [[nodiscard]] Copies read_order(Extent extent) const;
   // Two complete copies are up, in different failure domains.
   [[nodiscard]] bool safe(Extent extent) const;
+  // Safe, with no third copy.
+  [[nodiscard]] bool settled(Extent extent) const { return safe(extent) && copies(extent).size() == 2; }
   [[nodiscard]] bool span_two_domains(const Copies& copies) const;
 
   void add(Extent extent, CopyRef copy);
@@ -65,6 +67,10 @@ class ExtentMap {
   void note_write(Extent extent, const Copies& targets);
   // Rises whenever that copy's claim to be complete is undermined.
   [[nodiscard]] uint32_t setbacks(Extent extent, wire::CopyId id) const;
+
+  // The copy that a move is to replace, or zero. It is kept only if there is no other.
+  [[nodiscard]] wire::CopyId leaving(Extent extent) const { return states()[extent].leaving; }
+  void set_leaving(Extent extent, wire::CopyId id) { states()[extent].leaving = id; }
 
   // Somebody waits, so the grace period does not apply. Lasts until the extent is safe.
   enum class Waiter : uint8_t { write = 1, read = 2 };
@@ -79,6 +85,7 @@ class ExtentMap {
   struct State {
     std::array<Copy, kMaxCopies> copies;
     std::array<uint32_t, kMaxCopies> setbacks;
+    wire::CopyId leaving;
     bool committed;
     uint8_t waiters;
   };

@@ -129,8 +129,7 @@ void Fleet::release_copy(CopyRef copy) {
 void Fleet::note_full(DonorIndex donor, uint32_t ceiling) {
   const std::lock_guard lock(mutex_);
   DonorView& view = view_[donor];
-  const auto allowed = static_cast<uint32_t>(uint64_t{view.capacity_extents} * ceiling / wire::kFullCeiling);
-  view.committed_extents = std::max(view.committed_extents, allowed);
+  view.committed_extents = std::max(view.committed_extents, extents_allowed(view, ceiling));
 }
 
 Instant Fleet::balance(Instant now) {

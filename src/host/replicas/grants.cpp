@@ -14,6 +14,10 @@ channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, uint32_t c
   return channel::Refusal::none;
 }
 
+void Grants::add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling) {
+  ask(extent, fleet_.new_copy_on(donor), ceiling, 0);
+}
+
 void Grants::add_clone(Extent extent, const Copy& original, uint32_t ceiling) {
   ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
 }

@@ -48,9 +48,12 @@ double absorbable_fill(const FleetView& fleet, Health worst) {
 
 }  // namespace
 
+uint32_t extents_allowed(const DonorView& donor, uint32_t ceiling) {
+  return static_cast<uint32_t>(uint64_t{donor.capacity_extents} * ceiling / wire::kFullCeiling);
+}
+
 bool has_room(const DonorView& donor, uint32_t ceiling) {
-  return (uint64_t{donor.committed_extents} + 1) * wire::kFullCeiling <=
-         uint64_t{donor.capacity_extents} * ceiling;
+  return donor.committed_extents < extents_allowed(donor, ceiling);
 }
 
 uint32_t ceiling_for(const FleetView& fleet, Claim claim) {

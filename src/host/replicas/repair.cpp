@@ -46,8 +46,7 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
 // The copies to end up with: at most two, in different domains, on donors that are up and staying.
 Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
-  const auto job = jobs_.find(extent);
-  const wire::CopyId leaving = job == jobs_.end() ? 0 : job->second.leaving;
+  const wire::CopyId leaving = map_.leaving(extent);
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
     return std::tuple(copy.id() == leaving, !copy.complete, copy.failed_pulls, copy.id());
   });
@@ -136,7 +135,8 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const size_t leaving = copies[0].donor() == from ? 0 : 1;
   if (fleet_.claim_move(from) &&
       grants_.add_copy(extent, &copies[1 - leaving], ceiling, now) == Refusal::none) {
-    jobs_[extent] = {.counted = fleet_.begin_repair(), .leaving = copies[leaving].id()};
+    jobs_[extent] = {.counted = fleet_.begin_repair()};
+    map_.set_leaving(extent, copies[leaving].id());
   }
 }
 
@@ -256,6 +256,7 @@ void Repair::lose_all(Extent extent) {
 }
 
 void Repair::end_job(Extent extent) {
+  map_.set_leaving(extent, 0);
   const auto job = jobs_.extract(extent);
   if (job && job.mapped().counted) fleet_.end_repair();
 }

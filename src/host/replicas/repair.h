@@ -47,8 +47,7 @@ class Repair {
     bool answered = true;
   };
   struct Job {
-    bool counted = false;      // Against the host's bound.
-    wire::CopyId leaving = 0;  // A move: this copy is kept only if there is no other.
+    bool counted = false;  // Against the host's bound.
     std::unique_ptr<Sync> sync;
   };
 

@@ -1,0 +1,92 @@
+#include "host/replicas/clone_room.h"
+
+#include <algorithm>
+
+#include "host/replicas/commitment.h"
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+constexpr size_t kMovesAtOnce = 16;
+
+}  // namespace
+
+CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now)
+    : map_(map), grants_(grants), fleet_(fleet), claim_(claim), since_(now) {}
+
+void CloneRoom::enter(Stage stage, Instant now) {
+  stage_ = stage;
+  since_ = now;
+  awaited_ = Health::up;
+}
+
+std::optional<Refusal> CloneRoom::step(Instant now) {
+  const bool patient = now - since_ < Commitment::kPatience;
+  if (stage_ == Stage::moving) {
+    if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) since_ = now;
+    start_moves();
+    if (moving_.empty()) enter(Stage::freeing, now);
+    return patient ? std::nullopt : std::optional(Refusal::replicas);
+  }
+  if (!fleet_.hear_afresh(since_, awaited_, now) && patient) return std::nullopt;
+  if (stage_ == Stage::freeing) return Refusal::none;
+  if (plan()) {
+    enter(Stage::moving, now);
+  } else if (std::exchange(awaited_, Health::silent) == Health::silent) {
+    return Refusal::capacity;
+  }
+  return std::nullopt;
+}
+
+bool CloneRoom::plan() {
+  ceiling_ = fleet_.ceiling(claim_);
+  std::mt19937_64 random(fleet_.next_version());
+  // The loads as they would be with every clone, and one more: has_room then means room for two.
+  FleetView fleet = fleet_.view();
+  for (DonorView& donor : fleet) ++donor.committed_extents;
+  std::vector<std::pair<Extent, std::array<DonorIndex, 2>>> holders;
+  for (const Extent extent : map_.open_extents()) {
+    const Copies copies = map_.read_order(extent);
+    if (copies.size() < 2) continue;
+    holders.push_back({extent, {copies[0].donor(), copies[1].donor()}});
+    for (const DonorIndex donor : holders.back().second) ++fleet[donor].committed_extents;
+  }
+  const auto overfull = [&](DonorIndex donor) {
+    return fleet[donor].draining || fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
+  };
+
+  // One copy of each extent, then the other, so that an extent's two moves are far apart.
+  planned_.clear();
+  for (const size_t side : {0, 1}) {
+    for (auto& [extent, pair] : holders) {
+      if (!overfull(pair[side])) continue;
+      const auto to = place(
+          fleet, {.ceiling = ceiling_, .holders = pair, .other_domain = fleet[pair[1 - side]].domain}, random);
+      if (!to) continue;
+      planned_.push_back({.extent = extent, .from = pair[side], .to = *to});
+      fleet[std::exchange(pair[side], *to)].committed_extents -= 2;
+      fleet[*to].committed_extents += 2;
+    }
+  }
+  return std::ranges::none_of(holders, [&](const auto& held) { return std::ranges::any_of(held.second, overfull); });
+}
+
+// A move that events have overtaken is left out. The next refusal brings a new plan.
+void CloneRoom::start_moves() {
+  for (; !planned_.empty() && moving_.size() < kMovesAtOnce; planned_.pop_front()) {
+    const auto [extent, from, to] = planned_.front();
+    if (std::ranges::count(moving_, extent) != 0) return;
+    const Copies copies = map_.copies(extent);
+    const auto leaving = std::ranges::find(copies, from, &Copy::donor);
+    if (map_.settled(extent) && leaving != copies.end() && std::ranges::count(copies, to, &Copy::donor) == 0) {
+      map_.set_leaving(extent, leaving->id());
+      grants_.add_copy_on(extent, to, ceiling_);
+    }
+    map_.note_waiter(extent, ExtentMap::Waiter::read);
+    moving_.push_back(extent);
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "host/replicas/grants.h"
+
+namespace farfence::host {
+
+// A clone lies on its original's donor. When one has been refused, this moves originals off the donors that
+// lack room, to others that have it for the original and its clone. The room kept for repair is not used.
+// Nothing moves unless every clone will then fit, by fresh word from every donor that may still answer.
+class CloneRoom {
+ public:
+  CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now);
+
+  // Call after every event, and again within Commitment::kPollInterval, until it gives the verdict.
+  // No refusal means that cloning is worth another try.
+  std::optional<channel::Refusal> step(Instant now);
+
+ private:
+  enum class Stage : uint8_t { asking, moving, freeing };
+  struct Relocation {
+    Extent extent;
+    DonorIndex from;
+    DonorIndex to;
+  };
+
+  [[nodiscard]] bool plan();
+  void start_moves();
+  void enter(Stage stage, Instant now);
+
+  ExtentMap& map_;
+  Grants& grants_;
+  Fleet& fleet_;
+  Claim claim_;
+  Stage stage_ = Stage::asking;
+  Instant since_;  // Of the stage, or of the last move's end.
+  Health awaited_ = Health::up;
+  uint32_t ceiling_ = 0;
+  std::deque<Relocation> planned_;
+  std::vector<Extent> moving_;
+};
+
+}  // namespace farfence::host

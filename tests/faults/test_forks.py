@@ -1,0 +1,84 @@
+"""A child's copies are cloned on its parent's donors. It is granted whenever the fleet has room, and only then."""
+
+import sys
+
+import pytest
+
+from local_cluster import MiB
+
+# Each line of input is a command. A child checks its pages, and ends, when its parent is told to check.
+FAMILY = """
+import mmap, os, sys
+memory = mmap.mmap(-1, int(sys.argv[1]) << 20, flags=mmap.MAP_PRIVATE)
+marks = range(0, len(memory), 1 << 16)
+for mark in marks:
+    memory[mark:mark + 8] = (mark + 1).to_bytes(8)
+is_right = lambda: all(memory[mark:mark + 8] == (mark + 1).to_bytes(8) for mark in marks)
+print("ready", flush=True)
+input()
+awaited, release = os.pipe()
+try:
+    if os.fork() == 0:
+        os.read(awaited, 1)
+        os._exit(0 if is_right() else 1)
+except OSError as error:
+    sys.exit(print(error.strerror, flush=True))
+print("forked", flush=True)
+input()
+os.write(release, b".")
+print("right" if is_right() and os.wait()[1] == 0 else "wrong", flush=True)
+"""
+
+BATCH_CEILING = 0.6  # Of each of four equal donors.
+
+
+def start_parent(rig, mib):
+    parent = rig.start([sys.executable, "-c", FAMILY, mib], limit="8M")
+    assert parent.stdout.readline() == "ready\n"
+    return parent
+
+
+def next_step(parent):
+    print(file=parent.stdin, flush=True)
+    return parent.stdout.readline().strip()
+
+
+def committed_mib(rig):
+    return [donor["committed_bytes"] // MiB for donor in rig.status()["donors"]]
+
+
+@pytest.mark.parametrize("victim", ["donor0", "donor2"])
+def test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair(rig, victim):
+    """The recorder's copies lie on the two other donors, so only the parent's donors can repair them."""
+    rig.kill("donor2", "donor3")
+    parent = start_parent(rig, 244)
+    rig.kill("donor0", "donor1")
+    rig.start_node("donor2")
+    rig.start_node("donor3")
+    rig.recorder(size=64 * MiB)
+    rig.start_node("donor0")
+    rig.start_node("donor1")
+    rig.await_health()
+
+    assert next_step(parent) == "forked"
+    assert max(committed_mib(rig)) <= BATCH_CEILING * 512
+    rig.kill(victim)
+    rig.await_two_copies()
+    rig.kill("donor1")
+    assert next_step(parent) == "right"
+    parent.wait()
+    rig.verify()
+
+
+def test_a_fork_during_a_drain(make_rig):
+    rig = make_rig(donors=4, link="1Gbit")
+    parent = start_parent(rig, 128)
+    rig.cli("drain", "donor0", "--no-wait")
+    assert next_step(parent) == "forked"
+    assert next_step(parent) == "right"
+
+
+def test_a_fork_that_the_fleet_has_no_room_for_is_refused(rig):
+    parent = start_parent(rig, 320)
+    assert next_step(parent) == "Cannot allocate memory"
+    assert rig.node("host0")["refusals"]["capacity"] == 1
