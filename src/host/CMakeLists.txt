@@ -27,6 +27,7 @@ add_library(farfence_pager STATIC
   replicas/repair.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
+farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
   daemon/assistant.cpp

@@ -78,7 +78,8 @@ bool Snapshot::hasten_repair(Instant now) {
   ExtentMap& map = context_.map;
   const auto safe = [&](Extent extent) { return map.safe(extent); };
   const auto hastened = [&] {
-    return std::ranges::subrange(unsafe_.begin(), unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
+    return std::ranges::subrange(unsafe_.begin(),
+                                 unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
   };
   if (const auto done = std::ranges::remove_if(hastened(), safe); !done.empty()) {
     unsafe_.erase(done.begin(), done.end());

@@ -54,7 +54,8 @@ bool CloneRoom::plan() {
     for (const DonorIndex donor : holders.back().second) ++fleet[donor].committed_extents;
   }
   const auto overfull = [&](DonorIndex donor) {
-    return fleet[donor].draining || fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
+    return fleet[donor].draining ||
+           fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
   };
 
   // One copy of each extent, then the other, so that an extent's two moves are far apart.
@@ -62,15 +63,17 @@ bool CloneRoom::plan() {
   for (const size_t side : {0, 1}) {
     for (auto& [extent, pair] : holders) {
       if (!overfull(pair[side])) continue;
-      const auto to = place(
-          fleet, {.ceiling = ceiling_, .holders = pair, .other_domain = fleet[pair[1 - side]].domain}, random);
+      const auto to =
+          place(fleet, {.ceiling = ceiling_, .holders = pair, .other_domain = fleet[pair[1 - side]].domain},
+                random);
       if (!to) continue;
       planned_.push_back({.extent = extent, .from = pair[side], .to = *to});
       fleet[std::exchange(pair[side], *to)].committed_extents -= 2;
       fleet[*to].committed_extents += 2;
     }
   }
-  return std::ranges::none_of(holders, [&](const auto& held) { return std::ranges::any_of(held.second, overfull); });
+  return std::ranges::none_of(holders,
+                              [&](const auto& held) { return std::ranges::any_of(held.second, overfull); });
 }
 
 // A move that events have overtaken is left out. The next refusal brings a new plan.
@@ -80,7 +83,8 @@ void CloneRoom::start_moves() {
     if (std::ranges::count(moving_, extent) != 0) return;
     const Copies copies = map_.copies(extent);
     const auto leaving = std::ranges::find(copies, from, &Copy::donor);
-    if (map_.settled(extent) && leaving != copies.end() && std::ranges::count(copies, to, &Copy::donor) == 0) {
+    if (map_.settled(extent) && leaving != copies.end() &&
+        std::ranges::count(copies, to, &Copy::donor) == 0) {
       map_.set_leaving(extent, leaving->id());
       grants_.add_copy_on(extent, to, ceiling_);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <utility>
 
 #include "base/time.h"
 
@@ -38,13 +39,12 @@ class Pulse {
   bool on_answer(uint64_t id, Instant now, Duration rest) {
     const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
     if (sent == in_flight_.end()) return false;
-    // One answer from a donor that was paused must not slow every later timeout.
-    const Duration sample = std::min<Duration>(now - sent->at, 4 * round_trip_ + 1ms);
-    round_trip_ += (sample - round_trip_) / 4;
+    if (sent->at >= answered_at_) measure(now - sent->at);
+    answered_at_ = now;
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
     unanswered_ = 0;
-    due_ = now + rest;
+    due_ = now + (in_doubt_ ? kRetry : rest);
     return true;
   }
 
@@ -61,12 +61,22 @@ class Pulse {
     Instant at;
   };
 
+  // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
+  // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
+  void measure(Duration sample) {
+    const Duration credible = 4 * round_trip_ + 1ms;
+    const bool doubted = std::exchange(in_doubt_, sample > credible);
+    if (doubted || !in_doubt_) round_trip_ += (std::min(sample, credible) - round_trip_) / 4;
+  }
+
   std::deque<Sent> in_flight_;
   unsigned unanswered_ = 0;
   Instant unanswered_since_{};
   Instant confirmed_at_{};
+  Instant answered_at_{};
   Instant due_{};
   Duration round_trip_ = 100us;
+  bool in_doubt_ = false;
 };
 
 }  // namespace farfence::host

@@ -1,0 +1,47 @@
+#include "host/replicas/pulse.h"
+
+#include <gtest/gtest.h>
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kRest = 2s;
+
+class PulseTest : public testing::Test {
+ protected:
+  // Heartbeats that are sent meanwhile are all answered together, in order, as by a donor that resumes.
+  void answer_after(Duration delay) {
+    const uint64_t first = last_id_ + 1;
+    now_ = std::max(now_, pulse_.due());
+    const Instant end = now_ + delay;
+    for (; now_ < end; now_ = pulse_.due()) pulse_.on_sent(++last_id_, now_);
+    now_ = end;
+    for (uint64_t id = first; id <= last_id_; ++id) ASSERT_TRUE(pulse_.on_answer(id, now_ += 1us, kRest));
+  }
+
+  Pulse pulse_;
+  Instant now_ = Instant{} + 1s;
+  uint64_t last_id_ = 0;
+};
+
+TEST_F(PulseTest, APauseHardlyRaisesTheRoundTrip) {
+  answer_after(100us);
+  answer_after(2s);
+  EXPECT_LT(pulse_.round_trip(), 500us);
+}
+
+TEST_F(PulseTest, PausesDoNotAddUp) {
+  for (int pauses = 0; pauses < 100; ++pauses) {
+    answer_after(200ms);
+    ASSERT_LT(pulse_.round_trip(), 1ms);
+    for (const Instant end = now_ + 100ms; pulse_.due() < end;) answer_after(100us);
+  }
+}
+
+TEST_F(PulseTest, ASlowLinkIsSoonLearnt) {
+  for (const Instant end = now_ + 1s; pulse_.due() < end;) answer_after(30ms);
+  EXPECT_GT(pulse_.round_trip(), 15ms);
+}
+
+}  // namespace
+}  // namespace farfence::host
