@@ -16,6 +16,11 @@ inline Fd open_pidfd(pid_t pid, unsigned flags = 0) {
   return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, flags)));
 }
 
+// A duplicate of another process's descriptor. On failure it is empty, and errno says why.
+inline Fd take_descriptor(const Fd& pidfd, int number) {
+  return Fd(static_cast<int>(syscall(SYS_pidfd_getfd, pidfd.get(), number, 0)));
+}
+
 inline bool send_signal(const Fd& pidfd, int signal) {
   return syscall(SYS_pidfd_send_signal, pidfd.get(), signal, nullptr, 0) == 0;
 }

@@ -1,6 +1,6 @@
 add_library(farfence_bench STATIC
   flags.cpp interrupt.cpp meter.cpp recording.cpp
-  harness/cluster.cpp harness/cpu_use.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
+  harness/cluster.cpp harness/cpu_use.cpp harness/cut.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/floor.cpp scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
   workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/graph.cpp workloads/options.cpp

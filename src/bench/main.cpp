@@ -120,7 +120,7 @@ class FailureCommand {
  public:
   explicit FailureCommand(CLI::App& parent) {
     CLI::App& app =
-        *parent.add_subcommand("failure", "Donors paused and killed under load; new reservations");
+        *parent.add_subcommand("failure", "Donors paused, cut off and killed under load; new reservations");
     invocation_.add_options(app, 4s);
     add_size(app, "--size", bytes_, "Of all the workloads together", 64 * kMiB);
     app.add_option("--only", only_, "One part")->check(CLI::IsMember({"donors", "reservation"}));

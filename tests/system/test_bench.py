@@ -49,7 +49,7 @@ def test_workloads_read_right_on_a_running_cluster(cluster, workload):
 
 def test_donor_failures_lose_nothing():
     results = bench("failure", "--only", "donors", "--size", "256M", "--duration", "1s", "--seed", "1")
-    assert len(results["trials"]) == 5
+    assert len(results["trials"]) == 6
     assert all(workload["wrong_reads"] == 0 and workload["accesses"] > 0 for workload in workloads_of(results))
 
 

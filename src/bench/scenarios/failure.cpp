@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "bench/harness/cut.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
 
@@ -23,10 +24,12 @@ class DonorFailures {
   }
 
   std::vector<Trial> run() {
-    std::vector<Trial> trials = {
-        phase("steady", &DonorFailures::do_nothing), phase("donor paused", &DonorFailures::pause_one),
-        phase("donor killed", &DonorFailures::kill_one), phase("second killed", &DonorFailures::kill_one),
-        phase("all restarted", &DonorFailures::restart_all)};
+    std::vector<Trial> trials = {phase("steady", &DonorFailures::do_nothing),
+                                 phase("donor paused", &DonorFailures::pause_one),
+                                 phase("donor cut off", &DonorFailures::cut_one),
+                                 phase("donor killed", &DonorFailures::kill_one),
+                                 phase("second killed", &DonorFailures::kill_one),
+                                 phase("all restarted", &DonorFailures::restart_all)};
     show_progress("rereading every page");
     jobs_.stop();
     return trials;
@@ -57,6 +60,14 @@ class DonorFailures {
     absl::Cleanup resume = [&] { kill(donors.back(), SIGCONT); };
     jobs_.run_for(kPause);
     std::move(resume).Invoke();
+    return await_two_copies() - start;
+  }
+
+  std::optional<Duration> cut_one(const std::vector<pid_t>& donors) {
+    const Instant start = clock_now();
+    std::optional<Cut> cut(donors.back());
+    jobs_.run_for(kPause);
+    cut.reset();
     return await_two_copies() - start;
   }
 

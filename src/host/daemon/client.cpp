@@ -87,9 +87,7 @@ bool Task::ended() const {
 }
 
 Result<RetakenClient> retake(const Task& evictor, const channel::Ready& numbers) {
-  const auto take = [&](int number) {
-    return Fd(static_cast<int>(syscall(SYS_pidfd_getfd, evictor.pidfd.get(), number, 0)));
-  };
+  const auto take = [&](int number) { return take_descriptor(evictor.pidfd, number); };
   Fd userfaultfd = take(numbers.userfaultfd);
   if (!userfaultfd) return fail_errno("cannot take its descriptors");
   FARFENCE_TRY(check_userfaultfd(userfaultfd.get()));
