@@ -12,6 +12,11 @@ namespace farfence::kernel {
 inline constexpr uint64_t kUffdFeaturePoison = 1 << 14;  // 6.6
 inline constexpr uint64_t kUffdFeatureMove = 1 << 16;    // 6.8
 inline constexpr unsigned kPidfdThread = O_EXCL;         // 6.9
+inline constexpr int kMadvGuardInstall = 102;            // 6.13
+inline constexpr int kMadvGuardRemove = 103;
+inline constexpr int kSysMseal = 462;                        // 6.10
+inline constexpr uint32_t kRingRegisteredFdOnly = 1U << 15;  // 6.5
+inline constexpr uint32_t kRingUseRegisteredRing = 1U << 31;
 
 struct UffdioMove {
   uint64_t dst;

@@ -13,24 +13,25 @@ function(farfence_loaded_library target)
 endfunction()
 
 # Shared with the launcher.
-add_library(farfence_invitation OBJECT evictor/daemon_socket.cpp preload/environment.cpp preload/executable.cpp)
+add_library(farfence_invitation OBJECT
+  evictor/daemon_socket.cpp preload/environment.cpp preload/executable.cpp traps/call_filter.cpp)
 farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT
   attachment.cpp fork.cpp hints.cpp interface.cpp thread_exit.cpp
   evictor/evictor.cpp evictor/page_remover.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
-  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp)
+  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/rings.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)
 
 farfence_loaded_library(farfence)
 target_include_directories(farfence PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
-farfence_loaded_library(farfence-preload preload/exec.cpp preload/preload.cpp preload/trapped_calls.cpp)
+farfence_loaded_library(farfence-preload preload/exec.cpp preload/preload.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
-add_library(farfence_launch STATIC launcher/call_filter.cpp launcher/launch.cpp $<TARGET_OBJECTS:farfence_invitation>)
-target_link_libraries(farfence_launch PUBLIC farfence_base PRIVATE seccomp)
+add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_invitation>)
+target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test

@@ -5,13 +5,16 @@
 
 #include "client/fork.h"
 #include "client/thread_exit.h"
+#include "client/traps/rings.h"
+#include "client/traps/trapped_calls.h"
 
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{SYS_mmap,    SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect,
-                                  SYS_madvise, SYS_mlock,  SYS_mlock2, SYS_munlock,  SYS_munlockall,
-                                  SYS_mincore, SYS_msync,  SYS_clone,  SYS_exit};
+constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,       SYS_mprotect,
+                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,        SYS_mlock2,
+                                  SYS_munlock,       SYS_munlockall, SYS_mincore,      SYS_msync,
+                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction, SYS_rt_sigprocmask};
 
 // Never destroyed: far memory is in use until the last instruction.
 alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
@@ -68,27 +71,35 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   }
 }
 
+MaybeFailure join(Attachment& attachment, const Invitation& invitation, const ProgramFilter* filter) {
+  const std::lock_guard lock(attachment.host.mutex);
+  attachment.invitation = invitation;
+  attachment.invitation.hello.purpose = channel::Purpose::attach;
+  if (auto failure = attachment.arena.claim_addresses()) return failure;
+  if (auto failure =
+          attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0), filter))
+    return failure;
+  // The thread is running now, so there can be no second attempt.
+  if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
+  farfence_attachment_2.store(&attachment, std::memory_order_release);
+  return std::nullopt;
+}
+
 }  // namespace
 
-constinit std::atomic<Attachment*> farfence_attachment_1 = nullptr;
+constinit std::atomic<Attachment*> farfence_attachment_2 = nullptr;
 
-MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls) {
+MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls,
+                    const ProgramFilter* filter) {
   if (unfinished == nullptr) {
     std::array<int, kServedCalls.size() + 8> numbers{};
     const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
     if (auto failure = detour_libc({numbers.begin(), end}, handler)) return failure;
     unfinished = new (&storage) Attachment;
   }
-  Attachment& attachment = *unfinished;
-  const std::lock_guard lock(attachment.host.mutex);
-  attachment.invitation = invitation;
-  attachment.invitation.hello.purpose = channel::Purpose::attach;
-  if (auto failure = attachment.arena.claim_addresses()) return failure;
-  if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0)))
-    return failure;
-  // The thread is running now, so there can be no second attempt.
-  if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_attachment_1.store(&attachment, std::memory_order_release);
+  serve_trapped_calls(handler);
+  if (auto failure = join(*unfinished, invitation, filter)) return failure;
+  unblock_traps();
   return std::nullopt;
 }
 
@@ -103,6 +114,12 @@ std::optional<long> handle_system_call(SystemCall& call) {
     case SYS_exit:
       prepare_thread_exit(attachment->arena);
       return std::nullopt;
+    case SYS_rt_sigaction:
+      return handle_sigaction(*attachment, call);
+    case SYS_rt_sigprocmask:
+      return handle_sigprocmask(call);
+    case SYS_io_uring_setup:
+      return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_mmap:
       return handle_mmap(*attachment, call);
     case SYS_mremap: {

@@ -51,7 +51,7 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   const uint64_t ticket = host.evictor.channel().mailbox.value;
 
   const long child =
-      attachment.arena.set_inherited(true) < 0 ? -ENOMEM : raw_system_call(SYS_clone, arguments);
+      attachment.arena.set_inherited(true) < 0 ? -ENOMEM : own_system_call(SYS_clone, arguments);
   if (const long result = attachment.arena.set_inherited(false); result < 0) {
     stop_program({"cannot keep far memory from children: ", cause_of(result)});
   }
@@ -88,7 +88,6 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
   if ((arguments[0] & kDeclinedCloneFlags) != 0) return std::nullopt;
-  arguments[5] = kOwnCallMark;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/traps/rings.h"
 #include "farfence.h"
 
 namespace farfence::client {
@@ -33,7 +34,9 @@ MaybeFailure attach_with(const farfence_options& options) {
                               .run_class = run_class};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
-  return attach(invitation, handle_system_call);
+  if (auto failure = check_no_ring_is_open()) return failure;
+  const ProgramFilter filter;
+  return attach(invitation, handle_system_call, {}, &filter);
 }
 
 uint32_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }

@@ -3,6 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/rseq.h>
 
+#include <csignal>
+
 namespace farfence::client {
 namespace {
 
@@ -35,8 +37,7 @@ void give_up_robust_mutexes() {
 // The joiner may free the stack as soon as the word is clear, so nothing may write there afterwards: not this
 // code, a signal, or the kernel's restartable sequences.
 [[noreturn]] void clear_and_exit(uintptr_t word) {
-  const uint64_t every_signal = ~uint64_t{0};
-  sys(SYS_rt_sigprocmask, SIG_SETMASK, &every_signal, nullptr, sizeof every_signal);
+  change_signal_mask(SIG_SETMASK, ~uint64_t{0});
   sys(SYS_rseq, static_cast<std::byte*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
       RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
   sys(SYS_set_tid_address, nullptr);

@@ -37,6 +37,7 @@ add_library(farfence_host STATIC
   daemon/demand_lanes.cpp
   daemon/door.cpp
   daemon/host_daemon.cpp
+  daemon/kernel_trial.cpp
   daemon/lane_thread.cpp
   daemon/processes.cpp
   daemon/processes_children.cpp

@@ -18,10 +18,25 @@ add_executable(behaviour
   behaviour/process_test.cpp
   behaviour/protection_test.cpp
   behaviour/raw_call_test.cpp
+  behaviour/ring_test.cpp
   behaviour/thread_test.cpp)
 target_link_libraries(behaviour PRIVATE behaviour_support GTest::gtest_main uring)
 # The compiler may otherwise drop a malloc and free, or a store before free.
 target_compile_options(behaviour PRIVATE -fno-builtin)
+
+# The cases of calls that go round libc, in a program that only links the library.
+add_executable(linked_behaviour
+  behaviour/support/linked.cpp
+  behaviour/support/paged.cpp
+  behaviour/raw_call_test.cpp
+  behaviour/ring_test.cpp)
+target_link_libraries(linked_behaviour PRIVATE behaviour_support farfence GTest::gtest_main uring)
+target_link_options(linked_behaviour PRIVATE LINKER:--wrap=mmap)
+
+add_executable(inline_exec behaviour/inline_exec.cpp)
+target_link_libraries(inline_exec PRIVATE behaviour_support)
+
+add_executable(faking behaviour/faking.cpp)
 
 add_executable(sweeper behaviour/sweeper.cpp)
 target_link_libraries(sweeper PRIVATE behaviour_support)

@@ -1,5 +1,6 @@
 """libfarfence, from C, C++ and Python, on a real cluster."""
 
+import errno
 import re
 import signal
 import sys
@@ -57,6 +58,27 @@ def test_one_attachment_under_run(cluster):
     program = cluster.start(python("print(memory[::4096] == marks); input()"), name="both")
     assert program.stdout.readline() == "True\n"
     assert [partition["name"] for partition in cluster.partitions()] == ["both"]
+
+
+MAKE_RING = """
+import ctypes
+libc = ctypes.CDLL(None, use_errno=True)
+print("ring" if libc.syscall(425, 4, ctypes.create_string_buffer(120)) >= 0 else ctypes.get_errno())
+"""
+
+
+def test_attaching_is_refused_while_a_ring_is_open(cluster):
+    script = MAKE_RING + f"""
+library = ctypes.CDLL({str(LIBRARY)!r})
+library.farfence_attach_failure.restype = ctypes.c_char_p
+print(library.farfence_attach(None) != 0, library.farfence_attach_failure())
+"""
+    assert re.match("ring\nTrue .*attach first", execute([sys.executable, "-c", script], env=cluster.env()).stdout)
+
+
+def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):
+    script = MAKE_RING + f"import subprocess; subprocess.run([sys.executable, '-c', {MAKE_RING!r}], check=True)"
+    assert execute(python(script), env=cluster.env()).stdout.split() == ["ring", str(errno.EPERM)]
 
 
 def test_forks_are_right_while_the_host_daemon_restarts(cluster):

@@ -1,13 +1,10 @@
 #include "client/evictor/evictor.h"
 
-#include <linux/audit.h>
 #include <linux/close_range.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <sched.h>
-#include <sys/prctl.h>
 
 #include "base/linux.h"
+#include "client/os/seccomp.h"
 
 namespace farfence::client {
 namespace {
@@ -18,29 +15,20 @@ constexpr uint64_t kSpinMicroseconds = 50;
 // libc changes the identity only of the threads that it made, so this one stays root if the program drops
 // its privileges. Hence it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
-  constexpr std::array<uint32_t, 6> kNeeded{SYS_futex,   SYS_ioctl,           SYS_write,
-                                            SYS_madvise, SYS_process_madvise, SYS_sched_yield};
-  constexpr uint8_t kCount = kNeeded.size();
-  std::array<sock_filter, kCount + 5> code{{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, kCount + 1),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-  }};
-  for (uint8_t i = 0; i < kCount; ++i) {
-    code[3 + i] = BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kNeeded[i], static_cast<uint8_t>(kCount - i), 0);
-  }
-  code[kCount + 3] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM);
-  code[kCount + 4] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-  const sock_fprog program{code.size(), code.data()};
-  sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  const long result = sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program);
+  SeccompProgram filter(failing_with(EPERM));
+  for (const int number :
+       {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  const long result = filter.install(failing_with(EPERM), 0);
   return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
 }
 
 }  // namespace
 
-MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
+MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address,
+                            const ProgramFilter* filter) {
   invitation_ = invitation;
+  filter_ = filter;
   ready_.arena_address = arena_address;
   process_id_ = sys(SYS_getpid);
   phase_ = joining;
@@ -70,6 +58,7 @@ void Evictor::ring() {
 int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
   failure_ = join_daemon();
+  if (!failure_ && filter_ != nullptr) failure_ = filter_->install();
   if (failure_) return 0;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (sys(SYS_getuid) == 0 || sys(SYS_geteuid) == 0) failure_ = confine_this_thread();

@@ -8,6 +8,7 @@
 #include "client/evictor/daemon_socket.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 
@@ -15,7 +16,9 @@ namespace farfence::client {
 class Evictor {
  public:
   // Starts the thread, and waits until it has attached or adopted. After a failure no thread is left.
-  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address);
+  // The thread installs `filter` for all: not before the daemon has agreed, nor after it has its own.
+  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address,
+                     const ProgramFilter* filter = nullptr);
 
   // Has faults on a fresh mapping go to the daemon. Returns a negative errno on failure.
   long register_faults(uintptr_t address, size_t bytes);
@@ -40,6 +43,7 @@ class Evictor {
   long process_id_ = 0;
   Word phase_ = ended;  // The kernel sets it to `ended` when the thread has gone.
   Invitation invitation_;
+  const ProgramFilter* filter_ = nullptr;
   channel::Ready ready_;
   MaybeFailure failure_;
   uintptr_t registration_address_ = 0;

@@ -1,13 +1,14 @@
 #include "client/launch.h"
 
+#include <paths.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <sstream>
 
-#include "client/launcher/call_filter.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 namespace {
@@ -54,7 +55,17 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   if (!lists_library(preloads, *library)) preloads += (preloads.empty() ? "" : ":") + *library;
   setenv("LD_PRELOAD", preloads.c_str(), 1);
   setenv("FARFENCE_RUN", encode_invitation(invitation).c_str() + kRunVariable.size(), 1);
-  return install_call_filter();
+  if (const MaybeFailure refused = filter_run()) return fail("{}", refused->reason.view());
+  return {};
+}
+
+// Not by libc, whose call the filter would trap. Returns the error.
+int become(const std::string& program, std::vector<const char*> argv) {
+  const long result = sys(SYS_execve, program.c_str(), argv.data(), environ);
+  if (result != -ENOEXEC) return static_cast<int>(-result);
+  argv.front() = program.c_str();  // A script without a #! line.
+  argv.insert(argv.begin(), _PATH_BSHELL);
+  return static_cast<int>(-sys(SYS_execve, _PATH_BSHELL, argv.data(), environ));
 }
 
 // Sets errno last, as launch.h promises it.
@@ -73,11 +84,9 @@ Result<> launch(const fs::path& socket_path, const channel::RunSpec& spec,
   if (const auto reason = why_not_preloadable(program->c_str())) return fail_with(ENOEXEC, reason->c_str());
   if (const Result<> entered = enter_run(socket_path, spec); !entered) return fail_with(0, entered.error());
 
-  std::vector<char*> argv(command.size() + 1);
-  std::ranges::transform(command, argv.begin(),
-                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
-  execvp(program->c_str(), argv.data());  // Unlike execv, it hands a script without a #! line to the shell.
-  const int error = errno;
+  std::vector<const char*> argv(command.size() + 1);
+  std::ranges::transform(command, argv.begin(), &std::string::c_str);
+  const int error = errno = become(*program, argv);
   return fail_with(error, fail_errno("cannot run {}", *program).value());
 }
 

@@ -1,5 +1,6 @@
 #include "client/memory/arena.h"
 
+#include "base/linux.h"
 #include "client/memory/shortcuts.h"
 
 namespace farfence::client {
@@ -7,9 +8,9 @@ namespace {
 
 constexpr PageRange kWholeArena{0, kArenaPages};
 
-// Each region is a mapping to the kernel, which allows 65,530. Beyond this many, small holes are left
-// accessible so that they add none: a use after free then goes unnoticed instead of raising SIGSEGV.
-constexpr size_t kGuardedRegions = 8192;
+// Each region is a mapping to the kernel, which allows 65,530. Beyond this many, small holes get guard marks
+// in the page tables, which raise SIGSEGV too but add no mapping.
+constexpr size_t kMostRegionsAsMappings = 8192;
 
 // Half of the least overdraft that the daemon gives a run. It kills a process whose pages cannot leave.
 constexpr uint64_t kAlwaysLockablePages = 1024;
@@ -22,8 +23,8 @@ MaybeFailure Arena::claim_addresses() {
   if (base_ != 0) return std::nullopt;
   uint32_t random = 0;
   sys(SYS_getrandom, &random, sizeof random, 0);
-  const uintptr_t address =
-      kWindowAddress + (random % ((kWindowBytes - kArenaBytes) / kExtentBytes) * kExtentBytes);
+  constexpr uintptr_t kPlaces = (kWindowBytes - kWindowMarginBytes - kArenaBytes) / kExtentBytes;
+  const uintptr_t address = kWindowAddress + kWindowMarginBytes + (random % kPlaces * kExtentBytes);
   const long result = sys_mmap(address, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   if (result < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", result);
   base_ = address;
@@ -57,8 +58,11 @@ farfence_error Arena::map(PageRange pages, int protection) {
 void Arena::unmap(PageRange pages) {
   replace(pages, {});
   const PageRange hole = regions_.at(pages.first).pages;
-  if (regions_.size() <= kGuardedRegions || hole.count >= kExtentPages)
-    on_pages(SYS_mprotect, hole, PROT_NONE);
+  const bool own_mapping = regions_.size() <= kMostRegionsAsMappings || hole.count >= kExtentPages;
+  if (own_mapping && on_pages(SYS_mprotect, hole, PROT_NONE) == 0) return;
+  has_guards_ = true;
+  if (const long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall); result < 0)
+    stop_program({"cannot unmap far memory: ", cause_of(result)});
 }
 
 void Arena::cede(PageRange pages) {
@@ -144,6 +148,10 @@ void Arena::replace(PageRange pages, Usage usage) {
     held_anything |= old.usage.backed || old.usage.is_foreign();
     if (is_writable(old.usage)) mark_writable(old.pages, false);
     if (old.usage.locked) on_pages(SYS_munlock, old.pages);
+    if (has_guards_ && old.usage.is_free() && !usage.is_free()) {
+      on_pages(SYS_madvise, old.pages, kernel::kMadvGuardRemove);
+      held_anything = true;  // After a hint there, the daemon would take the mark for a page.
+    }
     if (!old.usage.is_foreign()) return;
     blank(old.pages);
     if (const long result = enrol(old.pages); result < 0) {

@@ -54,6 +54,7 @@ class Arena {
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;
+  bool has_guards_ = false;  // Any free page may bear a guard mark.
   HostLink& host_;
   RegionMap regions_;
   Commitment commitment_;

@@ -18,13 +18,16 @@
 
 namespace farfence::client {
 
-// The filter that `farfence run` installs lets a call on far memory through only if it bears this mark in
-// bits that the kernel ignores: mmap's upper half of the descriptor, and every other call's sixth argument.
-inline constexpr uint64_t kOwnCallMark = uint64_t{0x66617266} << 32;
+// The filter in traps/ lets a call on far memory through only if it bears this mark in bits that the kernel
+// ignores: the upper half of mmap's descriptor, and of every other call's sixth argument.
+inline constexpr uint32_t kOwnCallMark = 0x66617266;
 
 using Arguments = std::array<uint64_t, 6>;
 
-inline long raw_system_call(long number, const Arguments& arguments) {
+// The mark exists only within these instructions. Left in a register, it would pass to the program's next
+// call.
+template <uint32_t kFifthMark = 0, uint32_t kSixthMark = 0>
+long raw_system_call(long number, const Arguments& arguments) {
   register uint64_t r10 asm("r10") = 0;
   register uint64_t r8 asm("r8") = 0;
   register uint64_t r9 asm("r9") = 0;
@@ -32,26 +35,44 @@ inline long raw_system_call(long number, const Arguments& arguments) {
   r10 = fourth;
   r8 = fifth;
   r9 = sixth;
-  asm volatile("syscall"
-               : "+a"(number)
-               : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8), "r"(r9)
-               : "rcx", "r11", "memory");
+  asm volatile(
+      "mov %[fifth_mark], %%ecx; shl $32, %%rcx; or %%rcx, %%r8;"
+      "mov %[sixth_mark], %%ecx; shl $32, %%rcx; or %%rcx, %%r9;"
+      "syscall; xor %%r8d, %%r8d; xor %%r9d, %%r9d"
+      : "+a"(number), "+r"(r8), "+r"(r9)
+      : "D"(first), "S"(second), "d"(third),
+        "r"(r10), [fifth_mark] "i"(kFifthMark), [sixth_mark] "i"(kSixthMark)
+      : "rcx", "r11", "memory");
   return number;
+}
+
+// For mmap, or any call with fewer than six arguments.
+inline long own_system_call(long number, Arguments arguments) {
+  if (number != SYS_mmap) {
+    arguments[5] = 0;
+    return raw_system_call<0, kOwnCallMark>(number, arguments);
+  }
+  arguments[4] &= UINT32_MAX;
+  return raw_system_call<kOwnCallMark, 0>(number, arguments);
 }
 
 template <typename... Args>
   requires(sizeof...(Args) <= 5)
 long sys(long number, Args... args) {
-  Arguments arguments{(uint64_t)args...};
-  arguments[5] = kOwnCallMark;
-  return raw_system_call(number, arguments);
+  return own_system_call(number, {(uint64_t)args...});
 }
 
 inline long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd = -1,
                      uint64_t offset = 0) {
-  return raw_system_call(SYS_mmap,
-                         {address, bytes, static_cast<uint32_t>(protection), static_cast<uint32_t>(flags),
-                          kOwnCallMark | static_cast<uint32_t>(fd), offset});
+  return own_system_call(SYS_mmap, {address, bytes, static_cast<uint32_t>(protection),
+                                    static_cast<uint32_t>(flags), static_cast<uint32_t>(fd), offset});
+}
+
+// Returns the mask as it was.
+inline uint64_t change_signal_mask(int how, uint64_t signals) {
+  uint64_t before = 0;
+  sys(SYS_rt_sigprocmask, how, &signals, &before, sizeof signals);
+  return before;
 }
 
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;

@@ -3,14 +3,14 @@
 // threads may be running. The detour comes back to the `syscall` if the handler declines, or else after it.
 //
 // A thread ends in a loop that keeps the number in %edx. That `mov` is diverted likewise, and its handler
-// either declines or never returns.
+// either declines or never returns. Where a `lea` into %rsi comes between `mov` and `syscall`, it is the
+// `lea`.
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
 #include <link.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 #include "base/geometry.h"
@@ -57,25 +57,32 @@ namespace {
 
 constexpr uint8_t kMoveToEax = 0xb8;
 constexpr uint8_t kMoveToEdx = 0xba;
+constexpr size_t kLeaBytes = 7;
+constexpr uint8_t kRipToRsi = 0x35;  // As the third byte of a `lea`.
+constexpr uint8_t kRbxToRsi = 0xb3;
 constexpr std::array<uint8_t, 2> kSyscall{0x0f, 0x05};
 constexpr size_t kMaxPadding = 16;  // Before a loop.
 
-struct [[gnu::packed, gnu::may_alias]] Site {
+// A `mov` of a constant, or a jump.
+struct [[gnu::packed, gnu::may_alias]] Instruction {
   uint8_t opcode;
   int32_t operand;
-  std::array<uint8_t, 3> following;
 };
 
 struct [[gnu::packed]] Thunk {
-  uint8_t displaced_opcode;
-  int32_t displaced_operand;
+  std::array<uint8_t, kLeaBytes> displaced{0, 0, 0, 0, 0, 0x66, 0x90};  // After a `mov`, a `nop`.
   uint8_t move_to_eax = kMoveToEax;
   int32_t number;
   uint16_t move_to_rcx = 0xb948;
-  uintptr_t instruction;
+  uint8_t* instruction;
   uint16_t move_to_r11 = 0xbb49;
   void (*detour)() = farfence_detour;
   std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
+};
+
+struct Site {
+  std::span<uint8_t> displaced;
+  int32_t number = 0;
 };
 
 constexpr size_t kMaxSites = kPageBytes / sizeof(Thunk);
@@ -99,29 +106,37 @@ std::span<uint8_t> libc_code() {
   return code;
 }
 
-// The `mov` that holds the number for the `syscall` at this address, if it is in one of the known places.
-Site* site_for(uint8_t* instruction) {
-  constexpr size_t kMoveBytes = offsetof(Site, following);
-  if (*(instruction - kMoveBytes) == kMoveToEax) return reinterpret_cast<Site*>(instruction - kMoveBytes);
+Instruction& ending_at(uint8_t* end) { return *(reinterpret_cast<Instruction*>(end) - 1); }
+
+Site site_of_move(uint8_t* end) { return {{end - sizeof(Instruction), end}, ending_at(end).operand}; }
+
+// For the `syscall` at this address, if its number is in one of the known places.
+std::optional<Site> site_for(uint8_t* instruction) {
+  if (ending_at(instruction).opcode == kMoveToEax) return site_of_move(instruction);
+
+  uint8_t* lea = instruction - kLeaBytes;
+  if (lea[0] == 0x48 && lea[1] == 0x8d && (lea[2] == kRipToRsi || lea[2] == kRbxToRsi) &&
+      ending_at(lea).opcode == kMoveToEax) {
+    return Site{{lea, instruction}, ending_at(lea).operand};
+  }
 
   constexpr std::array<uint8_t, 4> kLoopStart{0x31, 0xff, 0x89, 0xd0};  // xor %edi, %edi; mov %edx, %eax
   uint8_t* loop = instruction - kLoopStart.size();
-  if (std::memcmp(loop, kLoopStart.data(), kLoopStart.size()) != 0) return nullptr;
-  for (size_t padding = 0; padding < kMaxPadding; ++padding) {
-    auto* site = reinterpret_cast<Site*>(loop - padding - kMoveBytes);
-    if (site->opcode == kMoveToEdx && site->operand == SYS_exit) return site;
+  if (std::memcmp(loop, kLoopStart.data(), kLoopStart.size()) != 0) return std::nullopt;
+  for (uint8_t* end = loop; end > loop - kMaxPadding; --end) {
+    if (ending_at(end).opcode == kMoveToEdx && ending_at(end).operand == SYS_exit) return site_of_move(end);
   }
-  return nullptr;
+  return std::nullopt;
 }
 
-std::span<Site*> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site*> room) {
+std::span<Site> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site> room) {
   const uint8_t* end = code.data() + code.size() - 1;
   size_t count = 0;
   for (uint8_t* at = code.data() + (2 * kMaxPadding); count < room.size(); ++at) {
     at = static_cast<uint8_t*>(std::memchr(at, kSyscall[1], end - at));  // The rarer byte.
     if (at == nullptr) break;
-    Site* site = at[-1] == kSyscall[0] ? site_for(at - 1) : nullptr;
-    if (site != nullptr && std::ranges::count(numbers, int{site->operand}) != 0) room[count++] = site;
+    const std::optional<Site> site = at[-1] == kSyscall[0] ? site_for(at - 1) : std::nullopt;
+    if (site && std::ranges::count(numbers, site->number) != 0) room[count++] = *site;
   }
   return room.first(count);
 }
@@ -139,17 +154,30 @@ long map_page_near(std::span<uint8_t> code) {
   return -ENOMEM;
 }
 
-long protect_sites(std::span<Site*> sites, int protection) {
-  const uintptr_t start = reinterpret_cast<uintptr_t>(sites.front()) / kPageBytes * kPageBytes;
-  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(sites.back() + 1) - start, protection);
+long protect_sites(std::span<Site> sites, int protection) {
+  const uintptr_t start =
+      reinterpret_cast<uintptr_t>(sites.front().displaced.data()) / kPageBytes * kPageBytes;
+  const uintptr_t end = reinterpret_cast<uintptr_t>(sites.back().displaced.data()) + sizeof(uint64_t);
+  return sys(SYS_mprotect, start, end - start, protection);
 }
 
-void divert(Site* site, const Thunk* thunk) {
+void write_thunk(const Site& site, Thunk& thunk) {
+  thunk = {.number = site.number, .instruction = std::to_address(site.displaced.end())};
+  std::ranges::copy(site.displaced, thunk.displaced.begin());
+  if (site.displaced.size() == kLeaBytes && site.displaced[2] == kRipToRsi) {
+    ending_at(thunk.displaced.end()).operand +=
+        static_cast<int32_t>(site.displaced.data() - thunk.displaced.data());
+  }
+}
+
+void divert(uint8_t* displaced, const Thunk* thunk) {
   constexpr uint8_t kJump = 0xe9;
-  const auto after_jump = reinterpret_cast<intptr_t>(site) + static_cast<intptr_t>(offsetof(Site, following));
-  const auto distance = static_cast<int32_t>(reinterpret_cast<intptr_t>(thunk) - after_jump);
-  const auto bytes = std::bit_cast<uint64_t>(Site{kJump, distance, site->following});
-  asm volatile("movq %1, %0" : "=m"(*site) : "r"(bytes));
+  const auto after_jump = reinterpret_cast<intptr_t>(displaced + sizeof(Instruction));
+  const Instruction jump{kJump, static_cast<int32_t>(reinterpret_cast<intptr_t>(thunk) - after_jump)};
+  uint64_t bytes = 0;
+  std::memcpy(&bytes, displaced, sizeof bytes);
+  std::memcpy(&bytes, &jump, sizeof jump);
+  asm volatile("movq %1, (%0)" : : "r"(displaced), "r"(bytes) : "memory");
 }
 
 }  // namespace
@@ -169,10 +197,10 @@ bool is_for_libc_itself(const SystemCall& call) {
 
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
   const std::span<uint8_t> code = libc_code();
-  std::array<Site*, kMaxSites> room{};
-  const std::span<Site*> sites = find_sites(code, numbers, room);
+  std::array<Site, kMaxSites> room{};
+  const std::span<Site> sites = find_sites(code, numbers, room);
   for (const int number : numbers) {
-    if (std::ranges::none_of(sites, [&](const Site* site) { return site->operand == number; })) {
+    if (std::ranges::none_of(sites, [&](const Site& site) { return site.number == number; })) {
       return Failure{FARFENCE_ERROR_SYSTEM,
                      Message({"this build of glibc ", gnu_get_libc_version(),
                               " is not supported: its memory system calls were not all found"})};
@@ -182,12 +210,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
   const long page = map_page_near(code);
   if (page < 0) return kernel_failure("map a page near the C library", page);
   auto* thunks = reinterpret_cast<Thunk*>(page);
-  for (size_t i = 0; i < sites.size(); ++i) {
-    thunks[i] = {.displaced_opcode = sites[i]->opcode,
-                 .displaced_operand = sites[i]->operand,
-                 .number = sites[i]->operand,
-                 .instruction = reinterpret_cast<uintptr_t>(sites[i]) + offsetof(Site, following)};
-  }
+  for (size_t i = 0; i < sites.size(); ++i) write_thunk(sites[i], thunks[i]);
   long result = sys(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC);
   if (result == 0) result = protect_sites(sites, kReadWrite | PROT_EXEC);
   if (result < 0)
@@ -195,7 +218,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
 
   installed_handler = handler;
   detoured_code = code;
-  for (size_t i = 0; i < sites.size(); ++i) divert(sites[i], &thunks[i]);
+  for (size_t i = 0; i < sites.size(); ++i) divert(sites[i].displaced.data(), &thunks[i]);
   protect_sites(sites, PROT_READ | PROT_EXEC);
   return std::nullopt;
 }

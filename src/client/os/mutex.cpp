@@ -5,12 +5,6 @@
 namespace farfence::client {
 namespace {
 
-uint64_t change_mask(int how, uint64_t signals) {
-  uint64_t before = 0;
-  sys(SYS_rt_sigprocmask, how, &signals, &before, sizeof signals);
-  return before;
-}
-
 bool has_handler(int signal) {
   SignalAction action;
   sys(SYS_rt_sigaction, signal, nullptr, &action, sizeof action.mask);
@@ -20,7 +14,7 @@ bool has_handler(int signal) {
 }  // namespace
 
 void Mutex::lock() {
-  const uint64_t mask = change_mask(SIG_SETMASK, ~uint64_t{0});
+  const uint64_t mask = change_signal_mask(SIG_SETMASK, ~uint64_t{0});
   if (uint32_t expected = unheld; !state_.compare_exchange_strong(expected, held)) {
     while (state_.exchange(contended) != unheld) sleep_while(state_, contended);
   }
@@ -30,7 +24,7 @@ void Mutex::lock() {
 void Mutex::unlock() {
   const uint64_t mask = holders_mask_;
   if (state_.exchange(unheld) == contended) wake(state_, 1);
-  change_mask(SIG_SETMASK, mask);
+  change_signal_mask(SIG_SETMASK, mask);
 }
 
 void Mutex::admit_unhandled_signals() const {
@@ -38,8 +32,8 @@ void Mutex::admit_unhandled_signals() const {
   for (int signal = 1; signal < NSIG; ++signal) {
     if (!has_handler(signal)) unhandled |= uint64_t{1} << (signal - 1);
   }
-  change_mask(SIG_UNBLOCK, unhandled & ~holders_mask_);
-  change_mask(SIG_SETMASK, ~uint64_t{0});
+  change_signal_mask(SIG_UNBLOCK, unhandled & ~holders_mask_);
+  change_signal_mask(SIG_SETMASK, ~uint64_t{0});
 }
 
 }  // namespace farfence::client

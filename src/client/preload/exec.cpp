@@ -92,7 +92,7 @@ long handle_exec(const SystemCall& call) {
   uint64_t& list = arguments[path_at + 2];
   const Environment environment(reinterpret_cast<const char* const*>(list));
   if (environment.invited && lists_library(environment.preloads, own_library)) {
-    return raw_system_call(call.number, arguments);
+    return own_system_call(call.number, arguments);
   }
   const size_t bytes = environment.repair_bytes();
   const bool mapped = bytes > kMaxBytesOnStack;
@@ -100,7 +100,7 @@ long handle_exec(const SystemCall& call) {
       mapped ? sys_mmap(0, bytes, kReadWrite, kAnonymous) : reinterpret_cast<long>(alloca(bytes));
   if (room < 0) return room;
   list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room)));
-  const long result = raw_system_call(call.number, arguments);
+  const long result = own_system_call(call.number, arguments);
   if (mapped) sys(SYS_munmap, room, bytes);
   return result;
 }

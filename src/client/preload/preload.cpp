@@ -10,12 +10,12 @@
 #include "client/attachment.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
-#include "client/preload/trapped_calls.h"
+#include "client/traps/trapped_calls.h"
 
 namespace farfence::client {
 namespace {
 
-constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat, SYS_rt_sigaction};
+constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat};
 
 // Heaps grow by this much at least, so that the daemon can install their fresh pages in batches.
 constexpr size_t kHeapStepBytes = 1 << 20;
@@ -43,10 +43,12 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   if (attachment == nullptr) return std::nullopt;
   switch (call.number) {
     case SYS_execve:
-    case SYS_execveat:
-      return handle_exec(call);
-    case SYS_rt_sigaction:
-      return handle_sigaction(*attachment, call);
+    case SYS_execveat: {
+      block_traps_if_asked();
+      const long error = handle_exec(call);
+      unblock_traps();
+      return error;
+    }
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_brk: {
@@ -69,7 +71,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
 void attach_patiently(const Invitation& invitation) {
   constexpr int kSilentAttempts = 30;
   for (int attempt = 0;; ++attempt) {
-    const MaybeFailure failure = attach(invitation, handle_preloaded_call, kExtraCalls);
+    const MaybeFailure failure = attach(invitation, handle_preloaded_call, kExtraCalls, nullptr);
     if (!failure) return;
     if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
@@ -98,7 +100,6 @@ void tune_malloc() {
   attach_patiently(*invitation);
   current_attachment()->calls.place_new_mappings_far();
   brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
-  serve_trapped_calls();
   tune_malloc();
 }
 

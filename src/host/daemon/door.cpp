@@ -1,6 +1,5 @@
 #include "host/daemon/door.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -97,9 +96,8 @@ class Door::Connection {
 
 Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs& runs,
                                          Processes& processes) {
-  Fd device(::open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
-  if (!device)
-    return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
+  auto device = Userfault::open_device();
+  FARFENCE_TRY(device);
 
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.native().size() >= sizeof address.sun_path) {
@@ -119,7 +117,7 @@ Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs
       listen(listening.get(), SOMAXCONN) != 0) {
     return fail_errno("cannot listen at {}", path.string());
   }
-  return std::unique_ptr<Door>(new Door(std::move(listening), std::move(device), runs, processes));
+  return std::unique_ptr<Door>(new Door(std::move(listening), std::move(*device), runs, processes));
 }
 
 Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes)

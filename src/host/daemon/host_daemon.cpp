@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door.h"
+#include "host/daemon/kernel_trial.h"
 #include "net/address.h"
 #include "net/waiter.h"
 
@@ -96,6 +97,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   }
   const auto stop = catch_stop_signals();
   FARFENCE_TRY(stop);
+  FARFENCE_TRY(try_out_kernel());
   claim_resources();
   const auto cache = Cache::create(options.cache);
   FARFENCE_TRY(cache);

@@ -20,6 +20,11 @@ bool is_mapped(uint64_t entry) {
 
 }  // namespace
 
+Result<Fd> Userfault::open_device() {
+  if (Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)); device) return device;
+  return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
+}
+
 Result<> Userfault::enable(int fd) {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | kernel::kUffdFeatureMove | kernel::kUffdFeaturePoison};

@@ -12,6 +12,8 @@ class Userfault final : public AddressSpace {
  public:
   Userfault(Fd descriptor, uint64_t arena_address) : fd_(std::move(descriptor)), arena_(arena_address) {}
 
+  // Whoever holds it can make a userfaultfd, whatever vm.unprivileged_userfaultfd says.
+  static Result<Fd> open_device();
   // The handshake that a new descriptor needs. The fork event makes it a privileged one.
   static Result<> enable(int fd);
 

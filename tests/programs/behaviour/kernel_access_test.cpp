@@ -1,6 +1,5 @@
 // The kernel reads, writes and pins far memory on the program's behalf.
 #include <fcntl.h>
-#include <liburing.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -96,91 +95,6 @@ TEST_P(KernelAccess, ProcMemIsRightOrFails) {
   const bool written = pwrite(memory, copy.data(), kPage, address) > 0;
   evict(page);
   EXPECT_HOLDS(page, written ? 2 : 1, written ? copy.data() : page.data());
-}
-
-class Ring {
- public:
-  Ring() { must(io_uring_queue_init(4, &ring_, 0)); }
-
-  bool pin(Bytes buffer) {
-    const iovec range{buffer.data(), buffer.size()};
-    return io_uring_register_buffers(&ring_, &range, 1) == 0;
-  }
-  void unpin() { must(io_uring_unregister_buffers(&ring_)); }
-
-  int read_pinned(int file, Bytes buffer) {
-    io_uring_prep_read_fixed(io_uring_get_sqe(&ring_), file, buffer.data(), buffer.size(), 0, 0);
-    return finish();
-  }
-  int write_pinned(int file, Bytes buffer) {
-    io_uring_prep_write_fixed(io_uring_get_sqe(&ring_), file, buffer.data(), buffer.size(), 0, 0);
-    return finish();
-  }
-
- private:
-  int finish() {
-    io_uring_cqe* completion = nullptr;
-    must(io_uring_submit(&ring_));
-    must(io_uring_wait_cqe(&ring_, &completion));
-    const int result = completion->res;
-    io_uring_cqe_seen(&ring_, completion);
-    return result;
-  }
-
-  io_uring ring_{};
-};
-
-// `meanwhile` runs between registering the buffer and reading into it.
-void check_registered_read(Bytes buffer, const std::function<void()>& meanwhile) {
-  const Bytes source = map_filled(buffer.size(), 1);
-  const int file = file_holding(source);
-  Ring ring;
-  ASSERT_TRUE(ring.pin(buffer));
-  meanwhile();
-  press();
-  ASSERT_EQ(ring.read_pinned(file, buffer), buffer.size());
-  press();
-  EXPECT_HOLDS(buffer, 1, source.data());
-  ring.unpin();
-  protect(buffer, kReadWrite);
-  expect_paged(buffer, 1, source.data());
-}
-
-TEST_P(KernelAccess, RegisteredBufferReceives) {
-  check_registered_read(placed_block(2), [] {});
-}
-
-TEST_P(KernelAccess, RegisteredBufferReceivesAfterFork) {
-  const Bytes buffer = placed_block(2);
-  check_registered_read(buffer,
-                        [&] { EXPECT_TRUE(succeeds(start_child([&] { expect_paged(buffer, 2); }))); });
-}
-
-TEST_P(KernelAccess, RegisteredBufferReceivesWhileReadOnly) {
-  const Bytes buffer = placed_block(2);
-  check_registered_read(buffer, [&] { protect(buffer, PROT_READ); });
-}
-
-TEST_P(KernelAccess, RegisteredBufferSendsLatestWrites) {
-  const Bytes buffer = placed_block(2);
-  const int file = file_holding({});
-  Ring ring;
-  ASSERT_TRUE(ring.pin(buffer));
-  press();
-  fill(buffer, 1);
-  ASSERT_EQ(ring.write_pinned(file, buffer), buffer.size());
-  check_file_round_trip(buffer, map(buffer.size()), file);
-}
-
-TEST(RegisteredBuffer, BeyondTheQuotaWorksOrFailsOrStopsLoudly) {
-  const Bytes buffer = map_filled(kBeyondQuota, 2);
-  const Bytes source = map_filled(kMiB, 1);
-  Ring ring;
-  if (ring.pin(buffer)) {
-    ASSERT_EQ(ring.read_pinned(file_holding(source), buffer.first(kMiB)), kMiB);
-    EXPECT_HOLDS(buffer.first(kMiB), 1, source.data());
-  }
-  EXPECT_HOLDS(buffer.subspan(kMiB), 2);
 }
 
 }  // namespace

@@ -57,6 +57,27 @@ TEST(NewMapping, ChurnLeavesNoMappingsBehind) {
   EXPECT_LE(mapping_count(), before + 16);
 }
 
+TEST(NewMapping, EveryOneOfManyHolesFaultsAndCanBeFilled) {
+  constexpr size_t kHoles = 6000;
+  const Bytes block = map_filled(2 * kHoles * kPage, 1);
+  for (size_t hole = 0; hole < kHoles; ++hole) unmap(pages(block, 2 * hole));
+  EXPECT_TRUE(!runs_far() || mapping_count() < 9000);
+  const auto check_holes = [&] {
+    for (size_t hole = 0; hole < kHoles; hole += 7) {
+      ASSERT_HOLDS(pages(block, 2 * hole + 1), 1);
+      ASSERT_TRUE(read_faults(pages(block, 2 * hole))) << "hole " << hole;
+    }
+  };
+  check_holes();
+  EXPECT_TRUE(succeeds(start_child(check_holes)));
+  const Bytes last = block.last(kMiB);
+  for (size_t page = 0; page < page_count(last); page += 2) map_over(pages(last, page));
+  for (size_t page = 0; page < page_count(last); ++page)
+    ASSERT_HOLDS(pages(last, page), page % 2 == 0 ? kZeros : 1);
+  fill(last, 2);
+  expect_paged(last, 2);
+}
+
 // As a JVM manages its heap. The donors hold far less than the reservation.
 TEST_P(Mmap, HugeReservationIsCommittedPieceByPiece) {
   constexpr size_t kStride = size_t{25} << 30;

@@ -1,10 +1,12 @@
-// Mapping calls that go round libc's wrappers. Each is honoured, or stops the program with a message.
+// Mapping calls that go round libc's wrappers.
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
+#include "support/inline_call.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -16,8 +18,10 @@ long through_syscall(long number, const void* address, long second, long third, 
   return syscall(number, address, second, third, fourth, fifth, 0);
 }
 
+// It leaves the sixth argument's register as it finds it, as compilers do.
 long inline_instruction(long number, const void* address, long second, long third, long fourth, long fifth) {
-  asm volatile("mov %4, %%r10; mov %5, %%r8; xor %%r9d, %%r9d; syscall"
+  if (number == SYS_mmap) return inline_call(number, address, second, third, fourth, fifth);
+  asm volatile("mov %4, %%r10; mov %5, %%r8; syscall"
                : "+a"(number)
                : "D"(address), "S"(second), "d"(third), "r"(fourth), "r"(fifth)
                : "rcx", "r8", "r9", "r10", "r11", "memory");
@@ -63,13 +67,73 @@ TEST_P(Syscall, Remaps) { check_remap(through_syscall, placed_block(1)); }
 TEST_P(Syscall, Protects) { check_protect(through_syscall, placed_block(1)); }
 
 PAGED_SUITE(InlineCall);
-TEST_P(InlineCall, DiscardsOrStopsLoudly) { check_discard(inline_instruction, placed_block(1)); }
-TEST_P(InlineCall, UnmapsOrStopsLoudly) { check_unmap(inline_instruction, placed_block(1)); }
-TEST_P(InlineCall, MapsOverOrStopsLoudly) { check_fixed(inline_instruction, placed_block(1)); }
-TEST_P(InlineCall, RemapsOrStopsLoudly) { check_remap(inline_instruction, placed_block(1)); }
-TEST_P(InlineCall, ProtectsOrStopsLoudly) { check_protect(inline_instruction, placed_block(1)); }
+TEST_P(InlineCall, Discards) { check_discard(inline_instruction, placed_block(1)); }
+TEST_P(InlineCall, Unmaps) { check_unmap(inline_instruction, placed_block(1)); }
+TEST_P(InlineCall, MapsOver) { check_fixed(inline_instruction, placed_block(1)); }
+TEST_P(InlineCall, Remaps) { check_remap(inline_instruction, placed_block(1)); }
+TEST_P(InlineCall, Protects) { check_protect(inline_instruction, placed_block(1)); }
 
-TEST_P(Syscall, ProcessMadviseDiscardsOrFailsOrStopsLoudly) {
+TEST_P(InlineCall, DiscardsStraightAfterAnotherCall) {
+  const Bytes block = placed_block(1);
+  const long length = kBytes;
+  map(kPage);
+  ASSERT_EQ(inline_instruction(SYS_madvise, block.data(), length, MADV_DONTNEED, 0, 0), 0);
+  expect_paged(block, kZeros);
+}
+
+TEST_P(InlineCall, WipesOnFork) {
+  const Bytes block = placed_block(1);
+  ASSERT_EQ(inline_call(SYS_madvise, block.data(), kBytes, MADV_WIPEONFORK), 0);
+  EXPECT_TRUE(succeeds(start_child([&] { EXPECT_HOLDS(block, kZeros); })));
+}
+
+TEST(BlockedSignals, StopNoInlineCallOnThisThreadOrANewOne) {
+  sigset_t signals;
+  sigfillset(&signals);
+  must(sigprocmask(SIG_BLOCK, &signals, nullptr));
+  const auto check = [](unsigned = 0) {
+    check_discard(inline_instruction, map_filled(kBytes, 1));
+    sigset_t blocked;
+    must(sigprocmask(SIG_BLOCK, nullptr, &blocked));
+    EXPECT_TRUE(sigismember(&blocked, SIGSYS));
+  };
+  check();
+  in_threads(1, check);
+}
+
+volatile sig_atomic_t sigsys_count = 0;
+
+TEST(BlockedSignals, HoldBackTheProgramsOwnSigsys) {
+  signal(SIGSYS, [](int) { sigsys_count = sigsys_count + 1; });
+  sigset_t none;
+  sigemptyset(&none);
+  sigset_t sigsys = none;
+  sigaddset(&sigsys, SIGSYS);
+  must(sigprocmask(SIG_BLOCK, &sigsys, nullptr));
+  must(kill(getpid(), SIGSYS));
+  EXPECT_EQ(sigwaitinfo(&sigsys, nullptr), SIGSYS);
+  raise(SIGSYS);
+  EXPECT_EQ(sigsys_count, 0);
+  sigsuspend(&none);
+  EXPECT_EQ(sigsys_count, 1);
+  raise(SIGSYS);
+  must(sigprocmask(SIG_UNBLOCK, &sigsys, nullptr));
+  EXPECT_EQ(sigsys_count, 2);
+}
+
+// Only a run's filter traps a call that starts outside far memory.
+TEST(LongRange, IsSeenFromFarBelowInARun) {
+  const Bytes block = map_filled(kBytes, 1);
+  if (!runs_far()) return;  // Natively the range would hold the program itself.
+  evict(block);
+  constexpr long kReach = 1L << 40;
+  EXPECT_EQ(inline_call(SYS_madvise, block.data() + kBytes - kReach, kReach, MADV_WIPEONFORK), -ENOMEM);
+  const pid_t child = fork();
+  if (child == 0) _exit(std::ranges::count(block, std::byte{0}) == kBytes ? 0 : 1);
+  EXPECT_TRUE(succeeds(child));
+}
+
+TEST_P(Syscall, ProcessMadviseDiscardsOrFails) {
   const Bytes block = placed_block(1);
   const iovec range{block.data(), block.size()};
   const long self = must(syscall(SYS_pidfd_open, getpid(), 0));
@@ -83,20 +147,19 @@ TEST_P(Syscall, PosixMadviseNeverDiscards) {
   EXPECT_HOLDS(block, 1);
 }
 
-// The child must see the snapshot or die. It must not read zeros.
 void check_fork(pid_t (*fork_call)(), Bytes block) {
   const pid_t child = start_child([&] { EXPECT_HOLDS(block, 1); }, fork_call);
   EXPECT_TRUE(succeeds(child));
   expect_paged(block, 1);
 }
 
-TEST_P(Syscall, ForksWithoutHandlersOrStopsLoudly) { check_fork(_Fork, placed_block(1)); }
+TEST_P(Syscall, ForksWithoutHandlers) { check_fork(_Fork, placed_block(1)); }
 
-TEST_P(Syscall, ClonesOrStopsLoudly) {
+TEST_P(Syscall, ClonesInARun) {
   check_fork([] { return static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }, placed_block(1));
 }
 
-TEST_P(InlineCall, ForksOrStopsLoudly) {
+TEST_P(InlineCall, ForksInARun) {
   check_fork([] { return static_cast<pid_t>(inline_instruction(SYS_fork, nullptr, 0, 0, 0, 0)); },
              placed_block(1));
 }

@@ -9,12 +9,13 @@ import pytest
 from local_cluster import BUILD, Cluster, MiB, execute
 
 PROGRAM = BUILD / "tests/programs/behaviour"
+LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
 
 
-def list_cases():
-    listing = execute([PROGRAM, "--gtest_list_tests"]).stdout
+def list_cases(pattern="*"):
+    listing = execute([PROGRAM, "--gtest_list_tests", f"--gtest_filter={pattern}"]).stdout
     suites = re.findall(r"^(\w+\.)\n((?:  .*\n)+)", listing, re.MULTILINE)
     return [suite + line.split()[0] for suite, lines in suites for line in lines.splitlines()]
 
@@ -32,8 +33,8 @@ def slow_cluster():
         yield cluster
 
 
-def run_cases(pattern, directory, prefix=(), **environment):
-    argv = [*prefix, PROGRAM, f"--gtest_filter={pattern}", "--gtest_random_seed=1"]
+def run_cases(pattern, directory, prefix=(), program=PROGRAM, **environment):
+    argv = [*prefix, program, f"--gtest_filter={pattern}", "--gtest_random_seed=1"]
     return execute(argv, check=False, timeout=60, cwd=directory, env={**os.environ, **environment})
 
 
@@ -61,6 +62,13 @@ def test_case(case, request, tmp_path):
     result = run_cases(case, tmp_path, cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA))
     if not ("OrStopsLoudly" in case and stopped_loudly(result, kills_logged(cluster) > kills)):
         assert_passed(result)
+
+
+@pytest.mark.parametrize("case", list_cases(
+    "Syscall.*:InlineCall.*:BlockedSignals.*:IoUring.Discards*:EveryKindOfRing.*-*InARun*:*/moving"))
+def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, program=LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA),
+                            FARFENCE_SOCKET=str(fast_cluster.socket())))
 
 
 @pytest.mark.parametrize("order", ["{}:$LD_PRELOAD", "$LD_PRELOAD:{}"], ids=["before", "after"])

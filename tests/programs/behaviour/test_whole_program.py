@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, MiB, wait_until
+from local_cluster import BUILD, MiB, execute, wait_until
 
 SWEEPER = BUILD / "tests/programs/sweeper"
+INLINE_EXEC = BUILD / "tests/programs/inline_exec"
 CACHE_MIB = 16
 HEAP_MIB = 8 * CACHE_MIB
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -213,9 +214,22 @@ def assert_refused(cluster, argv, reason):
     assert reason in result.stderr
 
 
-@pytest.mark.parametrize("wrapper", [[], ["env"]], ids=["directly", "by exec"])
+@pytest.mark.parametrize("wrapper", [[], ["env"], [INLINE_EXEC]], ids=["directly", "by exec", "by inline exec"])
 def test_a_static_program_is_refused(cluster, wrapper):
     assert_refused(cluster, [*wrapper, BUILD / "tests/programs/static_sweeper", 1], "static")
+
+
+def test_an_inline_exec_stays_in_the_run_and_passes_on_its_signal_mask(cluster):
+    command = [INLINE_EXEC, "/bin/grep", "-hE", "^SigBlk|libfarfence-preload", "/proc/self/status", "/proc/self/maps"]
+    mask, *libraries = cluster.run(command).stdout.splitlines()
+    assert libraries and mask == execute(command).stdout.strip()
+
+
+def test_a_script_without_an_interpreter_line_goes_to_the_shell(cluster, tmp_path):
+    script = tmp_path / "script"
+    script.write_text('echo "$1"')
+    script.chmod(0o755)
+    assert cluster.run([script, "word"]).stdout == "word\n"
 
 
 @needs_root

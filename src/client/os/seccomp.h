@@ -1,0 +1,85 @@
+// Builds seccomp filters without allocating, which libseccomp cannot.
+#pragma once
+
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+
+#include <cstddef>
+#include <initializer_list>
+
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+
+// A condition on one 32-bit word of seccomp_data. The default always holds.
+struct Test {
+  uint32_t offset = 0;
+  uint32_t mask = 0;
+  uint16_t comparison = BPF_JEQ;
+  uint32_t value = 0;
+  bool outcome = true;
+};
+
+constexpr uint32_t lower_half(int argument) { return offsetof(seccomp_data, args) + (8 * size_t(argument)); }
+constexpr uint32_t upper_half(int argument) { return lower_half(argument) + 4; }
+
+constexpr Test equals(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
+  return {offset, mask, BPF_JEQ, value, true};
+}
+constexpr Test differs(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JEQ, value, false}; }
+constexpr Test at_least(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGE, value, true}; }
+constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGT, value, false}; }
+
+constexpr uint32_t failing_with(int error) { return SECCOMP_RET_ERRNO | error; }
+
+// The first rule whose tests all hold decides a call.
+class SeccompProgram {
+ public:
+  explicit SeccompProgram(uint32_t for_other_architectures) {
+    check(differs(offsetof(seccomp_data, arch), AUDIT_ARCH_X86_64), 1);
+    emit(BPF_STMT(BPF_RET | BPF_K, for_other_architectures));
+  }
+
+  void add(int number, uint32_t action, std::initializer_list<Test> tests) {
+    size_t rest = 1;
+    for (const Test& test : tests) rest += length_of(test);
+    check(equals(offsetof(seccomp_data, nr), number), rest);
+    for (const Test& test : tests) check(test, rest -= length_of(test));
+    emit(BPF_STMT(BPF_RET | BPF_K, action));
+  }
+
+  // Returns what seccomp does. Without CAP_SYS_ADMIN it must first set no_new_privs.
+  long install(uint32_t otherwise, unsigned flags) {
+    emit(BPF_STMT(BPF_RET | BPF_K, otherwise));
+    const sock_fprog program{size_, code_.data()};
+    const auto attempt = [&] {
+      return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program);
+    };
+    if (const long result = attempt(); result != -EACCES) return result;
+    sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    return attempt();
+  }
+
+ private:
+  static size_t length_of(const Test& test) { return test.mask == 0 ? 0 : test.mask == ~0U ? 2 : 3; }
+
+  void check(const Test& test, size_t skipped_on_failure) {
+    if (test.mask == 0) return;
+    emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, test.offset));
+    if (test.mask != ~0U) emit(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, test.mask));
+    sock_filter jump = BPF_JUMP(BPF_JMP | test.comparison | BPF_K, test.value, 0, 0);
+    (test.outcome ? jump.jf : jump.jt) = skipped_on_failure;
+    emit(jump);
+  }
+  void emit(sock_filter instruction) {
+    if (size_ == code_.size()) __builtin_trap();
+    code_[size_++] = instruction;
+  }
+
+  std::array<sock_filter, 384> code_{};
+  uint16_t size_ = 0;
+};
+
+}  // namespace farfence::client

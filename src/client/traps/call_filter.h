@@ -1,0 +1,34 @@
+// The seccomp filter that catches the system calls on far memory that bypass the C library. The daemon would
+// not learn of such a call, and stale pages could come back. trapped_calls.h serves them.
+//
+// A filter cannot be removed, and binds every thread, and every program that the process becomes or starts.
+#pragma once
+
+#include "client/os/failure.h"
+
+namespace farfence::client {
+
+// In si_errno, to tell this filter's SIGSYS from that of a filter of the program's own.
+inline constexpr int kTrapTag = 0xfa12;
+
+// For the first process of a run, all of whose programs get the handler.
+MaybeFailure filter_run();
+
+// For a program that attaches by itself. Those that it starts have no handler, so it traps only what they
+// will not do.
+class ProgramFilter {
+ public:
+  struct Code {
+    uintptr_t first = 0;
+    uintptr_t last = 0;
+  };
+
+  // On a thread of libc's.
+  ProgramFilter();
+  [[nodiscard]] MaybeFailure install() const;
+
+ private:
+  std::array<Code, 3> ring_makers_{};  // libc's syscall(), the executable, and liburing.
+};
+
+}  // namespace farfence::client

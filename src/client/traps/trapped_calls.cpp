@@ -1,0 +1,147 @@
+#include "client/traps/trapped_calls.h"
+
+#include <ucontext.h>
+
+#include <csignal>
+#include <mutex>
+
+#include "client/traps/call_filter.h"
+
+// Unwinders know a signal's frame by these very instructions, if the byte before is in no function.
+asm(R"(
+  .text
+  nop
+  .hidden farfence_return_from_signal
+farfence_return_from_signal:
+  movq $15, %rax
+  syscall
+)");
+
+extern "C" void farfence_return_from_signal();
+
+namespace farfence::client {
+namespace {
+
+constexpr int kFromSeccomp = 1;  // SYS_SECCOMP, which glibc does not define.
+constexpr uint64_t kSigsysBit = uint64_t{1} << (SIGSYS - 1);
+
+constinit CallHandler trap_handler = nullptr;
+constinit SignalAction programs_action;
+// Whether the program holds the signal to be blocked. Only the program's threads come here.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
+
+long exchange_action(const SignalAction* action, SignalAction* previous = nullptr) {
+  return sys(SYS_rt_sigaction, SIGSYS, action, previous, sizeof action->mask);
+}
+
+uint64_t& mask_of(ucontext_t& context) { return context.uc_sigmask.__val[0]; }
+
+void serve(int number, ucontext_t& context) {
+  greg_t* registers = context.uc_mcontext.gregs;
+  const auto value = [&](int name) { return static_cast<uint64_t>(registers[name]); };
+  SystemCall call{.number = number,
+                  .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
+                                value(REG_R9)},
+                  .stack = value(REG_RSP)};
+  change_signal_mask(SIG_SETMASK, mask_of(context));  // A new program would inherit the handler's.
+  const std::optional<long> result = trap_handler(call);
+  registers[REG_RAX] = result ? *result : own_system_call(number, call.arguments);
+  registers[REG_RSP] = static_cast<greg_t>(call.stack);
+}
+
+// Blocks the signal in earnest, and leaves it pending.
+void put_off(siginfo_t& info, ucontext_t& context) {
+  mask_of(context) |= kSigsysBit;
+  change_signal_mask(SIG_BLOCK, kSigsysBit);
+  const long process = sys(SYS_getpid);
+  if (info.si_code == SI_TKILL) {
+    sys(SYS_rt_tgsigqueueinfo, process, sys(SYS_gettid), SIGSYS, &info);
+  } else if (sys(SYS_rt_sigqueueinfo, process, SIGSYS, &info) < 0) {
+    sys(SYS_kill, process, SIGSYS);  // Only the first thread may name the sender.
+  }
+}
+
+void on_sigsys(int signal, siginfo_t* info, void* saved) {
+  auto& context = *static_cast<ucontext_t*>(saved);
+  const bool trapped = info->si_code == kFromSeccomp;
+  if (trapped && info->si_errno == kTrapTag) return serve(info->si_syscall, context);
+  // If it is blocked in earnest and came anyway, a call like sigsuspend has let it in.
+  if (!trapped && seems_blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(*info, context);
+
+  const SignalAction action = programs_action;
+  if (action.handler == SignalAction::kIgnore && !trapped) return;
+  if (action.handler <= SignalAction::kIgnore || (trapped && seems_blocked)) {
+    constexpr SignalAction kFatal;
+    exchange_action(&kFatal);
+    mask_of(context) &= ~kSigsysBit;
+    sys(SYS_tkill, sys(SYS_gettid), SIGSYS);
+    return;
+  }
+  if ((action.flags & SA_RESETHAND) != 0) programs_action.handler = SignalAction::kDefault;
+  reinterpret_cast<decltype(&on_sigsys)>(action.handler)(signal, info, saved);
+}
+
+void stand_in_for(const SignalAction& action) {
+  constexpr uint64_t kHasRestorer = 0x04000000;
+  programs_action = action;
+  const uint64_t kept = action.handler <= SignalAction::kIgnore ? SA_RESTART : action.flags;
+  const SignalAction own{.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
+                         .flags = (kept & (SA_RESTART | SA_NODEFER)) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
+                         .restorer = reinterpret_cast<uintptr_t>(&farfence_return_from_signal),
+                         .mask = action.mask};
+  exchange_action(&own);
+}
+
+}  // namespace
+
+void serve_trapped_calls(CallHandler handler) {
+  trap_handler = handler;
+  SignalAction present;
+  exchange_action(nullptr, &present);
+  if (present.handler != reinterpret_cast<uintptr_t>(&on_sigsys)) stand_in_for(present);
+}
+
+void unblock_traps() {
+  seems_blocked = (change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) != 0;
+  change_signal_mask(SIG_UNBLOCK, kSigsysBit);
+}
+
+void block_traps_if_asked() {
+  if (seems_blocked) change_signal_mask(SIG_BLOCK, kSigsysBit);
+}
+
+std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call) {
+  if (static_cast<int>(call.arguments[0]) != SIGSYS) return std::nullopt;
+  const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
+  auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);
+  // A child of vfork has handlers of its own, but shares `programs_action`.
+  if (sys(SYS_getpid) != attachment.host.evictor.process_id()) return exchange_action(wanted, previous);
+
+  const std::lock_guard lock(attachment.host.mutex);
+  const SignalAction before = programs_action;
+  if (wanted != nullptr) stand_in_for(*wanted);
+  if (previous != nullptr) *previous = before;
+  return 0;
+}
+
+std::optional<long> handle_sigprocmask(const SystemCall& call) {
+  const auto how = static_cast<int>(call.arguments[0]);
+  const auto* wanted = reinterpret_cast<const uint64_t*>(call.arguments[1]);
+  auto* previous = reinterpret_cast<uint64_t*>(call.arguments[2]);
+  const bool was_blocked = seems_blocked;
+  const bool named = wanted != nullptr && (*wanted & kSigsysBit) != 0;
+  if (!was_blocked && !named) return std::nullopt;
+
+  uint64_t signals = 0;
+  if (wanted != nullptr) {
+    signals = how == SIG_UNBLOCK ? *wanted : *wanted & ~kSigsysBit;
+    if (how == SIG_SETMASK || named) seems_blocked = named && how != SIG_UNBLOCK;
+  }
+  const long result =
+      sys(SYS_rt_sigprocmask, how, wanted != nullptr ? &signals : nullptr, previous, call.arguments[3]);
+  if (result < 0) seems_blocked = was_blocked;
+  if (result == 0 && previous != nullptr && was_blocked) *previous |= kSigsysBit;
+  return result;
+}
+
+}  // namespace farfence::client

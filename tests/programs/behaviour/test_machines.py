@@ -1,0 +1,64 @@
+"""Machines on which far memory cannot work, or not by the usual way. Each works, or names the remedy."""
+
+import errno
+import os
+import shutil
+
+import pytest
+
+from local_cluster import BUILD, FARFENCE, execute, farfence
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+SWEEPER = BUILD / "tests/programs/sweeper"
+IOCTL, USERFAULTFD, PROCESS_MADVISE = 16, 323, 440
+UFFDIO_COPY, UFFDIO_MOVE, UFFDIO_WRITEPROTECT = 0xC028AA03, 0xC028AA05, 0xC018AA06
+
+
+def faking(call, request=0, error=0):
+    return [BUILD / "tests/programs/faking", call, request, error]
+
+
+def after(setup):
+    """Runs a command in a mount namespace of its own, which `setup` has changed."""
+    return ["unshare", "--mount", "sh", "-ec", f'{setup}; exec "$@"', "sh"]
+
+
+WITHOUT_DEVICE = after("mount --bind /dev/shm /mnt; mount -t tmpfs none /dev; mknod -m 666 /dev/null c 1 3;"
+                       "mkdir /dev/shm; mount --bind /mnt /dev/shm")
+WITHOUT_CALL = faking(USERFAULTFD, error=errno.EPERM)  # As with vm.unprivileged_userfaultfd=0, or in a container.
+
+
+@pytest.fixture
+def directory(tmp_path_factory):
+    path = tmp_path_factory.mktemp("c")
+    yield path
+    farfence("down", "--dir", path, check=False)
+    shutil.rmtree(path)
+
+
+def up(machine, directory):
+    return execute([*machine, FARFENCE, "up", "--dir", directory, "--cache=16M", "--donor-size=256M"], check=False)
+
+
+@pytest.mark.parametrize("machine, words", [
+    (faking(IOCTL, UFFDIO_COPY), "cannot install a write-protected page"),
+    (faking(IOCTL, UFFDIO_WRITEPROTECT), "cannot lift protection"),
+    (faking(IOCTL, UFFDIO_MOVE), "cannot move a page"),
+    (faking(PROCESS_MADVISE, error=errno.EINVAL), "cannot drop pages"),
+    (WITHOUT_DEVICE, "pass the device into this container"),
+    (after("mount --bind /dev/null /dev/userfaultfd"), "pass the real device in"),
+    (["setpriv", "--bounding-set=-sys_ptrace"], "needs CAP_SYS_PTRACE"),
+], ids=["copy", "protection", "move", "drop", "no device", "wrong device", "no capability"])
+def test_a_host_does_not_start(machine, words, directory):
+    result = up(machine, directory)
+    assert result.returncode == 1 and words in result.stderr
+
+
+@pytest.mark.parametrize("machine", [WITHOUT_CALL, WITHOUT_DEVICE, WITHOUT_DEVICE + WITHOUT_CALL],
+                         ids=["call", "device", "both"])
+def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, directory):
+    assert up(WITHOUT_CALL, directory).returncode == 0
+    without_capabilities = ["setpriv", "--bounding-set=-all"]
+    command = [*machine, *without_capabilities, FARFENCE, "run", "--dir", directory, "--", SWEEPER, 32]
+    assert execute(command, input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
