@@ -50,6 +50,16 @@ def test_a_host_daemon_that_starts_after_a_death_keeps_the_same_room_back(make_r
     rig.verify(refusals=True)
 
 
+def test_a_drain_that_is_cancelled_leaves_room_for_repair(make_rig):
+    rig = make_rig(donors=3, donor_mib=[96, 96, 32])
+    rig.cli("drain", "donor2")
+    rig.wait_for(lambda status: "draining" in [donor["state"] for donor in status["hosts"][0]["donors"]])
+    assert grab(rig).granted_bytes() > 0
+    rig.cli("drain", "donor2", "--cancel")
+    rig.kill("donor0")
+    rig.verify(refusals=True)
+
+
 def test_hosts_that_race_for_the_last_room_lose_nothing(make_rig):
     rig = make_rig(donors=3, hosts=3, donor_mib=96)
     for host in range(3):

@@ -95,6 +95,7 @@ class Fleet {
   [[nodiscard]] std::optional<DonorIndex> find_identity(uint64_t identity) const;
   std::optional<DonorIndex> add(Address address);
   void move_to(DonorIndex donor, Address address);
+  void remember_size(DonorIndex donor, const wire::DonorInfo& info);
   void give_up(DonorIndex donor);
   uint32_t domain_named(const Name& name);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);

@@ -84,12 +84,10 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info) != asked) return;
 
   if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
-  const uint32_t domain = domain_named(info->failure_domain);
-  record_.donors[asked].failure_domain = info->failure_domain;
-  record_.donors[asked].capacity_extents = info->capacity_extents;
+  remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
-                 .domain = domain,
+                 .domain = view_[asked].domain,
                  .health = Health::up,
                  .draining = info->draining != 0,
                  .capacity_extents = info->capacity_extents,
@@ -122,7 +120,11 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
     move_to(asked, {});  // It may yet turn up elsewhere.
     donors_[asked].pulse = {};
   }
-  if (!known) return add(address);
+  if (!known) {
+    const auto successor = add(address);
+    if (successor) remember_size(*successor, info);
+    return successor;
+  }
   if (view_[*known].up() && view_[*known].address != Address{}) {
     aliases_.insert(address);
     suspect(*known);
@@ -131,6 +133,16 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
     donors_[*known].pulse = {};
   }
   return known;
+}
+
+// Room is kept back for a donor's repair from now on, whether or not it is up.
+void Fleet::remember_size(DonorIndex donor, const wire::DonorInfo& info) {
+  record_.donors[donor].failure_domain = info.failure_domain;
+  record_.donors[donor].capacity_extents = info.capacity_extents;
+  DonorView view = view_[donor];
+  view.domain = domain_named(info.failure_domain);
+  view.capacity_extents = info.capacity_extents;
+  update(donor, view);
 }
 
 std::optional<DonorIndex> Fleet::find(Address address) const {

@@ -15,12 +15,12 @@ struct Domain {
   double largest = 0;
 };
 
-// The highest fill at which the other donors, of those up to health `worst`, can absorb any one of them.
-double absorbable_fill(const FleetView& fleet, Health worst) {
+// The highest fill at which the other donors, of those that count, can absorb any one of them.
+double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining) {
   std::map<uint32_t, Domain> by_id;
   double total = 0;
   for (const DonorView& donor : fleet) {
-    if (donor.health > worst || donor.draining || donor.capacity_extents == 0) continue;
+    if (donor.health > worst || (donor.draining && !with_draining) || donor.capacity_extents == 0) continue;
     Domain& domain = by_id[donor.domain];
     domain.total += donor.capacity_extents;
     domain.largest = std::max<double>(domain.largest, donor.capacity_extents);
@@ -58,7 +58,11 @@ bool has_room(const DonorView& donor, uint32_t ceiling) {
 
 uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
-  const double fill = std::min(absorbable_fill(fleet, Health::silent), absorbable_fill(fleet, Health::down));
+  // A donor that is down or draining may leave for good, or may return.
+  double fill = 1;
+  for (const Health worst : {Health::silent, Health::down}) {
+    fill = std::min({fill, absorbable_fill(fleet, worst, false), absorbable_fill(fleet, worst, true)});
+  }
   return static_cast<uint32_t>(fill * (claim == Claim::batch ? kBatchShare : 1) * wire::kFullCeiling);
 }
 
