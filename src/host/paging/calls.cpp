@@ -146,10 +146,11 @@ bool Calls::forget(Page page) {
   const PageState state = table.state(page);
   table.set_version(page, 0);  // Before the outbox lets go, or a crash would leave a version never stored.
   if (state == PageState::absent) return false;
+  const bool shown = state == PageState::outbox && outbox_.shown(page);
   if (state == PageState::outbox) outbox_.withdraw(page);
   if (is_queued(state)) context_.policy.forget(page);
   table.set_state(page, PageState::absent);
-  return is_mapped(state);
+  return shown || is_mapped(state);
 }
 
 void Calls::release(PageRange pages) {

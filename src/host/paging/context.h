@@ -82,6 +82,7 @@ struct Context : PartitionParts {
   bool answer_to_announce = false;
 
   PageRange discarding;  // Faults here wait, and nothing is loaded.
+  bool cloning = false;  // No page leaves until the donors answer, and one of them may have failed.
   // Between the answer to fork_begin and the kernel's report of the fork, only the demand lane changes
   // what is mapped. So the table, when that lane reads the report, is exactly what the child got.
   bool frozen = false;

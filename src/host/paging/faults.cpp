@@ -168,14 +168,24 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
 
 bool Faults::serve_from_outbox(const Fault& fault) {
   const Page page = fault.page;
-  // It would come back dirty, and could then never leave a mapping that is not writable.
-  if (!fault.write && !context_.channel.writable.test(page) && !outbox_.short_of_replicas()) return false;
-  const auto installed = context_.space.install({page, 1}, outbox_.contents(page), true);
-  if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
-  if (installed.stop != AddressSpace::Stop::refused) {
-    outbox_.withdraw(page);
-    context_.admit(page, true, Arrival::demanded);
+  if (!outbox_.shown(page)) {
+    // A dirty page could never leave a mapping that is not writable, so there its write-back goes on.
+    const bool recall = fault.write || context_.channel.writable.test(page);
+    const auto stop = context_.space.install({page, 1}, outbox_.contents(page), recall).stop;
+    if (stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
+    if (stop == AddressSpace::Stop::refused) return true;
+    if (!recall && stop == AddressSpace::Stop::none) {
+      outbox_.show(page);
+      return true;
+    }
+  } else if (!fault.write) {
+    context_.space.wake({page, 1});
+    return true;
+  } else if (!context_.space.unprotect(page)) {
+    return false;
   }
+  outbox_.withdraw(page);
+  context_.admit(page, true, Arrival::demanded);
   return true;
 }
 
@@ -213,7 +223,8 @@ bool Faults::find_frame(bool write, Instant now) {
   if (write && writes_must_wait()) return false;
   if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
   if (context_.free_frames() != 0) return true;
-  if (context_.frozen && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
+  const bool forking = context_.frozen || (context_.cloning && !write);
+  if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
   // A read does not wait for write-backs that are getting no answer.
   const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
   if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {

@@ -65,6 +65,7 @@ void Outbox::withdraw(Page page) { hand_back(slot_of_.extract(page).mapped()); }
 
 void Outbox::free_frame(uint32_t slot) {
   withdraw(slots_[slot].page);
+  if (slots_[slot].shown) return context_.admit(slots_[slot].page, false, Arrival::demanded);
   context_.table.set_state(slots_[slot].page, PageState::absent);
 }
 

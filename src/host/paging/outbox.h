@@ -40,6 +40,10 @@ class Outbox {
 
   // For a page in the outbox.
   [[nodiscard]] const std::byte* contents(Page page) const;
+  // It has also been mapped, write-protected, for a reader. Once it is written back it stays, as a clean
+  // page.
+  void show(Page page) { slots_[slot_of_.at(page)].shown = true; }
+  [[nodiscard]] bool shown(Page page) const { return slots_[slot_of_.at(page)].shown; }
   // The page is wanted back, or was discarded. The caller sets its state.
   void withdraw(Page page);
 
@@ -69,6 +73,7 @@ class Outbox {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
     uint8_t readers = 0;  // Lanes that are sealing it. It is not reused until they have finished.
     bool sent_before = false;
+    bool shown = false;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     uint64_t posting = 0;       // Tells its current place in a queue from earlier ones.

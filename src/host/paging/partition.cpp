@@ -18,31 +18,46 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
     : context_(parts),
       repair_(context_.map, parts.replicas.grants, parts.fleet, *this, parts.replicas.record.ticket) {
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
-  if (taking_over) eviction_.restore();
+  if (taking_over) {
+    eviction_.restore();
+    restore_outbox(now);
+  }
   for (const auto& [pages, dirty] : resident) {
-    for (Page page = pages.first; page < pages.end(); ++page) {
-      if (!context_.committed(page) || context_.table.state(page) != PageState::absent) continue;
-      context_.admit(page, dirty || context_.table.version(page) == kLostVersion, Arrival::fresh);
-    }
+    for (Page page = pages.first; page < pages.end(); ++page) adopt(page, dirty);
   }
   context_.poisoned = taking_over || context_.table.lost() != 0;
-  if (taking_over) take_over(now);
+  if (taking_over) take_over();
   publish();
 }
 
-// docs/architecture.md, "Restart".
-void Partition::take_over(Instant now) {
+void Partition::restore_outbox(Instant now) {
   for (uint32_t slot = 0; slot < channel::kOutboxSlots; ++slot) {
     const Page page = context_.channel.outbox_pages[slot] - 1;
-    // An absent page whose bit says resident came back from the outbox, and was then dropped by the process.
-    const bool only_copy = context_.committed(page) && context_.table.state(page) == PageState::absent &&
+    // A page whose bit says resident came back from the outbox, though the process may have dropped it since.
+    const bool unwritten = context_.committed(page) && context_.table.state(page) == PageState::absent &&
                            !context_.channel.resident.test(page);
-    if (only_copy && outbox_.lend_exactly(slot)) {
+    if (unwritten && outbox_.lend_exactly(slot)) {
       outbox_.fill(slot, page, now);
     } else {
       context_.channel.outbox_pages[slot] = 0;
     }
   }
+}
+
+// Enters a page that is mapped already.
+void Partition::adopt(Page page, bool dirty) {
+  if (!context_.committed(page)) return;
+  if (context_.table.state(page) == PageState::outbox) {
+    if (!dirty) return outbox_.show(page);
+    outbox_.withdraw(page);
+  } else if (context_.table.state(page) != PageState::absent) {
+    return;
+  }
+  context_.admit(page, dirty || context_.table.version(page) == kLostVersion, Arrival::fresh);
+}
+
+// docs/architecture.md, "Restart".
+void Partition::take_over() {
   calls_.accept();
   // A report that the last daemon read and did not answer is not sent again. Nor is a bell rung again.
   context_.space.wake({0, kArenaPages});

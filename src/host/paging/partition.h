@@ -60,7 +60,9 @@ class Partition final : private StoredPages {
  private:
   using Lock = std::unique_lock<SpinningMutex>;
 
-  void take_over(Instant now);
+  void restore_outbox(Instant now);
+  void adopt(Page page, bool dirty);
+  void take_over();
   void receive(Lane& lane, Instant now);
   void claim_replies(Lane& lane, Delivery& delivery, Instant now);
   void finish(const Delivery& delivery, Instant now);

@@ -21,7 +21,7 @@ Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRe
 }
 
 Snapshot::~Snapshot() {
-  context_.frozen = false;
+  context_.cloning = context_.frozen = false;
   if (child_.replicas) child_.replicas->release_all();
   context_.surroundings.stop_expecting_child(child_.ticket);
 }
@@ -55,6 +55,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
       return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
+    context_.cloning = false;
     context_.frozen = true;
     stage_ = Stage::freezing;
   }
@@ -112,13 +113,14 @@ void Snapshot::start_cloning() {
     }
   }
   revision_at_cloning_ = context_.map.revision();
+  context_.cloning = true;
   stage_ = Stage::cloning;
 }
 
 void Snapshot::start_again(Instant now) {
   last_progress_ = now;
   child_.replicas->release_all();
-  context_.frozen = false;
+  context_.cloning = context_.frozen = false;
   stage_ = Stage::repairing;
 }
 
