@@ -20,6 +20,7 @@ class Edit:
 
 
 OUTBOX = "src/host/paging/outbox.cpp"
+DROPS = "src/host/paging/drops.cpp"
 BUGS = {
     "free a frame after one acknowledgement": [
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
@@ -46,6 +47,15 @@ BUGS = {
     ],
     "commit without a grant": [
         Edit("src/host/replicas/commitment.cpp", "!map_.write_targets(extent).empty()", "!map_.copies(extent).empty()"),
+    ],
+    "a page that its process discarded keeps its version": [
+        Edit(DROPS, "table_.set_version(page, 0);", ""),
+    ],
+    "the daemon does not wait for the process's turn to end": [
+        Edit(DROPS, "|| turn != Turn::process", "|| true"),
+    ],
+    "a new daemon takes a page that is shown from the outbox for clean": [
+        Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
     ],
 }
 

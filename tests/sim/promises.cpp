@@ -145,6 +145,15 @@ void Promises::check_everything() {
 
 // ---- No commitment without room at two donors.
 
+void Promises::on_granted(const Process& process) {
+  const Daemon* daemon = host_of(process).daemon();
+  if (daemon == nullptr) return;
+  const auto known = std::ranges::count_if(daemon->fleet.view(), [](const host::DonorView& donor) {
+    return donor.capacity_extents != 0 && donor.health != host::Health::gone;
+  });
+  granted_in_ignorance |= known < std::ssize(donors_);
+}
+
 void Promises::check_extent(Process& process, Extent extent) {
   if (!covers(process) || process.has_exited || !process.committed[extent]) return;
   const NamedCopies copies = copies_of(process, extent);

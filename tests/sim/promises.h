@@ -23,6 +23,7 @@ class Promises {
   // Each of these is called at the steps that could break what it checks.
   void before_eviction(Process& process, Page page, channel::Action action);
   void on_read(Process& process, Page page) const;
+  void on_granted(const Process& process);
   void on_bus_error(Process& process, Page page);
   void on_stopped(const Process& process, std::string_view reason) const;
   void after_daemon_step(const Service& service);
@@ -35,6 +36,8 @@ class Promises {
   bool hosts_claim_recovery();
 
   DonorSet damaged;
+  // Some host granted memory without knowing every donor's size, so it may have kept too little room back.
+  bool granted_in_ignorance = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
 

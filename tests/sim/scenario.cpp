@@ -84,7 +84,8 @@ class Scenario {
       if (some_page_is_lost()) forget_dead_donor();
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
     };
-    if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full()) {
+    if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full() &&
+        world_.promises.granted_in_ignorance) {
       stage_.note("operator", "repair has no room until a dead donor is replaced");
       mischief_.replace_dead_donor();
       wait_until(recovered);

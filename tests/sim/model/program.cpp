@@ -14,6 +14,7 @@ Program::Program(Process& process)
     : process_(process),
       stage_(process.stage),
       caller_(stage_.schedule, stage_.dice, [this] { return take_answer(); }),
+      dropper_(stage_.schedule, stage_.dice, [this] { return continue_drop(); }),
       write_share_(0.2 + 0.7 * stage_.dice.fraction()) {
   for (uint32_t count = stage_.between(1, 3); count > 0; --count) threads_.emplace_back(*this);
 }
@@ -35,7 +36,7 @@ void Program::read_everything() {
 }
 
 bool Program::idle() const {
-  return !call_ && !forking_ && std::ranges::all_of(threads_, [](const Thread& thread) {
+  return !call_ && !drop_ && !forking_ && std::ranges::all_of(threads_, [](const Thread& thread) {
     return thread.operations == 0 && thread.plan.empty();
   });
 }
@@ -76,7 +77,7 @@ void Program::choose(Thread& thread) {
   const bool write = stage_.dice.chance(write_share_);
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 4 || process_.committed.none()) {
-    if (!call_ && !forking_) choose_call();
+    if (!call_ && !drop_ && !forking_) choose_call();
   } else if (choice < 6) {
     pin(page);
   } else if (choice < 12) {
@@ -96,8 +97,9 @@ Page Program::random_page() {
 
 bool Program::allowed(Access access) const {
   const Extent extent = extent_of(access.page);
-  const bool being_discarded = call_ && call_->kind != channel::Call::commit &&
-                               call_->kind != channel::Call::flush && call_->pages.contains(access.page);
+  const bool being_discarded = (drop_ && drop_->pages.contains(access.page)) ||
+                               (call_ && call_->kind != channel::Call::commit &&
+                                call_->kind != channel::Call::flush && call_->pages.contains(access.page));
   return process_.committed[extent] && used_pages(extent).contains(access.page) && !being_discarded &&
          (!access.write || process_.channel().writable.test(access.page));
 }

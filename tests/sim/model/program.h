@@ -56,6 +56,12 @@ class Program {
     std::function<void(channel::Refusal)> done;
   };
 
+  // A discard that the process does by itself, in its turn: see channel::Drops.
+  struct Drop {
+    PageRange pages;
+    bool unmapped = false;
+  };
+
   Instant step(Thread& thread);
   void choose(Thread& thread);
   [[nodiscard]] bool allowed(Access access) const;
@@ -68,6 +74,9 @@ class Program {
   void ask(channel::Call kind, PageRange pages, std::function<void(channel::Refusal)> done = {});
   Instant take_answer();
   void discard(PageRange pages, channel::Call kind);
+  bool start_drop(PageRange pages);
+  Instant continue_drop();
+  [[nodiscard]] bool may_be_dirty(PageRange pages) const;
   void toggle_protection(PageRange pages);
   void begin_fork();
   void fork();
@@ -78,6 +87,8 @@ class Program {
   std::list<Thread> threads_;
   Actor caller_;
   std::optional<Call> call_;
+  std::optional<Drop> drop_;
+  Actor dropper_;
   bool forking_ = false;
   Instant fork_at_ = kNever;
   uint32_t forks_ = 0;

@@ -6,6 +6,7 @@ namespace farfence::sim {
 
 using channel::Refusal;
 using Kind = channel::Call;
+using Turn = channel::Drops::Turn;
 
 void Program::choose_call() {
   const Extent extent = stage_.dice.below(kExtents);
@@ -14,7 +15,9 @@ void Program::choose_call() {
   const uint32_t skipped = stage_.dice.below(used.count);
   const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
   const uint64_t choice = stage_.dice.below(100);
-  if (choice < 35) {
+  if (choice < 20) {
+    discard({some.first, std::min(some.count, stage_.between(1, 3))}, Kind::discard);
+  } else if (choice < 35) {
     discard(some, Kind::discard);
   } else if (choice < 45) {
     discard({first_page_of(extent), kExtentPages}, Kind::release);
@@ -60,6 +63,7 @@ void Program::commit(Extent first, Extent end, std::function<void(Refusal)> done
   const PageRange pages{first_page_of(first), (end - first) * kExtentPages};
   ask(Kind::commit, pages, [this, first, end, done = std::move(done)](Refusal refusal) {
     stage_.note(process_.name, refusal == Refusal::none ? "commits" : "is refused a commitment");
+    if (refusal == Refusal::none) process_.promises.on_granted(process_);
     if (done) done(refusal);
     for (Extent extent = first; extent < end && refusal == Refusal::none; ++extent) {
       if (!process_.committed[extent]) set_writable(used_pages(extent), true);
@@ -81,16 +85,58 @@ void Program::discard(PageRange pages, Kind kind) {
     process_.committed[extent_of(pages.first)] = false;
     set_writable(pages, false);
   }
-  ask(kind, pages);
+  if (kind == Kind::release || !start_drop(pages)) ask(kind, pages);
+}
+
+bool Program::start_drop(PageRange pages) {
+  channel::Channel& channel = process_.channel();
+  if (channel.drops.turn != Turn::nobody || channel.order.settled != channel.order.issued ||
+      channel.drops.listed - channel.drops.forgotten == channel::kDropSlots ||
+      !channel.resident.all(true, pages)) {
+    return false;
+  }
+  stage_.note(process_.name, "discards pages by itself");
+  channel.drops.turn = Turn::process;
+  drop_ = {.pages = pages};
+  dropper_.wake();
+  return true;
+}
+
+// The daemon and the other threads run on before the pages go, and again before they are listed.
+Instant Program::continue_drop() {
+  if (!drop_) return kNever;
+  if (stage_.now() < process_.stopped_until) return process_.stopped_until;
+  if (!std::exchange(drop_->unmapped, true)) {
+    for (Page page = drop_->pages.first; page < drop_->pages.end(); ++page) process_.memory.unmap(page);
+    return stage_.now() + stage_.draw(1us, 1ms);
+  }
+  channel::Drops& drops = process_.channel().drops;
+  drops.ranges[drops.listed++ % channel::kDropSlots] = drop_->pages;
+  drops.turn = Turn::nobody;
+  drop_.reset();
+  give_work(0);
+  return kNever;
+}
+
+bool Program::may_be_dirty(PageRange pages) const {
+  const channel::Channel& channel = process_.channel();
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (channel.used.test(page) && (!channel.resident.test(page) || channel.unprotected.test(page)))
+      return true;
+  }
+  return false;
 }
 
 void Program::toggle_protection(PageRange pages) {
   const bool was_writable = process_.channel().writable.test(pages.first);
   set_writable(pages, !was_writable);
   if (!was_writable) return;
-  ask(Kind::flush, pages, [this, pages](Refusal) {
+  const auto protect = [this, pages](Refusal) {
     for (Page page = pages.first; page < pages.end(); ++page) process_.memory[page].read_only = true;
-  });
+  };
+  if (may_be_dirty(pages)) return ask(Kind::flush, pages, protect);
+  stage_.note(process_.name, "protects pages by itself");
+  protect(Refusal::none);
 }
 
 void Program::set_writable(PageRange pages, bool writable) {
@@ -103,7 +149,10 @@ void Program::set_writable(PageRange pages, bool writable) {
 // The other threads run on between the daemon's answer and the fork itself.
 void Program::begin_fork() {
   ask(Kind::fork_begin, {}, [this](Refusal refusal) {
-    if (refusal != Refusal::none) return stage_.note(process_.name, "is refused a fork");
+    if (refusal != Refusal::none)
+      return stage_.note(process_.name, refusal == Refusal::capacity ? "is refused a fork for lack of room"
+                                                                     : "is refused a fork");
+    process_.promises.on_granted(process_);
     forking_ = true;
     fork_at_ = stage_.now() + stage_.draw(5us, 20ms);
     give_work(20);

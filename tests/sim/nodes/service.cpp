@@ -84,7 +84,8 @@ void Service::report_fork() {
 Service::Installed Service::install(PageRange pages, const std::byte* contents, bool writable) {
   daemon_.checkpoint(serving_faults_);
   const Installed installed = process_.memory.install(pages, contents, writable);
-  for (uint32_t index = 0; index < installed.pages; ++index) process_.in_outbox.erase(pages.first + index);
+  for (uint32_t index = 0; writable && index < installed.pages; ++index)
+    process_.in_outbox.erase(pages.first + index);
   daemon_.checkpoint(serving_faults_);
   return installed;
 }
