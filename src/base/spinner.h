@@ -17,8 +17,17 @@ class Spinner {
  public:
   void spin_for(Duration time, Instant now) {
     if (now >= crowded_until_) until_ = now + time;
+    warmed_at_ = now;
   }
   [[nodiscard]] bool spinning(Instant now) const { return now < until_; }
+
+  // Whether to go through the motions of the next job now. The processor forgets code and data that it has
+  // not used for a few hundred microseconds, and then takes up to twice as long over them.
+  bool rehearsal_due(Instant now) {
+    if (now - warmed_at_ < kRehearseEvery) return false;
+    warmed_at_ = now;
+    return true;
+  }
 
   // False if the thread should sleep.
   bool spin_once() {
@@ -36,6 +45,7 @@ class Spinner {
 
  private:
   static constexpr Duration kOfferEvery = 8us;  // An offer takes a microsecond, in which work goes unseen.
+  static constexpr Duration kRehearseEvery = 80us;  // One takes about six.
   static constexpr Duration kTaken = 500us;
   static constexpr Duration kLongestSlice = 4ms;
   static constexpr int kCrowdedFactor = 50;  // Bounds the time lost to offers at two percent.
@@ -49,6 +59,7 @@ class Spinner {
 
   Instant until_{};
   Instant next_offer_{};
+  Instant warmed_at_{};
   Instant crowded_until_{};
   long preemptions_ = 0;
 };

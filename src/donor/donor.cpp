@@ -188,6 +188,7 @@ Status Donor::serve_read(Exchange& exchange) {
         outbound_.spend(caller, is_pull ? Flow::repair : Flow::paging, payload.size(), exchange.now);
   }
   exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items), payload);
+  if (exchange.request.path.rehearsal) return Status::ok;
   if (exchange.traffic == Traffic::urgent) outbound_.spend_urgent(payload.size());
   pages_read_ += found;
   return Status::ok;

@@ -25,6 +25,24 @@ class PortResponder : public Responder {
   net::ListenerPort& port_;
 };
 
+// The latest read of one page, which is served again, to nobody, while the urgent thread has nothing to do.
+class LatestRead {
+ public:
+  void remember(const net::Request& read) {
+    if (read.message.size() != message_.size() || wire::Reader(read.message).take<wire::Header>()->count != 1)
+      return;
+    std::memcpy(message_.data(), read.message.data(), message_.size());
+    request_ = {read.caller, read.path, message_};
+    request_->path.rehearsal = true;
+  }
+  [[nodiscard]] const std::optional<net::Request>& rehearsal() const { return request_; }
+
+ private:
+  alignas(
+      8) std::array<std::byte, sizeof(wire::Header) + sizeof(wire::Read) + sizeof(wire::PageItem)> message_{};
+  std::optional<net::Request> request_;
+};
+
 Fd make_event() {
   Fd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   FARFENCE_CHECK(event);
@@ -67,13 +85,18 @@ void Server::serve_urgent() {
   pthread_setname_np(pthread_self(), "donor-urgent");
   const auto port = listener_.open_port(Traffic::urgent);
   Spinner spinner;
+  LatestRead latest;
   while (!stopping_) {
     if (const auto request = port->receive()) {
       const Instant now = clock_now();
-      if (dispatch(*port, *request, Traffic::urgent, now) == wire::Kind::read)
-        spinner.spin_for(kSpinFor, now);
+      if (dispatch(*port, *request, Traffic::urgent, now) != wire::Kind::read) continue;
+      spinner.spin_for(kSpinFor, now);
+      latest.remember(*request);
     } else if (!spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
+    } else if (const Instant now = clock_now();
+               latest.rehearsal() && port->next_due() == kNever && spinner.rehearsal_due(now)) {
+      dispatch(*port, *latest.rehearsal(), Traffic::urgent, now);
     }
   }
 }

@@ -15,6 +15,9 @@ namespace farfence::net {
 namespace {
 
 constexpr size_t kMaxPartialReplies = 64;
+// About the sizes of a demand read and of its reply.
+constexpr size_t kPageReadBytes = 88;
+constexpr size_t kPageReplyBytes = kPageBytes + 72;
 constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
 // Requests wait for a handshake, up to this many for each listener and for this long.
 constexpr size_t kMaxWaitingRequests = 16;
@@ -123,12 +126,21 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Reply> receive() override {
     if (const std::optional<Delivery> got = inbox_.receive(*this)) return Reply{got->from, got->message};
+    if (std::exchange(just_asked_, false))
+      latest_->session->warm(inbox_.next_buffer().first(kPageReplyBytes));
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
   }
 
   [[nodiscard]] int fd() const override { return socket_.fd(); }
   [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), chase_at_); }
+
+  void rehearse() override {
+    if (latest_ == nullptr) return;
+    const std::array<std::byte, kPageReadBytes> blank{};
+    transmit(socket_, nullptr, *latest_->session,
+             next_message(*latest_, Traffic::urgent, socket_.self(), Purpose::rehearsal, blank, {}));
+  }
 
  private:
   Route& route_to(Address listener) {
@@ -152,13 +164,19 @@ class UdpCallerPort final : public CallerPort, Gate {
     return true;
   }
 
+  Outbound next_message(Route& route, Traffic traffic, Address to, Purpose purpose, Bytes head,
+                        Bytes payload) const {
+    const uint64_t counter = ++route.lanes[static_cast<size_t>(traffic)].sent;
+    return {to, purpose, lane_of(seat_.index, traffic), counter, socket_.address().port, head, payload};
+  }
+
   void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
     const Address to{route.listener.ip,
                      traffic == Traffic::bulk ? route.session->bulk_port : route.listener.port};
-    const uint64_t counter = ++route.lanes[static_cast<size_t>(traffic)].sent;
     transmit(socket_, link_, *route.session,
-             {to, Purpose::request, lane_of(seat_.index, traffic), counter, socket_.address().port, head,
-              payload});
+             next_message(route, traffic, to, Purpose::request, head, payload));
+    latest_ = &route;
+    just_asked_ = traffic == Traffic::urgent;
     caller_.note_path(*route.session);
     if (traffic == Traffic::bulk && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
@@ -214,7 +232,8 @@ class UdpCallerPort final : public CallerPort, Gate {
     const Envelope& envelope = piece.envelope;
     if (const auto found = seat_.by_session.find(envelope.token); found != seat_.by_session.end()) {
       screened_ = found->second;
-      if (envelope.version == kProtocolVersion && envelope.purpose == Purpose::reply) {
+      if (envelope.version == kProtocolVersion &&
+          (envelope.purpose == Purpose::reply || envelope.purpose == Purpose::rehearsal)) {
         return port_index_of(envelope.lane) == seat_.index;
       }
       // Anyone can forge a refusal, so it only prompts a question that the listener must sign its answer to.
@@ -232,7 +251,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address /*from*/) override {
     ReplayWindow& window = screened_->lanes[static_cast<size_t>(traffic_of(envelope.lane))].received;
     if (!screened_->session->verify(envelope, socket_.address().port, message) ||
-        !window.admit(envelope.counter)) {
+        envelope.purpose == Purpose::rehearsal || !window.admit(envelope.counter)) {
       return std::nullopt;
     }
     screened_->probe_at = kNever;
@@ -246,6 +265,8 @@ class UdpCallerPort final : public CallerPort, Gate {
   Reassembly reassembly_{kMaxPartialReplies};
   Inbox inbox_{socket_, reassembly_, link_};
   Route* screened_ = nullptr;
+  Route* latest_ = nullptr;  // Of the latest request.
+  bool just_asked_ = false;  // That was urgent, and the port has not been idle since.
   Instant chase_at_ = kNever;
 };
 

@@ -16,6 +16,7 @@ struct Delivery {
   uint64_t session = 0;
   uint16_t lane = 0;
   CallerId caller{};  // Requests only.
+  Instant due{};      // While it is held: when it leaves its present stage.
 };
 
 class DelayLine {
@@ -36,7 +37,6 @@ class DelayLine {
  private:
   struct Held {
     Delivery delivery;
-    Instant due;
     Buffer buffer = make_buffer();
   };
   using List = std::list<Held>;

@@ -26,7 +26,8 @@ enum class Purpose : uint8_t {
   // Messages of a session.
   request,
   reply,
-  probe,  // A bare envelope. Answered only if the listener does not know the session.
+  probe,      // A bare envelope. Answered only if the listener does not know the session.
+  rehearsal,  // From a port to itself, to keep the path warm. Checked like the rest, then dropped.
 };
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram

@@ -13,11 +13,10 @@ constexpr Duration kAboutDue = 1us;
 
 std::optional<Delivery> Inbox::receive(Gate& gate) {
   for (int reads = 0; reads < kMaxReadsPerCall; ++reads) {
-    if (!delay_line_.empty()) {
-      // A system call now would make the message later than the link says.
-      Instant now = clock_now();
-      for (const Instant due = delay_line_.next_due(); now < due && due - now < kAboutDue;) now = clock_now();
-      if (auto released = delay_line_.release(now)) return released;
+    // A system call now, or the bookkeeping afterwards, would make the message later than the link says.
+    if (auto released = delay_line_.empty() ? std::nullopt : delay_line_.release(clock_now() + kAboutDue)) {
+      while (clock_now() < released->due) continue;
+      return released;
     }
     if (unread_.empty()) unread_ = socket_.receive(*received_, from_);
     if (unread_.empty()) break;

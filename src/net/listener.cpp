@@ -32,8 +32,10 @@ class UdpListenerPort final : public ListenerPort, Gate {
     ListenerSession* session = find(path.session);
     if (session == nullptr) return;
     const auto lane = static_cast<uint16_t>(path.lane);
-    transmit(entrance_.socket, link_, *session,
-             {path.to, Purpose::reply, lane, session->next_reply_counter(lane), path.to.port, head, payload});
+    const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
+    transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session,
+             {to, path.rehearsal ? Purpose::rehearsal : Purpose::reply, lane,
+              session->next_reply_counter(lane), to.port, head, payload});
   }
 
   [[nodiscard]] int fd() const override { return entrance_.socket.fd(); }
@@ -54,6 +56,9 @@ class UdpListenerPort final : public ListenerPort, Gate {
         return envelope.purpose == Purpose::request && traffic_of(envelope.lane) == entrance_.traffic;
       }
       if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
+    } else if (envelope.purpose == Purpose::rehearsal) {
+      screened_ = find(envelope.token);
+      return screened_ != nullptr && from == entrance_.socket.self();
     } else if (envelope.purpose == Purpose::hello || envelope.purpose == Purpose::proof) {
       if (entrance_.traffic == Traffic::urgent) answer(table_.answer(piece, from.ip, clock_now()));
     }
@@ -61,7 +66,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
   }
 
   std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address from) override {
-    if (!screened_->verify(envelope, from.port, message) ||
+    if (!screened_->verify(envelope, from.port, message) || envelope.purpose == Purpose::rehearsal ||
         !screened_->admit(envelope.lane, envelope.counter)) {
       return std::nullopt;
     }

@@ -14,6 +14,7 @@ struct ReturnPath {
   uint64_t session = 0;
   uint64_t lane = 0;
   Address to;
+  bool rehearsal = false;  // The reply goes to the port itself, whose next receive drops it.
 };
 
 struct Request {

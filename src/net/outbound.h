@@ -17,7 +17,7 @@ struct Outbound {
   Bytes payload;
 };
 
-// One system call for nearly any message, and no copy. `link` may be null.
+// One system call for nearly any message. `link` may be null.
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message);
 
 }  // namespace farfence::net

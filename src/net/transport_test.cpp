@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "crypto/key_agreement.h"
+#include "net/replay_window.h"
 #include "net/test_cluster.h"
 
 namespace farfence::net {
@@ -158,6 +159,24 @@ TEST(Transport, ABusyAddressIsNamed) {
   const auto second = Listener::create({kTestClusterKey, server.address()});
   ASSERT_FALSE(second);
   EXPECT_NE(second.error().find(to_string(server.address())), std::string::npos);
+}
+
+TEST(Transport, ARehearsalReachesNobodyAndLosesNothing) {
+  EchoServer server;
+  TestCaller client;
+  client.port->rehearse();  // Before there is a session.
+  ASSERT_TRUE(client.call(server, make_message(8)));
+  ReturnPath to_nobody = server.heard.at(0).path;
+  to_nobody.rehearsal = true;
+  for (uint64_t i = 0; i < 2 * ReplayWindow::kSize; ++i) {
+    client.port->rehearse();
+    server.urgent->reply(to_nobody, {}, make_message(4096));
+    server.serve();
+    client.collect();
+  }
+  EXPECT_EQ(server.heard.size(), 1U);
+  EXPECT_EQ(client.replies.size(), 1U);
+  EXPECT_TRUE(client.call(server, make_message(8)));
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace {
 
 // 10 ms of a 25 Gbit/s link, so that a thread may lose its processor for a while. A limit, not an allocation.
 constexpr int kSocketBufferBytes = 32 << 20;
+// Up to a page and its headers, copying the parts together costs less than having the kernel gather them.
+constexpr size_t kJoinedBytes = 4352;
 
 bool set_option(const Fd& fd, int level, int option, int value) {
   return setsockopt(fd.get(), level, option, &value, sizeof value) == 0;
@@ -21,6 +23,19 @@ bool set_option(const Fd& fd, int level, int option, int value) {
 bool enlarge_buffer(const Fd& fd, int privileged_option, int option) {
   return set_option(fd, SOL_SOCKET, privileged_option, kSocketBufferBytes) ||
          set_option(fd, SOL_SOCKET, option, kSocketBufferBytes);
+}
+
+// Older kernels say EINVAL of a segment that is too large.
+bool fitted(ssize_t sent) { return sent >= 0 || (errno != EMSGSIZE && errno != EINVAL); }
+
+bool send_joined(int fd, const sockaddr_in& name, std::span<const iovec> parts) {
+  std::array<std::byte, kJoinedBytes> joined;
+  size_t size = 0;
+  for (const iovec& part : parts) {
+    std::memcpy(joined.data() + size, part.iov_base, part.iov_len);
+    size += part.iov_len;
+  }
+  return fitted(sendto(fd, joined.data(), size, 0, reinterpret_cast<const sockaddr*>(&name), sizeof name));
 }
 
 Fd open_bound(Address address) {
@@ -45,6 +60,8 @@ Result<UdpSocket> UdpSocket::bind(Address address) {
   return UdpSocket(std::move(fd), from_sockaddr(name));
 }
 
+Address UdpSocket::self() const { return {address_.ip != 0 ? address_.ip : kLoopbackIp, address_.port}; }
+
 std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from) const {
   sockaddr_in name{};
   socklen_t size = sizeof name;
@@ -57,6 +74,10 @@ std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& fr
 
 bool UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
   sockaddr_in name = to_sockaddr(to);
+  size_t size = 0;
+  for (const iovec& part : parts) size += part.iov_len;
+  if (segment_bytes == 0 && size <= kJoinedBytes) return send_joined(fd(), name, parts);
+
   msghdr message{
       .msg_name = &name, .msg_namelen = sizeof name, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof segment_bytes)> control{};
@@ -68,8 +89,7 @@ bool UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes)
     std::memcpy(control.data(), &header, sizeof header);
     std::memcpy(control.data() + CMSG_LEN(0), &segment_bytes, sizeof segment_bytes);
   }
-  // Older kernels say EINVAL of a segment that is too large.
-  return sendmsg(fd(), &message, 0) >= 0 || (errno != EMSGSIZE && errno != EINVAL);
+  return fitted(sendmsg(fd(), &message, 0));
 }
 
 void UdpSocket::send(Address to, Bytes datagram) const {

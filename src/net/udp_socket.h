@@ -20,6 +20,8 @@ class UdpSocket {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address address() const { return address_; }
+  // Where it reaches itself.
+  [[nodiscard]] Address self() const;
 
   // The kernel may join datagrams from one sender. Empty if there is none.
   std::span<std::byte> receive(std::span<std::byte> buffer, Address& from) const;

@@ -44,6 +44,7 @@ void DemandLanes::run() {
     if (thread_.bell.take() || asked || now >= partition.demand_due())
       partition.serve(faults, thread_.lane(), now);
     if (asked && (crowd || partition.has_hints())) call_assistant(now);
+    if (asked && thread_.lane().reads_unanswered == 1) partition.prepare_for_reply(thread_.lane());
 
     const bool latency_class = setting_->run.latency_class;
     if (asked || replied) {
@@ -54,6 +55,8 @@ void DemandLanes::run() {
       const bool assisted = std::ranges::any_of(assistants_, &Assistant::on_duty);
       thread_.sleep(setting_->arena.fd(),
                     std::min(partition.demand_due(), assisted ? now + kWatchAssistants : kNever));
+    } else if (thread_.lane().reads_unanswered == 0 && poller.rehearsal_due(now)) {
+      thread_.rehearse(partition);
     }
   }
   duties_->polling_flag = 0;

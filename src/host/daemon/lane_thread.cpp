@@ -45,6 +45,11 @@ size_t LaneThread::take_replies(Partition& partition, size_t most) {
   return taken;
 }
 
+void LaneThread::rehearse(Partition& partition) {
+  port_->rehearse();
+  take_replies(partition, 1);
+}
+
 void LaneThread::sleep(int fd, Instant due) {
   bell.sleep([&] { net::wait_readable({port_->fd(), bell.fd(), fd}, std::min(due, port_->next_due())); });
 }

@@ -36,6 +36,8 @@ class LaneThread {
 
   // For its own thread. Returns how many replies it passed to the partition.
   size_t take_replies(Partition& partition, size_t most);
+  // Keeps the way to the donors warm.
+  void rehearse(Partition& partition);
   // Sleeps until there is a reply or a ring, `fd` is readable, or it is `due`.
   void sleep(int fd, Instant due);
   [[nodiscard]] Lane& lane() { return *lane_; }

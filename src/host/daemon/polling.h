@@ -36,6 +36,7 @@ class Poller {
   ~Poller() { stop(); }
 
   void poll_for(Duration time, Instant now) { spinner_.spin_for(time, now); }
+  bool rehearsal_due(Instant now) { return spinner_.rehearsal_due(now); }
 
   // Whether to look again at once, having found nothing to do.
   bool keep_polling(bool latency_class, Instant now) {
