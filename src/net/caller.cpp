@@ -15,9 +15,7 @@ namespace farfence::net {
 namespace {
 
 constexpr size_t kMaxPartialReplies = 64;
-// About the sizes of a demand read and of its reply.
-constexpr size_t kPageReadBytes = 88;
-constexpr size_t kPageReplyBytes = kPageBytes + 72;
+constexpr size_t kPageReadBytes = 88;  // What a rehearsal stands in for.
 constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
 // Requests wait for a handshake, up to this many for each listener and for this long.
 constexpr size_t kMaxWaitingRequests = 16;
@@ -126,8 +124,6 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Reply> receive() override {
     if (const std::optional<Delivery> got = inbox_.receive(*this)) return Reply{got->from, got->message};
-    if (std::exchange(just_asked_, false))
-      latest_->session->warm(inbox_.next_buffer().first(kPageReplyBytes));
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
   }
@@ -176,7 +172,6 @@ class UdpCallerPort final : public CallerPort, Gate {
     transmit(socket_, link_, *route.session,
              next_message(route, traffic, to, Purpose::request, head, payload));
     latest_ = &route;
-    just_asked_ = traffic == Traffic::urgent;
     caller_.note_path(*route.session);
     if (traffic == Traffic::bulk && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
@@ -266,7 +261,6 @@ class UdpCallerPort final : public CallerPort, Gate {
   Inbox inbox_{socket_, reassembly_, link_};
   Route* screened_ = nullptr;
   Route* latest_ = nullptr;  // Of the latest request.
-  bool just_asked_ = false;  // That was urgent, and the port has not been idle since.
   Instant chase_at_ = kNever;
 };
 

@@ -26,8 +26,6 @@ class Inbox {
   // The message is valid until the next call.
   std::optional<Delivery> receive(Gate& gate);
   [[nodiscard]] Instant next_due() const { return unread_.empty() ? delay_line_.next_due() : Instant{}; }
-  // Where the next datagram will be put.
-  [[nodiscard]] Bytes next_buffer() const { return *received_; }
 
  private:
   std::optional<Delivery> examine(const Piece& piece, Gate& gate);

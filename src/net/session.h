@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <tuple>
 
 #include "net/envelope.h"
 #include "net/replay_window.h"
@@ -33,9 +32,6 @@ class Session {
   [[nodiscard]] bool verify(const Envelope& envelope, uint32_t callers_port, Bytes message) const {
     return same_tag(envelope.tag, tag(envelope, callers_port, message, {}));
   }
-
-  // Brings the key, the code and `room` into the processor's caches, for a message that will arrive there.
-  void warm(Bytes room) const { std::ignore = verify({}, 0, room); }
 
   // The largest datagram that the path to the other end is known to carry. Sending lowers it.
   std::atomic<uint32_t> datagram_bytes = kMaxDatagramBytes;

@@ -44,7 +44,6 @@ void DemandLanes::run() {
     if (thread_.bell.take() || asked || now >= partition.demand_due())
       partition.serve(faults, thread_.lane(), now);
     if (asked && (crowd || partition.has_hints())) call_assistant(now);
-    if (asked && thread_.lane().reads_unanswered == 1) partition.prepare_for_reply(thread_.lane());
 
     const bool latency_class = setting_->run.latency_class;
     if (asked || replied) {

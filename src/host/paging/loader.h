@@ -53,7 +53,6 @@ class Loader {
 
   // open outside the lock, claim, deliver outside the lock, finish.
   void open(const wire::Header& header, wire::Reader reader, Lane& lane) const;
-  void rehearse_open(Lane& lane) const;  // The lane has no unclaimed replies.
   // Takes the lane's replies. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);

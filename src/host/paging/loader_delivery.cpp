@@ -48,12 +48,6 @@ void Loader::open(const wire::Header& header, wire::Reader reader, Lane& lane) c
   }
 }
 
-void Loader::rehearse_open(Lane& lane) const {
-  static const wire::SealedPage kBlank{};
-  lane.plain.resize(std::max<size_t>(lane.plain.size(), kPageBytes));
-  std::ignore = context_.sealer.open(0, 0, kBlank, lane.plain.data());
-}
-
 void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
   const bool bulk = lane.traffic == Traffic::bulk;
   size_t pages = 0;

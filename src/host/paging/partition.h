@@ -41,8 +41,6 @@ class Partition final : private StoredPages {
   // What the latest call to serve returned, on whichever lane.
   [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
-  // Uses the wait for a lone read to warm what will open its page.
-  void prepare_for_reply(Lane& lane) const { loader_.rehearse_open(lane); }
   // The demand lane has read the kernel's report of a fork, and has done nothing else since.
   // Nothing, unless the process prepared for it.
   std::optional<Inheritance> on_fork();
