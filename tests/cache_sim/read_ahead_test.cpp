@@ -57,6 +57,12 @@ TEST_F(ReadAheadTest, Columns) {
   expect_streamed(kPages, [](uint32_t step) { return step % 8 * (kPages / 8) + step / 8; });
 }
 
+TEST_F(ReadAheadTest, FinishedPassesLeaveTheWindowToTheNext) {
+  const auto pass = [](uint32_t step) { return step; };
+  const double first = play(kPages, pass).misses;
+  for (int again = 0; again < 3; ++again) EXPECT_LT(play(kPages, pass).misses, 1.5 * first);
+}
+
 TEST_F(ReadAheadTest, RecordsThatAreNotWholePages) {
   EXPECT_LT(play(kPages / 3, [](uint32_t step) { return step * 10'000 / kPageBytes; }).misses, 0.02);
 }

@@ -22,7 +22,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
   }
-  replacement_.limit_unread(streams_.most_unread());
+  replacement_.limit_unread(std::min(streams_.most_unread(), account_.target() * 2 / 3));
 
   if (absence != Absence::remote || (stream != nullptr && stream->is_scan())) return;
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();

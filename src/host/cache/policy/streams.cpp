@@ -11,9 +11,10 @@ constexpr size_t kMostStreams = 32;
 constexpr int32_t kLongestStride = 1024;
 constexpr int32_t kRaggedStride = 4;  // Uneven steps up to this long are read as one unbroken stream.
 constexpr int64_t kFirstWindow = 4;
-constexpr int64_t kWidestWindow = 2048;     // Topped up at half: 4 MiB is 330 µs of a 100 Gbit/s link.
+constexpr int64_t kWidestWindow = 4096;     // Topped up at half: 8 MiB is 670 µs of a 100 Gbit/s link.
 constexpr int64_t kLeastMarkedWindow = 64;  // Below this, a marker costs more than the overlap gains.
 constexpr int64_t kClearRoad = 256;
+constexpr Duration kStoppedAfter = 32ms;
 constexpr Duration kStreamLifetime = 1s;
 
 bool in_arena(int64_t page) { return page >= 0 && page < kArenaPages; }
@@ -96,6 +97,10 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
   }
   stream->last_fault = now;
   stream->strays_before = strays_;
+  // A reader that has stopped leaves the budget to those that have not.
+  for (Stream& other : streams_) {
+    if (now - other.last_fault > kStoppedAfter) other.window = std::min(other.window, kLeastMarkedWindow);
+  }
   return &*stream;
 }
 
@@ -106,7 +111,9 @@ void Streams::extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const {
   const auto share = static_cast<int64_t>(budget / streams_.size());
   const int64_t unclaimed = static_cast<int64_t>(budget) - static_cast<int64_t>(total_window());
   const int64_t room = std::max({share, stream.window + unclaimed, int64_t{1}});
-  stream.window = std::min(next_window(stream), room);
+  // The widest windows gain little, so they are not worth a quota's last hot pages.
+  const int64_t widest = std::max(kWidestWindow / 2, static_cast<int64_t>(budget) * 3 / 4);
+  stream.window = std::min({next_window(stream), room, widest});
   stream.last_extended = stream.last_fault;
 
   int64_t end = std::max(stream.frontier, stream.reader + 1 + stream.window);
