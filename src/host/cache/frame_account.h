@@ -29,6 +29,8 @@ class FrameAccount {
   // This process's part of its run's reservation. Eviction never takes the mapped pages below its
   // eviction_floor, and the target leaves eviction_slack above that.
   [[nodiscard]] virtual uint64_t reserved() const = 0;
+  // Some run's reservation is waiting for the frames that others hold beyond their targets.
+  [[nodiscard]] virtual bool reservation_waits() const = 0;
 
   // Raises the allowance at once by up to `frames`, as far as the free pool and the policy allow. It may
   // raise the target with it. Cheap when there is nothing to be had.

@@ -1,27 +1,41 @@
 #pragma once
 
+#include <mutex>
+
 #include "host/daemon/lane_thread.h"
 
 namespace farfence::host {
 
-// A partition's bulk lanes. The first is always there; each calls in the next when it has a backlog.
+// A partition's bulk lanes. The first is always there, and the others are called in while there is a backlog.
 // They never poll: several turns are in flight, which hides a wake-up.
 class BulkLanes {
  public:
+  BulkLanes() { lanes_[0].thread.emplace(); }
+
   // `doorbell` is the evictor's eventfd.
   Result<> start(const LaneSetting& setting, int doorbell);
   void stop();
   // May be called before start and after stop.
-  void wake() { first_.bell.ring(); }
+  void wake() { lanes_[0].thread->bell.ring(); }
+  // For a lane. Wakes the first that is idle, or else starts another.
+  void call_in();
 
  private:
-  void run(size_t index, LaneThread& self);
-  void call_in(size_t index);
+  struct Seat {
+    std::optional<LaneThread> thread;
+    std::atomic<bool> idle = false;  // Asleep, and no read-ahead is on its way to it.
+  };
+
+  Result<> start_lane(unsigned index);
+  void run(unsigned index);
+  void rest(unsigned index, Instant due);
 
   const LaneSetting* setting_ = nullptr;
   int doorbell_ = -1;
-  LaneThread first_;
-  std::array<std::unique_ptr<LaneThread>, kMostBulkLanes - 1> others_;  // Each belongs to the lane before it.
+  std::array<Seat, kMostBulkLanes> lanes_;
+  std::mutex starting_;
+  std::atomic<unsigned> started_ = 0;      // At its most once no more are to start.
+  std::atomic<unsigned> timekeepers_ = 0;  // Asleep until some time soon.
 };
 
 }  // namespace farfence::host

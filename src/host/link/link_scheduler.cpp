@@ -80,6 +80,10 @@ size_t LinkScheduler::pages_per_message(Instant now) const {
   return (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).pages_per_message;
 }
 
+Duration LinkScheduler::leeway(Instant now) const {
+  return (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).burst;
+}
+
 size_t LinkScheduler::pages_per_turn(Instant now) const {
   const size_t message = pages_per_message(now);
   if (urgent_reads_about(now)) return message;

@@ -43,6 +43,10 @@ struct Context : PartitionParts {
     const uint64_t allowance = frames.allowance();
     return allowance > table.held() ? allowance - table.held() : 0;
   }
+  // It holds frames that a reservation waits for.
+  [[nodiscard]] bool giving_way() const {
+    return frames.reservation_waits() && table.held() > frames.target();
+  }
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && map.committed(extent_of(page));
   }

@@ -13,6 +13,11 @@ constexpr size_t kLongestSearch = 8192;
 constexpr Duration kRetryPinned = 100ms;
 constexpr Duration kRetryUnwritable = 20ms;
 
+constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
+// In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
+constexpr uint32_t kBlockPages = 128;
+constexpr uint64_t kLeftForReplacementOrder = 2048;
+
 // Roughly microseconds of the evictor's time, during which a fault on any page of the order waits.
 // Each separate move flushes the TLB; drops share one flush.
 constexpr unsigned kCostOfDrop = 2;
@@ -87,6 +92,13 @@ bool Eviction::is_due(Instant now) const {
   return !busy_ && shortfall(now) >= static_cast<int64_t>(batch);
 }
 
+bool Eviction::admits_fault(Instant now) {
+  if (context_.run.latency_class || !context_.giving_way()) return true;
+  if (now < next_admission_) return false;
+  next_admission_ = now + kBetweenFaultsWhileGivingWay;
+  return true;
+}
+
 void Eviction::follow_quota() {
   FrameAccount& frames = context_.frames;
   const uint64_t wanted = frames_to_keep_free();
@@ -128,12 +140,12 @@ Instant Eviction::evict(bool pressed, Instant now) {
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool stalled = outbox_.stalled(now);
-  // With most pages about to go, speed matters more than which go first.
-  const bool collapsing = context_.table.held() > 2 * context_.frames.target();
+  const bool by_block = leaves_by_block();
+  const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
-    if (steps == channel::kOrderSteps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
+    if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
     if (!outbox_.has_room() && !stalled) return;
     const auto page =
         context_.table.queued() > kWorkingPages ? context_.policy.choose_victim() : std::nullopt;
@@ -154,24 +166,36 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
                            (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
-    if (!continues) {
-      ++steps;
-      cost += dirty ? kCostOfMove : kCostOfDrop;
-    }
     take(*page);
-    if (collapsing) take_neighbours(*page, dirty ? PageState::dirty : PageState::clean, count);
+    const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
+    steps += added;
+    cost += added * (dirty ? kCostOfMove : kCostOfDrop);
   }
 }
 
-// Each run of pages costs about as much to remove as a single page.
-void Eviction::take_neighbours(Page page, PageState state, uint64_t count) {
-  for (const int step : {1, -1}) {
-    for (Page next = page + step; extent_of(next) == extent_of(page); next += step) {
-      if (context_.table.state(next) != state || victims_.size() == count || !outbox_.has_room()) break;
+// Speed matters more than which pages go first if a reservation waits, or if most are about to go.
+bool Eviction::leaves_by_block() const {
+  const uint64_t held = context_.table.held();
+  const uint64_t target = context_.frames.target();
+  return held > target + kLeftForReplacementOrder && (context_.giving_way() || held > 2 * target);
+}
+
+// Pages are removed by the run, and sent by the extent. Returns how many steps these add, at most.
+unsigned Eviction::take_neighbours(Page page, uint64_t count) {
+  const bool may_write = !short_of_replicas() && !context_.map.write_targets(extent_of(page)).empty();
+  const Page first = page - page % kBlockPages;
+  unsigned steps = 0;
+  PageState last = PageState::absent;
+  for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
+    const PageState state = context_.table.state(next);
+    if (state == PageState::clean || (state == PageState::dirty && may_write && outbox_.has_room())) {
       context_.policy.forget(next);
       take(next);
+      steps += state != last ? 1 : 0;
     }
+    last = state;
   }
+  return steps;
 }
 
 void Eviction::order_probes(Instant now) {

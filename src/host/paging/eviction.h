@@ -25,6 +25,10 @@ class Eviction {
   // `pressed` says that a fault waits for a frame.
   Instant evict(bool pressed, Instant now);
 
+  // A TLB flush is cheap only while the process's threads sleep. So one of the batch class that is giving way
+  // gets few new frames.
+  bool admits_fault(Instant now);
+
   // Neither may be called while busy.
   void order_discard(PageRange pages);
   // Moves out dirty pages from the start of the range, and returns the part that is still to be looked at.
@@ -50,7 +54,8 @@ class Eviction {
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
-  void take_neighbours(Page page, PageState state, uint64_t count);
+  [[nodiscard]] bool leaves_by_block() const;
+  unsigned take_neighbours(Page page, uint64_t count);
   void issue_victims();
   void issue();
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
@@ -68,6 +73,7 @@ class Eviction {
   std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
   Instant retry_pinned_at_ = kNever;
   Instant retry_unwritable_at_ = kNever;
+  Instant next_admission_{};
   bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.
 };
 

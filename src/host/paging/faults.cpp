@@ -220,7 +220,7 @@ bool Faults::writes_must_wait() const {
 }
 
 bool Faults::find_frame(bool write, Instant now) {
-  if (write && writes_must_wait()) return false;
+  if ((write && writes_must_wait()) || !eviction_.admits_fault(now)) return false;
   if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
   if (context_.free_frames() != 0) return true;
   const bool forking = context_.frozen || (context_.cloning && !write);

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <vector>
 
 #include "host/link/outgoing.h"
@@ -27,11 +28,12 @@ struct Lane {
 
   Sender& sender;
   const Traffic traffic;
+  unsigned rank = 0;  // Among bulk lanes: the lowest is offered work first.
   Outgoing outgoing;
-  size_t pages_awaited = 0;          // Read-ahead whose replies will come here. Under the partition's lock.
-  size_t reads_unanswered = 0;       // Requests, counting any that were lost. For its own thread.
-  std::vector<OpenedReply> replies;  // Not yet claimed.
-  std::vector<std::byte> plain;      // A page for each of their items.
+  std::atomic<size_t> pages_awaited = 0;  // Read-ahead whose replies will come here. Changed under the lock.
+  size_t reads_unanswered = 0;            // Requests, counting any that were lost. For its own thread.
+  std::vector<OpenedReply> replies;       // Not yet claimed.
+  std::vector<std::byte> plain;           // A page for each of their items.
   std::vector<wire::SealedPage> sealed;
 };
 

@@ -24,7 +24,8 @@ void Loader::demand(Page page, bool write, Instant now) {
   context_.table.set_state(page, PageState::loading);
   want(page, {.write = write}, now);
   // A service need not declare itself. But a scan's own few misses must not slow the link for it.
-  if (context_.run.latency_class || context_.policy.headroom() == 0) context_.link.note_urgent_read(now);
+  if (context_.run.latency_class || (context_.policy.headroom() == 0 && !context_.giving_way()))
+    context_.link.note_urgent_read(now);
 }
 
 void Loader::await(Page page, bool write, Instant now) {

@@ -47,9 +47,13 @@ class Loader {
   void cancel_read_ahead();
 
   Instant send_demands(Lane& lane, Instant now);
-  Instant send_read_ahead(Lane& lane, Instant now);
-  // More read-ahead could go now, if another lane would take it.
-  [[nodiscard]] bool has_backlog(Instant now) const { return !fresh_.empty() || has_turn(now); }
+  // When more read-ahead may be asked for: by any lane, and by this one.
+  [[nodiscard]] Instant next_turn() const { return ahead_.empty() ? kNever : next_turn_; }
+  [[nodiscard]] Instant next_turn(const Lane& lane) const;
+  void take_turn(Lane& lane, Instant now);
+  // Gives up on flights that are overdue. Returns when to call again.
+  Instant expire_read_ahead(Instant now);
+  [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
 
   // open outside the lock, claim, deliver outside the lock, finish.
   void open(const wire::Header& header, wire::Reader reader, Lane& lane) const;
@@ -91,10 +95,8 @@ class Loader {
   }
   [[nodiscard]] Load* load_of(Page page);
 
-  [[nodiscard]] bool has_turn(Instant now) const { return !ahead_.empty() && now >= next_turn_; }
   [[nodiscard]] const Copy& copy_for_turn(const Copies& order) const;
   size_t ask_next_ahead(Lane& lane, Instant now);
-  void expire_read_ahead(Instant now);
   // Cancels a page that is loading, unless a thread waits for it.
   void abandon(Page page);
 

@@ -34,15 +34,15 @@ void Loader::abandon(Page page) {
   if (is_loading(page) && !loads_.contains(page)) cancel(page);
 }
 
-Instant Loader::send_read_ahead(Lane& lane, Instant now) {
-  expire_read_ahead(now);
+Instant Loader::next_turn(const Lane& lane) const {
   const size_t window = kLeastWindow + context_.link.pages_in(round_trip_ / kMostBulkLanes);
-  for (; has_turn(now) && lane.pages_awaited <= window; ++turns_) {
-    const size_t turn = context_.link.pages_per_turn(now);
-    for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
-  }
-  const bool wants_turn = !ahead_.empty() && lane.pages_awaited <= window;
-  return std::min(flights_.oldest_due(), wants_turn ? next_turn_ : kNever);
+  return lane.pages_awaited <= window ? next_turn() : kNever;
+}
+
+void Loader::take_turn(Lane& lane, Instant now) {
+  const size_t turn = context_.link.pages_per_turn(now);
+  for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
+  ++turns_;
 }
 
 // Sound copies take turns, so that a scan draws on two donors' links and cores at once.
@@ -84,12 +84,13 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   return pages;
 }
 
-void Loader::expire_read_ahead(Instant now) {
+Instant Loader::expire_read_ahead(Instant now) {
   while (now >= flights_.oldest_due()) {
     const Flight flight = *flights_.remove_oldest();
     context_.fleet.suspect(flight.donor);
     for (const AheadPage ahead : flight.pages) abandon(ahead.page);
   }
+  return flights_.oldest_due();
 }
 
 }  // namespace farfence::host

@@ -84,7 +84,7 @@ void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, 
 
 bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
 
-bool Outbox::can_send() const { return !queued_.empty() && in_flight_ < window_; }
+Instant Outbox::next_turn() const { return !queued_.empty() && in_flight_ < window_ ? next_turn_ : kNever; }
 
 bool Outbox::stalled(Instant now) const {
   if (in_flight_ == 0) return !blocked_.empty() && blocked_.size() == slot_of_.size();
@@ -138,12 +138,11 @@ Instant Outbox::review(Instant now) {
   Instant next = sent_.empty() ? kNever : sent_.front().due;
   if (in_flight_ != 0 && !stalled(now))
     next = std::min(next, waiting_since_ + kStalledAfter + 2 * round_trip_);
-  return can_send() ? std::min(next, std::max(now, next_turn_)) : next;
+  return next;
 }
 
 Shipment Outbox::claim(Instant now) {
   Shipment shipment;
-  if (!has_backlog(now)) return shipment;
   const size_t most = context_.link.pages_per_message(now);
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
     __builtin_prefetch(&slots_[queued_[index].slot]);

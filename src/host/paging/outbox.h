@@ -49,13 +49,14 @@ class Outbox {
 
   // Resends what is overdue or has new targets. Returns when to call again.
   Instant review(Instant now);
+  // When the next shipment may be claimed.
+  [[nodiscard]] Instant next_turn() const;
   // claim, then send outside the lock, then finish.
   Shipment claim(Instant now);
   void send(const Shipment& shipment, Lane& lane) const;
   void finish(const Shipment& shipment);
   void on_reply(const wire::Header& header, wire::Reader reader);
 
-  [[nodiscard]] bool has_backlog(Instant now) const { return can_send() && now >= next_turn_; }
   // Pages that will free their frames soon, as far as can be told.
   [[nodiscard]] uint64_t expected(Instant now) const {
     return stalled(now) ? 0 : slot_of_.size() - blocked_.size();
@@ -88,7 +89,6 @@ class Outbox {
   void set_stage(uint32_t slot, Slot::Stage stage);
   void post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due);
   [[nodiscard]] bool is_live(const Posting& posting) const;
-  [[nodiscard]] bool can_send() const;
   // The targets that have not acknowledged. If there is none, frees the frame; if the extent is short of
   // replicas, sets the page aside. In both cases nothing is returned.
   Copies settle(uint32_t slot);

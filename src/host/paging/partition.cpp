@@ -90,7 +90,7 @@ std::optional<Inheritance> Partition::on_fork() {
   return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
 }
 
-Partition::Next Partition::maintain(Lane& lane, Instant now) {
+Instant Partition::maintain(Lane& lane, Instant now) {
   Lock lock(mutex_);
   bulk_lane_woken_ = false;
   const auto progress = [&] {
@@ -112,13 +112,13 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   });
   Delivery delivery;
   claim_replies(lane, delivery, now);
-  due = std::min(due, loader_.send_read_ahead(lane, now));
-  outbox_.review(now);
-  const Shipment shipment = outbox_.claim(now);
+  loader_.claim_fresh(delivery);
+  due = std::min({due, loader_.expire_read_ahead(now), outbox_.review(now)});
+  Shipment shipment;
+  due = std::min(due, take_turns(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
-  loader_.claim_fresh(delivery);
-  const bool backlog = loader_.has_backlog(now) || outbox_.has_backlog(now);
+  const bool backlog = has_backlog(now);
   const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
   const bool ordered = std::exchange(context_.order_to_announce, false);
   const bool answered = std::exchange(context_.answer_to_announce, false);
@@ -129,13 +129,30 @@ Partition::Next Partition::maintain(Lane& lane, Instant now) {
   if (answered) context_.surroundings.wake_caller();
   if (unblocked) context_.surroundings.wake_demand_lane();
   lane.outgoing.flush(lane.sender);
-  if (shipment.items.empty() && delivery.items.empty()) return {.due = due, .backlog = backlog};
+  if (backlog) context_.surroundings.call_in_bulk_lane();
+  if (shipment.items.empty() && delivery.items.empty()) return due;
   loader_.deliver(delivery);
   outbox_.send(shipment, lane);
   lock.lock();
   outbox_.finish(shipment);
   finish(delivery, now);
-  return {.due = now, .backlog = backlog};
+  return now;
+}
+
+// Lanes that work side by side slow each other, so each leaves a turn for a while to those of lower rank.
+// Returns when this one should take its next.
+Instant Partition::take_turns(Lane& lane, Shipment& shipment, Instant now) {
+  const Duration patience = context_.link.leeway(now) * lane.rank / (2 * kMostBulkLanes);
+  while (loader_.next_turn(lane) <= now - patience) loader_.take_turn(lane, now);
+  if (outbox_.next_turn() <= now - patience) shipment = outbox_.claim(now);
+  const Instant next = std::min(loader_.next_turn(lane), outbox_.next_turn());
+  return next == kNever ? kNever : next + patience;
+}
+
+// Whether there is work that even the most patient lane would take.
+bool Partition::has_backlog(Instant now) const {
+  return loader_.has_fresh() ||
+         std::min(loader_.next_turn(), outbox_.next_turn()) <= now - context_.link.leeway(now) / 2;
 }
 
 void Partition::on_reply(Bytes message, Lane& lane, Instant now) {

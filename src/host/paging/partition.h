@@ -45,12 +45,9 @@ class Partition final : private StoredPages {
   // Nothing, unless the process prepared for it.
   std::optional<Inheritance> on_fork();
 
-  // A bulk lane. Does everything else, a little at a time. Call it after any reply on that lane.
-  struct Next {
-    Instant due;
-    bool backlog;  // There is work for another bulk lane.
-  };
-  Next maintain(Lane& lane, Instant now);
+  // A bulk lane. Does everything else, a little at a time, and returns when to call again. Call it after any
+  // reply on that lane.
+  Instant maintain(Lane& lane, Instant now);
 
   // Any lane.
   void on_reply(Bytes message, Lane& lane, Instant now);
@@ -63,6 +60,8 @@ class Partition final : private StoredPages {
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
   void take_over();
+  Instant take_turns(Lane& lane, Shipment& shipment, Instant now);
+  [[nodiscard]] bool has_backlog(Instant now) const;
   void receive(Lane& lane, Instant now);
   void claim_replies(Lane& lane, Delivery& delivery, Instant now);
   void finish(const Delivery& delivery, Instant now);

@@ -51,9 +51,7 @@ Instant Service::step(Thread& thread) {
     process_.promises.after_daemon_step(*this);
   }
   if (&thread == &demand_) return serve_faults();
-  const auto [due, backlog] = partition_->maintain(thread.lane, daemon_.stage.now());
-  if (backlog) helper_.actor.wake();
-  return due;
+  return partition_->maintain(thread.lane, daemon_.stage.now());
 }
 
 Instant Service::serve_faults() {

@@ -34,8 +34,9 @@ struct Notice {
   std::atomic<uint64_t> allowance;
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
-  std::atomic<bool> refused;  // It asked beyond its target since the last tick.
-  std::atomic<bool> waiting;  // It asked within its target, and the pool was empty.
+  std::atomic<bool> refused;    // It asked beyond its target since the last tick.
+  std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
+  std::atomic<bool> gathering;  // Some reservation waits for frames.
 };
 
 struct Run;

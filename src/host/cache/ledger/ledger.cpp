@@ -28,7 +28,8 @@ void raise_demand(Member& member, Instant now) {
   member.last_grew = now;
 }
 
-void publish(Member& member) {
+void publish(Member& member, bool gathering) {
+  member.notice.gathering = gathering;
   member.notice.reserved = member.reserved;
   const uint64_t target = member.target + member.shared;
   const uint64_t before = member.notice.target.exchange(target);
@@ -278,7 +279,10 @@ void Ledger::replan() {
   } else {
     plan_targets(frames_, runs_);
   }
-  for (Run& run : runs_) std::ranges::for_each(run.members, publish);
+  const bool gathering = std::ranges::any_of(runs_, &Run::gathering);
+  for (Run& run : runs_) {
+    for (Member& member : run.members) publish(member, gathering);
+  }
 }
 
 }  // namespace farfence::host
