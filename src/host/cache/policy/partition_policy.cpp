@@ -6,6 +6,8 @@ namespace farfence::host {
 namespace {
 
 constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reader may still be using.
+// A batch is half a window, but more while the window grows. Past this, a batch can wait for the difference.
+constexpr uint64_t kGrowingWindow = 1024;
 constexpr Duration kScarcityMemory = 1s;
 
 }  // namespace
@@ -30,7 +32,8 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
 }
 
 uint64_t PartitionPolicy::headroom() const {
-  const uint64_t next_batch = std::max(streams_.widest_window(), streams_.total_window() / 2);
+  const uint64_t next_batch =
+      std::max(std::min(streams_.widest_window(), kGrowingWindow), streams_.total_window() / 2);
   return std::min(next_batch, account_.target() / 3);
 }
 
