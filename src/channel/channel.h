@@ -67,6 +67,7 @@ enum class Call : uint32_t {
   // resume when the kernel reports the fork, or at fork_end. A fork at any other time is not served.
   fork_begin,
   fork_end,  // Drops the snapshot, unless a child has adopted it.
+  take_in,   // The process has moved pages here that it lists as dropped. They are dirty.
 };
 
 enum class Refusal : uint32_t {
@@ -95,7 +96,7 @@ struct Mailbox {
 // needs a turn to clear a `resident` bit, to carry out a call, or to conclude that a page has vanished.
 
 inline constexpr uint32_t kDropSlots = 256;
-inline constexpr uint32_t kDropPages = 256;  // In one slot.
+inline constexpr uint32_t kDropPages = kExtentPages;  // In one slot.
 
 struct Drops {
   enum class Turn : uint32_t { nobody, process, daemon };

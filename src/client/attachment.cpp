@@ -45,6 +45,10 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   if (!may_touch_arena(attachment.arena, address, bytes)) {
     return sys(call.number, address, bytes, third, fourth);
   }
+  // Allocators repeat this on free blocks, and taking the mutex costs two system calls.
+  if (call.number == SYS_madvise && third == MADV_DONTNEED &&
+      attachment.arena.is_plainly_empty(address, bytes))
+    return 0;
   const std::lock_guard lock(attachment.host.mutex);
   MemoryCalls& calls = attachment.calls;
   const auto option = static_cast<int>(third);

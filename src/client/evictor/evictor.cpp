@@ -41,13 +41,12 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   return failure_;
 }
 
-long Evictor::register_faults(uintptr_t address, size_t bytes) {
-  registration_address_ = address;
-  registration_bytes_ = bytes;
-  phase_ = registering;
+long Evictor::run_errand(unsigned long request) {
+  errand_.request = request;
+  phase_ = on_errand;
   ring();
-  while (phase_ == registering) sleep_while(phase_, registering);
-  return registration_result_;
+  while (phase_ == on_errand) sleep_while(phase_, on_errand);
+  return errand_.result;
 }
 
 void Evictor::ring() {
@@ -118,10 +117,8 @@ void Evictor::serve() {
       channel.order.done = issued;
       ring_doorbell();
     }
-    if (phase_ == registering) {
-      uffdio_register registration{.range = {registration_address_, registration_bytes_},
-                                   .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-      registration_result_ = sys(SYS_ioctl, ready_.userfaultfd, UFFDIO_REGISTER, &registration);
+    if (phase_ == on_errand) {
+      errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);

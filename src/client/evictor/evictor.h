@@ -5,6 +5,8 @@
 // signal, has a descriptor table of its own, and never touches far memory, malloc or a thread-local.
 #pragma once
 
+#include <new>
+
 #include "client/evictor/daemon_socket.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
@@ -20,8 +22,15 @@ class Evictor {
   MaybeFailure start(const Invitation& invitation, uintptr_t arena_address,
                      const ProgramFilter* filter = nullptr);
 
-  // Has faults on a fresh mapping go to the daemon. Returns a negative errno on failure.
-  long register_faults(uintptr_t address, size_t bytes);
+  // An ioctl on the userfaultfd, which only the thread has. It gets a copy, as the caller's stack may be far.
+  template <typename Argument>
+  long control(unsigned long request, Argument& argument) {
+    auto* copy = new (&errand_.argument) Argument(argument);
+    static_assert(sizeof argument <= sizeof errand_.argument);
+    const long result = run_errand(request);
+    argument = *copy;
+    return result;
+  }
 
   // Makes the thread look at the mailbox.
   void ring();
@@ -32,7 +41,15 @@ class Evictor {
   [[nodiscard]] long process_id() const { return process_id_; }
 
  private:
-  enum Phase : uint32_t { ended, joining, serving, registering };
+  enum Phase : uint32_t { ended, joining, serving, on_errand };
+
+  struct Errand {
+    unsigned long request = 0;
+    alignas(uint64_t) std::array<std::byte, 40> argument{};
+    long result = 0;
+  };
+
+  long run_errand(unsigned long request);
 
   // On the thread.
   int run();
@@ -46,9 +63,7 @@ class Evictor {
   const ProgramFilter* filter_ = nullptr;
   channel::Ready ready_;
   MaybeFailure failure_;
-  uintptr_t registration_address_ = 0;
-  size_t registration_bytes_ = 0;
-  long registration_result_ = 0;
+  Errand errand_;
   PageRemover remover_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };

@@ -1,7 +1,6 @@
 #include "client/memory/arena.h"
 
 #include "base/linux.h"
-#include "client/memory/shortcuts.h"
 
 namespace farfence::client {
 namespace {
@@ -80,7 +79,8 @@ farfence_error Arena::protect(PageRange pages, int protection) {
   // The kernel moves only writable pages, so a dirty one could not leave afterwards.
   if (!writable && regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
-    if (may_be_dirty(host_.evictor.channel(), pages)) host_.call(channel::Call::flush, pages);
+    if (may_be_dirty(host_.evictor.channel(), pages) && !brief_protections_.on_taking_writing(pages))
+      host_.call(channel::Call::flush, pages);
   }
   if (on_pages(SYS_mprotect, pages, protection) < 0) return FARFENCE_ERROR_SYSTEM;
   regions_.for_each(pages, [&](Region region) {
@@ -88,7 +88,10 @@ farfence_error Arena::protect(PageRange pages, int protection) {
     region.usage.backed |= accessible;
     regions_.assign(region.pages, region.usage);
   });
-  if (writable) mark_writable(pages, true);
+  if (writable) {
+    mark_writable(pages, true);
+    brief_protections_.on_giving_writing(pages);
+  }
   return FARFENCE_OK;
 }
 
@@ -101,6 +104,33 @@ void Arena::discard(PageRange pages) {
   });
 }
 
+bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
+  const uint64_t first = page_of(address);
+  if (has_locked_ || address % kPageBytes != 0 || first >= kArenaPages ||
+      bytes > (kArenaPages - first) * kPageBytes)
+    return false;
+  const PageRange pages{static_cast<Page>(first),
+                        static_cast<uint32_t>((bytes + kPageBytes - 1) / kPageBytes)};
+  const channel::Channel& channel = host_.evictor.channel();
+  return channel.used.all(false, pages) && channel.writable.all(true, pages);
+}
+
+PageRange Arena::next_used(PageRange pages) const {
+  const channel::PageBits& used = host_.evictor.channel().used;
+  const Page first = used.find(true, pages.first, pages.end());
+  return {first, used.find(false, first, pages.end()) - first};
+}
+
+uint32_t Arena::move(PageRange from, Page to) {
+  constexpr uint32_t kWorthACall = 16;
+  const channel::PageBits& resident = host_.evictor.channel().resident;
+  from.count = resident.find(false, from.first, from.end()) - from.first;
+  if (from.count < kWorthACall) return 0;
+  const uint32_t moved = move_alone(host_.evictor, from, to);
+  if (moved != 0) host_.call(channel::Call::take_in, {to, moved});
+  return moved;
+}
+
 bool Arena::may_lock(PageRange pages) const {
   uint64_t locked = pages.count;
   regions_.for_each(kWholeArena,
@@ -109,6 +139,7 @@ bool Arena::may_lock(PageRange pages) const {
 }
 
 void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
+  if (flag == &Usage::locked && value) has_locked_ = true;
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.is_far()) return;
     region.usage.*flag = value;
@@ -159,6 +190,7 @@ void Arena::replace(PageRange pages, Usage usage) {
     }
   });
   regions_.assign(pages, usage);
+  brief_protections_.on_emptying(pages);
   if (held_anything) commitment_.empty(pages);
 }
 
@@ -173,7 +205,9 @@ long Arena::enrol(PageRange pages) {
   on_pages(SYS_madvise, pages, MADV_NOHUGEPAGE);
   on_pages(SYS_madvise, pages, MADV_DONTDUMP);  // A core file would show absent pages as zeros.
   if (const long result = on_pages(SYS_madvise, pages, MADV_DONTFORK); result < 0) return result;
-  return host_.evictor.register_faults(address_of(pages.first), size_t{pages.count} * kPageBytes);
+  uffdio_register request{.range = {address_of(pages.first), size_t{pages.count} * kPageBytes},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  return host_.evictor.control(UFFDIO_REGISTER, request);
 }
 
 void Arena::mark_writable(PageRange pages, bool writable) {

@@ -8,6 +8,7 @@
 
 #include "client/memory/commitment.h"
 #include "client/memory/region_map.h"
+#include "client/memory/shortcuts.h"
 #include "client/memory/window.h"
 
 namespace farfence::client {
@@ -35,6 +36,12 @@ class Arena {
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
   void discard(PageRange pages);
+  // Whether discarding the bytes would succeed and change nothing. It needs no mutex, and errs towards false.
+  [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;
+  // The first run of these pages that may hold anything but zeros.
+  [[nodiscard]] PageRange next_used(PageRange pages) const;
+  // Moves as many of the first pages as will go without copying into empty ones, and returns how many.
+  uint32_t move(PageRange from, Page to);
   // Whether the cache has room for them beside the pages that are locked already.
   [[nodiscard]] bool may_lock(PageRange pages) const;
   void set_flag(PageRange pages, bool Usage::* flag, bool value);
@@ -54,7 +61,9 @@ class Arena {
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;
-  bool has_guards_ = false;  // Any free page may bear a guard mark.
+  bool has_guards_ = false;               // Any free page may bear a guard mark.
+  std::atomic<bool> has_locked_ = false;  // Ever.
+  BriefProtections brief_protections_;
   HostLink& host_;
   RegionMap regions_;
   Commitment commitment_;

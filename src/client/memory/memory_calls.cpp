@@ -222,19 +222,4 @@ long MemoryCalls::msync(uintptr_t address, size_t bytes, int flags) {
   return sys(SYS_msync, address, bytes, flags);
 }
 
-long MemoryCalls::brk(uintptr_t address) {
-  const uintptr_t bottom = arena_.address_of(0);
-  if (address - bottom <= kArenaBytes) {
-    const auto end = static_cast<Page>(round_up_to_page(break_offset_) / kPageBytes);
-    const auto new_end = static_cast<Page>(round_up_to_page(address - bottom) / kPageBytes);
-    const PageRange gained{end, new_end - end};
-    if (new_end < end) arena_.unmap({new_end, end - new_end});
-    if (new_end <= end ||
-        (arena_.regions().all_free(gained) && arena_.map(gained, kReadWrite) == FARFENCE_OK)) {
-      break_offset_ = address - bottom;
-    }
-  }
-  return static_cast<long>(bottom + break_offset_);
-}
-
 }  // namespace farfence::client

@@ -26,8 +26,6 @@ class MemoryCalls {
   long mincore(uintptr_t address, size_t bytes, uintptr_t vector);
   long msync(uintptr_t address, size_t bytes, int flags);
   long mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t new_address);
-  // The break starts at the bottom of the arena.
-  long brk(uintptr_t address);
 
  private:
   // A range of addresses, rounded out to pages.
@@ -60,10 +58,10 @@ class MemoryCalls {
   long remap_foreign(const Span& from, const Span& to, int flags);
   void take_on(const Span& span, Usage usage);
   void move_contents(const Span& from, uintptr_t to, Usage usage);
+  void move_batch(PageRange batch, uintptr_t to);
 
   Arena& arena_;
   bool new_mappings_far_ = false;
-  size_t break_offset_ = 0;
 };
 
 }  // namespace farfence::client

@@ -1,4 +1,5 @@
-// mremap. A far page's place on the donors follows from its address, so moving one means copying it.
+// mremap. A far page's place on the donors follows from its address, so only a resident page can
+// move, and becomes dirty. The others are copied.
 #include <cstring>
 
 #include "client/memory/memory_calls.h"
@@ -6,8 +7,12 @@
 namespace farfence::client {
 namespace {
 
-bool is_zero_page(const std::byte* page) {
-  return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
+void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
+  for (size_t offset = 0; offset < size_t{pages} * kPageBytes; offset += kPageBytes) {
+    const auto* page = reinterpret_cast<const std::byte*>(from + offset);
+    if (page[0] != std::byte{0} || std::memcmp(page, page + 1, kPageBytes - 1) != 0)
+      std::memcpy(reinterpret_cast<void*>(to + offset), page, kPageBytes);
+  }
 }
 
 bool flags_are_valid(int flags, bool resizing) {
@@ -109,16 +114,25 @@ void MemoryCalls::move_contents(const Span& from, uintptr_t to, Usage usage) {
     if (unreadable) sys(SYS_mprotect, source.address, source.bytes, PROT_READ);
     for (Page first = region.pages.first; first < region.pages.end(); first += kExtentPages) {
       const PageRange batch{first, std::min(kExtentPages, region.pages.end() - first)};
-      for (Page page = batch.first; page < batch.end(); ++page) {
-        const uintptr_t address = arena_.address_of(page);
-        const auto* contents = reinterpret_cast<const std::byte*>(address);
-        if (!is_zero_page(contents))
-          std::memcpy(reinterpret_cast<void*>(to + (address - from.address)), contents, kPageBytes);
-      }
+      move_batch(batch, to + (arena_.address_of(first) - from.address));
       arena_.discard(batch);
     }
     if (unreadable) sys(SYS_mprotect, source.address, source.bytes, usage.protection);
   });
+}
+
+void MemoryCalls::move_batch(PageRange batch, uintptr_t to) {
+  constexpr uint32_t kCopiedBetweenTries = 64;
+  for (PageRange run = arena_.next_used(batch); run.count != 0;) {
+    const uintptr_t target = to + (size_t{run.first - batch.first} * kPageBytes);
+    const uint64_t far_target = arena_.page_of(target);
+    uint32_t done = far_target < kArenaPages ? arena_.move(run, far_target) : 0;
+    if (done == 0) {
+      done = std::min(run.count, kCopiedBetweenTries);
+      copy_unless_zero(arena_.address_of(run.first), target, done);
+    }
+    run = arena_.next_used({run.first + done, batch.end() - run.first - done});
+  }
 }
 
 }  // namespace farfence::client

@@ -1,6 +1,8 @@
 #include "client/memory/shortcuts.h"
 
-#include "client/os/kernel.h"
+#include <utility>
+
+#include "base/linux.h"
 
 namespace farfence::client {
 namespace {
@@ -19,32 +21,46 @@ bool all_used_runs(const channel::Channel& channel, PageRange pages, Test test) 
   return true;
 }
 
-// The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
-bool drop_in_turn(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
+// Lets `take` unmap the first of these resident pages, in the process's turn. Both return how many.
+template <typename Take>
+uint32_t drop(channel::Channel& channel, PageRange pages, Take take) {
   channel::Drops& drops = channel.drops;
+  if (Turn turn = Turn::nobody; !drops.turn.compare_exchange_strong(turn, Turn::process)) return 0;
   const uint32_t listed = drops.listed;
-  if (pages.count > channel::kDropPages || listed - drops.forgotten == channel::kDropSlots ||
-      channel.order.settled != channel.order.issued || !channel.resident.all(true, pages)) {
-    return false;
+  const bool allowed = pages.count <= channel::kDropPages &&
+                       listed - drops.forgotten != channel::kDropSlots &&
+                       channel.order.settled == channel.order.issued && channel.resident.all(true, pages);
+  const uint32_t count = allowed ? take() : 0;
+  if (count != 0) {
+    drops.ranges[listed % channel::kDropSlots] = {pages.first, count};
+    drops.listed.store(listed + 1, std::memory_order_release);
   }
-  if (sys(SYS_madvise, arena_address + (size_t{pages.first} * kPageBytes), size_t{pages.count} * kPageBytes,
-          MADV_DONTNEED_LOCKED) < 0) {
-    return false;
-  }
-  drops.ranges[listed % channel::kDropSlots] = pages;
-  drops.listed.store(listed + 1, std::memory_order_release);
-  return true;
+  drops.turn.store(Turn::nobody, std::memory_order_release);
+  return count;
 }
+
+constexpr size_t bytes_of(uint32_t pages) { return size_t{pages} * kPageBytes; }
 
 }  // namespace
 
+// The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
 bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
   return all_used_runs(channel, pages, [&](PageRange run) {
-    if (Turn turn = Turn::nobody; !channel.drops.turn.compare_exchange_strong(turn, Turn::process))
-      return false;
-    const bool dropped = drop_in_turn(channel, arena_address, run);
-    channel.drops.turn.store(Turn::nobody, std::memory_order_release);
-    return dropped;
+    const auto unmap = [&] {
+      const uintptr_t address = arena_address + bytes_of(run.first);
+      return sys(SYS_madvise, address, bytes_of(run.count), MADV_DONTNEED_LOCKED) < 0 ? 0 : run.count;
+    };
+    return drop(channel, run, unmap) != 0;
+  });
+}
+
+uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
+  return drop(evictor.channel(), from, [&] {
+    kernel::UffdioMove request{.dst = evictor.arena_address() + bytes_of(to),
+                               .src = evictor.arena_address() + bytes_of(from.first),
+                               .len = bytes_of(from.count)};
+    evictor.control(kernel::kUffdioMove, request);
+    return static_cast<uint32_t>(std::max<int64_t>(request.moved, 0) / kPageBytes);
   });
 }
 
@@ -53,6 +69,25 @@ bool may_be_dirty(const channel::Channel& channel, PageRange pages) {
   return !all_used_runs(channel, pages, [&](PageRange run) {
     return channel.resident.all(true, run) && channel.unprotected.all(false, run);
   });
+}
+
+bool BriefProtections::on_taking_writing(PageRange pages) {
+  last_ = pages.first;
+  if (!std::exchange(last_was_brief_, false) || pages.count > kMostPages) return false;
+  const auto vacant = std::ranges::find(admitted_, 0U, &PageRange::count);
+  if (vacant != admitted_.end()) *vacant = pages;
+  return vacant != admitted_.end();
+}
+
+void BriefProtections::on_giving_writing(PageRange pages) {
+  last_was_brief_ |= pages.contains(last_);
+  on_emptying(pages);
+}
+
+void BriefProtections::on_emptying(PageRange pages) {
+  for (PageRange& range : admitted_) {
+    if (pages.contains(range.first) && range.end() <= pages.end()) range = {};
+  }
 }
 
 }  // namespace farfence::client

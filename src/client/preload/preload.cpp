@@ -10,6 +10,7 @@
 #include "client/attachment.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
+#include "client/preload/heaps.h"
 #include "client/traps/trapped_calls.h"
 
 namespace farfence::client {
@@ -17,25 +18,19 @@ namespace {
 
 constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat};
 
-// Heaps grow by this much at least, so that the daemon can install their fresh pages in batches.
-constexpr size_t kHeapStepBytes = 1 << 20;
+constinit ProgramBreak program_break;
 
-// glibc opens up a thread's heap one page at a time, inside a reservation. This opens the rest of the step
-// too.
 std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
   const uintptr_t address = call.arguments[0];
-  const uintptr_t last_byte = address + call.arguments[1] - 1;
-  const uint64_t last_page = attachment.arena.page_of(last_byte);
+  const size_t bytes = call.arguments[1];
+  const uint64_t last_page = attachment.arena.page_of(address + bytes - 1);
   if (last_page >= kArenaPages || call.arguments[2] != kReadWrite || !is_for_libc_itself(call)) {
     return handle_system_call(call);
   }
   const std::lock_guard lock(attachment.host.mutex);
-  const Region region = attachment.arena.regions().at(last_page);
-  const bool reserved = region.usage.is_far() && !region.usage.backed;
-  const uintptr_t step_end = (last_byte | (kHeapStepBytes - 1)) + 1;
-  const uintptr_t end =
-      reserved ? std::min(step_end, attachment.arena.address_of(region.pages.end())) : last_byte + 1;
-  return attachment.calls.mprotect(address, end - address, kReadWrite);
+  const long result = attachment.calls.mprotect(address, bytes, kReadWrite);
+  if (result == 0) open_thread_heap_ahead(attachment.arena, last_page + 1);
+  return result;
 }
 
 std::optional<long> handle_preloaded_call(SystemCall& call) {
@@ -53,7 +48,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
       return handle_mprotect(*attachment, call);
     case SYS_brk: {
       const std::lock_guard lock(attachment->host.mutex);
-      return attachment->calls.brk(call.arguments[0]);
+      return program_break.move(attachment->arena, call.arguments[0]);
     }
     default:
       return handle_system_call(call);
@@ -84,7 +79,7 @@ void attach_patiently(const Invitation& invitation) {
 void tune_malloc() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_TOP_PAD, kHeapStepBytes);
+  mallopt(M_TOP_PAD, 1 << 20);
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.

@@ -70,6 +70,8 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     }
     case Kind::flush:
       return flush(call);
+    case Kind::take_in:
+      return take_in(call.pages);
     case Kind::fork_begin:
       return begin_fork(call, outgoing, now);
     case Kind::fork_end:
@@ -166,6 +168,27 @@ Calls::Verdict Calls::flush(Call& call) {
   if (eviction_.busy()) return std::nullopt;
   call.pages = eviction_.order_flush(call.pages);
   return eviction_.busy() || call.pages.count != 0 ? Verdict() : Refusal::none;
+}
+
+// A page whose `used` bit is set may have been found already, by filling ahead or by a new daemon, and may
+// even have left again as zeros. Offering it zeros makes sure that it is mapped.
+Calls::Verdict Calls::take_in(PageRange pages) {
+  if (pages.count > channel::kDropPages) return Refusal::invalid;
+  PageTable& table = context_.table;
+  bool finished = true;
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (!context_.committed(page) || table.version(page) != 0) continue;
+    if (table.state(page) == PageState::loading) loader_.cancel(page);
+    const PageState state = table.state(page);
+    if (is_mapped(state)) continue;
+    const bool mapped =
+        state == PageState::absent &&
+        (!context_.channel.used.test(page) ||
+         context_.space.install({page, 1}, kZeroPage.data(), true).stop != AddressSpace::Stop::refused);
+    if (mapped) context_.admit(page, true, Arrival::fresh);
+    finished &= mapped || (state != PageState::absent && state != PageState::installing);
+  }
+  return finished ? Verdict(Refusal::none) : std::nullopt;
 }
 
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {

@@ -42,6 +42,7 @@ class Calls {
   Verdict commit(Call& call, Instant now);
   Verdict discard(Call& call);
   Verdict flush(Call& call);
+  Verdict take_in(PageRange pages);
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
   void release(PageRange pages);
   bool forget(Page page);

@@ -15,8 +15,6 @@ constexpr uint64_t kFramesLeftForReads = 48;
 constexpr uint64_t kForkOverdraft = 4096;
 constexpr Duration kStopAfter = 2s;
 
-constexpr std::array<std::byte, kPageBytes> kZeros{};
-
 }  // namespace
 
 Instant Faults::serve(std::span<const Fault> faults, Instant now) {
@@ -156,7 +154,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   } else {
     context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
-    const auto installed = context_.space.install({page, 1}, kZeros.data(), writable);
+    const auto installed = context_.space.install({page, 1}, kZeroPage.data(), writable);
     if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
     if (installed.stop != AddressSpace::Stop::refused) {
       context_.admit(page, writable || installed.stop == AddressSpace::Stop::present, Arrival::fresh);

@@ -10,6 +10,8 @@
 
 namespace farfence::host {
 
+inline constexpr std::array<std::byte, kPageBytes> kZeroPage{};
+
 struct Fault {
   Page page = 0;
   bool write = false;

@@ -172,6 +172,26 @@ TEST_P(Mmap, BreakRegrowsAsZeros) {
   expect_paged(block, kZeros);
 }
 
+TEST(Break, ThatGrowsLargeInStepsAndShrinksComesBackAsZeros) {
+  constexpr intptr_t kStep = kMiB;
+  constexpr intptr_t kBytes = kBeyondQuota;
+  free(malloc(kStep / 16));  // So that malloc has no need to move it meanwhile.
+  sbrk(-reinterpret_cast<intptr_t>(sbrk(0)) & (kPage - 1));
+  const Bytes heap = bytes_at(sbrk(0), kBytes);
+  for (int round = 0; round < 2; ++round) {
+    for (intptr_t offset = 0; offset < kBytes; offset += kStep) {
+      const Bytes step = heap.subspan(offset, kStep);
+      ASSERT_EQ(sbrk(kStep), step.data());
+      ASSERT_HOLDS(step, kZeros);
+      fill(step, 1);
+    }
+    EXPECT_HOLDS(heap, 1);
+    sbrk(-kBytes);
+    EXPECT_TRUE(read_faults(heap));
+    EXPECT_TRUE(read_faults(bytes_at(heap.data() + kBytes, kPage)));
+  }
+}
+
 TEST_P(Mmap, ReusedAddressesAreZero) {
   unmap(placed_block(1));
   expect_paged(map(kBlockPages * kPage), kZeros);

@@ -88,6 +88,23 @@ TEST_P(Mremap, MovesIntoFarMemory) {
   EXPECT_HOLDS(pages(block, 100, 156), kZeros);
 }
 
+TEST_P(Mremap, KeepsUntouchedAndSharedPagesAmongOthers) {
+  Bytes block = placed_block(1);
+  const void* origin = block.data();
+  advise(pages(block, 40, 30), MADV_DONTNEED);
+  for (int round = 0; round < 4; ++round) {
+    if (round == 2) {
+      EXPECT_TRUE(succeeds(start_child([] {})));
+    }
+    const Bytes moved = remap(block, block.size(), MREMAP_MAYMOVE | MREMAP_DONTUNMAP);
+    EXPECT_HOLDS(std::exchange(block, moved), kZeros);
+  }
+  EXPECT_HOLDS(pages(block, 40, 30), kZeros);
+  expect_paged(pages(block, 0, 40), 1, origin);
+  advise(block, MADV_DONTNEED);
+  expect_paged(block, kZeros);
+}
+
 TEST(LargeMremap, MovesMoreThanTheQuota) {
   const Bytes block = map_filled(kBeyondQuota + kPage, 1).first(kBeyondQuota);
   const Bytes moved = remap(block, 2 * kBeyondQuota, MREMAP_MAYMOVE);

@@ -62,6 +62,22 @@ TEST_P(Mprotect, AlternatePagesDiffer) {
   for (size_t page = 0; page < kBlockPages; ++page) ASSERT_HOLDS(pages(block, page), 1 + page % 2);
 }
 
+// Pages whose protection is expected to be brief stay dirty, and so cannot leave until it ends.
+TEST_P(Mprotect, FewPagesAreStrandedWhenTogglingStops) {
+  const Bytes block = placed_block(1);
+  const Bytes toggled = map_filled(kPage, 2);
+  for (size_t page = 0; page < kBlockPages; page += 2) {
+    protect(toggled, PROT_NONE);
+    protect(toggled, kReadWrite);
+    protect(pages(block, page, 2), PROT_READ);
+  }
+  evict_all_but(block, 16);
+  EXPECT_HOLDS(block, 1);
+  protect(block, kReadWrite);
+  expect_paged(block, 1);
+  expect_paged(toggled, 2);
+}
+
 TEST(ConcurrentMprotect, LosesNoWrite) {
   const Pressure pressure;
   const Bytes block = map(16 * kPage);

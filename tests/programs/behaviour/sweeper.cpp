@@ -1,6 +1,6 @@
 // A multi-threaded program that fills its heap and then obeys commands, one to a line, answering each:
 //   sweep        every thread checks and rewrites its share, half in order and half scattered
-//   purge        every thread empties and refills the pages of a mapping of its own, one call to a page
+//   purge        every thread empties and refills a mapping of its own, one call to a page, and moves it
 //   fork         a child checks everything; answers "ok" or the error's name
 //   spawn        a child sweeps until this process ends
 //   grow MIB     allocates in each way there is; answers "ok" or the error's name for each
@@ -66,7 +66,13 @@ void purge_block() {
     require(batch, kZeros);
     fill(batch, 2);
   }
+  void* moved = mremap(block.data(), kMiB, kMiB, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr);
+  require(block, kZeros);
+  std::memcpy(block.data(), moved, kMiB);
   require(block, 2);
+  advise(bytes_at(moved, kMiB), MADV_DONTNEED);
+  require(bytes_at(moved, kMiB), kZeros);
+  unmap(bytes_at(moved, kMiB));
   unmap(block);
 }
 

@@ -26,16 +26,6 @@ void push() {
   for (size_t i = 0; i < kPagesPerPush; ++i) touch(pages(ballast, random() % kBallastPages));
 }
 
-void push_until_resident(Bytes bytes, size_t at_most) {
-  if (!runs_far()) return;
-  for (size_t pushes = 0; resident_pages(bytes) > at_most; ++pushes) {
-    if (pushes == kSweepsBeforeGivingUp * kPushesPerSweep) {
-      throw std::runtime_error(std::to_string(resident_pages(bytes)) + " pages are never evicted");
-    }
-    push();
-  }
-}
-
 void read_through(Bytes bytes) {
   for (size_t page = 0; page < page_count(bytes); ++page) touch(pages(bytes, page));
 }
@@ -47,7 +37,17 @@ size_t quota_bytes() {
   return text == nullptr ? 0 : std::stoul(text);
 }
 
-void evict(Bytes bytes) { push_until_resident(bytes, 0); }
+void evict_all_but(Bytes bytes, size_t pages_left) {
+  if (!runs_far()) return;
+  for (size_t pushes = 0; resident_pages(bytes) > pages_left; ++pushes) {
+    if (pushes == kSweepsBeforeGivingUp * kPushesPerSweep) {
+      throw std::runtime_error(std::to_string(resident_pages(bytes)) + " pages are never evicted");
+    }
+    push();
+  }
+}
+
+void evict(Bytes bytes) { evict_all_but(bytes, 0); }
 
 void expect_paged(Bytes bytes, Version version, const void* filled_at) {
   constexpr Version kRewritten = 0x7777;
@@ -99,7 +99,7 @@ void Paged::place(Bytes bytes) {
       break;
     case State::moving:
       // Returns while the link still carries write-backs, and the read-ahead that a short scan starts.
-      push_until_resident(bytes, page_count(bytes) * 3 / 4);
+      evict_all_but(bytes, page_count(bytes) * 3 / 4);
       if (!pressure_) pressure_.emplace();
       read_through(bytes.first(bytes.size() / 16));
       break;

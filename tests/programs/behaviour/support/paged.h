@@ -22,6 +22,7 @@ inline constexpr size_t kBlockPages = 256;
 
 // Touches other memory until no page of `bytes` is resident. Throws if some never leave.
 void evict(Bytes bytes);
+void evict_all_but(Bytes bytes, size_t pages_left);
 // Checks `bytes`, and then that they are still paged: they leave, come back, and their writes are seen.
 void expect_paged(Bytes bytes, Version version, const void* filled_at = nullptr);
 // Touches enough other memory to push out everything that can leave.

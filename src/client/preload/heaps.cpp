@@ -1,0 +1,65 @@
+#include "client/preload/heaps.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr uint32_t kMostPagesAhead = 4 * kExtentPages;
+constexpr uint32_t kLeastThreadHeapStep = 256;            // glibc's own is one page.
+constexpr uint32_t kThreadHeapPages = 16 * kExtentPages;  // Each is aligned to this.
+
+Page pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
+
+// How far a heap that has grown by so much is opened beyond its end, and so how much more it commits.
+uint32_t lead_for(uint32_t growth) { return std::min(growth / 4, kMostPagesAhead); }
+
+// Where the pages that were mapped for a break at `end` to grow into stop.
+Page end_of_lead(const Arena& arena, Page end) {
+  if (end == kArenaPages) return end;
+  const Region region = arena.regions().at(end);
+  const bool untouched = region.usage.ahead_of_break && region.usage.protection == kReadWrite;
+  return untouched ? region.pages.end() : end;
+}
+
+bool map_if_free(Arena& arena, Page first, Page end) {
+  const PageRange pages{first, end - first};
+  return end <= kArenaPages && arena.regions().all_free(pages) && arena.map(pages, kReadWrite) == FARFENCE_OK;
+}
+
+bool grow_break(Arena& arena, Page end, Page new_end, uint32_t growth) {
+  Page open = end_of_lead(arena, end);
+  if (open < new_end && !map_if_free(arena, open, new_end)) return false;
+  arena.set_flag({end, new_end - end}, &Usage::ahead_of_break, false);
+  open = std::max(open, new_end);
+  const uint32_t lead = lead_for(growth);
+  if (growth >= kExtentPages && open - new_end < lead / 2 && map_if_free(arena, open, new_end + lead))
+    arena.set_flag({open, new_end + lead - open}, &Usage::ahead_of_break, true);
+  return true;
+}
+
+}  // namespace
+
+long ProgramBreak::move(Arena& arena, uintptr_t address) {
+  const uintptr_t bottom = arena.address_of(0);
+  if (address - bottom <= kArenaBytes) {
+    const Page end = pages_for(offset_);
+    const Page new_end = pages_for(address - bottom);
+    if (new_end < end) {
+      arena.unmap({new_end, end_of_lead(arena, end) - new_end});
+      shrunk_to_ = new_end;
+    }
+    if (new_end <= end || grow_break(arena, end, new_end, new_end - shrunk_to_)) offset_ = address - bottom;
+  }
+  return static_cast<long>(bottom + offset_);
+}
+
+void open_thread_heap_ahead(Arena& arena, Page end) {
+  const uint32_t size = (arena.address_of(end - 1) / kPageBytes % kThreadHeapPages) + 1;
+  const uint32_t lead = std::min(std::max(lead_for(size), kLeastThreadHeapStep), kThreadHeapPages - size);
+  const Page open = arena.regions().at(end - 1).pages.end();
+  if (open - end >= (lead + 1) / 2 || open == kArenaPages) return;
+  const Region next = arena.regions().at(open);
+  if (next.usage.is_far() && !next.usage.backed)
+    arena.protect({open, std::min(end + lead, next.pages.end()) - open}, kReadWrite);
+}
+
+}  // namespace farfence::client
