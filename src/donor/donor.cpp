@@ -207,7 +207,7 @@ Status Donor::serve_write(Exchange& exchange) {
 
 Status Donor::serve_sync(Exchange& exchange) {
   const auto* sync = exchange.rest.take<wire::Sync>();
-  if (sync == nullptr || !exchange.at_end()) return Status::malformed;
+  if (sync == nullptr || sync->rank > wire::SyncRank::move || !exchange.at_end()) return Status::malformed;
   exchange.wants_tick = syncer_.on_request(exchange.request, exchange.header, *sync, exchange.responder);
   return Status::ok;
 }
@@ -227,7 +227,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
 
 Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
   send_heartbeats(now, sender);
-  const Instant sync_due = syncer_.tick(now, sender, responder);
+  const Instant sync_due = pull(now, sender, responder);
   if (now >= upkeep_due_) keep_up(now);
   if (store_.reclaim_one()) return now;
   return std::min({sync_due, directory_.next_due(), upkeep_due_});

@@ -39,9 +39,13 @@ class Donor {
   // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
   bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
 
-  // For one thread, which calls `tick` after replies, and at the time that it last returned.
+  // One thread calls `tick` after replies, and at the time that it last returned. Others may share the part
+  // of it that is `pull`, on the same terms, each taking the replies to what it sent.
   void on_reply(Address from, Bytes message, Instant now);
   Instant tick(Instant now, Sender& sender, Responder& responder);
+  Instant pull(Instant now, Sender& sender, Responder& responder) {
+    return syncer_.tick(now, sender, responder);
+  }
 
   // For operators, on any thread.
   [[nodiscard]] const DonorConfig& config() const { return config_; }

@@ -37,8 +37,6 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   const auto caller =
       net::Caller::create({options.cluster_key, random_value<Key>(), options.listen.ip, link});
   FARFENCE_TRY(caller);
-  const auto port = (*caller)->open_port();
-  FARFENCE_TRY(port);
 
   const Address address = (*listener)->address();
   Donor donor({.name = Name::from(options.name),
@@ -51,8 +49,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));
   on_ready(address);
-  server.run(**port, stop_fd);
-  return {};
+  return server.run(**caller, stop_fd);
 }
 
 }  // namespace

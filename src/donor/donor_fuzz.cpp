@@ -90,7 +90,7 @@ class Session : Sender, Responder {
       repeat([&] { return make_page(version); });
     } else if (header.kind == Kind::sync) {
       writer_.put(wire::Sync{.copy = small(9),
-                             .urgent = small(1),
+                             .rank = static_cast<wire::SyncRank>(small(4)),
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
     } else {

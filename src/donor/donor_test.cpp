@@ -243,17 +243,20 @@ TEST_F(DonorTest, ARepeatedSyncGetsTheSameResultAndANewOneReplacesIt) {
   EXPECT_EQ(ask(0, Kind::sync, 0, sync_from(5, {1}, 2)), result);
 }
 
-TEST_F(DonorTest, UrgentSyncsGoFirstAndPullsKeepToTheirCredit) {
+TEST_F(DonorTest, SyncsGoByRankAndPullsKeepToTheirCredit) {
   fill(1, 1, 0, kExtentPages);
+  for (CopyId copy = 1; copy <= 20; ++copy) fill(0, copy, 0, 0);
   for (CopyId copy = 1; copy <= 20; ++copy) {
-    fill(0, copy, 0, 0);
     wire::Sync request = sync_from(copy, {1}, kExtentPages);
-    request.urgent = copy == 20 ? 1 : 0;
+    request.rank = copy == 20   ? wire::SyncRank::awaited
+                   : copy <= 10 ? wire::SyncRank::move
+                                : wire::SyncRank::repair;
     ask(0, Kind::sync, 0, request);
   }
   const Instant start = now;
   run_for(10s, 20);
   EXPECT_EQ(header_of(replies.at(0)).id, last_id);
+  for (size_t index = 1; index < 10; ++index) EXPECT_GT(header_of(replies.at(index)).id, last_id - 10);
   EXPECT_NEAR(20 * kExtentBytes * 8 / to_seconds(now - start), 0.45 * 25e9, 0.05 * 25e9);
 }
 

@@ -55,7 +55,7 @@ Server::Server(Donor& donor, net::Listener& listener)
     : donor_(donor),
       listener_(listener),
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); }),
-      tick_wanted_(make_event()),
+      work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
       urgent_([this] { serve_urgent(); }) {
@@ -76,7 +76,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);
   } else if (PortResponder responder(port); donor_.handle(request, traffic, now, responder)) {
-    eventfd_write(tick_wanted_.get(), 1);
+    eventfd_write(work_to_pull_[0].get(), 1);
   }
   return kind;
 }
@@ -136,20 +136,42 @@ void Server::summon(size_t index) {
   if (!bulk.thread.joinable()) bulk.thread = std::jthread([this, index] { serve_bulk(index); });
 }
 
-void Server::run(net::CallerPort& caller, int stop_fd) {
+Result<> Server::run(net::Caller& caller, int stop_fd) {
+  std::vector<std::unique_ptr<net::CallerPort>> ports;
+  while (ports.size() < std::min(bulk_limit_, kMaxPullers)) {
+    auto port = caller.open_port();
+    FARFENCE_TRY(port);
+    ports.push_back(std::move(*port));
+  }
+  std::vector<std::jthread> others;
+  for (size_t index = 1; index < ports.size(); ++index) {
+    others.emplace_back([&, index] {
+      pthread_setname_np(pthread_self(), "donor-pull");
+      pull(index, *ports[index], stop_fd);
+    });
+  }
+  pull(0, *ports[0], stop_fd);
+  return {};
+}
+
+// A reply comes to the thread that asked, and a thread asks when it is free, so the load spreads by itself.
+void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   const auto port = listener_.open_port(Traffic::bulk);
   PortResponder responder(*port);
+  const int work = work_to_pull_[index].get();
   while (true) {
     size_t replies = 0;
     for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
          ++replies) {
       donor_.on_reply(reply->from, reply->message, clock_now());
     }
-    const Instant due = donor_.tick(clock_now(), caller, responder);
-    const uint32_t ready =
-        net::wait_readable({stop_fd, tick_wanted_.get(), caller.fd()}, std::min(due, caller.next_due()));
+    if (replies == kRepliesPerTick && index + 1 < kMaxPullers)
+      eventfd_write(work_to_pull_[index + 1].get(), 1);
+    const Instant due = index == 0 ? donor_.tick(clock_now(), caller, responder)
+                                   : donor_.pull(clock_now(), caller, responder);
+    const uint32_t ready = net::wait_readable({stop_fd, work, caller.fd()}, std::min(due, caller.next_due()));
     if ((ready & 1) != 0) return;
-    if (eventfd_t count = 0; (ready & 2) != 0) eventfd_read(tick_wanted_.get(), &count);
+    if (eventfd_t count = 0; (ready & 2) != 0) eventfd_read(work, &count);
   }
 }
 

@@ -1,7 +1,9 @@
 // The threads that run a Donor on real sockets:
 //   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
 //   - one for the bulk socket, joined by more until they have emptied it;
-//   - the one that calls `run`, for syncs, heartbeats and upkeep.
+//   - the one that calls `run`, for syncs, heartbeats and upkeep. If pulled pages arrive faster than it can
+//   store
+//     them, more join it until the syncs are over.
 #pragma once
 
 #include <condition_variable>
@@ -19,10 +21,11 @@ class Server {
   ~Server();
 
   // Returns when `stop_fd` is readable.
-  void run(net::CallerPort& caller, int stop_fd);
+  Result<> run(net::Caller& caller, int stop_fd);
 
  private:
   static constexpr size_t kMaxBulkThreads = 6;
+  static constexpr size_t kMaxPullers = 4;
 
   struct BulkThread {
     bool wanted = false;  // Under summons_mutex_.
@@ -35,11 +38,12 @@ class Server {
   void serve_urgent();
   void serve_bulk(size_t index);
   void summon(size_t index);
+  void pull(size_t index, net::CallerPort& caller, int stop_fd);
 
   Donor& donor_;
   net::Listener& listener_;
   admin::Server admin_;
-  Fd tick_wanted_;
+  std::array<Fd, kMaxPullers> work_to_pull_;
   Fd stopped_;
   std::atomic<bool> stopping_ = false;
   std::mutex summons_mutex_;

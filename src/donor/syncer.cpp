@@ -10,9 +10,9 @@ using wire::Status;
 
 namespace {
 
-constexpr size_t kMaxActive = 8;  // Urgent syncs may take as many places again.
+constexpr ptrdiff_t kMaxActive = 8;  // Not counting those of a later rank.
 // Beyond these a sync is not queued, or its outcome not kept. Either way the host's next asking starts it.
-constexpr size_t kMaxJobs = 4096;
+constexpr size_t kMaxJobs = 3072;  // For each rank, which may also use the room of later ones.
 constexpr size_t kMaxOutcomes = 4096;
 constexpr size_t kMaxLinks = 4096;
 constexpr Duration kLongestRoundTrip = 2s;  // A later reply tells of a pause, not of the link.
@@ -69,8 +69,9 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
   const uint64_t id = header.id;
   const CopyKey key{request.caller, sync.copy};
   std::unique_lock lock(mutex_);
-  if (const auto job = jobs_.find(key);
-      job != jobs_.end() && job->second->id == id && job->second->incarnation == header.stamp) {
+  if (const auto job = jobs_.find(key); job != jobs_.end() && job->second->id == id &&
+                                        job->second->incarnation == header.stamp &&
+                                        job->second->sync.rank == sync.rank) {
     job->second->path = request.path;
     working(id).send(request.path, responder);
     return false;
@@ -95,12 +96,13 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
 
   lock.lock();
   drop_job(key);
-  if (jobs_.size() >= kMaxJobs * (sync.urgent != 0 ? 2 : 1)) return false;
+  const auto rank = static_cast<size_t>(sync.rank);
+  if (jobs_.size() >= kMaxJobs * (wire::kSyncRanks - rank)) return false;
   // Not make_shared: the queue's weak pointer would keep a dropped job's memory.
   const std::shared_ptr<Job> job(
       new Job{.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
   jobs_[key] = job;
-  queued_[sync.urgent != 0 ? 0 : 1].push_back(job);
+  queued_[rank].push_back(job);
   return true;
 }
 
@@ -139,7 +141,8 @@ void Syncer::expire_pulls(Instant now) {
     const Pull& pull = entry.second;
     if (pull.deadline > now) return false;
     Job& job = *pull.job;
-    settle(pull);
+    --job.in_flight;
+    links_[job.source.address].on_settled();
     job.unasked.insert(job.unasked.end(), pull.offsets.begin(), pull.offsets.end());
     // Everyone who waits for a silent source moves on, not only the sync that held its window.
     if (links_[job.source.address].silent(now)) {
@@ -149,11 +152,6 @@ void Syncer::expire_pulls(Instant now) {
     }
     return true;
   });
-}
-
-void Syncer::settle(const Pull& pull) {
-  --pull.job->in_flight;
-  links_[pull.job->source.address].on_settled();
 }
 
 // Reports the jobs that are over, and starts queued ones in their places.
@@ -168,13 +166,14 @@ void Syncer::advance_jobs(Responder& responder) {
     return true;
   };
   std::erase_if(active_, finish_if_over);
-  for (const bool urgent : {true, false}) {
-    auto& queue = queued_[urgent ? 0 : 1];
-    for (; !queue.empty() && active_.size() < kMaxActive * (urgent ? 2 : 1); queue.pop_front()) {
+  for (auto& queue : queued_) {
+    for (; !queue.empty(); queue.pop_front()) {
       const auto job = queue.front().lock();
-      if (!job || job->dropped || finish_if_over(job)) continue;
-      const auto goes_before = [&](const auto& other) { return urgent && other->sync.urgent == 0; };
-      active_.insert(std::ranges::find_if(active_, goes_before), job);
+      if (!job || job->dropped) continue;
+      const auto place = std::ranges::upper_bound(active_, job->sync.rank, {},
+                                                  [](const auto& other) { return other->sync.rank; });
+      if (place - active_.begin() >= kMaxActive) break;
+      if (!finish_if_over(job)) active_.insert(place, job);
     }
   }
 }
@@ -228,7 +227,7 @@ void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sen
 }
 
 void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto link = links_.find(from);
   if (link == links_.end() || header.id > last_pull_id_) return;
   const Duration round_trip(nanoseconds_of(now) - std::min(header.id, nanoseconds_of(now)));
@@ -237,13 +236,14 @@ void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader res
 
   const auto found = pulls_.find(header.id);
   if (found == pulls_.end() || found->second.job->source.address != from) return;
-  Pull pull = std::move(pulls_.extract(found).mapped());
-  settle(pull);
-  if (header.status == Status::ok && header.count == pull.offsets.size()) take_pages(pull, rest);
+  const Pull pull = std::move(pulls_.extract(found).mapped());
+  link->second.on_settled();
+  if (header.status == Status::ok && header.count == pull.offsets.size()) take_pages(pull, rest, lock);
+  --pull.job->in_flight;
 }
 
 // A page that is neither stored nor denied is not asked for again, and makes the sync inconclusive.
-void Syncer::take_pages(Pull& pull, wire::Reader rest) {
+void Syncer::take_pages(const Pull& pull, wire::Reader rest, std::unique_lock<std::mutex>& lock) {
   Job& job = *pull.job;
   const auto items = rest.take<PageItem>(pull.offsets.size());
   const auto pages = rest.take<wire::SealedPage>(std::ranges::count(items, Status::ok, &PageItem::status));
@@ -257,7 +257,9 @@ void Syncer::take_pages(Pull& pull, wire::Reader rest) {
     writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});
   }
   if (job.dropped || writes.size() != pages.size() || !store_.joined(job.key.owner, job.incarnation)) return;
+  lock.unlock();
   store_.write(job.key.owner, writes, pages);
+  lock.lock();
   pages_pulled_ += std::ranges::count(writes, Status::ok, &PageItem::status);
   if (std::ranges::count(writes, Status::no_such_copy, &PageItem::status) > 0) job.unasked.clear();
 }

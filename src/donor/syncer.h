@@ -37,9 +37,9 @@ class Syncer {
     wire::Sync sync;
     bool dropped = false;  // Replaced by a newer sync of the same copy.
     size_t sources_tried = 0;
-    wire::SyncSource source;       // The one being tried.
-    std::deque<uint16_t> unasked;  // Offsets still to ask it for.
-    uint32_t in_flight = 0;
+    wire::SyncSource source;                  // The one being tried.
+    std::deque<uint16_t> unasked;             // Offsets still to ask it for.
+    uint32_t in_flight = 0;                   // Pulls, until their pages are stored.
     PageSet denied;                           // By it.
     PageSet denied_by_all = PageSet().set();  // By all the sources before it.
   };
@@ -69,17 +69,16 @@ class Syncer {
   bool choose_source(Job& job);
   Instant send_pulls(Instant now, Sender& sender);
   void send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender);
-  void settle(const Pull& pull);
-  void take_pages(Pull& pull, wire::Reader rest);
+  void take_pages(const Pull& pull, wire::Reader rest, std::unique_lock<std::mutex>& lock);
 
   Store& store_;
   CreditPool& inbound_;
   std::atomic<uint64_t> pages_pulled_ = 0;
 
   mutable std::mutex mutex_;
-  std::map<CopyKey, std::shared_ptr<Job>> jobs_;          // Queued or active.
-  std::array<std::deque<std::weak_ptr<Job>>, 2> queued_;  // Urgent, then the rest.
-  std::vector<std::shared_ptr<Job>> active_;              // Urgent ones first.
+  std::map<CopyKey, std::shared_ptr<Job>> jobs_;  // Queued or active.
+  std::array<std::deque<std::weak_ptr<Job>>, wire::kSyncRanks> queued_;
+  std::vector<std::shared_ptr<Job>> active_;  // By rank.
   std::map<uint64_t, Pull> pulls_;  // By id, which is the time of sending: a late reply still times the link.
   uint64_t last_pull_id_ = 0;
   std::map<Address, SyncSourceLink> links_;

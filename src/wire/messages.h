@@ -128,13 +128,21 @@ struct SyncSource {
   CopyId copy = 0;  // Zero: no source.
 };
 
+// A donor serves syncs in this order.
+enum class SyncRank : uint32_t {
+  awaited,  // By a read.
+  repair,
+  move,  // The extent has two complete copies meanwhile.
+};
+inline constexpr size_t kSyncRanks = 3;
+
 // Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
 // from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once
 // unless it is done, and sends the result by itself when it is.
 struct Sync {
   CopyId copy = 0;
   uint64_t ticket = 0;
-  uint32_t urgent = 0;  // A write or a read waits for it: it goes ahead of other syncs.
+  SyncRank rank = SyncRank::repair;  // A repeat may change it.
   uint32_t unused = 0;
   std::array<SyncSource, kMaxSources> sources{};
   std::array<Version, kExtentPages> wanted{};

@@ -36,12 +36,12 @@ def fullest(status):
     return round(max(loads) * len(loads) / sum(loads), 3)
 
 
-def kill_and_repair(cluster):
+def kill_and_repair(cluster, repaired=lambda status: status["single_copy_bytes"] == 0):
     victim = cluster.status()["donors"][-1]
     began = time.monotonic()
     cluster.kill(victim["name"])
     cluster.wait_for(lambda status: status["single_copy_bytes"] > 0)
-    cluster.wait_for(lambda status: status["single_copy_bytes"] == 0, timeout=600)
+    cluster.wait_for(repaired, timeout=600)
     return {"killed_gib": round(victim["committed_bytes"] / GiB, 2),
             "repair_seconds": round(time.monotonic() - began, 1)}
 
@@ -111,6 +111,28 @@ def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):
                              "read_ahead_gbit": round(donor_gbit(readers + writers, *window), 2),
                              "write_back_gbit": round(2 * donor_gbit(writers, *window), 2)}
         return figures
+
+
+def repair(hosts=4, donors=6, donor_mib=2048, link="25Gbit"):
+    """How fast real donors pull, with programs at rest. The rate is that of the middle half of the repair."""
+    with Cluster(hosts=hosts, donors=donors, cache="256M", donor_size=f"{2 * donor_mib}M", link=link) as cluster, \
+            contextlib.ExitStack() as stack:
+        scans = [stack.enter_context(Program(cluster.socket(host), {"limit": "32M"}, "scan", rate=1, warm_up=0,
+                                             size=f"{donor_mib * donors // 4 // hosts}M"))
+                 for host in range(hosts) for _ in range(2)]
+        await_warm(scans)
+        samples = []
+
+        def repaired(status):
+            pages = sum(donor["counters"]["pages_pulled"] for donor in status["donors"] if donor["state"] == "up")
+            samples.append((time.monotonic(), pages))
+            return status["single_copy_bytes"] == 0
+
+        figures = kill_and_repair(cluster, repaired)
+        (began, first), (ended, last) = (next(sample for sample in samples if sample[1] >= part * samples[-1][1])
+                                         for part in (0.25, 0.75))
+        return figures | {"donor_gbit": round((last - first) * 4096 * 8e-9 / (ended - began) / (donors - 1), 1),
+                          "failed": finish(scans)["failed"]}
 
 
 def throughput(hosts=4, donors=4, link="200Mbit", seconds=8):
@@ -183,7 +205,7 @@ def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, saturated, throughput, host:
+    for scenario in fleet, saturated, repair, throughput, host:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):

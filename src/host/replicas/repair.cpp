@@ -8,7 +8,7 @@ namespace {
 using channel::Refusal;
 using Waiter = ExtentMap::Waiter;
 
-constexpr size_t kJobsAtOnce = 8;
+constexpr ptrdiff_t kJobsAtOnce = 8;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
 constexpr unsigned kFailedPullsForDetour = 2;
 constexpr Duration kQueuePoll = 10ms;
@@ -32,7 +32,9 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
   while (map_.has_changed()) {
     for (const Extent extent : map_.take_changed()) reconcile(extent, now);
   }
-  while (!queued_.empty() && jobs_.size() < kJobsAtOnce && fleet_.begin_repair()) {
+  // Donors make moves wait for repairs, so no repair may wait for a move.
+  const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
+  while (!queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce && fleet_.begin_repair()) {
     const Extent extent = queued_.extract(queued_.begin()).value();
     jobs_[extent].counted = true;
     reconcile(extent, now);
@@ -163,7 +165,6 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   Sync& sync = *job.sync;
   sync.request.copy = target.id();
   sync.request.ticket = ticket_;
-  sync.request.urgent = map_.waited_for(extent, Waiter::read) ? 1 : 0;
   pages_.relied_on(extent, sync.request.wanted);
   sync.asks_everyone = true;
   size_t sources = 0;
@@ -182,6 +183,11 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.started = sync.due = now;
 }
 
+wire::SyncRank Repair::rank_of(Extent extent) const {
+  if (map_.waited_for(extent, Waiter::read)) return wire::SyncRank::awaited;
+  return map_.safe(extent) ? wire::SyncRank::move : wire::SyncRank::repair;
+}
+
 Instant Repair::send_syncs(Outgoing& outgoing, Instant now) {
   Instant next = kNever;
   for (auto& [extent, job] : jobs_) {
@@ -189,6 +195,7 @@ Instant Repair::send_syncs(Outgoing& outgoing, Instant now) {
     Sync& sync = *job.sync;
     if (now >= sync.due) {
       if (!std::exchange(sync.answered, false)) fleet_.suspect(sync.donor);
+      sync.request.rank = rank_of(extent);
       outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
           .put(sync.request);
       sync.due = now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) +

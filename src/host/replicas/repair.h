@@ -59,6 +59,7 @@ class Repair {
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
+  [[nodiscard]] wire::SyncRank rank_of(Extent extent) const;
   Instant send_syncs(Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
