@@ -174,7 +174,7 @@ Door::Outcome Door::greet(const Connection& connection) {
   if (!whole) return refuse(Refusal::invalid, "malformed greeting");
   if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
 
-  auto run = runs_.join(hello.token, hello.spec, connection.user());
+  auto run = join_run(hello, connection.user());
   FARFENCE_TRY(run);
   if (const Result<> granted = Runs::await_reservation(**run); !granted) {
     return refuse(Refusal::reservation, granted.error());
@@ -183,6 +183,15 @@ Door::Outcome Door::greet(const Connection& connection) {
   if (hello.purpose != channel::Purpose::open_run) return refuse(Refusal::invalid, "malformed greeting");
   processes_.hold_run(connection.pid(), std::move(*run));
   return {};
+}
+
+// A service that is restarted must not be refused what its last run is just giving back.
+tl::expected<std::shared_ptr<Run>, Refused> Door::join_run(const channel::Hello& hello, uint32_t user) {
+  for (const Instant deadline = clock_now() + 2s;; std::this_thread::sleep_for(1ms)) {
+    const bool settled = !processes_.has_ends_to_tend();
+    auto run = runs_.join(hello.token, hello.spec, user);
+    if (run || settled || clock_now() > deadline) return run;
+  }
 }
 
 Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> run) {

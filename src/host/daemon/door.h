@@ -26,6 +26,7 @@ class Door {
   Door(Fd socket, Fd device, Runs& runs, Processes& processes);
   void accept_all();
   Outcome greet(const Connection& connection);
+  tl::expected<std::shared_ptr<Run>, Refused> join_run(const channel::Hello& hello, uint32_t user);
   Outcome attach(const Connection& connection, std::shared_ptr<Run> run);
   Outcome adopt(const Connection& connection, uint64_t ticket);
 

@@ -1,5 +1,6 @@
 #include "host/daemon/processes.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -163,11 +164,19 @@ void Processes::tend(int stop) {
         epoll_wait(events_.get(), ready.data(), ready.size(), lingering_.empty() ? -1 : kLingerPollMs);
     for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
       if (event.data.fd == stop) return;
-      if (event.data.fd != children_changed_.get()) on_ended(event.data.fd);
+      if (event.data.fd == children_changed_.get()) continue;
+      ending_ = true;
+      on_ended(event.data.fd);
+      ending_ = false;
     }
     if (drain_eventfd(children_changed_.get())) tend_next_child();
     std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
   }
+}
+
+bool Processes::has_ends_to_tend() const {
+  pollfd watch{.fd = events_.get(), .events = POLLIN};
+  return poll(&watch, 1, 0) > 0 || ending_;
 }
 
 void Processes::on_ended(int pidfd) {

@@ -32,6 +32,8 @@ class Processes final : private Nursery {
 
   // Starts children and ends partitions, until `stop` is readable.
   void tend(int stop);
+  // Whether some process may have ended whose frames and run are still held.
+  [[nodiscard]] bool has_ends_to_tend() const;
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
@@ -68,6 +70,7 @@ class Processes final : private Nursery {
   Fd events_;
   Fd children_changed_;
   std::vector<std::shared_ptr<Userfault>> lingering_;  // Of the tending thread.
+  std::atomic<bool> ending_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable child_started_;

@@ -94,11 +94,18 @@ def test_frames_and_extents_come_back(make_cluster, end):
     elif end == "kill":
         start_sweeps(cluster, sweeper)
         sweeper.process.kill()
+        sweeper.process.wait()
     else:
         sweeper.tell("leave")
         assert sweeper.process.wait(timeout=30) == 0
     wait_until_empty(cluster)
     Sweeper(cluster, reserve="40M").finish()
+
+
+def test_a_reservation_can_be_had_again_the_moment_its_run_ends(make_cluster):
+    cluster = make_cluster(cache="64M", donor_size="1G")
+    for _ in range(20):
+        cluster.run([SWEEPER, 16], input="", reserve="40M")
 
 
 @pytest.mark.parametrize("donor", ["donor0", "donor1", "donor2"])
