@@ -14,29 +14,33 @@ constexpr size_t kMovesAtOnce = 16;
 }  // namespace
 
 CloneRoom::CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now)
-    : map_(map), grants_(grants), fleet_(fleet), claim_(claim), since_(now) {}
+    : map_(map), grants_(grants), fleet_(fleet), claim_(claim), progress_at_(now), asked_at_(now) {}
 
 void CloneRoom::enter(Stage stage, Instant now) {
   stage_ = stage;
-  since_ = now;
+  progress_at_ = asked_at_ = now;
   awaited_ = Health::up;
 }
 
 std::optional<Refusal> CloneRoom::step(Instant now) {
-  const bool patient = now - since_ < Commitment::kPatience;
+  if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) progress_at_ = now;
+  const bool patient = now - progress_at_ < Commitment::kPatience;
   if (stage_ == Stage::moving) {
-    if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) since_ = now;
+    if (!patient) return Refusal::replicas;
     start_moves();
     if (moving_.empty()) enter(Stage::freeing, now);
-    return patient ? std::nullopt : std::optional(Refusal::replicas);
+    return std::nullopt;
   }
-  if (!fleet_.hear_afresh(since_, awaited_, now) && patient) return std::nullopt;
+  if (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
   if (plan()) {
     enter(Stage::moving, now);
-  } else if (std::exchange(awaited_, Health::silent) == Health::silent) {
-    return Refusal::capacity;
+    return std::nullopt;
   }
+  if (!patient || std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0)
+    return Refusal::capacity;
+  asked_at_ = now;
+  awaited_ = Health::silent;
   return std::nullopt;
 }
 

@@ -36,7 +36,8 @@ class CloneRoom {
   Fleet& fleet_;
   Claim claim_;
   Stage stage_ = Stage::asking;
-  Instant since_;  // Of the stage, or of the last move's end.
+  Instant progress_at_;
+  Instant asked_at_;
   Health awaited_ = Health::up;
   uint32_t ceiling_ = 0;
   std::deque<Relocation> planned_;
