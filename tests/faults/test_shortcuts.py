@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from local_cluster import MiB
+from local_cluster import MiB, wait_until
 
 SMALL = {"size": 8 * MiB, "limit": 2 * MiB}
 
@@ -80,4 +80,17 @@ def test_pages_made_read_only_as_soon_as_they_are_written_can_still_leave(one_co
     recorder = rig.recorder(plain=plain, roles="w", size=16 * MiB, limit=MiB).do("seal")
     recorder.do("sweep")
     assert recorder.resident_bytes() <= MiB
+    rig.verify()
+
+
+def test_read_only_pages_that_await_write_back_are_read_and_outlast_the_host_daemon(make_rig):
+    rig = make_rig(donors=2)
+    recorder = rig.recorder(roles="w", size=4 * MiB, limit=16 * MiB)
+    rig.kill("donor1")
+    recorder.do("seal").do("sweep")
+    rig.restart("host0")
+    rig.start_node("donor1")
+    rig.await_health()
+    rig.cli("set", recorder.name, "--limit", "1M")
+    wait_until(lambda: recorder.resident_bytes() <= MiB, what="the pages to leave")
     rig.verify()

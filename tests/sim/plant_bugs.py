@@ -32,8 +32,8 @@ BUGS = {
     "the host accepts an old version": [
         Edit(
             "src/host/paging/loader_delivery.cpp",
-            "} else if (item.version == context_.table.version(item.tag)) {",
-            "} else { context_.table.set_version(item.tag, item.version);",
+            "} else if (item.version != context_.table.version(item.tag)) {",
+            "} else if (context_.table.set_version(item.tag, item.version); false) {",
         ),
         Edit("src/host/paging/loader.cpp", ".version = context_.table.version(page),", ".version = 1,"),
     ],

@@ -132,7 +132,13 @@ void Program::toggle_protection(PageRange pages) {
   set_writable(pages, !was_writable);
   if (!was_writable) return;
   const auto protect = [this, pages](Refusal) {
-    for (Page page = pages.first; page < pages.end(); ++page) process_.memory[page].read_only = true;
+    // What has just been protected is read next, as code is run.
+    std::vector<Access>& plan = threads_.front().plan;
+    for (Page page = pages.first; page < pages.end(); ++page) {
+      process_.memory[page].read_only = true;
+      plan.insert(plan.begin(), {page, false});
+    }
+    give_work(0);
   };
   if (may_be_dirty(pages)) return ask(Kind::flush, pages, protect);
   stage_.note(process_.name, "protects pages by itself");
