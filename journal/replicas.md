@@ -41,4 +41,27 @@ would be lost with that donor, while the paused partner held the pages under the
 The price is that a fork needs room on its parent's donors. After outages had piled copies onto two of four donors, forks were
 refused with the fleet a third full. We let a fork fill a donor if the fleet as a whole had room (4ef847b), reasoning that total
 room is what repair needs. It is not: with 504, 504, 64 and 64 MiB held of 512, the third donor's death left 32 MiB whose other
-copy was on the fourth, and nowhere to put them. We reverted it. The real cure is to move an extent before cloning it.
+copy was on the fourth, and nowhere to put them. We reverted it.
+
+Now a refused clone makes the parent move copies to donors that have room for two, under the fork's own ceiling, and try again.
+The whole plan is made first, so a fork that cannot fit moves nothing. The other way was to copy into fresh places for the child.
+That wastes no room, but the parent could write nothing back while it ran, or would need a second pass; a move is an ordinary
+sync, during which the parent runs on. A fork during a drain turned out to be refused too, and the same moves cure that.
+
+We looked for a safe way not to wait for the parent's whole repair, and found none. A child cloned from one copy has the weakness
+above, and would be memory granted without two replicas. The wait is now cheaper for other threads: each step looks at the 16
+extents being hastened, where it looked at all of them under the partition's lock.
+
+## Donors that did not count
+
+About one simulated run in 3,600 ended with no room for repair. Those that we traced all had three donors, and all granted memory while the host
+counted only two, which need no room kept back.
+
+| The third donor was | Seed | Now |
+|---|--:|---|
+| Draining, and the drain was later cancelled | 950763411 | Counted both ways, and the lower ceiling holds |
+| Restarted empty, and not yet heard under its new identity | 950765845 | Its size is taken from the answer that revealed it |
+| Forgotten before its repair had ended | 950764576 | Still so, and stated in the guarantees |
+| Never heard by that host | 950766220 | The same. A host cannot keep room for a size that it does not know |
+
+The simulator used to excuse any run with a full donor. It now excuses only those in which a host granted memory without knowing every donor.

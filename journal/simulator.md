@@ -67,8 +67,8 @@ the room that is kept back for repair.
 No access may wait 250 ms, and none does. The 10 ms target for reads is counted but not required, and is missed. In
 58 of 238 lone failures some read waited longer, for up to about 90 ms in the seven that were examined. Most had no
 frame to be read into: these partitions have 64 to 200 frames, mostly dirty, and their write-backs were stuck on
-the failed donor. Letting a read overdraw once write-backs have stalled cut that to 37. Another cause seen, and not
-mended, is a read of a write-protected mapping's page that is still in the outbox.
+the failed donor. Letting a read overdraw once write-backs have stalled cut that to 37. The remaining causes are in
+[stalls.md](stalls.md#reads-in-the-simulator).
 
 ## Planted bugs
 
