@@ -57,7 +57,8 @@ typedef struct farfence_options {
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.
  * A process has one attachment, which lasts until it exits. If it already has one, as it does under
- * `farfence run`, this succeeds and `options` is ignored. */
+ * `farfence run`, this succeeds and `options` is ignored. Otherwise it must come before the process opens an
+ * io_uring ring, and installs a seccomp filter that children inherit: see library.md. */
 farfence_error farfence_attach(const farfence_options* options);
 
 /* Why the latest farfence_attach failed, in more detail than its error. Valid until the next one. */

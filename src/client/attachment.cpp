@@ -123,6 +123,7 @@ std::optional<long> handle_system_call(SystemCall& call) {
     case SYS_rt_sigprocmask:
       return handle_sigprocmask(call);
     case SYS_io_uring_setup:
+      attachment->calls.expect_pins();
       return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_mmap:
       return handle_mmap(*attachment, call);

@@ -73,7 +73,13 @@ library = ctypes.CDLL({str(LIBRARY)!r})
 library.farfence_attach_failure.restype = ctypes.c_char_p
 print(library.farfence_attach(None) != 0, library.farfence_attach_failure())
 """
-    assert re.match("ring\nTrue .*attach first", execute([sys.executable, "-c", script], env=cluster.env()).stdout)
+    assert re.match("ring\nTrue .*open it later", execute([sys.executable, "-c", script], env=cluster.env()).stdout)
+
+
+def test_a_run_is_refused_a_ring_from_outside(cluster):
+    script = MAKE_RING + "import os, sys; os.set_inheritable(3, True); os.execv(sys.argv[1], sys.argv[1:])"
+    result = execute([sys.executable, "-c", script, *cluster.prefix(), "true"], check=False)
+    assert result.returncode == 125 and "io_uring" in result.stderr
 
 
 def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):

@@ -9,6 +9,7 @@
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
 #include "client/traps/call_filter.h"
+#include "client/traps/rings.h"
 
 namespace farfence::client {
 namespace {
@@ -46,7 +47,8 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   const Result<std::string> library = find_preload_library();
   FARFENCE_TRY(library);
   Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
-  MaybeFailure failure = invitation.make(socket_path.c_str(), spec);
+  MaybeFailure failure = check_no_ring_is_open();
+  if (!failure) failure = invitation.make(socket_path.c_str(), spec);
   if (!failure) failure = DaemonSocket().greet(invitation, {});
   if (failure) return fail("{}", failure->reason.view());
 

@@ -121,6 +121,15 @@ PageRange Arena::next_used(PageRange pages) const {
   return {first, used.find(false, first, pages.end()) - first};
 }
 
+bool Arena::write_back(PageRange pages) {
+  mark_writable(pages, false);
+  host_.call(channel::Call::flush, pages);
+  const bool clean = host_.evictor.channel().unprotected.all(false, pages);
+  regions_.for_each(pages,
+                    [&](const Region& region) { mark_writable(region.pages, is_writable(region.usage)); });
+  return clean;
+}
+
 uint32_t Arena::move(PageRange from, Page to) {
   constexpr uint32_t kWorthACall = 16;
   const channel::PageBits& resident = host_.evictor.channel().resident;

@@ -40,6 +40,8 @@ class Arena {
   [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;
   // The first run of these pages that may hold anything but zeros.
   [[nodiscard]] PageRange next_used(PageRange pages) const;
+  // False if some dirty page could not leave.
+  bool write_back(PageRange pages);
   // Moves as many of the first pages as will go without copying into empty ones, and returns how many.
   uint32_t move(PageRange from, Page to);
   // Whether the cache has room for them beside the pages that are locked already.

@@ -13,7 +13,8 @@ class MemoryCalls {
 
   // From now on, private anonymous mappings that name no fixed address are far.
   void place_new_mappings_far() { new_mappings_far_ = true; }
-  // Needs no mutex.
+  // These two need no mutex.
+  void expect_pins() { may_pin_ = true; }
   [[nodiscard]] bool would_place_far(int protection, int flags) const;
 
   long mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset);
@@ -62,6 +63,7 @@ class MemoryCalls {
 
   Arena& arena_;
   bool new_mappings_far_ = false;
+  std::atomic<bool> may_pin_ = false;
 };
 
 }  // namespace farfence::client

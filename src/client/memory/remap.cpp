@@ -1,5 +1,7 @@
 // mremap. A far page's place on the donors follows from its address, so only a resident page can
 // move, and becomes dirty. The others are copied.
+#include <fcntl.h>
+
 #include <cstring>
 
 #include "client/memory/memory_calls.h"
@@ -13,6 +15,18 @@ void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
     if (page[0] != std::byte{0} || std::memcmp(page, page + 1, kPageBytes - 1) != 0)
       std::memcpy(reinterpret_cast<void*>(to + offset), page, kPageBytes);
   }
+}
+
+// Lasting ones, as for RDMA. It leaves out those of a privileged process's rings.
+bool kernel_counts_pins() {
+  std::array<char, 2048> status{};
+  const long file = sys(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
+  if (file < 0) return false;
+  sys(SYS_read, file, status.data(), status.size() - 1);
+  sys(SYS_close, file);
+  constexpr std::string_view kField = "\nVmPin:";
+  const char* field = std::strstr(status.data(), kField.data());
+  return field != nullptr && field[kField.size() + std::strspn(field + kField.size(), " \t")] != '0';
 }
 
 bool flags_are_valid(int flags, bool resizing) {
@@ -85,6 +99,8 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
     destination = span_of(PageRange{room->first, count});
   }
 
+  // A copy would miss what a device writes later. realloc takes a refusal in its stride.
+  if ((may_pin_ || kernel_counts_pins()) && !arena_.write_back(from.inside)) return -EBUSY;
   const bool has_contents =
       arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });
   const long result = mmap(destination.address, destination.bytes, has_contents ? kReadWrite : PROT_NONE,

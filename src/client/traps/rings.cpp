@@ -67,7 +67,7 @@ MaybeFailure check_no_ring_is_open() {
   closedir(descriptors);
   if (!found) return std::nullopt;
   return Failure{FARFENCE_ERROR_INVALID,
-                 Message({"an io_uring ring is open, and could discard far pages unseen: attach first"})};
+                 Message({"an io_uring ring is open, and could discard far pages unseen: open it later"})};
 }
 
 }  // namespace farfence::client

@@ -91,6 +91,20 @@ TEST_P(IoUring, RegisteredBufferSendsLatestWrites) {
   expect_paged(copy, 1, buffer.data());
 }
 
+TEST_P(IoUring, RegisteredBufferIsMovedWithItsPinOrNotAtAll) {
+  const Bytes source = map_filled(kMiB, 1);
+  const Bytes buffer = placed_block(2);
+  const auto move = [](Bytes bytes) {
+    return mremap(bytes.data(), kMiB, kMiB, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr);
+  };
+  Ring ring;
+  ASSERT_TRUE(ring.pin(buffer));
+  void* moved = move(buffer);
+  ASSERT_EQ(ring.read_pinned(file_holding(source), buffer), kMiB);
+  EXPECT_HOLDS(moved == MAP_FAILED ? buffer : bytes_at(moved, kMiB), 1, source.data());
+  EXPECT_NE(move(source), MAP_FAILED);
+}
+
 TEST(RegisteredBuffer, BeyondTheQuotaWorksOrFailsOrStopsLoudly) {
   const Bytes buffer = map_filled(kBeyondQuota, 2);
   const Bytes source = map_filled(kMiB, 1);
