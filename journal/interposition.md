@@ -62,4 +62,4 @@ A filter cannot be changed after `exec`, so all arenas lie in one fixed 1 TiB wi
 library's own calls bear a mark in argument bits that the kernel ignores. This guards against accidents, not attacks: a
 program that forges the mark harms only itself. `getppid` took 206 ns without the filter and 207-246 ns with it.
 
-Inline `execve` and `rt_sigaction` are not trapped. Go's children of `vfork` reset handlers with all signals blocked, where a trap kills.
+[unseen-calls.md](unseen-calls.md) has the routes that this first filter missed.

@@ -24,9 +24,11 @@ bool kernel_counts_pins() {
   if (file < 0) return false;
   sys(SYS_read, file, status.data(), status.size() - 1);
   sys(SYS_close, file);
-  constexpr std::string_view kField = "\nVmPin:";
-  const char* field = std::strstr(status.data(), kField.data());
-  return field != nullptr && field[kField.size() + std::strspn(field + kField.size(), " \t")] != '0';
+  constexpr const char* kField = "\nVmPin:";
+  const char* field = std::strstr(status.data(), kField);
+  if (field == nullptr) return false;
+  field += std::strlen(kField);
+  return field[std::strspn(field, " \t")] != '0';
 }
 
 bool flags_are_valid(int flags, bool resizing) {
