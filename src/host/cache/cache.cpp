@@ -94,6 +94,11 @@ class HostCache final : public Cache {
     return now + (parts_.steering.tick(now) ? kBusyTick : kQuietTick);
   }
 
+  void while_still(const std::function<void()>& read) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    read();
+  }
+
  private:
   Parts parts_;
 };

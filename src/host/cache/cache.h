@@ -60,6 +60,8 @@ class Cache {
   virtual Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, Instant now) = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
+  // No quota changes during `read`. Faults may wait for it, so it must take no lock.
+  virtual void while_still(const std::function<void()>& read) = 0;
 };
 
 }  // namespace farfence::host

@@ -36,6 +36,19 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
           {"round_trip_seconds", to_seconds(donor.round_trip)}};
 }
 
+// Quotas move between processes all the time. Only those of one instant add up.
+auto survey(const Processes& processes, Cache& cache) {
+  std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
+  for (const auto& process : processes.list()) reports.emplace_back(process, process->report());
+  cache.while_still([&] {
+    for (auto& [process, report] : reports) {
+      report.quota_pages = process->frames().target();
+      report.reserved_pages = process->frames().reserved();
+    }
+  });
+  return reports;
+}
+
 Json why_blocked(const PartitionReport& report) {
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
   if (report.shortage == Refusal::none) return nullptr;
@@ -79,8 +92,7 @@ Json Commands::status() const {
               {"partitions", Json::array()},
               {"donors", Json::array()}};
   PartitionReport total{.refusals = processes_.past_refusals()};
-  for (const auto& process : processes_.list()) {
-    const PartitionReport report = process->report();
+  for (const auto& [process, report] : survey(processes_, cache_)) {
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();

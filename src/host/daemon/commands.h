@@ -9,8 +9,8 @@ namespace farfence::host {
 // What operators can ask of a host. Safe for any thread; a command may take seconds.
 class Commands {
  public:
-  Commands(const HostOptions& options, Fleet& fleet, Runs& runs, Processes& processes)
-      : options_(options), fleet_(fleet), runs_(runs), processes_(processes) {}
+  Commands(const HostOptions& options, Fleet& fleet, Cache& cache, Runs& runs, Processes& processes)
+      : options_(options), fleet_(fleet), cache_(cache), runs_(runs), processes_(processes) {}
 
   admin::Json operator()(const admin::Json& request) const;
 
@@ -21,6 +21,7 @@ class Commands {
 
   const HostOptions& options_;
   Fleet& fleet_;
+  Cache& cache_;
   Runs& runs_;
   Processes& processes_;
 };

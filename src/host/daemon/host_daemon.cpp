@@ -60,7 +60,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
 
   const auto operators =
       admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
-                            Commands(options, fleet, runs, processes));
+                            Commands(options, fleet, cache, runs, processes));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);

@@ -61,6 +61,7 @@ class ServedProcess final : private Surroundings {
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] PartitionReport report() { return partition_->report(); }
+  [[nodiscard]] const FrameAccount& frames() const { return *membership_.frames; }
 
  private:
   ServedProcess(HostServices& host, Origin origin);

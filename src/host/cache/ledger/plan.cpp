@@ -81,7 +81,7 @@ class Planner {
     *std::ranges::max_element(targets) += minus_or_zero(frames, std::reduce(targets.begin(), targets.end()));
     auto target = targets.begin();
     for (Member& member : run.members) {
-      if (!is_fixed(member)) member.target = *target;
+      member.target = is_fixed(member) ? std::min(member.target, *target) : *target;
       ++target;
     }
   }
