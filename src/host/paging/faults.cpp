@@ -7,6 +7,8 @@
 namespace farfence::host {
 namespace {
 
+using Stop = AddressSpace::Stop;
+
 constexpr Duration kRetryWaiting = 2ms;
 constexpr uint64_t kOverdraftStep = 32;
 // While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
@@ -28,8 +30,8 @@ Instant Faults::serve(std::span<const Fault> faults, Instant now) {
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
-  if (!strays_.empty()) refuse_strays();
   serve_hints(now);
+  doubts_.wake_threads(context_.space);
   return waiting_.empty() ? kNever : now + kRetryWaiting;
 }
 
@@ -64,7 +66,8 @@ void Faults::serve_hint(Page page, bool for_write, Instant now) {
 bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
-  if (fault.write && !context_.channel.writable.test(page) && !came_back(page)) return true;
+  const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
+  if (dubious && !doubts_.came_back(page, context_.map.revision())) return true;
   switch (context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
@@ -89,17 +92,6 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     default:
       return serve_mapped(fault);
   }
-}
-
-// A report of a write may be older than the mprotect that took writing away, and would then leave a dirty
-// page that can never leave. So the thread is first woken, and only one that comes back is served.
-bool Faults::came_back(Page page) {
-  constexpr size_t kMostDoubted = 4096;
-  if (doubted_.erase(page) != 0) return true;
-  if (doubted_.size() == kMostDoubted) doubted_.clear();
-  doubted_.insert(page);
-  context_.space.wake({page, 1});
-  return false;
 }
 
 bool Faults::serve_mapped(const Fault& fault) {
@@ -134,11 +126,7 @@ bool Faults::serve_mapped(const Fault& fault) {
 bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
   const wire::Version version = context_.table.version(page);
-  if (!context_.committed(page)) {
-    strays_.push_back(page);
-    return true;
-  }
-  if (version == kLostVersion) {
+  if (!context_.committed(page) || version == kLostVersion) {
     refuse(page);
     return true;
   }
@@ -154,11 +142,8 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   } else {
     context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
-    const auto installed = context_.space.install({page, 1}, kZeroPage.data(), writable);
-    if (installed.stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
-    if (installed.stop != AddressSpace::Stop::refused) {
-      context_.admit(page, writable || installed.stop == AddressSpace::Stop::present, Arrival::fresh);
-    }
+    const Stop stop = install(page, kZeroPage.data(), writable);
+    if (stop != Stop::refused) context_.admit(page, writable || stop == Stop::present, Arrival::fresh);
   }
   prefetch_.start(ahead_);
   return true;
@@ -169,10 +154,9 @@ bool Faults::serve_from_outbox(const Fault& fault) {
   if (!outbox_.shown(page)) {
     // A dirty page could never leave a mapping that is not writable, so there its write-back goes on.
     const bool recall = fault.write || context_.channel.writable.test(page);
-    const auto stop = context_.space.install({page, 1}, outbox_.contents(page), recall).stop;
-    if (stop != AddressSpace::Stop::none) context_.space.wake({page, 1});
-    if (stop == AddressSpace::Stop::refused) return true;
-    if (!recall && stop == AddressSpace::Stop::none) {
+    const Stop stop = install(page, outbox_.contents(page), recall);
+    if (stop == Stop::refused) return true;
+    if (!recall && stop == Stop::none) {
       outbox_.show(page);
       return true;
     }
@@ -187,21 +171,11 @@ bool Faults::serve_from_outbox(const Fault& fault) {
   return true;
 }
 
-// A report may be older than its extent's release, and poison would outlast the next commitment. So the
-// thread is first woken, and only one that comes back is refused.
-void Faults::refuse_strays() {
-  if (std::exchange(strays_woken_at_, context_.map.revision()) != context_.map.revision())
-    strays_woken_.clear();
-  std::ranges::sort(strays_);
-  strays_.erase(std::ranges::unique(strays_).begin(), strays_.end());
-  for (const Page page : std::exchange(strays_, {})) {
-    if (strays_woken_.erase(page) != 0) {
-      refuse(page);
-    } else {
-      strays_woken_.insert(page);
-      context_.space.wake({page, 1});
-    }
-  }
+// Wakes the page's waiters whatever the outcome.
+Stop Faults::install(Page page, const std::byte* contents, bool writable) {
+  const Stop stop = context_.space.install({page, 1}, contents, writable).stop;
+  if (stop != Stop::none) context_.space.wake({page, 1});
+  return stop;
 }
 
 void Faults::refuse(Page page) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "host/paging/doubts.h"
 #include "host/paging/early_wakes.h"
 #include "host/paging/prefetch.h"
 
@@ -38,8 +39,7 @@ class Faults {
   void serve_hints(Instant now);
   void serve_hint(Page page, bool for_write, Instant now);
   [[nodiscard]] bool writes_must_wait() const;
-  bool came_back(Page page);
-  void refuse_strays();
+  AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
 
@@ -49,10 +49,7 @@ class Faults {
   Eviction& eviction_;
   Prefetch& prefetch_;
   std::vector<Fault> waiting_;
-  std::vector<Page> strays_;  // Faults outside the committed extents.
-  absl::btree_set<Page> strays_woken_;
-  uint64_t strays_woken_at_ = 0;   // A revision of the map.
-  absl::btree_set<Page> doubted_;  // Written to, by report, though not writable.
+  Doubts doubts_;
   EarlyWakes early_wakes_;
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
