@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "base/scheduling.h"
 #include "base/spinner.h"
 #include "donor/commands.h"
 #include "net/waiter.h"
@@ -83,6 +84,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
 
 void Server::serve_urgent() {
   pthread_setname_np(pthread_self(), "donor-urgent");
+  set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::urgent);
   Spinner spinner;
   LatestRead latest;

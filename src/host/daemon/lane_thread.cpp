@@ -11,6 +11,7 @@ Result<> LaneThread::start(const LaneSetting& setting, Traffic traffic, const ch
   if (!bell.usable()) return fail("the daemon is out of file descriptors");
   auto port = setting.caller.open_port();
   FARFENCE_TRY(port);
+  run_ = &setting.run;
   port_ = std::move(*port);
   lane_.emplace(*port_, traffic, setting.incarnation);
   thread_ = std::thread([this, name, body = std::move(body)] {
@@ -35,7 +36,16 @@ void LaneThread::stop() {
   thread_.join();
 }
 
+// On a crowded host the latency class's lanes get a CPU first. A run's class can change.
+void LaneThread::follow_class() {
+  const Precedence favoured =
+      lane_->traffic == Traffic::urgent ? Precedence::serves_waiters : Precedence::serves_waiters_soon;
+  const Precedence wanted = run_->latency_class ? favoured : Precedence::ordinary;
+  if (std::exchange(precedence_, wanted) != wanted) set_precedence(wanted);
+}
+
 size_t LaneThread::take_replies(Partition& partition, size_t most) {
+  follow_class();
   size_t taken = 0;
   for (; taken < most; ++taken) {
     const auto reply = port_->receive();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/scheduling.h"
 #include "host/daemon/bell.h"
 #include "host/daemon/polling.h"
 #include "host/daemon/userfault.h"
@@ -45,6 +46,10 @@ class LaneThread {
   Bell bell;
 
  private:
+  void follow_class();
+
+  const RunTerms* run_ = nullptr;
+  std::optional<Precedence> precedence_;
   std::unique_ptr<net::CallerPort> port_;
   std::optional<Lane> lane_;
   std::atomic<bool> stopping_ = false;
