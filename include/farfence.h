@@ -91,6 +91,9 @@ size_t farfence_fetch(const void* const* addresses, size_t count);
 /* The same for addresses that are about to be written: their pages are also made ready for writing. */
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count);
 
+/* Like memcpy after a hint, but the bytes of an absent page come a little sooner: before it is mapped. */
+void farfence_read(void* to, const void* from, size_t bytes);
+
 /* Whether an access would be served locally just now. */
 bool farfence_is_resident(const void* address);
 

@@ -84,6 +84,9 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
   } else {
     app.add_flag("--hints", workload.hints, "Call farfence_fetch before touching pages");
   }
+  if (workload.kind == Kind::graph) {
+    app.add_flag("--copies", workload.copies, "Read vertices with farfence_read")->needs("--hints");
+  }
   if (workload.kind == Kind::random) {
     app.add_option("--threads", workload.threads)->check(CLI::Range(1U, kMaxThreads))->capture_default_str();
   }

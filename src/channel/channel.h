@@ -120,6 +120,44 @@ struct Hints {
   alignas(64) std::array<std::atomic<uint32_t>, kHintSlots> slots;
 };
 
+// ---- Previews: a thread that hints a page in order to copy from it is given the bytes before it is mapped.
+// They are current, because the page is still absent when the daemon takes the request.
+
+inline constexpr uint32_t kPreviewSlots = 8;
+
+struct Previews {
+  //   free -> a page plus one -> kCopying -> kCopied -> free
+  // A thread that gives up frees its slot; or, during the copy, marks it kAbandoned for the daemon to free.
+  struct alignas(8) Slot {
+    static constexpr uint32_t kCopying = ~0U, kCopied = ~1U, kAbandoned = ~2U;
+
+    uint32_t state = 0;
+    uint16_t offset = 0;
+    uint16_t bytes = 0;
+  };
+
+  alignas(64) std::array<std::atomic<Slot>, kPreviewSlots> slots;
+  alignas(64) std::array<std::array<std::byte, kPageBytes>, kPreviewSlots> bytes;
+};
+
+// ---- Keepers. A CPU that goes idle takes longer to wake than a page takes to fetch. So a thread that faults
+// often gets a keeper: a thread of idle priority in its own process, and so in its own scheduling group,
+// which spins on its CPU while it waits, and wakes it from there. The daemon sets a keeper's priority and
+// CPU.
+
+inline constexpr uint32_t kMostKeepers = 8;
+
+struct Keeper {
+  alignas(64) std::atomic<int> tid;
+  std::atomic<uint32_t> awake;    // A shared futex. The daemon sets it, and a keeper with no work clears it.
+  std::atomic<uint32_t> arrived;  // A page plus one. Whoever takes it out wakes that page's waiters.
+};
+
+struct Keepers {
+  alignas(64) std::atomic<uint32_t> wanted;  // By the daemon. The evictor starts them.
+  std::array<Keeper, kMostKeepers> each;
+};
+
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -166,6 +204,8 @@ struct Channel {
   Mailbox mailbox;
   Drops drops;
   Hints hints;
+  Previews previews;
+  Keepers keepers;
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

@@ -1,4 +1,6 @@
 // The hints of farfence.h. They take no lock, and change nothing that the program can read.
+#include <cstring>
+
 #include "client/attachment.h"
 #include "farfence.h"
 
@@ -38,6 +40,32 @@ class Fetcher {
       await(batch);
     }
     return absent;
+  }
+
+  // For bytes within one absent page. False if they must be read from the page after all.
+  [[gnu::noinline]] bool preview(void* to, const void* from, size_t bytes) const {
+    using Slot = channel::Previews::Slot;
+    const Slot request{static_cast<uint32_t>(page_of(from) + 1),
+                       static_cast<uint16_t>(reinterpret_cast<uintptr_t>(from) % kPageBytes),
+                       static_cast<uint16_t>(bytes)};
+    auto& slots = channel_.previews.slots;
+    auto* const shared = std::ranges::find_if(slots, [&](std::atomic<Slot>& one) {
+      Slot free;
+      return one.compare_exchange_strong(free, request);
+    });
+    if (shared == slots.end()) return fetch({&from, 1}), false;
+    std::ignore = ask_for({&from, 1});
+    const SpinBudget spin(kSpinMicroseconds);
+    Slot slot;
+    while ((slot = *shared).state != Slot::kCopied && is_absent(from) && channel_.hints.polling != 0 &&
+           spin.pause())
+      continue;
+    if (slot.state == Slot::kCopied)
+      std::memcpy(to, channel_.previews.bytes[shared - slots.begin()].data(), bytes);
+    const bool copied = slot.state == Slot::kCopied;
+    while (!shared->compare_exchange_weak(slot, {slot.state == Slot::kCopying ? Slot::kAbandoned : 0}))
+      continue;
+    return copied;
   }
 
  private:
@@ -102,6 +130,16 @@ size_t farfence_fetch(const void* const* addresses, size_t count) { return fetch
 
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count) {
   return fetch({addresses, count}, true);
+}
+
+void farfence_read(void* to, const void* from, size_t bytes) {
+  if (const Attachment* attachment = current_attachment()) {
+    const Fetcher fetcher(*attachment, false);
+    const bool one_page =
+        reinterpret_cast<uintptr_t>(from) % farfence::kPageBytes + bytes <= farfence::kPageBytes;
+    if (one_page && fetcher.is_absent(from) && fetcher.preview(to, from, bytes)) return;
+  }
+  std::memcpy(to, from, bytes);
 }
 
 bool farfence_is_resident(const void* address) {

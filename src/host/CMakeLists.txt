@@ -38,6 +38,7 @@ add_library(farfence_host STATIC
   daemon/door.cpp
   daemon/host_daemon.cpp
   daemon/kernel_trial.cpp
+  daemon/keepers.cpp
   daemon/lane_thread.cpp
   daemon/processes.cpp
   daemon/processes_children.cpp

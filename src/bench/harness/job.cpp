@@ -70,6 +70,12 @@ void Jobs::check() {
   for (Job& job : jobs_) job.check();
 }
 
+std::vector<pid_t> Jobs::pids() const {
+  std::vector<pid_t> pids(jobs_.size());
+  std::ranges::transform(jobs_, pids.begin(), &Job::pid);
+  return pids;
+}
+
 void Jobs::stop() {
   for (const Job& job : jobs_) job.ask_to_stop();
   for (Job& job : jobs_) job.await_end();

@@ -21,6 +21,7 @@ class Job {
 
   [[nodiscard]] const JobSpec& spec() const { return spec_; }
   [[nodiscard]] const Meter& meter() const { return *meter_.as<Meter>(); }
+  [[nodiscard]] pid_t pid() const { return process_.pid(); }
   // Anonymous memory, as the kernel counts it.
   [[nodiscard]] uint64_t resident_bytes() const;
 
@@ -53,6 +54,7 @@ class Jobs {
 
   [[nodiscard]] const Cluster& cluster() const { return cluster_; }
   [[nodiscard]] const std::list<Job>& all() const { return jobs_; }
+  [[nodiscard]] std::vector<pid_t> pids() const;
 
  private:
   const Cluster& cluster_;

@@ -23,7 +23,7 @@ struct Figure {
   std::string reference_name;  // Empty if it has none.
   double reference = 0;
   std::optional<Target> target;  // For value / reference.
-  std::optional<double> daemon_cores;
+  std::optional<double> cores;
 
   [[nodiscard]] double ratio() const { return value / reference; }
   [[nodiscard]] bool met() const {

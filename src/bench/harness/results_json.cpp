@@ -24,6 +24,7 @@ Json trial_json(const Trial& trial) {
   Json json = {{"name", trial.name},
                {"host_cores", or_null(trial.host_cores)},
                {"donor_cores", or_null(trial.donor_cores)},
+               {"added_cores", or_null(trial.added_cores)},
                {"scan_gib_per_second", or_null(trial.scan_gib_per_second())}};
   if (trial.repair) json["repair_seconds"] = to_seconds(*trial.repair);
   for (const JobResult& job : trial.jobs) json["workloads"].push_back(job_json(job));
@@ -35,7 +36,7 @@ Json figure_json(const Figure& figure) {
                {"measure", figure.measure},
                {"unit", kUnitNames.at(static_cast<size_t>(figure.unit))},
                {"value", figure.value},
-               {"daemon_cores", or_null(figure.daemon_cores)}};
+               {"cores", or_null(figure.cores)}};
   if (!figure.reference_name.empty()) {
     json.update({{"reference_name", figure.reference_name},
                  {"reference", figure.reference},

@@ -97,18 +97,13 @@ std::vector<Metric> metrics() {
       {"wrong reads", wrong_reads},
       {"cores, host daemon", [](const Trial& trial) { return decimal(trial.host_cores); }},
       {"cores, donors", [](const Trial& trial) { return decimal(trial.donor_cores); }},
+      {"cores, added to programs", [](const Trial& trial) { return decimal(trial.added_cores); }},
   };
 }
 
 Line figure_line(const Figure& figure) {
-  Line line = {figure.row,
-               figure.measure,
-               quantity(figure.value, figure.unit),
-               "",
-               "",
-               "",
-               "",
-               decimal(figure.daemon_cores)};
+  Line line = {figure.row, figure.measure,       quantity(figure.value, figure.unit), "", "", "",
+               "",         decimal(figure.cores)};
   if (!figure.reference_name.empty()) {
     line[3] = fmt::format("{} {}", figure.reference_name, quantity(figure.reference, figure.unit));
     line[4] = decimal(figure.ratio());

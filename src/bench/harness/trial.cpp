@@ -7,9 +7,9 @@ constexpr Duration kSamplePeriod = 5ms;
 
 }  // namespace
 
-std::optional<double> Trial::daemon_cores() const {
+std::optional<double> Trial::cores() const {
   if (!host_cores) return std::nullopt;
-  return *host_cores + donor_cores.value_or(0);
+  return *host_cores + donor_cores.value_or(0) + added_cores.value_or(0);
 }
 
 Duration Trial::longest(Duration Report::* figure) const {
@@ -27,7 +27,9 @@ std::optional<double> Trial::scan_gib_per_second() const {
 }
 
 Watch::Watch(const Jobs& jobs)
-    : hosts_(jobs.cluster().pids("hosts")), donors_(jobs.cluster().pids("donors")) {
+    : hosts_(jobs.cluster().pids("hosts")),
+      donors_(jobs.cluster().pids("donors")),
+      added_(jobs.pids(), CpuUse::of_added_threads) {
   followed_.reserve(jobs.all().size());
   for (const Job& job : jobs.all()) followed_.push_back({job, Recording(job.meter(), clock_now())});
   thread_ = std::jthread([this](const std::stop_token& stop) { follow(stop); });
@@ -47,7 +49,10 @@ void Watch::follow(const std::stop_token& stop) {
 
 Trial Watch::finish(const std::string& name) {
   thread_ = {};
-  Trial trial{.name = name, .host_cores = hosts_.cores(), .donor_cores = donors_.cores()};
+  Trial trial{.name = name,
+              .host_cores = hosts_.cores(),
+              .donor_cores = donors_.cores(),
+              .added_cores = added_.cores()};
   for (const Followed& one : followed_) {
     trial.jobs.push_back({one.job.spec(), one.recording.report(clock_now()), one.below_reservation});
   }

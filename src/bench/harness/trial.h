@@ -20,10 +20,11 @@ struct Trial {
   std::vector<JobResult> jobs;
   std::optional<double> host_cores;
   std::optional<double> donor_cores;
+  std::optional<double> added_cores;  // Of the threads that far memory adds to the jobs.
   std::optional<Duration> repair;
 
   [[nodiscard]] const Report& subject() const { return jobs.at(0).report; }
-  [[nodiscard]] std::optional<double> daemon_cores() const;
+  [[nodiscard]] std::optional<double> cores() const;
   // The greatest of this figure over all the jobs.
   [[nodiscard]] Duration longest(Duration Report::* figure) const;
   // Of all its scans together. Nothing if it has none.
@@ -48,6 +49,7 @@ class Watch {
 
   CpuUse hosts_;
   CpuUse donors_;
+  CpuUse added_;
   std::vector<Followed> followed_;
   std::jthread thread_;
 };

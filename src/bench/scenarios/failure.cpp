@@ -110,7 +110,7 @@ void add_figures(const Trial& trial, const Trial& steady, std::vector<Figure>& f
   const auto add = [&](const char* measure, Duration value, const char* against, Duration reference,
                        double ratio) {
     figures.push_back({trial.name, measure, Unit::seconds, to_seconds(value), against, to_seconds(reference),
-                       Target{Target::at_most, ratio}, trial.daemon_cores()});
+                       Target{Target::at_most, ratio}, trial.cores()});
   };
   add("longest read", trial.longest(&Report::longest_read), "goal", 10ms, 1);
   add("longest write", trial.longest(&Report::longest_write), "goal", 250ms, 1);

@@ -11,7 +11,8 @@
 namespace farfence::bench {
 namespace {
 
-enum class Way : bool { unmodified, hinted };
+enum class Way : uint8_t { unmodified, hinted, copied };
+constexpr std::array kWayNames{"unmodified", "hinted", "copied"};
 
 constexpr Target at_most(double ratio) { return {Target::at_most, ratio}; }
 constexpr Target at_least(double ratio) { return {Target::at_least, ratio}; }
@@ -30,7 +31,7 @@ class Lab {
   }
 
   void graph_alone(Way way, double ratio) {
-    const Duration bare = floor(way);
+    const Duration bare = floor(way == Way::copied ? Way::hinted : way);
     const Trial trial = alone(way);
     const std::string measure = fmt::format("access p99 at {:.1f}% hits", trial.subject().hit_rate() * 100);
     add_time(measure, trial, &Report::access_p99, "floor", bare, at_most(ratio));
@@ -76,7 +77,7 @@ class Lab {
     reader.workload.hints = way == Way::hinted;
     const Trial trial = measure(small_cache(), reader);
     add({"", "misses", Unit::per_second, trial.subject().per_second(trial.subject().misses), "goal", goal,
-         at_least(1), trial.daemon_cores()});
+         at_least(1), trial.cores()});
   }
 
   void scan(Order order, double writes, double share_of_link, std::optional<uint64_t> link = std::nullopt) {
@@ -96,7 +97,8 @@ class Lab {
  private:
   static JobSpec service(Way way) {
     JobSpec spec = graph_service();
-    spec.workload.hints = way == Way::hinted;
+    spec.workload.hints = way != Way::unmodified;
+    spec.workload.copies = way == Way::copied;
     return spec;
   }
 
@@ -112,7 +114,7 @@ class Lab {
   }
 
   Trial alone(Way way) {
-    const std::string name = way == Way::hinted ? "hinted" : "unmodified";
+    const std::string name = kWayNames.at(static_cast<size_t>(way));
     const auto known = std::ranges::find(results_.trials, name, &Trial::name);
     if (known != results_.trials.end()) return *known;
     return results_.trials.emplace_back(run_trial(setup_, name, service(way)));
@@ -134,7 +136,7 @@ class Lab {
   void add_time(const std::string& measure, const Trial& trial, Duration Report::* field, const char* against,
                 Duration reference, std::optional<Target> target) {
     add({"", measure, Unit::seconds, to_seconds(trial.subject().*field), against, to_seconds(reference),
-         target, trial.daemon_cores()});
+         target, trial.cores()});
   }
 
   void add_tails(const Trial& trial, const Report& before, std::optional<Target> target) {
@@ -145,7 +147,7 @@ class Lab {
   void add_scan_rate(const Trial& trial, const Setup& setup, std::optional<double> share) {
     const double link = static_cast<double>(setup.cluster.link_bits_per_second) / 8 / kGiB;
     add({"", "scan rate", Unit::gib_per_second, *trial.scan_gib_per_second(), "link", link,
-         share ? std::optional(at_least(*share)) : std::nullopt, trial.daemon_cores()});
+         share ? std::optional(at_least(*share)) : std::nullopt, trial.cores()});
   }
 
   Setup setup_;
@@ -162,6 +164,7 @@ struct Row {
 constexpr std::array kRows = std::to_array<Row>({
     {"floor", [](Lab& lab) { lab.floors(); }},
     {"hinted", [](Lab& lab) { lab.graph_alone(Way::hinted, 1.15); }},
+    {"copied", [](Lab& lab) { lab.graph_alone(Way::copied, 1.15); }},
     {"unmodified", [](Lab& lab) { lab.graph_alone(Way::unmodified, 1.5); }},
     {"hinted-scans", [](Lab& lab) { lab.graph_beside_scans(Way::hinted); }},
     {"unmodified-scans", [](Lab& lab) { lab.graph_beside_scans(Way::unmodified); }},

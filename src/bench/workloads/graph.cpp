@@ -59,6 +59,11 @@ template <typename Check>
 void Graph::visit(Worker& worker, uint32_t vertex, Check check) {
   const Intent intent = worker.draw_intent(options_.writes);
   worker.access(intent, &vertices_[vertex], [&] {
+    if (options_.copies && intent == Intent::read) {
+      Vertex copy{};
+      farfence_read(&copy, &vertices_[vertex], sizeof copy);
+      return check(copy);
+    }
     if (options_.hints) hint(vertex, intent);
     const bool right = check(vertices_[vertex]);
     if (intent == Intent::write) update(vertex);

@@ -30,6 +30,7 @@ struct WorkloadOptions {
   double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.
   double warm_up = 0;  // Accesses for each page, at full speed, before anything is measured.
   bool hints = false;
+  bool copies = false;    // With hints, the graph reads by farfence_read.
   bool sleep = false;     // Sleep between queries, where the default is to spin.
   bool reread = false;    // Check all of the memory once more at the end.
   bool timeline = false;  // Print the figures of each second as it ends.

@@ -19,6 +19,8 @@ MaybeFailure confine_this_thread() {
   for (const int number :
        {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
+  filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});
   const long result = filter.install(failing_with(EPERM), 0);
   return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
 }
@@ -121,6 +123,7 @@ void Evictor::serve() {
       errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
+    keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) sleep_while(channel.evictor_bell, bell);
   }

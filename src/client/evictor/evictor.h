@@ -8,6 +8,7 @@
 #include <new>
 
 #include "client/evictor/daemon_socket.h"
+#include "client/evictor/keepers.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
 #include "client/traps/call_filter.h"
@@ -65,6 +66,7 @@ class Evictor {
   MaybeFailure failure_;
   Errand errand_;
   PageRemover remover_;
+  Keepers keepers_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };
 

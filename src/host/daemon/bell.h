@@ -1,6 +1,8 @@
 #pragma once
 
+#include <linux/futex.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <atomic>
@@ -15,6 +17,8 @@ inline bool drain_eventfd(int fd) {
   const iovec part{&count, sizeof count};
   return preadv2(fd, &part, 1, -1, RWF_NOWAIT) > 0;
 }
+
+inline void wake_futex(std::atomic<uint32_t>& word) { syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX); }
 
 // Tells one thread that it has work. Costs a system call only if that thread is asleep.
 class Bell {

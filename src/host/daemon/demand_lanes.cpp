@@ -44,6 +44,7 @@ void DemandLanes::run() {
     if (thread_.bell.take() || asked || now >= partition.demand_due())
       partition.serve(faults, thread_.lane(), now);
     if (asked && (crowd || partition.has_hints())) call_assistant(now);
+    const Instant keepers_due = duties_->keepers.tend(setting_->arena, polling_, now);
 
     const bool latency_class = setting_->run.latency_class;
     if (asked || replied) {
@@ -52,8 +53,8 @@ void DemandLanes::run() {
       duties_->polling_flag = polling_ = polling;
     } else if (!polling) {
       const bool assisted = std::ranges::any_of(assistants_, &Assistant::on_duty);
-      thread_.sleep(setting_->arena.fd(),
-                    std::min(partition.demand_due(), assisted ? now + kWatchAssistants : kNever));
+      thread_.sleep(setting_->arena.fd(), std::min({partition.demand_due(), keepers_due,
+                                                    assisted ? now + kWatchAssistants : kNever}));
     } else if (thread_.lane().reads_unanswered == 0 && poller.rehearsal_due(now)) {
       thread_.rehearse(partition);
     }

@@ -13,6 +13,7 @@ class DemandLanes {
   struct Duties {
     CoreBudget& polling;
     std::atomic<uint32_t>& polling_flag;  // For the process's hints.
+    Keepers& keepers;
     std::function<void(Fd child)> on_fork;
   };
 

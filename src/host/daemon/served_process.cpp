@@ -1,22 +1,17 @@
 #include "host/daemon/served_process.h"
 
-#include <linux/futex.h>
 #include <spdlog/spdlog.h>
-#include <sys/syscall.h>
 
 #include <csignal>
 
 #include "base/process.h"
 
 namespace farfence::host {
-namespace {
-
-void wake_futex(std::atomic<uint32_t>& word) { syscall(SYS_futex, &word, FUTEX_WAKE, INT32_MAX); }
-
-}  // namespace
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
-    : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {}
+    : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
+  origin_.arena->set_waiters(keepers_, origin_.link.channel().previews);
+}
 
 Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
@@ -40,9 +35,8 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
       LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
   FARFENCE_TRY(
       self->demand_.start(setting, {.polling = host.polling,
-
                                     .polling_flag = from.link.channel().hints.polling,
-
+                                    .keepers = self->keepers_,
                                     .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));
   FARFENCE_TRY(self->bulk_.start(setting, from.link.doorbell.get()));
   return self;

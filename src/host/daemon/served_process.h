@@ -82,6 +82,7 @@ class ServedProcess final : private Surroundings {
   std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
+  Keepers keepers_{origin_.link.channel(), pid_};
   DemandLanes demand_;
   BulkLanes bulk_;
   Membership membership_;

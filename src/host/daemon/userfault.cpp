@@ -1,6 +1,7 @@
 #include "host/daemon/userfault.h"
 
 #include "base/linux.h"
+#include "host/daemon/previews.h"
 #include "host/paging/page_table.h"
 
 namespace farfence::host {
@@ -27,7 +28,8 @@ Result<Fd> Userfault::open_device() {
 
 Result<> Userfault::enable(int fd) {
   uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | kernel::kUffdFeatureMove | kernel::kUffdFeaturePoison};
+                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
+                             kernel::kUffdFeaturePoison};
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
   }
@@ -43,6 +45,7 @@ Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
     const auto& fault = message.arg.pagefault;
     const uint64_t page = (fault.address - arena_) / kPageBytes;
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
+    if (keepers_ != nullptr) keepers_->on_fault(static_cast<int>(fault.feat.ptid), page);
     faults.push_back({.page = static_cast<Page>(page),
                       .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
@@ -76,12 +79,15 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
+  if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
+  channel::Keeper* const keeper = pages.count == 1 ? keeper_for(pages.first) : nullptr;
   uint32_t done = 0;
   for (uint32_t most = pages.count; done < pages.count;) {
-    uffdio_copy copy{.dst = address_of(pages.first + done),
-                     .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
-                     .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
-                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
+    uffdio_copy copy{
+        .dst = address_of(pages.first + done),
+        .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
+        .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
+        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (keeper != nullptr ? UFFDIO_COPY_MODE_DONTWAKE : 0)};
     ioctl(fd_.get(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       done += static_cast<uint32_t>(copy.copy / kPageBytes);
@@ -91,12 +97,26 @@ AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* con
       return {.pages = done, .stop = errno == EEXIST ? Stop::present : Stop::refused};
     }
   }
+  wake_through(keeper, pages.first);
   return {.pages = done};
 }
 
+channel::Keeper* Userfault::keeper_for(Page page) const {
+  return keepers_ != nullptr ? keepers_->keeper_for(page) : nullptr;
+}
+
+void Userfault::wake_through(channel::Keeper* keeper, Page page) {
+  if (keeper != nullptr && !keepers_->hand_over(*keeper, page)) wake({page, 1});
+}
+
 bool Userfault::unprotect(Page page) {
-  uffdio_writeprotect request{.range = {address_of(page), kPageBytes}};
-  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
+  channel::Keeper* const keeper = keeper_for(page);
+  uffdio_writeprotect request{.range = {address_of(page), kPageBytes},
+                              .mode = keeper != nullptr ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0};
+  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) {
+    wake_through(keeper, page);
+    return true;
+  }
   if (errno == EAGAIN) return false;
   wake({page, 1});  // The mapping is gone, as the thread will find.
   return true;
@@ -105,6 +125,10 @@ bool Userfault::unprotect(Page page) {
 bool Userfault::poison(Page page) {
   kernel::UffdioPoison request{.range = {address_of(page), kPageBytes}};
   return ioctl(fd_.get(), kernel::kUffdioPoison, &request) == 0;
+}
+
+void Userfault::wake_early(Page page) {
+  if (keeper_for(page) == nullptr) wake({page, 1});
 }
 
 void Userfault::wake(PageRange pages) {

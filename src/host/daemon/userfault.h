@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "host/daemon/keepers.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -16,6 +17,12 @@ class Userfault final : public AddressSpace {
   static Result<Fd> open_device();
   // The handshake that a new descriptor needs. The fork event makes it a privileged one.
   static Result<> enable(int fd);
+
+  // While no lane runs.
+  void set_waiters(Keepers& keepers, channel::Previews& previews) {
+    keepers_ = &keepers;
+    previews_ = &previews;
+  }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
@@ -33,12 +40,17 @@ class Userfault final : public AddressSpace {
   bool unprotect(Page page) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
+  void wake_early(Page page) override;
 
  private:
+  [[nodiscard]] channel::Keeper* keeper_for(Page page) const;
+  void wake_through(channel::Keeper* keeper, Page page);
   [[nodiscard]] uint64_t address_of(Page page) const { return arena_ + uint64_t{page} * kPageBytes; }
 
   Fd fd_;
   uint64_t arena_;
+  Keepers* keepers_ = nullptr;
+  channel::Previews* previews_ = nullptr;
 };
 
 }  // namespace farfence::host

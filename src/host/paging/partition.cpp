@@ -77,7 +77,7 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   const EarlyWakes::Pages early = faults_.take_early_wakes();
   lock.unlock();
   lane.outgoing.flush(lane.sender);
-  for (const Page page : early) context_.space.wake({page, 1});
+  for (const Page page : early) context_.space.wake_early(page);
   if (wake) context_.surroundings.wake_bulk_lane();
   lock.lock();
   publish();

@@ -50,6 +50,8 @@ class AddressSpace {
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
   virtual void wake(PageRange pages) = 0;
+  // For a page that is on its way. It need do nothing.
+  virtual void wake_early(Page page) { wake({page, 1}); }
 };
 
 struct ChildRecord {

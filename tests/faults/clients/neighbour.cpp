@@ -118,12 +118,30 @@ void make_calls(Memory memory, Dice& dice) {
   }
 }
 
+// Poses as its own keepers, which it says are its parent, and swallows the wake-ups that are left to them.
+void meddle(Memory memory, Dice& dice) {
+  channel::Channel& channel = find_channel();
+  const std::jthread faulting([memory, own = Dice(dice.next())]() mutable {
+    for (;;) touch_some(memory, own);
+  });
+  for (const pid_t parent = getppid();;) {
+    for (channel::Keeper& keeper : channel.keepers.each) {
+      keeper.tid = parent;
+      keeper.awake = 1;
+      keeper.arrived = 0;
+    }
+    channel.previews.slots.at(dice.below(channel::kPreviewSlots)) =
+        std::bit_cast<channel::Previews::Slot>(dice.next() << 32 | dice.below(memory.size() / kPageBytes));
+  }
+}
+
 [[noreturn]] void misbehave(const std::string& name, size_t bytes, Dice dice) {
   const std::map<std::string, void (*)(Memory, Dice&)> habits{
       {"storm", storm},      {"dirty", [](Memory memory, Dice&) { dirty_all(memory); }},
       {"lock", lock_all},    {"pin", pin_all},
       {"fork", fork_once},   {"mprotect", protect_once},
-      {"garbage", scribble}, {"calls", make_calls}};
+      {"garbage", scribble}, {"calls", make_calls},
+      {"meddle", meddle}};
   const auto habit = habits.at(name);
   void* address = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   FARFENCE_CHECK(address != MAP_FAILED);

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <functional>
 #include <numeric>
+#include <random>
 #include <span>
 #include <thread>
 #include <vector>
@@ -73,6 +74,9 @@ TEST(Unattached, CallsFailAndHintsDoNothing) {
   EXPECT_EQ(farfence_allocate(kPage, &address), FARFENCE_ERROR_NOT_ATTACHED);
   EXPECT_EQ(farfence_free(&address, kPage), FARFENCE_ERROR_NOT_ATTACHED);
   EXPECT_EQ(farfence_fetch(&address, 1), 0);
+  std::array<char, 3> copy{};
+  farfence_read(copy.data(), "ab", copy.size());
+  EXPECT_STREQ(copy.data(), "ab");
   EXPECT_THROW(statistics(), Error);
 }
 
@@ -185,6 +189,28 @@ TEST_F(Library, AHintBringsThePageIn) {
   const uint64_t misses = statistics().misses;
   EXPECT_TRUE(holds(words(region, offset, kPage), 1));
   EXPECT_EQ(statistics().misses, misses);
+}
+
+// With more threads than the channel has slots for, and the latest writes on their way out.
+TEST_F(Library, ReadsCopyTheLatestBytesOfAnyRange) {
+  const Region region = filled_region(1);
+  constexpr size_t kThreads = 12;
+  constexpr size_t kPart = kBeyondLimit / 16;
+  std::vector<std::jthread> threads;
+  for (size_t thread = 0; thread < kThreads; ++thread) {
+    threads.emplace_back([&, thread] {
+      const Words part = words(region, thread * kPart, kPart);
+      std::vector<uint64_t> mirror(part.begin(), part.end());
+      std::mt19937_64 dice(thread);
+      for (std::array<uint64_t, 1024> copy{}; dice() % 100 != 0 || statistics().misses < 20'000;) {
+        const size_t count = dice() % (dice() % 8 == 0 ? copy.size() : 16);
+        const size_t first = dice() % (part.size() - count);
+        farfence_read(copy.data(), &part[first], count * 8);
+        ASSERT_TRUE(std::equal(copy.begin(), copy.begin() + count, &mirror[first]));
+        if (dice() % 4 == 0) part[first] = mirror[first] = dice();
+      }
+    });
+  }
 }
 
 TEST_F(Library, WritesAfterHintsAreKept) {

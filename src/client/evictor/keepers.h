@@ -1,0 +1,33 @@
+// The process's side of channel::Keepers. The evictor starts them, and they share its descriptors and its
+// restrictions.
+#pragma once
+
+#include <sched.h>
+
+#include "channel/channel.h"
+
+namespace farfence::client {
+
+class Keepers {
+ public:
+  static constexpr int kCloneFlags =
+      CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_PARENT_SETTID;
+
+  // Starts as many as the daemon wants. One that cannot be started costs only time.
+  void start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address);
+
+ private:
+  struct Thread {
+    [[noreturn]] void run() const;
+
+    channel::Keeper* shared;
+    int userfaultfd;
+    uintptr_t arena_address;
+    alignas(16) std::array<std::byte, 1024> stack;
+  };
+
+  std::array<Thread, channel::kMostKeepers> threads_;
+  uint32_t started_ = 0;
+};
+
+}  // namespace farfence::client
