@@ -57,8 +57,8 @@ class Donor::Exchange {
                                          .stamp = generation});
   }
 
-  Status send(const wire::Writer& head, Bytes payload = {}) const {
-    responder.reply(request.path, head.bytes(), payload);
+  Status send(const wire::Writer& head) const {
+    responder.reply(request.path, head.bytes(), {});
     return Status::ok;
   }
 };
@@ -187,8 +187,11 @@ Status Donor::serve_read(Exchange& exchange) {
     exchange.credit =
         outbound_.spend(caller, is_pull ? Flow::repair : Flow::paging, payload.size(), exchange.now);
   }
-  exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items), payload);
-  if (exchange.request.path.rehearsal) return Status::ok;
+  net::ReturnPath path = exchange.request.path;
+  path.sealed_payload = !is_pull;  // A donor has no key to open them with.
+  exchange.responder.reply(path, exchange.begin_reply(items.size()).put_all<PageItem>(items).bytes(),
+                           payload);
+  if (path.rehearsal) return Status::ok;
   if (exchange.traffic == Traffic::urgent) outbound_.spend_urgent(payload.size());
   pages_read_ += found;
   return Status::ok;

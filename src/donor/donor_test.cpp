@@ -55,6 +55,7 @@ class DonorTest : public testing::Test {
     }
 
     void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override {
+      last_path = path;
       if (path.to.port == kHostPort) return test.replies.push_back(join(head, payload));
       test.carry(*this, path.to, [this, message = join(head, payload)](Node& node) {
         node.donor.on_reply(address, message, test.now);
@@ -64,6 +65,7 @@ class DonorTest : public testing::Test {
     DonorTest& test;
     Address address;
     bool dead = false;
+    net::ReturnPath last_path;
     MemoryMedium medium{40};
     std::unique_ptr<Store> store = Store::open(medium, {40, 1, 1}).value();
     Donor donor;
@@ -173,6 +175,15 @@ TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {
   EXPECT_EQ(read(0, 1, 0, {owner, 0}).status, Status::no_such_copy);
   EXPECT_EQ(read(0, 1, 0, {owner, kTicket + 1}).status, Status::no_such_copy);
   EXPECT_EQ(read(0, 1, 0, {owner, kTicket}).version, 1);
+}
+
+TEST_F(DonorTest, PagesAreLeftToTheirSealsOnlyForTheHostThatCanOpenThem) {
+  fill(0, 1, 0, 1);
+  EXPECT_FALSE(nodes[0]->last_path.sealed_payload);
+  ASSERT_EQ(read(0, 1, 0).status, Status::ok);
+  EXPECT_TRUE(nodes[0]->last_path.sealed_payload);
+  ASSERT_EQ(read(0, 1, 0, {caller, kTicket}).status, Status::ok);
+  EXPECT_FALSE(nodes[0]->last_path.sealed_payload);
 }
 
 TEST_F(DonorTest, BadRequestsAreNamed) {

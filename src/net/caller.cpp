@@ -27,6 +27,10 @@ constexpr Duration kStepRetry = 50ms;
 // urgent socket is asked instead.
 constexpr Duration kProbeAfter = 3ms;
 
+bool is_for_a_caller(Purpose purpose) {
+  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::rehearsal;
+}
+
 struct WaitingRequest {
   Traffic traffic;
   std::vector<std::byte> message;
@@ -227,8 +231,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     const Envelope& envelope = piece.envelope;
     if (const auto found = seat_.by_session.find(envelope.token); found != seat_.by_session.end()) {
       screened_ = found->second;
-      if (envelope.version == kProtocolVersion &&
-          (envelope.purpose == Purpose::reply || envelope.purpose == Purpose::rehearsal)) {
+      if (envelope.version == kProtocolVersion && is_for_a_caller(envelope.purpose)) {
         return port_index_of(envelope.lane) == seat_.index;
       }
       // Anyone can forge a refusal, so it only prompts a question that the listener must sign its answer to.

@@ -10,7 +10,7 @@ namespace farfence::net {
 
 inline constexpr uint16_t kMagic = 0xfe4c;
 // Covers src/wire too: raise it with any change that an older node would misread.
-inline constexpr uint8_t kProtocolVersion = 2;
+inline constexpr uint8_t kProtocolVersion = 3;
 
 enum class Purpose : uint8_t {
   // A listener's refusals: a bare envelope, not authenticated, with the token of what it refuses.
@@ -26,9 +26,14 @@ enum class Purpose : uint8_t {
   // Messages of a session.
   request,
   reply,
-  probe,      // A bare envelope. Answered only if the listener does not know the session.
-  rehearsal,  // From a port to itself, to keep the path warm. Checked like the rest, then dropped.
+  sealed_reply,  // Its payload proves itself, so the tag covers only the first kMaxSealedHeadBytes.
+  probe,         // A bare envelope. Answered only if the listener does not know the session.
+  rehearsal,     // From a port to itself, to keep the path warm. Checked like a sealed_reply, then dropped.
 };
+
+// The head of the longest reply to a read.
+inline constexpr size_t kMaxSealedHeadBytes =
+    sizeof(wire::Header) + wire::kMaxPagesPerMessage * sizeof(wire::PageItem);
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
 // shorter than this one. So any two versions can tell each other that they differ.

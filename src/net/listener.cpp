@@ -17,6 +17,11 @@ struct Entrance {
   Reassembly reassembly{kMaxPartialRequests};
 };
 
+Purpose purpose_of(const ReturnPath& path, Bytes head) {
+  if (path.rehearsal) return Purpose::rehearsal;
+  return path.sealed_payload && head.size() <= kMaxSealedHeadBytes ? Purpose::sealed_reply : Purpose::reply;
+}
+
 class UdpListenerPort final : public ListenerPort, Gate {
  public:
   UdpListenerPort(Entrance& entrance, SessionTable& table, InjectedLink* link)
@@ -34,8 +39,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
     const auto lane = static_cast<uint16_t>(path.lane);
     const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
     transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session,
-             {to, path.rehearsal ? Purpose::rehearsal : Purpose::reply, lane,
-              session->next_reply_counter(lane), to.port, head, payload});
+             {to, purpose_of(path, head), lane, session->next_reply_counter(lane), to.port, head, payload});
   }
 
   [[nodiscard]] int fd() const override { return entrance_.socket.fd(); }

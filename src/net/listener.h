@@ -14,6 +14,9 @@ struct ReturnPath {
   uint64_t session = 0;
   uint64_t lane = 0;
   Address to;
+  // The payload is pages that the caller opens, which proves them. The transport then vouches for the head
+  // only.
+  bool sealed_payload = false;
   bool rehearsal = false;  // The reply goes to the port itself, whose next receive drops it.
 };
 

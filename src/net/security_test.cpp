@@ -211,9 +211,8 @@ class CallerSecurity : public testing::Test {
     deliver(answers_.back().bytes());
   }
 
-  Message reply(uint64_t counter) {
-    return raw_.record(*session_, {{}, Purpose::reply, 0, counter, raw_.last_sender.port, make_message(40)})
-        .at(0);
+  Message reply(uint64_t counter, Purpose purpose = Purpose::reply, size_t size = 40) {
+    return raw_.record(*session_, {{}, purpose, 0, counter, raw_.last_sender.port, make_message(size)}).at(0);
   }
 
   RawSocket raw_;
@@ -234,6 +233,28 @@ TEST_F(CallerSecurity, AReplyCountsOnceAndOnlyUnchanged) {
   deliver(genuine);
   deliver(genuine);
   EXPECT_EQ(client_.replies.size(), 1U);
+}
+
+TEST_F(CallerSecurity, OnlyTheSenderCanLeaveAPayloadToItsSeals) {
+  constexpr size_t kSize = kMaxSealedHeadBytes + 8;
+  const Message plain = reply(1, Purpose::reply, kSize);
+  const Message sealed = reply(2, Purpose::sealed_reply, kSize);
+  const auto deliver_altered = [&](Message datagram, size_t bit) {
+    datagram[bit / 8] ^= std::byte{1} << bit % 8;
+    deliver(datagram);
+  };
+  for (size_t bit = 0; bit < 8 * plain.size(); ++bit) {
+    deliver_altered(plain, bit);
+    if (bit < 8 * (sizeof(Envelope) + kMaxSealedHeadBytes)) deliver_altered(sealed, bit);
+    ASSERT_TRUE(client_.replies.empty()) << bit;
+  }
+  Message relabelled = plain;
+  relabelled[offsetof(Envelope, purpose)] = static_cast<std::byte>(Purpose::sealed_reply);
+  deliver(relabelled);
+  EXPECT_TRUE(client_.replies.empty());
+  deliver(sealed);
+  deliver(sealed);
+  EXPECT_EQ(client_.replies, std::vector(1, make_message(kSize)));
 }
 
 TEST_F(CallerSecurity, FalseRefusalsAndOldAnswersLeaveTheSessionWorking) {

@@ -1,6 +1,7 @@
 // What both ends of a session hold. Safe for any thread.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "net/envelope.h"
@@ -24,6 +25,10 @@ class Session {
 
   // Covers the message, what its datagrams' envelopes have in common, and the UDP port at the caller's end.
   [[nodiscard]] Tag tag(const Envelope& envelope, uint32_t callers_port, Bytes head, Bytes payload) const {
+    if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
+      head = head.first(std::min(head.size(), kMaxSealedHeadBytes));
+      payload = payload.first(std::min(payload.size(), kMaxSealedHeadBytes - head.size()));
+    }
     const uint32_t stream = static_cast<uint32_t>(envelope.purpose) << 16 | envelope.lane;
     const std::array<uint32_t, 4> bound{envelope.delay_ns, envelope.message_bytes, callers_port, 0};
     return cipher_.authenticate({envelope.counter, stream}, {bytes_of(bound), head, payload});

@@ -1,7 +1,8 @@
 // What logic needs of the network. src/net provides it over UDP; the simulator provides its own.
 //
 // Messages arrive whole and authenticated, or not at all. They may be lost, late, repeated or reordered,
-// so every request is idempotent and its sender retries.
+// so every request is idempotent and its sender retries. But the pages in a reply to a host's read are proved
+// only by opening them.
 #pragma once
 
 #include <array>

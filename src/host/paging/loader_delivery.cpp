@@ -101,7 +101,7 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
 void Loader::on_forgery(Page page) {
   Load* const load = load_of(page);
   if (load == nullptr || !std::exchange(load->mend, true))
-    spdlog::warn("a donor sent a page that does not open; trying the other copy");
+    spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
 }
 
 void Loader::claim_fresh(Delivery& delivery) {
