@@ -118,6 +118,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
+    if (std::exchange(class_, traffic) != traffic) socket_.set_class(traffic);
     Route& route = route_to(to);
     if (join_session(route)) {
       send_now(route, traffic, head, payload);
@@ -262,6 +263,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   InjectedLink* link_;
   Reassembly reassembly_{kMaxPartialReplies};
   Inbox inbox_{socket_, reassembly_, link_};
+  Traffic class_ = Traffic::bulk;  // Of the socket. Most ports send one kind only.
   Route* screened_ = nullptr;
   Route* latest_ = nullptr;  // Of the latest request.
   Instant chase_at_ = kNever;

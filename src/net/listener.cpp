@@ -125,6 +125,7 @@ class UdpListener final : public Listener {
 Result<std::unique_ptr<Listener>> Listener::create(const Options& options) {
   auto urgent = UdpSocket::bind(options.address);
   FARFENCE_TRY(urgent);
+  urgent->set_class(Traffic::urgent);
   auto bulk = UdpSocket::bind({options.address.ip, 0});
   FARFENCE_TRY(bulk);
   return std::make_unique<UdpListener>(options, std::move(*urgent), std::move(*bulk));

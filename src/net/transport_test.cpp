@@ -179,5 +179,21 @@ TEST(Transport, ARehearsalReachesNobodyAndLosesNothing) {
   EXPECT_TRUE(client.call(server, make_message(8)));
 }
 
+TEST(Transport, UrgentSocketsHaveTheHigherPriority) {
+  const auto priority = [](const auto& port) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    EXPECT_EQ(getsockopt(port->fd(), SOL_SOCKET, SO_PRIORITY, &value, &size), 0);
+    return value;
+  };
+  EchoServer server;
+  TestCaller client;
+  EXPECT_GT(priority(server.urgent), priority(server.bulk));
+  ASSERT_TRUE(client.call(server, make_message(8), Traffic::urgent));
+  EXPECT_EQ(priority(client.port), priority(server.urgent));
+  ASSERT_TRUE(client.call(server, make_message(8), Traffic::bulk));
+  EXPECT_EQ(priority(client.port), priority(server.bulk));
+}
+
 }  // namespace
 }  // namespace farfence::net

@@ -1,5 +1,6 @@
 #include "net/udp_socket.h"
 
+#include <linux/pkt_sched.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -61,6 +62,11 @@ Result<UdpSocket> UdpSocket::bind(Address address) {
 }
 
 Address UdpSocket::self() const { return {address_.ip != 0 ? address_.ip : kLoopbackIp, address_.port}; }
+
+void UdpSocket::set_class(Traffic traffic) const {
+  FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_PRIORITY,
+                            traffic == Traffic::urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
+}
 
 std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from) const {
   sockaddr_in name{};

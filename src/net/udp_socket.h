@@ -23,6 +23,10 @@ class UdpSocket {
   // Where it reaches itself.
   [[nodiscard]] Address self() const;
 
+  // Lets urgent datagrams pass others in this machine's own sending queue, if that has bands. Bulk is the
+  // default.
+  void set_class(Traffic traffic) const;
+
   // The kernel may join datagrams from one sender. Empty if there is none.
   std::span<std::byte> receive(std::span<std::byte> buffer, Address& from) const;
 
