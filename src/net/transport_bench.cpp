@@ -1,5 +1,6 @@
-// Times the transport beside bare sockets: the round trip of a one-page read, and a stream of 15-page reads.
-// Two spinning threads. The rivals take turns, so that drift in the machine's speed hits them alike.
+// Times the transport beside bare sockets: the round trip of a one-page read, back to back and at a service's
+// pace, and a stream of 15-page reads. Two spinning threads. The rivals take turns, so that drift in the
+// machine's speed hits them alike.
 #include <fcntl.h>
 #include <netinet/tcp.h>
 #include <sched.h>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/spinner.h"
 #include "net/address.h"
 #include "net/buffer.h"
 #include "net/listener.h"
@@ -22,6 +24,8 @@ namespace {
 
 constexpr int kRounds = 7;
 constexpr Duration kTurn = 200ms;
+// The graph service misses about this often, and its p99 access is about the 70th percentile of its misses.
+constexpr Duration kPause = 400us;
 constexpr size_t kStreamWindow = 8;
 
 constexpr size_t read_reply_bytes(size_t pages) {
@@ -67,6 +71,8 @@ class Rival {
   // Empty until the answer is there.
   virtual Bytes poll_answer(size_t size) = 0;
   virtual void serve() = 0;
+  // The caller has nothing to ask.
+  virtual void idle() {}
 };
 
 class Transport final : public Rival {
@@ -80,23 +86,42 @@ class Transport final : public Rival {
 
   void ask(const Question& question) override {
     port_->send(listener_->address(), Traffic::urgent, question.bytes(), {});
+    caller_spinner_.spin_for(kTurn, clock_now());
+  }
+
+  void idle() override {
+    if (!caller_spinner_.rehearsal_due(clock_now())) return;
+    port_->rehearse();
+    FARFENCE_CHECK(!port_->receive());
   }
 
   Bytes poll_answer(size_t /*size*/) override { return port_->receive().value_or(Reply{}).message; }
 
   void serve() override {
-    const auto request = server_port_->receive();
-    if (!request) return;
-    const Bytes answer = Question::from(request->message).answer();
-    server_port_->reply(request->path, answer.first(48), answer.subspan(48));
+    if (const auto request = server_port_->receive()) {
+      path_ = request->path;
+      path_.sealed_payload = true;
+      reply(Question::from(request->message));
+      server_spinner_.spin_for(kTurn, clock_now());
+    } else if (server_port_->next_due() == kNever && server_spinner_.rehearsal_due(clock_now())) {
+      path_.rehearsal = true;
+      reply({0, read_reply_bytes(1)});
+    }
   }
 
  private:
+  void reply(const Question& question) {
+    server_port_->reply(path_, question.answer().first(48), question.answer().subspan(48));
+  }
+
   Key key_ = random_value<Key>();
   std::unique_ptr<Caller> caller_;
   std::unique_ptr<CallerPort> port_ = caller_->open_port().value();
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<ListenerPort> server_port_;
+  Spinner caller_spinner_;
+  Spinner server_spinner_;
+  ReturnPath path_;
 };
 
 // Leaves it to IP to fragment what exceeds the MTU.
@@ -196,20 +221,30 @@ Instant await_answer(Rival& rival, const Question& question) {
 struct Figures {
   std::vector<double> median_us;
   std::vector<double> p99_us;
+  std::vector<double> paced_us;
   std::vector<double> gib_per_s;
 };
 
-void time_round_trips(Rival& rival, Figures& figures) {
+// In microseconds, sorted.
+std::vector<double> time_round_trips(Rival& rival, Duration pause) {
   std::vector<double> times;
   for (const Instant end = clock_now() + kTurn; clock_now() < end;) {
     const Question question{times.size(), read_reply_bytes(1)};
     const Instant start = clock_now();
     rival.ask(question);
     times.push_back(to_seconds(await_answer(rival, question) - start) * 1e6);
+    for (const Instant resume = clock_now() + pause; clock_now() < resume;) rival.idle();
   }
   std::ranges::sort(times);
-  figures.median_us.push_back(times[times.size() / 2]);
-  figures.p99_us.push_back(times[times.size() * 99 / 100]);
+  return times;
+}
+
+void time_reads(Rival& rival, Figures& figures) {
+  const std::vector<double> hot = time_round_trips(rival, {});
+  figures.median_us.push_back(hot[hot.size() / 2]);
+  figures.p99_us.push_back(hot[hot.size() * 99 / 100]);
+  const std::vector<double> paced = time_round_trips(rival, kPause);
+  figures.paced_us.push_back(paced[paced.size() * 70 / 100]);
 }
 
 void time_stream(Rival& rival, Figures& figures) {
@@ -251,14 +286,16 @@ void compare(const Setup& setup) {
         setup.enter_servers_namespace();
         while (!stop.stop_requested()) entry.rival->serve();
       });
-      time_round_trips(*entry.rival, entry.figures);
+      time_reads(*entry.rival, entry.figures);
       time_stream(*entry.rival, entry.figures);
     }
   }
-  constexpr std::string_view kRow = "{:30}{:22}{:22}{}\n";
-  fmt::print(kRow, "median (range) of rounds", "round trip p50, us", "round trip p99, us", "stream, GiB/s");
+  constexpr std::string_view kRow = "{:30}{:22}{:22}{:22}{}\n";
+  fmt::print(kRow, "median (range) of rounds", "round trip p50, us", "round trip p99, us", "paced p70, us",
+             "stream, GiB/s");
   for (const auto& [name, rival, figures] : entries) {
-    fmt::print(kRow, name, summary(figures.median_us), summary(figures.p99_us), summary(figures.gib_per_s));
+    fmt::print(kRow, name, summary(figures.median_us), summary(figures.p99_us), summary(figures.paced_us),
+               summary(figures.gib_per_s));
   }
 }
 
