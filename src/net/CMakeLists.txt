@@ -9,7 +9,7 @@ farfence_unit_test(net_test
   LIBRARIES farfence_net)
 
 add_executable(transport_bench transport_bench.cpp)
-target_link_libraries(transport_bench PRIVATE farfence_net uring xdp bpf)
+target_link_libraries(transport_bench PRIVATE farfence_net)
 set_target_properties(transport_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
 option(FARFENCE_FUZZ "Build the libFuzzer targets; needs clang" OFF)

@@ -1,13 +1,9 @@
 // Times the transport beside bare sockets: the round trip of a one-page read, back to back and at a service's
 // pace, and a stream of 15-page reads. Two spinning threads. The rivals take turns, so that drift in the
 // machine's speed hits them alike.
-#include <bpf/bpf.h>
 #include <fcntl.h>
-#include <liburing.h>
-#include <net/if.h>
 #include <netinet/tcp.h>
 #include <sched.h>
-#include <xdp/xsk.h>
 
 #include <algorithm>
 #include <cstring>
@@ -137,7 +133,6 @@ class BareUdp final : public Rival {
     FARFENCE_CHECK(setsockopt(server_->fd(), IPPROTO_IP, IP_MTU_DISCOVER, &fragment, sizeof fragment) == 0);
   }
 
-  [[nodiscard]] int callers_fd() const { return caller_.fd(); }
   void ask(const Question& question) override { caller_.send(server_->address(), question.bytes()); }
 
   Bytes poll_answer(size_t /*size*/) override {
@@ -201,152 +196,6 @@ class BareTcp final : public Rival {
 
   End caller_{Fd(socket(AF_INET, SOCK_STREAM, 0))};
   End server_;
-};
-
-// Like BareUdp, but the caller has one multishot receive with provided buffers, and watches its ring.
-class MultishotUdp final : public Rival {
- public:
-  MultishotUdp(const Setup& setup, unsigned flags) : server_(setup) {
-    FARFENCE_CHECK(io_uring_queue_init(64, &ring_, flags) == 0);
-    io_uring_buf_reg where{.ring_addr = reinterpret_cast<uintptr_t>(offers_.data()),
-                           .ring_entries = kBuffers};
-    FARFENCE_CHECK(io_uring_register_buf_ring(&ring_, &where, 0) == 0);
-    for (uint16_t index = 0; index < kBuffers; ++index) offer(index);
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    io_uring_prep_recv_multishot(entry, server_.callers_fd(), nullptr, 0, 0);
-    entry->flags |= IOSQE_BUFFER_SELECT;
-    entry->buf_group = 0;
-    FARFENCE_CHECK(io_uring_submit(&ring_) == 1);
-  }
-  ~MultishotUdp() override { io_uring_queue_exit(&ring_); }
-
-  void ask(const Question& question) override { server_.ask(question); }
-  void serve() override { server_.serve(); }
-
-  Bytes poll_answer(size_t /*size*/) override {
-    io_uring_cqe* done = nullptr;
-    if (io_uring_peek_cqe(&ring_, &done) != 0) return {};
-    FARFENCE_CHECK(done->res > 0 && (done->flags & IORING_CQE_F_MORE) != 0);
-    const auto index = static_cast<uint16_t>(done->flags >> IORING_CQE_BUFFER_SHIFT);
-    const Bytes answer(buffers_[index].data(), done->res);
-    io_uring_cqe_seen(&ring_, done);
-    offer(index);  // Last in line, so it outlasts the check.
-    return answer;
-  }
-
- private:
-  static constexpr unsigned kBuffers = 16;
-
-  void offer(uint16_t index) {
-    offers_[offered_ % kBuffers].addr = reinterpret_cast<uintptr_t>(buffers_[index].data());
-    offers_[offered_ % kBuffers].len = sizeof(BufferBytes);
-    offers_[offered_ % kBuffers].bid = index;
-    std::atomic_ref(offers_[0].resv).store(++offered_, std::memory_order_release);
-  }
-
-  alignas(4096) std::array<io_uring_buf, kBuffers> offers_{};
-  std::array<BufferBytes, kBuffers> buffers_;
-  uint16_t offered_ = 0;
-  BareUdp server_;
-  io_uring ring_{};
-};
-
-// Raw frames of 1,500 bytes over a veth pair of its own, whose ends are both named "xdp".
-class BareXdp final : public Rival {
- public:
-  explicit BareXdp(const Setup& setup) {
-    setup.on_servers_side([&] { server_ = std::make_unique<End>(); });
-  }
-
-  void ask(const Question& question) override { caller_->write(question.bytes()); }
-  Bytes poll_answer(size_t size) override { return caller_->read(size); }
-
-  void serve() override {
-    const Bytes question = server_->read(sizeof(Question));
-    if (!question.empty()) server_->write(Question::from(question).answer());
-  }
-
- private:
-  class End {
-   public:
-    End() {
-      const xsk_umem_config frames{.fill_size = 2 * kRing, .comp_size = kRing, .frame_size = kFrame};
-      FARFENCE_CHECK(xsk_umem__create(&umem_, memory_.data(), memory_.size(), &fill_, &sent_, &frames) == 0);
-      const xsk_socket_config rings{
-          .rx_size = kRing, .tx_size = kRing, .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD};
-      FARFENCE_CHECK(xsk_socket__create(&socket_, "xdp", 0, umem_, &in_, &out_, &rings) == 0);
-      for (size_t frame = kRing; frame < 2 * kRing; ++frame) offer(frame * kFrame);
-      redirect_all_frames();
-    }
-
-    void write(Bytes bytes) {
-      for (uint32_t slot = 0; !bytes.empty(); xsk_ring_prod__submit(&out_, 1)) {
-        FARFENCE_CHECK(xsk_ring_prod__reserve(&out_, 1, &slot) == 1);
-        const size_t size = std::min(bytes.size(), kPayload);
-        const size_t frame = slot % kRing * kFrame;
-        std::memcpy(&memory_[frame + kHeaders], bytes.data(), size);
-        *xsk_ring_prod__tx_desc(&out_, slot) = {.addr = frame, .len = static_cast<uint32_t>(kHeaders + size)};
-        bytes = bytes.subspan(size);
-      }
-      while (sendto(xsk_socket__fd(socket_), nullptr, 0, MSG_DONTWAIT, nullptr, 0) < 0)
-        FARFENCE_CHECK(errno == EAGAIN);
-      uint32_t slot = 0;
-      xsk_ring_cons__release(&sent_, xsk_ring_cons__peek(&sent_, kRing, &slot));
-    }
-
-    Bytes read(size_t size) {
-      for (uint32_t slot = 0; filled_ < size && xsk_ring_cons__peek(&in_, 1, &slot) == 1;) {
-        const xdp_desc frame = *xsk_ring_cons__rx_desc(&in_, slot);
-        std::memcpy(joined_.data() + filled_, &memory_[frame.addr + kHeaders], frame.len - kHeaders);
-        filled_ += frame.len - kHeaders;
-        xsk_ring_cons__release(&in_, 1);
-        offer(frame.addr);
-      }
-      return filled_ == size ? Bytes(joined_.data(), std::exchange(filled_, 0)) : Bytes();
-    }
-
-   private:
-    static constexpr uint32_t kRing = 512;
-    static constexpr uint32_t kFrame = 2048;
-    static constexpr size_t kHeaders = 42;  // Room for Ethernet, IP and UDP. Left blank.
-    static constexpr size_t kPayload = 1472;
-
-    void offer(uint64_t frame) {
-      uint32_t slot = 0;
-      FARFENCE_CHECK(xsk_ring_prod__reserve(&fill_, 1, &slot) == 1);
-      *xsk_ring_prod__fill_addr(&fill_, slot) = frame;
-      xsk_ring_prod__submit(&fill_, 1);
-    }
-
-    void redirect_all_frames() {
-      const int map = bpf_map_create(BPF_MAP_TYPE_XSKMAP, nullptr, 4, 4, 1, nullptr);
-      FARFENCE_CHECK(map >= 0 && xsk_socket__update_xskmap(socket_, map) == 0);
-      // return bpf_redirect_map(map, 0, 0);
-      const std::array<bpf_insn, 6> code{{{BPF_LD | BPF_DW | BPF_IMM, 1, BPF_PSEUDO_MAP_FD, 0, map},
-                                          {},
-                                          {BPF_ALU64 | BPF_MOV, 2},
-                                          {BPF_ALU64 | BPF_MOV, 3},
-                                          {BPF_JMP | BPF_CALL, 0, 0, 0, BPF_FUNC_redirect_map},
-                                          {BPF_JMP | BPF_EXIT}}};
-      const int program = bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", code.data(), code.size(), nullptr);
-      FARFENCE_CHECK(program >= 0);
-      FARFENCE_CHECK(bpf_link_create(program, static_cast<int>(if_nametoindex("xdp")), BPF_XDP, nullptr) >=
-                     0);
-    }
-
-    alignas(4096) std::array<std::byte, size_t{2} * kRing * kFrame> memory_{};
-    BufferBytes joined_{};
-    size_t filled_ = 0;
-    xsk_umem* umem_ = nullptr;
-    xsk_socket* socket_ = nullptr;
-    xsk_ring_prod fill_{};
-    xsk_ring_prod out_{};
-    xsk_ring_cons sent_{};
-    xsk_ring_cons in_{};
-  };
-
-  std::unique_ptr<End> caller_ = std::make_unique<End>();
-  std::unique_ptr<End> server_;
 };
 
 void pin_to(int cpu) {
@@ -422,19 +271,13 @@ void compare(const Setup& setup) {
     std::unique_ptr<Rival> rival;
     Figures figures;
   };
-  std::array usual{Entry{"bare UDP", std::make_unique<BareUdp>(setup)},
-                   Entry{"bare TCP", std::make_unique<BareTcp>(setup)},
-                   Entry{"transport", std::make_unique<Transport>(setup, LinkInjection{})},
-                   Entry{"transport, 3 us, 25 Gbit/s",
-                         std::make_unique<Transport>(setup, LinkInjection{3us, 25'000'000'000})},
-                   Entry{"transport, 3 us, 100 Gbit/s",
-                         std::make_unique<Transport>(setup, LinkInjection{3us, 100'000'000'000})}};
-  std::vector<Entry> entries(std::make_move_iterator(usual.begin()), std::make_move_iterator(usual.end()));
-  entries.push_back({"io_uring multishot", std::make_unique<MultishotUdp>(setup, 0)});
-  entries.push_back(
-      {"the same, no interrupt",
-       std::make_unique<MultishotUdp>(setup, IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG)});
-  if (if_nametoindex("xdp") != 0) entries.push_back({"bare AF_XDP", std::make_unique<BareXdp>(setup)});
+  std::array entries{Entry{"bare UDP", std::make_unique<BareUdp>(setup)},
+                     Entry{"bare TCP", std::make_unique<BareTcp>(setup)},
+                     Entry{"transport", std::make_unique<Transport>(setup, LinkInjection{})},
+                     Entry{"transport, 3 us, 25 Gbit/s",
+                           std::make_unique<Transport>(setup, LinkInjection{3us, 25'000'000'000})},
+                     Entry{"transport, 3 us, 100 Gbit/s",
+                           std::make_unique<Transport>(setup, LinkInjection{3us, 100'000'000'000})}};
   pin_to(setup.caller_cpu);
   for (int round = 0; round < kRounds; ++round) {
     for (Entry& entry : entries) {
