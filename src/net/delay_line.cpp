@@ -17,7 +17,6 @@ void DelayLine::hold(const Delivery& delivery, Buffer& buffer, Instant lands_at)
       break;
     }
   }
-  if (link_ != nullptr) link_->expect(delivery.message.size(), lands_at);
   if (spare_.empty()) spare_.emplace_front();
   Held& held = spare_.front();
   held.delivery = delivery;

@@ -21,30 +21,9 @@ std::optional<Duration> InjectedLink::depart(size_t message_bytes, Instant now) 
   return *sent - now + injection_.latency;
 }
 
-void InjectedLink::expect(size_t message_bytes, Instant last_bit) {
-  const Instant first_bit = last_bit - time_on_wire(message_bytes);
-  const std::scoped_lock lock(mutex_);
-  if (first_bit < time_) backlog_ += std::min(last_bit, time_) - first_bit;
-  if (last_bit <= time_) return;
-  changes_.emplace(std::max(first_bit, time_), 1);
-  changes_.emplace(last_bit, -1);
-}
-
 std::optional<Instant> InjectedLink::arrive(size_t message_bytes, Instant last_bit, Instant now) {
-  const auto flow_until = [&](Instant end) {
-    backlog_ = std::max(Duration::zero(), backlog_ + (inflow_ - 1) * (end - time_));
-    time_ = end;
-  };
-  const std::scoped_lock lock(mutex_);
-  for (; !changes_.empty() && changes_.top().first <= last_bit; changes_.pop()) {
-    flow_until(changes_.top().first);
-    inflow_ += changes_.top().second;
-  }
-  flow_until(std::max(last_bit, time_));
   const Duration length = time_on_wire(message_bytes);
-  if (time_ + backlog_ - length - now <= queue_limit_) return time_ + backlog_;
-  backlog_ = std::max(Duration::zero(), backlog_ - length);
-  return std::nullopt;
+  return book(receiving_, last_bit - length, length, now);
 }
 
 Duration InjectedLink::time_on_wire(size_t message_bytes) const {

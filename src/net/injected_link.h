@@ -5,9 +5,7 @@
 
 #include <atomic>
 #include <optional>
-#include <queue>
 
-#include "base/spinning_mutex.h"
 #include "net/caller.h"
 
 namespace farfence::net {
@@ -22,11 +20,9 @@ class InjectedLink {
 
   // Joins the sending queue. Returns how long from now the last bit reaches the other node; empty if dropped.
   std::optional<Duration> depart(size_t message_bytes, Instant now);
-  // The message's bytes will flow into the receiving queue, mixed with any others, until `last_bit`.
-  void expect(size_t message_bytes, Instant last_bit);
-  // Follows expect. Joins the receiving queue. Returns when the message is through; empty if dropped. With no
-  // queue that is `last_bit`, since the message came in while it was being sent. A port that looks late finds
-  // the queue as it is `now`.
+  // Joins the receiving queue. Returns when the message is through; empty if dropped. With no queue that is
+  // `last_bit`, since the message came in while it was being sent. A port that looks late finds the
+  // queue as it is `now`.
   std::optional<Instant> arrive(size_t message_bytes, Instant last_bit, Instant now);
 
  private:
@@ -40,12 +36,7 @@ class InjectedLink {
   const LinkInjection injection_;
   const Duration queue_limit_;
   Queue sending_;
-
-  SpinningMutex mutex_;
-  Instant time_{};  // Up to which the receiving queue has been worked out.
-  Duration backlog_{};
-  int inflow_ = 0;  // Messages that are coming in at that time.
-  std::priority_queue<std::pair<Instant, int>, std::vector<std::pair<Instant, int>>, std::greater<>> changes_;
+  Queue receiving_;
 };
 
 }  // namespace farfence::net

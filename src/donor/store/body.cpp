@@ -45,8 +45,6 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
 }
 
 Version Body::read(uint32_t offset, SealedPage& page) {
-  __builtin_prefetch(&data_.labels[offset]);
-  for (size_t line = 0; line < kPageBytes; line += 64) __builtin_prefetch(&data_.pages[offset][line]);
   const std::lock_guard lock(lock_of(offset));
   return read_locked(offset, page);
 }
