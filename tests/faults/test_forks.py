@@ -64,7 +64,7 @@ def test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair(rig, victi
     assert max(committed_mib(rig)) <= BATCH_CEILING * 512
     rig.kill(victim)
     rig.await_two_copies()
-    rig.kill("donor1")
+    rig.restart("donor1", empty=True)
     assert next_step(parent) == "right"
     parent.wait()
     rig.verify()
