@@ -30,17 +30,17 @@ class PortResponder : public Responder {
 class LatestRead {
  public:
   void remember(const net::Request& read) {
-    if (read.message.size() != message_.size() || wire::Reader(read.message).take<wire::Header>()->count != 1)
-      return;
-    std::memcpy(message_.data(), read.message.data(), message_.size());
+    if (read.message.size() != kBytes || wire::Reader(read.message).take<wire::Header>()->count != 1) return;
+    std::memcpy(message_.data(), read.message.data(), kBytes);
     request_ = {read.caller, read.path, message_};
     request_->path.rehearsal = true;
   }
   [[nodiscard]] const std::optional<net::Request>& rehearsal() const { return request_; }
 
  private:
-  alignas(
-      8) std::array<std::byte, sizeof(wire::Header) + sizeof(wire::Read) + sizeof(wire::PageItem)> message_{};
+  static constexpr size_t kBytes = sizeof(wire::Header) + sizeof(wire::Read) + sizeof(wire::PageItem);
+
+  alignas(8) std::array<std::byte, kBytes> message_{};
   std::optional<net::Request> request_;
 };
 
