@@ -58,8 +58,8 @@ UDP and the same server. It is in 8c50c81.
 
 We had expected a spin without system calls to win. Presumably the default mode loses because the completion has to
 interrupt the spinning thread, which is dear in a virtual machine. Deferring avoids that, but needs a call after all, and
-ties the ring to one thread, whereas any thread must be able to take over a miss. Plain calls stay. Not tried:
-a kernel polling thread (a core for each ring), multishot receives, AF_XDP.
+ties the ring to one thread, whereas any thread must be able to take over a miss. Plain calls stay. Multishot receives and AF_XDP are in
+[round-trip.md](round-trip.md). Not tried: a kernel polling thread, which takes a core for each ring.
 
 ## Sessions
 
