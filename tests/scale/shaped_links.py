@@ -12,18 +12,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from local_cluster import FARFENCE, Cluster, execute, farfence, flags, wait_until  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
-DONORS = ["donor0", "donor1", "donor2"]
-NODES = DONORS + ["host0"]
-
-
-def ip(node):
-    return f"10.0.0.{NODES.index(node) + 1}"
 
 
 class ShapedFleet(Cluster):
@@ -34,11 +29,14 @@ class ShapedFleet(Cluster):
         self.inside = {}
         super().__init__(**options)
 
-    def up(self, rate, queue, believed_rate):
+    def up(self, hosts, donors, rate, queue, believed_rate):
         assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "a network namespace needs root"
+        self.donors = [f"donor{index}" for index in range(donors)]
+        self.hosts = [f"host{index}" for index in range(hosts)]
+        self.ip = {node: f"10.0.0.{index + 1}" for index, node in enumerate(self.donors + self.hosts)}
         execute("ip link add switch up type bridge".split())
         farfence("keygen", self.dir / "key")
-        for node in NODES:
+        for node in self.ip:
             self.plug_in(node, f"tbf rate {rate} burst 64k limit {queue}")
             self.start_node(node, believed_rate)
         wait_until(lambda: self.cli("status", check=False).returncode == 0, what="a healthy fleet")
@@ -53,21 +51,22 @@ class ShapedFleet(Cluster):
         inside = self.inside[node] = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
         execute(f"ip link add {node} up master switch type veth peer eth0 netns {holder.pid}".split())
         execute(f"tc qdisc add dev {node} root {shaper}".split())
-        for command in (f"ip address add {ip(node)}/24 dev eth0", "ip link set eth0 up", "ip link set lo up",
+        for command in (f"ip address add {self.ip[node]}/24 dev eth0", "ip link set eth0 up", "ip link set lo up",
                         f"tc qdisc add dev eth0 root {shaper}"):
             execute(inside + command.split())
 
     def start_node(self, node, link):
-        if node in DONORS:
+        if node in self.donors:
             role, own = "donor", flags(size="2G", store=self.memory / node, failure_domain=node)
         else:
-            role, own = "host", flags(cache="128M", socket=self.socket(), state_dir=self.memory / node,
-                                      identity_dir=self.dir / node)
-        words = flags(name=node, listen=f"{ip(node)}:7400", link=link)
+            role, own = "host", flags(cache="128M", socket=self.socket(self.hosts.index(node)),
+                                      state_dir=self.memory / node, identity_dir=self.dir / node)
+        words = flags(name=node, listen=f"{self.ip[node]}:7400", link=link)
         self.spawn(self.command(node, role, *words, *own), stderr=subprocess.DEVNULL)
 
     def command(self, node, verb, *words):
-        fleet = flags(config=os.devnull, key_file=self.dir / "key", seeds=[f"{ip(donor)}:7400" for donor in DONORS])
+        seeds = [f"{self.ip[donor]}:7400" for donor in self.donors]
+        fleet = flags(config=os.devnull, key_file=self.dir / "key", seeds=seeds)
         return [*self.inside[node], FARFENCE, verb, *fleet, *words]
 
     def cli(self, command, *words, **how):
@@ -75,34 +74,90 @@ class ShapedFleet(Cluster):
             return execute(self.command("host0", command, *words), **how)
 
     def socket(self, host=0):
-        return self.memory / "host.sock"
+        return self.memory / f"host{host}.sock"
 
-    def dropped_packets(self):
-        return sum(queue["drops"] for inside in [[], *self.inside.values()]
-                   for queue in json.loads(execute(inside + "tc -s -j qdisc".split()).stdout))
+    def queues(self):
+        """The shapers' counters, under names such as "to host0" and "from donor1"."""
+        def shapers(inside):
+            return [queue for queue in json.loads(execute(inside + "tc -s -j qdisc".split()).stdout)
+                    if queue["kind"] == "tbf"]
+        return {**{f"to {queue['dev']}": queue for queue in shapers([])},
+                **{f"from {node}": shapers(inside)[0] for node, inside in self.inside.items()}}
+
+    def report(self, name, before, **figures):
+        drops = {queue: now["drops"] - before[queue]["drops"] for queue, now in self.queues().items()}
+        dropped = {queue: count for queue, count in drops.items() if count}
+        print(json.dumps({"case": name, **figures, "dropped_packets": dropped}), flush=True)
 
     def measure(self, name, *words):
-        dropped = self.dropped_packets()
+        """Runs a benchmark on the first host."""
+        before = self.queues()
         trial = json.loads(farfence("bench", *words, "--json", "--socket", self.socket()).stdout)["trials"][0]
         figures = {key: trial["workloads"][0][key] for key in ("access_p99_us", "miss_p99_us") if words[0] == "graph"}
-        print(json.dumps({"case": name, **figures, "scan_gbit": round((trial["scan_gib_per_second"] or 0) * 8.59, 2),
-                          "dropped_packets": self.dropped_packets() - dropped}), flush=True)
+        self.report(name, before, **figures, scan_gbit=round((trial["scan_gib_per_second"] or 0) * 8.59, 2))
+
+    def start_scans(self, hosts, *words):
+        """Starts a scan on each host listed, and returns them once all have begun to read."""
+        scans = [self.spawn([FARFENCE, "run", "--socket", self.socket(host), "--", FARFENCE, "bench", "workload",
+                             "scan", "--size=256M", "--duration=1h", "--timeline", *words]) for host in hosts]
+        for scan in scans:
+            assert scan.stdout.readline(), "a scan failed"
+        return scans
+
+    def measure_shares(self, name, seconds):
+        """Reports each host's traffic, as the kernel counts it."""
+        before, began = self.queues(), time.monotonic()
+        time.sleep(seconds)
+        after, took = self.queues(), time.monotonic() - began
+
+        def gbit(queue):
+            return round((after[queue]["bytes"] - before[queue]["bytes"]) * 8e-9 / took, 2)
+        self.report(name, before, gbit_in=[gbit(f"to {host}") for host in self.hosts],
+                    gbit_out=[gbit(f"from {host}") for host in self.hosts])
+
+
+def stop(scans):
+    for scan in scans:
+        scan.terminate()
+        assert scan.wait() == 0, "a scan failed"
+
+
+def check_one_host(links, graph, seconds):
+    with ShapedFleet(hosts=1, donors=3, **links) as fleet:
+        fleet.measure("one scan", "scan", "--size=1G", f"--duration={seconds}s")
+        fleet.measure("service alone", *graph)
+        fleet.measure("service beside scans", *graph, "--scans=2")
+    with ShapedFleet(hosts=1, donors=3, **{**links, "believed_rate": "1000Gbit"}) as fleet:
+        fleet.measure("service beside unpaced scans", *graph, "--scans=2")
+
+
+def check_sharing(links, graph, seconds):
+    """Four hosts want twice what their two donors can send."""
+    with ShapedFleet(hosts=4, donors=2, **links) as fleet:
+        for name, hosts, words in (("a scan on each host", [0, 1, 2, 3], []),
+                                   ("three scans on the first host", [0, 0, 0, 1, 2, 3], []),
+                                   ("a rewriting scan on each host", [0, 1, 2, 3], ["--rewrite"])):
+            scans = fleet.start_scans(hosts, *words)
+            fleet.measure_shares(name, seconds)
+            stop(scans)
+        scans = fleet.start_scans([1, 2, 3])
+        fleet.measure("service beside other hosts' scans", *graph)
+        stop(scans)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", default="5Gbit", help="of every link, each way (default: %(default)s)")
     parser.add_argument("--queue", default="1m", help="bytes that each end of a link can hold (default: %(default)s)")
-    parser.add_argument("--duration", default="3s", help="of each case (default: %(default)s)")
+    parser.add_argument("--seconds", type=int, default=3, help="of each case (default: %(default)s)")
+    checks = {"one-host": check_one_host, "sharing": check_sharing}
+    parser.add_argument("--only", choices=checks)
     options = parser.parse_args()
-    graph = ["graph", "--hints", "--rate=2000", "--warm-up=8", "--scan-size=256M", "--duration", options.duration]
-
-    with ShapedFleet(rate=options.rate, queue=options.queue, believed_rate=options.rate) as fleet:
-        fleet.measure("one scan", "scan", "--size=1G", "--duration", options.duration)
-        fleet.measure("service alone", *graph)
-        fleet.measure("service beside scans", *graph, "--scans=2")
-    with ShapedFleet(rate=options.rate, queue=options.queue, believed_rate="1000Gbit") as fleet:
-        fleet.measure("service beside unpaced scans", *graph, "--scans=2")
+    links = {"rate": options.rate, "queue": options.queue, "believed_rate": options.rate}
+    graph = ["graph", "--hints", "--rate=2000", "--warm-up=8", "--scan-size=256M", f"--duration={options.seconds}s"]
+    for name, check in checks.items():
+        if options.only in (None, name):
+            check(links, graph, options.seconds)
 
 
 if __name__ == "__main__":
