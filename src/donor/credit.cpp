@@ -9,6 +9,7 @@ namespace {
 // Parts of the link. One caller's messages are evenly spaced, but those of many collide, and need more slack.
 constexpr double kUsableAlone = 0.9;
 constexpr double kUsableShared = 0.75;
+constexpr double kUsableInBursts = 0.85;
 constexpr double kPagingFloor = 0.1;
 constexpr double kRepairShare = 0.35;
 constexpr double kRepairShareUncontested = 0.5;
@@ -32,6 +33,11 @@ double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instan
   // A caller that is alone keeps to the budget by itself. Its bursts only make up for lost time.
   if (now - account.shared_at < kSharedFor)
     account.debt = std::min(account.debt + static_cast<double>(bytes), kMostDebt);
+  if (now - accounts_[static_cast<size_t>(Flow::paging)].shared_at < kSharedFor) {
+    const Duration length(
+        static_cast<int64_t>(1e9 * static_cast<double>(bytes) / (kUsableInBursts * link_rate_)));
+    busy_until_ = std::max(busy_until(), now - length) + length;
+  }
   return account.share;
 }
 
@@ -48,7 +54,11 @@ void CreditPool::advance(size_t repair_bytes, Instant now) {
   };
   follow(urgent_rate_, urgent_bytes_.exchange(0, std::memory_order_relaxed));
   follow(repair_rate_, repair_bytes);
-  for (Account& account : accounts_) account.debt = std::max(account.debt - account.budget * elapsed, 0.0);
+  for (Account& account : accounts_) {
+    account.debt = std::max(account.debt - account.budget * elapsed, 0.0);
+    account.usual_debt +=
+        (account.debt - account.usual_debt) * elapsed / (kMemoryBytes / link_rate_ + elapsed);
+  }
 
   auto& [paging, repair] = accounts_;
   const bool crowded = now - paging.shared_at < kSharedFor;
@@ -56,7 +66,8 @@ void CreditPool::advance(size_t repair_bytes, Instant now) {
   paging.budget = std::max(usable - urgent_rate_ - repair_rate_, kPagingFloor * link_rate_);
   repair.budget = std::min((paging.debt > 0 ? kRepairShare : kRepairShareUncontested) * link_rate_,
                            repair_rate_ + kRepairRamp * link_rate_);
-  for (Account& account : accounts_) account.share = account.budget / (1 + account.debt / kDebtPerCaller);
+  for (Account& account : accounts_)
+    account.share = account.budget / (1 + std::max(account.debt, account.usual_debt) / kDebtPerCaller);
 }
 
 }  // namespace farfence::donor

@@ -27,12 +27,16 @@ class CreditPool {
   double spend(const CallerId& caller, Flow flow, size_t bytes, Instant now);
   void spend_urgent(size_t bytes) { urgent_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] double share(Flow flow) const { return accounts_[static_cast<size_t>(flow)].share; }
+  // While several callers page, their bursts can coincide. No more bulk is to move before this, so that they
+  // wait in the donor's socket, and not on the link in front of demand reads.
+  [[nodiscard]] Instant busy_until() const { return busy_until_.load(std::memory_order_relaxed); }
   void tick(Instant now);
 
  private:
   struct Account {
     double budget = 0;
-    double debt = 0;  // In bytes.
+    double debt = 0;        // In bytes.
+    double usual_debt = 0;  // The credit rises no faster than this falls, or all callers would rush at once.
     CallerId last_caller{};
     Instant shared_at{};  // When one caller last followed another.
     std::atomic<double> share = 0;
@@ -42,6 +46,7 @@ class CreditPool {
 
   const double link_rate_;
   std::atomic<uint64_t> urgent_bytes_ = 0;
+  std::atomic<Instant> busy_until_{};
   std::mutex mutex_;
   std::array<Account, 2> accounts_;
   double urgent_rate_ = 0;

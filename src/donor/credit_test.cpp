@@ -81,6 +81,17 @@ TEST_F(CreditTest, RepairAloneLeavesHalfTheLink) {
   EXPECT_NEAR(total(Flow::repair), 0.5, 0.01);
 }
 
+TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {
+  const auto burst = [&](uint8_t callers) {
+    now += 1s;
+    for (uint8_t i = 0; i < 40; ++i)
+      pool.spend({static_cast<uint8_t>(i % callers)}, Flow::paging, kMessageBytes, now);
+    return to_seconds(std::max(pool.busy_until(), now) - now) * kLink / kMessageBytes;
+  };
+  EXPECT_EQ(burst(1), 0);
+  EXPECT_NEAR(burst(4), 38 / 0.85, 1);
+}
+
 TEST_F(CreditTest, DemandReadsComeOffTheTop) {
   movers = {{Flow::paging, 1}};
   run(0.25);

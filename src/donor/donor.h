@@ -38,6 +38,8 @@ class Donor {
 
   // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
   bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
+  // The next bulk request is to wait until then.
+  [[nodiscard]] Instant bulk_held_until() const { return outbound_.busy_until(); }
 
   // One thread calls `tick` after replies, and at the time that it last returned. Others may share the part
   // of it that is `pull`, on the same terms, each taking the replies to what it sent.

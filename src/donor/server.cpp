@@ -109,6 +109,11 @@ void Server::serve_bulk(size_t index) {
   BulkThread& self = bulk_[index];
   Instant busy_since = kNever;
   while (!stopping_) {
+    if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
+      busy_since = kNever;
+      net::wait_readable({stopped_.get()}, held);
+      continue;
+    }
     const auto request = port->receive();
     const Instant now = clock_now();
     if (request) {

@@ -15,6 +15,7 @@ constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::
 // A demand read waits behind one bulk message at most.
 constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 10us, .pages_per_message = 8};
 
+constexpr Duration kLongestQueue = 1ms;  // The lanes' own included.
 constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
 constexpr Duration kUrgentReadMemory = 20ms;
@@ -37,25 +38,26 @@ Instant LinkScheduler::Queue::book(Duration cost, Instant earliest) {
   return std::max(before, earliest) + cost;
 }
 
-Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages, bool latency_class,
-                            Instant now) {
+Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
+                            bool latency_class, Instant now) {
   if (bytes_per_second_ == 0) return now;
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
   const Instant earliest = now - pace.burst;
   Side& side = sides_[static_cast<size_t>(direction)];
   const double bytes = static_cast<double>(pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
 
-  Instant next = side.all.book(time_for(bytes, bytes_per_second_ * pace.share), earliest);
+  Instant turn = side.all.book(time_for(bytes, bytes_per_second_ * pace.share), earliest);
   DonorShare& share = side.donors[donor];
   if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
-    next = std::max(next, share.queue.book(time_for(bytes, credit * 1024.0), earliest));
+    share.queue.book(time_for(bytes, credit * 1024.0), earliest);
   }
+  turn = std::max(turn, side.donors[next].queue.free_at.load(std::memory_order_relaxed));
   // The latency class is charged like the rest, but waits only for its own kind.
   if (latency_class) {
     const Duration cost = time_for(bytes, bytes_per_second_ * kLatencyClassShare);
-    return std::min(next, side.latency_class.book(cost, earliest));
+    return std::min(turn, side.latency_class.book(cost, earliest));
   }
-  return next;
+  return turn;
 }
 
 void LinkScheduler::set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second) {
@@ -88,6 +90,11 @@ size_t LinkScheduler::pages_per_turn(Instant now) const {
   const size_t message = pages_per_message(now);
   if (urgent_reads_about(now)) return message;
   return message * std::clamp<size_t>(pages_in(kLongestTurn) / message, 1, kMostMessagesPerTurn);
+}
+
+size_t LinkScheduler::most_in_flight(Duration least_round_trip) const {
+  constexpr size_t kLeast = 8 * wire::kMaxPagesPerMessage;
+  return bytes_per_second_ == 0 ? SIZE_MAX : std::max(pages_in(least_round_trip + kLongestQueue), kLeast);
 }
 
 size_t LinkScheduler::pages_in(Duration time) const {

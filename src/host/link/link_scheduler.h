@@ -20,8 +20,9 @@ class LinkScheduler {
   // A rate of zero schedules nothing.
   explicit LinkScheduler(uint64_t bits_per_second);
 
-  [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, bool latency_class,
-                             Instant now);
+  // Returns when the flow may send its next message, which is for `next`.
+  [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
+                             bool latency_class, Instant now);
   // The bytes on the wire for each byte of a message.
   void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
@@ -35,6 +36,9 @@ class LinkScheduler {
   [[nodiscard]] size_t pages_per_turn(Instant now) const;
   // How many pages the link carries in this time.
   [[nodiscard]] size_t pages_in(Duration time) const;
+  // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
+  // slower than it is said to be.
+  [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
 
  private:
   // The time at which everything booked so far has passed.

@@ -30,6 +30,7 @@ class Flights {
   // Returns the flight's number. It must have pages.
   uint32_t add(Flight flight) {
     flight.lane->pages_awaited += flight.pages.size();
+    pages_ += flight.pages.size();
     flights_.emplace_back(std::move(flight));
     return first_number_ + flights_.size() - 1;
   }
@@ -38,11 +39,14 @@ class Flights {
     const uint32_t index = number - first_number_;
     if (index >= flights_.size()) return std::nullopt;
     std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
-    if (flight) flight->lane->pages_awaited -= flight->pages.size();
+    if (!flight) return std::nullopt;
+    flight->lane->pages_awaited -= flight->pages.size();
+    pages_ -= flight->pages.size();
     for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
     return flight;
   }
 
+  [[nodiscard]] size_t pages() const { return pages_; }
   [[nodiscard]] Instant oldest_due() const { return flights_.empty() ? kNever : flights_.front()->due; }
   std::optional<Flight> remove_oldest() { return remove(first_number_); }
 
@@ -56,6 +60,7 @@ class Flights {
  private:
   std::deque<std::optional<Flight>> flights_;  // The first is never empty.
   uint32_t first_number_ = 0;
+  size_t pages_ = 0;
 };
 
 }  // namespace farfence::host

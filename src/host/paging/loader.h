@@ -48,7 +48,7 @@ class Loader {
 
   Instant send_demands(Lane& lane, Instant now);
   // When more read-ahead may be asked for: by any lane, and by this one.
-  [[nodiscard]] Instant next_turn() const { return ahead_.empty() ? kNever : next_turn_; }
+  [[nodiscard]] Instant next_turn() const;
   [[nodiscard]] Instant next_turn(const Lane& lane) const;
   void take_turn(Lane& lane, Instant now);
   // Gives up on flights that are overdue. Returns when to call again.
@@ -95,7 +95,7 @@ class Loader {
   }
   [[nodiscard]] Load* load_of(Page page);
 
-  [[nodiscard]] const Copy& copy_for_turn(const Copies& order) const;
+  [[nodiscard]] const Copy& copy_for_turn(const Copies& order, uint64_t turn) const;
   size_t ask_next_ahead(Lane& lane, Instant now);
   // Cancels a page that is loading, unless a thread waits for it.
   void abandon(Page page);
@@ -114,7 +114,7 @@ class Loader {
   std::vector<Asked> asked_;
   Instant next_turn_{};
   uint64_t turns_ = 0;
-  Duration round_trip_{};  // To the donor that was last asked for read-ahead.
+  Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;
 };
 

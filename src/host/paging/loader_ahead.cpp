@@ -34,8 +34,13 @@ void Loader::abandon(Page page) {
   if (is_loading(page) && !loads_.contains(page)) cancel(page);
 }
 
+Instant Loader::next_turn() const {
+  const bool has_room = flights_.pages() < context_.link.most_in_flight(least_round_trip_);
+  return !ahead_.empty() && has_room ? next_turn_ : kNever;
+}
+
 Instant Loader::next_turn(const Lane& lane) const {
-  const size_t window = kLeastWindow + context_.link.pages_in(round_trip_ / kMostBulkLanes);
+  const size_t window = kLeastWindow + context_.link.pages_in(least_round_trip_ / kMostBulkLanes);
   return lane.pages_awaited <= window ? next_turn() : kNever;
 }
 
@@ -46,8 +51,8 @@ void Loader::take_turn(Lane& lane, Instant now) {
 }
 
 // Sound copies take turns, so that a scan draws on two donors' links and cores at once.
-const Copy& Loader::copy_for_turn(const Copies& order) const {
-  const Copy& copy = order[turns_ % order.size()];
+const Copy& Loader::copy_for_turn(const Copies& order, uint64_t turn) const {
+  const Copy& copy = order[turn % order.size()];
   const bool sound =
       copy.complete && context_.map.view()[copy.donor()].up() && !context_.fleet.suspected(copy.donor());
   return sound ? copy : order[0];
@@ -68,7 +73,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
       cancel(page);
       continue;
     }
-    const Copy& copy = copy_for_turn(order);
+    const Copy& copy = copy_for_turn(order, turns_);
     if (!asked_.empty() && flight.donor != copy.donor()) break;
     flight.donor = copy.donor();
     flight.pages.push_back(ahead_.front());
@@ -77,9 +82,10 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   }
   const size_t pages = asked_.size();
   if (pages == 0) return 0;
-  round_trip_ = context_.fleet.round_trip(flight.donor);
-  flight.due = now + kAbandonAfter + 4 * round_trip_;
-  next_turn_ = context_.link.book(Direction::in, flight.donor, pages, context_.run.latency_class, now);
+  least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
+  flight.due = now + kAbandonAfter + 4 * context_.fleet.round_trip(flight.donor);
+  const DonorIndex next = order.empty() ? flight.donor : copy_for_turn(order, turns_ + 1).donor();
+  next_turn_ = context_.link.book(Direction::in, flight.donor, pages, next, context_.run.latency_class, now);
   send_asked(lane, flights_.add(std::move(flight)));
   return pages;
 }

@@ -176,11 +176,14 @@ Shipment Outbox::claim(Instant now) {
         {.slot = index, .page = slot.page, .version = slot.version, .to = std::move(missing)});
   }
   if (shipment.items.empty()) return shipment;
+  Duration least_round_trip{};
   for (const Copy& copy : shipment.items.front().to) {
+    least_round_trip = std::max(least_round_trip, context_.fleet.least_round_trip(copy.donor()));
     shipment.destinations.push_back({copy.donor(), context_.map.view()[copy.donor()].address});
     next_turn_ = std::max(next_turn_, context_.link.book(Direction::out, copy.donor(), shipment.items.size(),
-                                                         context_.run.latency_class, now));
+                                                         copy.donor(), context_.run.latency_class, now));
   }
+  window_ = std::min(window_, context_.link.most_in_flight(least_round_trip) / 2);  // Each goes out twice.
   return shipment;
 }
 

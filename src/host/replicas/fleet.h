@@ -52,6 +52,7 @@ class Fleet {
   void suspect(DonorIndex donor);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
+  [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
 
   // Whether every donor up to health `worst` has answered since, and after freeing what it was told to.
   // Asks those that have not, so call it again until it says yes.
@@ -89,6 +90,7 @@ class Fleet {
   struct Signals {
     std::atomic<bool> suspected = false;
     std::atomic<Duration> round_trip{};
+    std::atomic<Duration> least_round_trip{};
   };
 
   [[nodiscard]] std::optional<DonorIndex> find(Address address) const;

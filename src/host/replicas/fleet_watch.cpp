@@ -94,6 +94,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
                  .committed_extents = view_[asked].committed_extents});
   view_[asked].committed_extents = info->committed_extents;
   signals_[asked].round_trip = donors_[asked].pulse.round_trip();
+  signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
   donors_[asked].copies.on_count(info->callers_copies);
   donors_[asked].directory_digest = info->directory_digest;

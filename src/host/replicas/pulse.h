@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -15,6 +16,8 @@ class Pulse {
  public:
   [[nodiscard]] Instant due() const { return due_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // Without queues. It rises slowly, in case the path has changed.
+  [[nodiscard]] Duration least_round_trip() const { return least_round_trip_.value_or(round_trip_); }
   // When the last heartbeat that was answered left.
   [[nodiscard]] Instant confirmed_at() const { return confirmed_at_; }
   [[nodiscard]] Instant unanswered_since() const { return unanswered_since_; }
@@ -64,6 +67,7 @@ class Pulse {
   // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
   // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
   void measure(Duration sample) {
+    least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
     const bool doubted = std::exchange(in_doubt_, sample > credible);
     if (doubted || !in_doubt_) round_trip_ += (std::min(sample, credible) - round_trip_) / 4;
@@ -76,6 +80,7 @@ class Pulse {
   Instant answered_at_{};
   Instant due_{};
   Duration round_trip_ = 100us;
+  std::optional<Duration> least_round_trip_;
   bool in_doubt_ = false;
 };
 

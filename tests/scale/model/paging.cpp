@@ -127,8 +127,8 @@ void Scan::send(Request& request, Instant now) {
   request.due = now + kBlockedPoll;
   for (const Copy& copy : missing(request)) {
     ask(request, copy, direction_ == Direction::in ? wire::Kind::read : wire::Kind::write, Traffic::bulk);
-    next_turn_ =
-        std::max(next_turn_, host_.link.book(direction_, copy.donor(), request.pages.count, false, now));
+    next_turn_ = std::max(
+        next_turn_, host_.link.book(direction_, copy.donor(), request.pages.count, copy.donor(), false, now));
     request.due = now + kResendAfter + 4 * host_.fleet.round_trip(copy.donor());
   }
   if (request.asked.empty()) {
