@@ -91,6 +91,10 @@ size_t farfence_fetch(const void* const* addresses, size_t count);
 /* The same for addresses that are about to be written: their pages are also made ready for writing. */
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count);
 
+/* Asks for the pages as those two do, but returns without waiting for them, so that the caller can work on
+ * one batch while the next is on its way. Fetch each batch before using it all the same. */
+void farfence_prefetch(const void* const* addresses, size_t count, bool for_write);
+
 /* Like memcpy after a hint, but the bytes of an absent page come a little sooner: before it is mapped. */
 void farfence_read(void* to, const void* from, size_t bytes);
 

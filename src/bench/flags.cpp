@@ -89,6 +89,8 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
   }
   if (workload.kind == Kind::random) {
     app.add_option("--threads", workload.threads)->check(CLI::Range(1U, kMaxThreads))->capture_default_str();
+    app.add_option("--ahead", workload.ahead, "Call farfence_prefetch this many queries early")
+        ->check(CLI::Range(0U, 8U));
   }
 }
 

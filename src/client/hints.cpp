@@ -30,6 +30,16 @@ class Fetcher {
                                   channel_.writable.test(page));
   }
 
+  void prefetch(Addresses addresses) const {
+    for (size_t first = 0; first < addresses.size(); first += kBatchAddresses)
+      std::ignore = ask_for(addresses.subspan(first, std::min(addresses.size() - first, kBatchAddresses)));
+    if (channel_.hints.polling.load(std::memory_order_relaxed) != 0) return;
+    // Only a fault wakes the daemon.
+    const auto absent =
+        std::ranges::find_if(addresses, [&](const void* address) { return is_absent(address); });
+    if (absent != addresses.end()) await({absent, 1});
+  }
+
   // Returns how many were absent.
   [[gnu::noinline]] size_t fetch(Addresses addresses) const {
     size_t absent = 0;
@@ -130,6 +140,11 @@ size_t farfence_fetch(const void* const* addresses, size_t count) { return fetch
 
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count) {
   return fetch({addresses, count}, true);
+}
+
+void farfence_prefetch(const void* const* addresses, size_t count, bool for_write) {
+  if (const Attachment* attachment = current_attachment())
+    Fetcher(*attachment, for_write).prefetch({addresses, count});
 }
 
 void farfence_read(void* to, const void* from, size_t bytes) {

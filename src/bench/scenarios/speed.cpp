@@ -72,9 +72,10 @@ class Lab {
     add_scan_rate(trial, setup, std::nullopt);
   }
 
-  void random(unsigned threads, Way way, double goal) {
+  void random(unsigned threads, Way way, double goal, uint32_t ahead = 0) {
     JobSpec reader = random_reader(threads);
     reader.workload.hints = way == Way::hinted;
+    reader.workload.ahead = ahead;
     const Trial trial = measure(small_cache(), reader);
     add({"", "misses", Unit::per_second, trial.subject().per_second(trial.subject().misses), "goal", goal,
          at_least(1), trial.cores()});
@@ -172,6 +173,7 @@ constexpr std::array kRows = std::to_array<Row>({
     {"unmodified-storm", [](Lab& lab) { lab.graph_beside_storm(Way::unmodified); }},
     {"random", [](Lab& lab) { lab.random(4, Way::unmodified, 100'000); }},
     {"batched", [](Lab& lab) { lab.random(1, Way::hinted, 400'000); }},
+    {"prefetched", [](Lab& lab) { lab.random(1, Way::hinted, 400'000, 2); }},
     {"forward", [](Lab& lab) { lab.scan(Order::forward, 0, 0.9); }},
     {"forward-100g", [](Lab& lab) { lab.scan(Order::forward, 0, 0.43, 100'000'000'000); }},  // 5 GiB/s.
     {"backward", [](Lab& lab) { lab.scan(Order::backward, 0, 0.6); }},

@@ -32,6 +32,7 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (threads != 1) words.push_back(fmt::format("--threads={}", threads));
   if (hints) words.emplace_back("--hints");
   if (copies) words.emplace_back("--copies");
+  if (ahead != 0) words.push_back(fmt::format("--ahead={}", ahead));
   if (sleep) words.emplace_back("--sleep");
   if (reread) words.emplace_back("--reread");
   return words;

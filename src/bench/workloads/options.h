@@ -25,6 +25,7 @@ struct WorkloadOptions {
   uint64_t bytes = 0;
   uint64_t seed = 0;
   uint32_t threads = 1;
+  uint32_t ahead = 0;  // Queries of a random reader that are prefetched.
   Order order = Order::forward;
   double writes = 0;   // The share of accesses that change what they read.
   double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.

@@ -4,23 +4,40 @@
 
 namespace farfence::bench {
 
-void RandomReader::query(Worker& worker) {
+RandomReader::Batch RandomReader::draw(Worker& worker) const {
   const uint32_t part = pages().size() / options_.threads;
-  std::array<Page, kQueryPages> batch{};
-  std::array<const void*, kQueryPages> addresses{};
-  uint32_t reads = 0;  // They come first, so that each kind of hint takes one call.
+  Batch batch;
   for (uint32_t i = 0; i < kQueryPages; ++i) {
-    batch[i] = (worker.index() * part) + worker.dice().below(part);
-    addresses[i] = &pages()[batch[i]];
-    if (worker.draw_intent(options_.writes) == Intent::read) ++reads;
+    batch.pages[i] = (worker.index() * part) + worker.dice().below(part);
+    batch.addresses[i] = &pages()[batch.pages[i]];
+    if (worker.draw_intent(options_.writes) == Intent::read) ++batch.reads;
   }
+  return batch;
+}
 
+RandomReader::Batch RandomReader::next_batch(Worker& worker) {
+  if (options_.ahead == 0) return draw(worker);
+  std::deque<Batch>& coming = coming_[worker.index()];
+  while (coming.size() <= options_.ahead) {
+    const Batch& batch = coming.emplace_back(draw(worker));
+    farfence_prefetch(batch.addresses.data(), batch.reads, false);
+    farfence_prefetch(batch.addresses.data() + batch.reads, kQueryPages - batch.reads, true);
+  }
+  const Batch batch = coming.front();
+  coming.pop_front();
+  return batch;
+}
+
+void RandomReader::query(Worker& worker) {
+  const Batch batch = next_batch(worker);
+  const auto& addresses = batch.addresses;
+  const uint32_t reads = batch.reads;
   for (uint32_t i = 0; i < kQueryPages; ++i) {
     const Intent intent = i < reads ? Intent::read : Intent::write;
     worker.access(intent, addresses[i], [&] {
       if (options_.hints && i == 0) farfence_fetch(addresses.data(), reads);
       if (options_.hints && i == reads) farfence_fetch_for_write(&addresses[i], kQueryPages - reads);
-      return touch(batch[i], intent);
+      return touch(batch.pages[i], intent);
     });
   }
 }

@@ -2,6 +2,8 @@
 // pages that it reads as one batch and those that it writes as another; each wait counts towards one access.
 #pragma once
 
+#include <deque>
+
 #include "bench/workloads/checked_pages.h"
 #include "bench/workloads/options.h"
 
@@ -15,7 +17,17 @@ class RandomReader final : public CheckedPages {
   void query(Worker& worker) override;
 
  private:
+  struct Batch {
+    std::array<Page, kQueryPages> pages{};
+    std::array<const void*, kQueryPages> addresses{};
+    uint32_t reads = 0;  // They come first, so that each kind of hint takes one call.
+  };
+
+  Batch draw(Worker& worker) const;
+  Batch next_batch(Worker& worker);
+
   WorkloadOptions options_;
+  std::vector<std::deque<Batch>> coming_{options_.threads};  // For each thread, what it has prefetched.
 };
 
 }  // namespace farfence::bench

@@ -66,20 +66,23 @@ void PageRemover::carry_out(channel::Channel& channel) {
       staged_bytes += kPageBytes;
     }
   }
-  drop(drop_count);
-  if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
+  drop(drop_count, staged_bytes);
 }
 
-// One call, and so one TLB flush, for all the ranges. It stops at a range that holds a locked page.
-void PageRemover::drop(size_t range_count) {
+// One call, and so one TLB flush, for all the ranges and the staging area. It stops at a range that holds a
+// locked page.
+void PageRemover::drop(size_t range_count, size_t staged_bytes) {
+  drops_[range_count] = {reinterpret_cast<void*>(staging_), staged_bytes};
   const auto pages_of = [&](size_t i) { return Pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes); };
   size_t next = 0;
   while (next < range_count) {
-    long dropped = sys(SYS_process_madvise, own_pidfd_, &drops_[next], range_count - next, MADV_DONTNEED, 0);
+    long dropped =
+        sys(SYS_process_madvise, own_pidfd_, &drops_[next], range_count + 1 - next, MADV_DONTNEED, 0);
     for (; next < range_count && dropped >= static_cast<long>(drops_[next].iov_len); ++next) {
       dropped -= static_cast<long>(drops_[next].iov_len);
       report(pages_of(next), Outcome::gone);
     }
+    if (next == range_count && dropped == static_cast<long>(staged_bytes)) return;
     if (next == range_count) break;
 
     auto address = reinterpret_cast<uintptr_t>(drops_[next].iov_base);
@@ -89,6 +92,7 @@ void PageRemover::drop(size_t range_count) {
       address += kPageBytes;
     }
   }
+  if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
 }
 
 void PageRemover::move(uintptr_t source, uintptr_t staged, Pages pages) const {

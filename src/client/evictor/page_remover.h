@@ -22,7 +22,7 @@ class PageRemover {
   using Pages = std::span<channel::OrderedPage>;
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + (size_t{page} * kPageBytes); }
-  void drop(size_t range_count);
+  void drop(size_t range_count, size_t staged_bytes);
   void move(uintptr_t source, uintptr_t staged, Pages pages) const;
 
   uintptr_t arena_ = 0;
@@ -30,7 +30,7 @@ class PageRemover {
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
   // The order's drop steps, and where each one's outcomes go.
-  std::array<iovec, channel::kOrderSteps> drops_;
+  std::array<iovec, channel::kOrderSteps + 1> drops_;
   std::array<channel::OrderedPage*, channel::kOrderSteps> drop_outcomes_;
 };
 

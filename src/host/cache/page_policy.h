@@ -35,6 +35,8 @@ class PagePolicy {
  public:
   virtual ~PagePolicy() = default;
 
+  // The page is about to be named in a call, so what is known of it may be brought into the CPU's cache.
+  virtual void anticipate(Page page) const = 0;
   // A thread needs a page. Comes before that page's admit. Fills `ahead`, which comes in empty.
   virtual void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) = 0;
   // Frames to keep free for the next read-ahead, on top of eviction_slack.

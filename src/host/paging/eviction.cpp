@@ -127,7 +127,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
-    choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free(), now);
+    choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
     if (!victims_.empty()) {
       issue_victims();
     } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || outbox_.stalled(now))) {

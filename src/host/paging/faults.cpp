@@ -40,8 +40,8 @@ void Faults::serve_hints(Instant now) {
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
   if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
   // One message's worth, which leaves the rest to other lanes.
-  for (size_t taken = 0; hints_read_ != claimed && taken < wire::kMaxPagesPerMessage;
-       ++hints_read_, ++taken) {
+  absl::InlinedVector<Fault, wire::kMaxPagesPerMessage> taken;
+  for (; hints_read_ != claimed && taken.size() < wire::kMaxPagesPerMessage; ++hints_read_) {
     // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
     constexpr int kTries = 64;
     auto& slot = hints.slots[hints_read_ % channel::kHintSlots];
@@ -52,12 +52,17 @@ void Faults::serve_hints(Instant now) {
       hints_read_ = claimed - 1;
       continue;
     }
-    serve_hint((hint & ~channel::kHintForWrite) - 1, (hint & channel::kHintForWrite) != 0, now);
+    const Page page = (hint & ~channel::kHintForWrite) - 1;
+    if (!context_.committed(page)) continue;
+    taken.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0});
+    context_.table.anticipate(page);
+    context_.policy.anticipate(page);
   }
+  for (const Fault& hint : taken) serve_hint(hint.page, hint.write, now);
 }
 
 void Faults::serve_hint(Page page, bool for_write, Instant now) {
-  if (!context_.committed(page) || context_.table.version(page) == kLostVersion) return;
+  if (context_.table.version(page) == kLostVersion) return;
   const bool write = for_write && context_.channel.writable.test(page);
   const bool mapped = is_mapped(context_.table.state(page));
   if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped, .hinted = true}, now);

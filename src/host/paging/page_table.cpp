@@ -28,6 +28,12 @@ void PageTable::set_state(Page page, PageState state) {
   if (is_mapped_dirty(before) && !is_mapped_dirty(state)) channel_.unprotected.set(page, false);
 }
 
+void PageTable::anticipate(Page page) const {
+  __builtin_prefetch(&states_.as<PageState>()[page], 1);
+  __builtin_prefetch(&record_.versions[page]);
+  __builtin_prefetch(&held_by_extent_.as<uint16_t>()[extent_of(page)], 1);
+}
+
 void PageTable::mark_empty(Page page) {
   // The last daemon may have left the first two set.
   for (channel::PageBits* bits : {&channel_.resident, &channel_.unprotected, &channel_.used})

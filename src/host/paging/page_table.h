@@ -29,8 +29,12 @@ class PageTable {
 
   [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
   void set_state(Page page, PageState state);
+  // Starts to bring the page's entries into the CPU's cache, so that the waits for several overlap.
+  void anticipate(Page page) const;
   // For the channel's `used` bits. Leaving `absent` marks a page too. Empty is unmapped, with no version.
-  void mark_used(Page page) { channel_.used.set(page, true); }
+  void mark_used(Page page) {
+    if (!channel_.used.test(page)) channel_.used.set(page, true);
+  }
   void mark_empty(Page page);
   void mark_empty(PageRange pages);
 

@@ -178,6 +178,18 @@ TEST_F(Library, HintsChangeNothingAndTakeAnyAddress) {
   EXPECT_TRUE(holds(words(region), 1));
 }
 
+TEST_F(Library, APrefetchBringsPagesInUntouched) {
+  const Region region = filled_region(1);
+  std::vector<const void*> absent;
+  for (size_t offset = 0; offset < kBeyondLimit && absent.size() < 3; offset += 37 * kPage) {
+    if (!farfence_is_resident(region.data() + offset)) absent.push_back(region.data() + offset);
+  }
+  ASSERT_EQ(absent.size(), 3);
+  while (!std::ranges::all_of(absent, farfence_is_resident))
+    farfence_prefetch(absent.data(), absent.size(), true);
+  EXPECT_TRUE(holds(words(region), 1));
+}
+
 TEST_F(Library, AHintBringsThePageIn) {
   const Region region = filled_region(1);
   // Which pages have left is the policy's choice.

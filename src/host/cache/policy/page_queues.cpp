@@ -25,6 +25,8 @@ bool PageQueues::set_watched(Page page, bool watched) {
 Page PageQueues::oldest(Place queue) {
   std::deque<Entry>& entries = lines_[index(queue)].entries;
   while (!is_current(entries.front(), queue)) entries.pop_front();
+  constexpr size_t kLookAhead = 8;
+  if (entries.size() > kLookAhead) anticipate(entries[kLookAhead].page);
   return entries.front().page;
 }
 

@@ -30,6 +30,7 @@ class PageQueues {
   [[nodiscard]] bool is_resident(Page page) const { return place_of(page) > Place::ghost; }
   [[nodiscard]] uint8_t note_on(Page page) const { return tag(page).note; }
   [[nodiscard]] uint64_t size(Place queue) const { return lines_[index(queue)].size; }
+  void anticipate(Page page) const { __builtin_prefetch(&tag(page), 1); }
 
   // To the back of `place`, from wherever it is.
   void move(Page page, Place place, uint8_t note = 0);

@@ -15,6 +15,7 @@ class PartitionPolicy final : public PagePolicy {
   PartitionPolicy(const FrameAccount& account, Gauge& gauge, bool fence, uint64_t seed)
       : account_(account), gauge_(gauge), fence_(fence), dice_(seed) {}
 
+  void anticipate(Page page) const override { queues_.anticipate(page); }
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
   void on_first_write(Page page) override { streams_.note_write(page); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 #include <cstdlib>
+#include <span>
 
 namespace farfence::host {
 namespace {
@@ -43,9 +44,7 @@ class Distances {
  public:
   static constexpr int32_t kReach = 3 * kLongestStride;
 
-  void add(int32_t distance) {
-    if (std::abs(distance) <= kReach) bits_[kReach + distance] = true;
-  }
+  void add(int32_t distance) { bits_[kReach + distance] = true; }
   [[nodiscard]] bool has(int32_t distance) const { return bits_[kReach + distance]; }
 
   // Whether they hold a chain of three short steps, all in `direction`.
@@ -189,11 +188,18 @@ int64_t Streams::direction_of_fill(Page page) const {
 // neighbouring pages. Other strides need four, because so many of them could arise by chance.
 int64_t Streams::stride_ending_at(Page page) const {
   const auto here = static_cast<int32_t>(page);
-  Distances distances;
-  for (const int32_t earlier : history_) distances.add(here - earlier);
-  int32_t best = 0;
+  // Most random faults are far from all others, and this first pass has no branch to mispredict.
+  std::array<int32_t, kHistory> near;  // NOLINT(cppcoreguidelines-pro-type-member-init): `count` are set.
+  size_t count = 0;
   for (const int32_t earlier : history_) {
-    const int32_t stride = here - earlier;
+    near[count] = here - earlier;
+    count += std::abs(here - earlier) <= Distances::kReach ? 1 : 0;
+  }
+  if (count < 2) return 0;
+  Distances distances;
+  for (const int32_t distance : std::span(near).first(count)) distances.add(distance);
+  int32_t best = 0;
+  for (const int32_t stride : std::span(near).first(count)) {
     if (stride == 0 || std::abs(stride) > (best == 0 ? kLongestStride : std::abs(best))) continue;
     if (distances.has(2 * stride) && (std::abs(stride) == 1 || distances.has(3 * stride))) best = stride;
   }
