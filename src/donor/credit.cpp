@@ -54,11 +54,7 @@ void CreditPool::advance(size_t repair_bytes, Instant now) {
   };
   follow(urgent_rate_, urgent_bytes_.exchange(0, std::memory_order_relaxed));
   follow(repair_rate_, repair_bytes);
-  for (Account& account : accounts_) {
-    account.debt = std::max(account.debt - account.budget * elapsed, 0.0);
-    account.usual_debt +=
-        (account.debt - account.usual_debt) * elapsed / (kMemoryBytes / link_rate_ + elapsed);
-  }
+  for (Account& account : accounts_) account.debt = std::max(account.debt - account.budget * elapsed, 0.0);
 
   auto& [paging, repair] = accounts_;
   const bool crowded = now - paging.shared_at < kSharedFor;
@@ -66,8 +62,7 @@ void CreditPool::advance(size_t repair_bytes, Instant now) {
   paging.budget = std::max(usable - urgent_rate_ - repair_rate_, kPagingFloor * link_rate_);
   repair.budget = std::min((paging.debt > 0 ? kRepairShare : kRepairShareUncontested) * link_rate_,
                            repair_rate_ + kRepairRamp * link_rate_);
-  for (Account& account : accounts_)
-    account.share = account.budget / (1 + std::max(account.debt, account.usual_debt) / kDebtPerCaller);
+  for (Account& account : accounts_) account.share = account.budget / (1 + account.debt / kDebtPerCaller);
 }
 
 }  // namespace farfence::donor

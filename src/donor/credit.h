@@ -35,8 +35,7 @@ class CreditPool {
  private:
   struct Account {
     double budget = 0;
-    double debt = 0;        // In bytes.
-    double usual_debt = 0;  // The credit rises no faster than this falls, or all callers would rush at once.
+    double debt = 0;  // In bytes.
     CallerId last_caller{};
     Instant shared_at{};  // When one caller last followed another.
     std::atomic<double> share = 0;
