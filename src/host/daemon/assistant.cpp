@@ -44,7 +44,7 @@ bool Assistant::step() {
   Partition& partition = setting_.partition;
   if (thread_.take_replies(partition, 4) != 0) return true;
   faults_.clear();
-  if (!partition.has_hints()) setting_.arena.read_reports(faults_, 1);
+  if (!partition.has_hints() && setting_.arena.has_reports()) setting_.arena.read_reports(faults_, 1);
   if (faults_.empty() && !partition.has_hints()) return false;
   partition.serve(faults_, thread_.lane(), clock_now());
   return true;

@@ -35,8 +35,11 @@ void DemandLanes::run() {
     const bool expects_reply = thread_.lane().reads_unanswered != 0 || !polling_;
     const bool replied = expects_reply && thread_.take_replies(partition, 4) != 0;
     const Instant now = clock_now();
+    const bool assisted = std::ranges::any_of(assistants_, &Assistant::on_duty);
     faults.clear();
-    if (Fd child = should_read(now) ? setting_->arena.read_reports(faults, SIZE_MAX) : Fd()) {
+    if (Fd child = should_read(now) && (!assisted || setting_->arena.has_reports())
+                       ? setting_->arena.read_reports(faults, SIZE_MAX)
+                       : Fd()) {
       duties_->on_fork(std::move(child));
     }
     const bool asked = !faults.empty() || partition.has_hints();
@@ -47,12 +50,12 @@ void DemandLanes::run() {
     const Instant keepers_due = duties_->keepers.tend(setting_->arena, polling_, now);
 
     const bool latency_class = setting_->run.latency_class;
-    if (asked || replied) {
-      poller.poll_for(latency_class ? kLatencyPollFor : kBatchPollFor, now);
-    } else if (const bool polling = poller.keep_polling(latency_class, now); polling != polling_) {
+    // Asleep, it would be woken by every fault that an assistant then takes.
+    if (asked || replied || assisted) poller.poll_for(latency_class ? kLatencyPollFor : kBatchPollFor, now);
+    if (asked || replied) continue;
+    if (const bool polling = poller.keep_polling(latency_class, now); polling != polling_) {
       duties_->polling_flag = polling_ = polling;
     } else if (!polling) {
-      const bool assisted = std::ranges::any_of(assistants_, &Assistant::on_duty);
       thread_.sleep(setting_->arena.fd(), std::min({partition.demand_due(), keepers_due,
                                                     assisted ? now + kWatchAssistants : kNever}));
     } else if (thread_.lane().reads_unanswered == 0 && poller.rehearsal_due(now)) {

@@ -51,6 +51,7 @@ void Keepers::on_fault(int tid, Page page) {
     unseated_.store(tid, std::memory_order_relaxed);
     return;
   }
+  if (seat->handed != page + 1) seat->handed = 0;  // The last wake-up has come.
   seat->awaited.store(page + 1, std::memory_order_relaxed);
   seat->faulted.store(true, std::memory_order_relaxed);
 }

@@ -1,5 +1,7 @@
 #include "host/daemon/userfault.h"
 
+#include <poll.h>
+
 #include "base/linux.h"
 #include "host/daemon/previews.h"
 #include "host/paging/page_table.h"
@@ -34,6 +36,11 @@ Result<> Userfault::enable(int fd) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
   }
   return {};
+}
+
+bool Userfault::has_reports() const {
+  pollfd readable{.fd = fd_.get(), .events = POLLIN};
+  return poll(&readable, 1, 0) > 0;
 }
 
 Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {

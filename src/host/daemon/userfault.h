@@ -26,6 +26,8 @@ class Userfault final : public AddressSpace {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
+  // Unlike a read, this takes no lock that a faulting thread needs.
+  [[nodiscard]] bool has_reports() const;
   // Appends waiting faults. If it reads the report of a fork it stops there, and returns the child's
   // descriptor. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
   Fd read_reports(std::vector<Fault>& faults, size_t most);
