@@ -151,6 +151,7 @@ struct Keeper {
   alignas(64) std::atomic<int> tid;
   std::atomic<uint32_t> awake;    // A shared futex. The daemon sets it, and a keeper with no work clears it.
   std::atomic<uint32_t> arrived;  // A page plus one. Whoever takes it out wakes that page's waiters.
+  std::atomic<uint32_t> astray;   // It seems not to be on its thread's CPU. The daemon clears it.
 };
 
 struct Keepers {

@@ -1,6 +1,9 @@
 #include "client/evictor/keepers.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <utility>
 
 #include "base/linux.h"
 #include "client/os/kernel.h"
@@ -27,13 +30,17 @@ void Keepers::start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t 
 
 void Keepers::Thread::run() const {
   sys(SYS_prctl, PR_SET_NAME, "farfence-keep");
-  for (;;) {
+  for (long preemptions = 0;;) {
     sleep_while(shared->awake, 0);
     for (unsigned round = 0; round < kRoundsAwake; ++round) {
       for (const SpinBudget spin(kRoundMicroseconds); shared->arrived == 0 && spin.pause();) continue;
       if (const uint32_t arrived = shared->arrived.exchange(0); arrived != 0) {
         const uffdio_range page{arena_address + (uint64_t{arrived - 1} * kPageBytes), kPageBytes};
         sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, &page);
+        rusage usage{};
+        sys(SYS_getrusage, RUSAGE_THREAD, &usage);
+        // The woken thread did not take this CPU, so it has moved.
+        if (std::exchange(preemptions, usage.ru_nivcsw) == usage.ru_nivcsw) shared->astray = 1;
         round = 0;
       }
       sys(SYS_sched_yield);

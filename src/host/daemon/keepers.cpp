@@ -18,7 +18,7 @@ constexpr unsigned kFaultsToSeat = 16;
 constexpr Duration kCountFaultsFor = 50ms;
 constexpr Duration kKeepSeatFor = 20ms;
 // Finding a thread's CPU costs about a miss. A keeper that has fallen asleep may be on the wrong one.
-constexpr Duration kPlaceAwakeEvery = 20ms;
+constexpr Duration kPlaceAstrayEvery = 200us;
 constexpr Duration kPlaceAsleepEvery = 2ms;
 // That and waking it would hold up a miss, so both wait until the last fault has probably been served.
 constexpr Duration kLull = 80us;
@@ -68,7 +68,10 @@ bool Keepers::hand_over(channel::Keeper& keeper, Page page) {
   keeper.arrived = page + 1;
   const Instant now = clock_now();
   while (keeper.arrived != 0) {
-    if (clock_now() - now > kAwaitKeeper && keeper.arrived.exchange(0) != 0) return false;
+    if (clock_now() - now > kAwaitKeeper && keeper.arrived.exchange(0) != 0) {
+      keeper.astray = 1;
+      return false;
+    }
   }
   Seat& seat = seats_[&keeper - channel_.keepers.each.data()];
   seat.awaited = 0;
@@ -87,7 +90,8 @@ Instant Keepers::tend(Userfault& arena, bool polling, Instant now) {
       faulted_at_ = seat.faulted_at = now;
       seat.place_by = std::min(seat.place_by, now + kLongestWaitForLull);
     }
-    if (polling && seat.place_by != kNever && (now >= seat.place_by || now - faulted_at_ > kLull)) {
+    const auto pressing = [&] { return now >= seat.place_by || channel_.keepers.each[index].astray != 0; };
+if (polling && seat.place_by != kNever && (now - faulted_at_ > kLull || pressing())) {
       seat.place_by = kNever;
       place(index, now);
     }
@@ -123,8 +127,9 @@ void Keepers::seat(int tid, Instant now) {
 void Keepers::place(size_t index, Instant now) {
   Seat& seat = seats_[index];
   channel::Keeper& keeper = channel_.keepers.each[index];
-  const bool awake = keeper.awake != 0;
-  if (now - seat.placed_at > (awake ? kPlaceAwakeEvery : kPlaceAsleepEvery)) {
+  const bool asleep = keeper.awake == 0;
+  const bool astray = keeper.astray.exchange(0) != 0;
+  if ((astray || asleep) && now - seat.placed_at > (astray ? kPlaceAstrayEvery : kPlaceAsleepEvery)) {
     seat.placed_at = now;
     const int tid = keeper.tid;
     if (const auto cpu = last_cpu_of(seat.follows); cpu && cpu != seat.cpu && is_own_thread(tid)) {
@@ -134,7 +139,7 @@ void Keepers::place(size_t index, Instant now) {
       if (sched_setaffinity(tid, sizeof one, &one) == 0) seat.cpu = *cpu;
     }
   }
-  if (awake || seat.cpu < 0) return;
+  if (!asleep || seat.cpu < 0) return;
   keeper.awake = 1;
   wake_futex(keeper.awake);
 }
