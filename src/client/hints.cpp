@@ -1,8 +1,4 @@
 // The hints of farfence.h. They take no lock, and change nothing that the program can read.
-#include <ucontext.h>
-
-#include <csignal>
-#include <cstdlib>
 #include <cstring>
 
 #include "client/attachment.h"
@@ -133,20 +129,6 @@ class Fetcher {
       return fetcher.fetch(addresses.subspan(i));
   }
   return 0;
-}
-
-// On trial: every fault is a signal, whose handler hints the page and spins.
-[[gnu::constructor]] void try_sigbus(int /*count*/, char** /*words*/, char** environment) {
-  while (*environment != nullptr && std::strncmp(*environment, "FARFENCE_TRY_SIGBUS=", 20) != 0)
-    ++environment;
-  if (*environment == nullptr) return;
-  struct sigaction action{};
-  action.sa_flags = SA_SIGINFO;
-  action.sa_sigaction = [](int, siginfo_t* fault, void* context) {
-    const bool write = (static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_ERR] & 2) != 0;
-    fetch({&fault->si_addr, 1}, write);
-  };
-  sigaction(SIGBUS, &action, nullptr);
 }
 
 }  // namespace

@@ -51,9 +51,7 @@ void DemandLanes::run() {
 
     const bool latency_class = setting_->run.latency_class;
     // Asleep, it would be woken by every fault that an assistant then takes.
-    static const bool never_sleeps = getenv("FARFENCE_TRY_SIGBUS") != nullptr;  // A signal wakes no daemon.
-    if (asked || replied || assisted || never_sleeps)
-      poller.poll_for(latency_class ? kLatencyPollFor : kBatchPollFor, now);
+    if (asked || replied || assisted) poller.poll_for(latency_class ? kLatencyPollFor : kBatchPollFor, now);
     if (asked || replied) continue;
     if (const bool polling = poller.keep_polling(latency_class, now); polling != polling_) {
       duties_->polling_flag = polling_ = polling;

@@ -199,8 +199,7 @@ Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> ru
   FARFENCE_TRY(link);
   auto client = connection.exchange(device_.get(), *link).map_error(blame_client);
   FARFENCE_TRY(client);
-  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get(), getenv("FARFENCE_TRY_SIGBUS") != nullptr)
-                   .map_error(blame_host));
+  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
   return processes_
       .start_new(std::move(run), std::move(client->userfaultfd), std::move(*link),
                  client->ready.arena_address, connection.pid())

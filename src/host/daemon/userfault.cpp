@@ -28,11 +28,10 @@ Result<Fd> Userfault::open_device() {
   return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
 }
 
-Result<> Userfault::enable(int fd, bool signals) {
+Result<> Userfault::enable(int fd) {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
                              kernel::kUffdFeaturePoison};
-  if (signals) api.features |= UFFD_FEATURE_SIGBUS;
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
   }

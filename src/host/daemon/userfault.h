@@ -16,7 +16,7 @@ class Userfault final : public AddressSpace {
   // Whoever holds it can make a userfaultfd, whatever vm.unprivileged_userfaultfd says.
   static Result<Fd> open_device();
   // The handshake that a new descriptor needs. The fork event makes it a privileged one.
-  static Result<> enable(int fd, bool signals = false);
+  static Result<> enable(int fd);
 
   // While no lane runs.
   void set_waiters(Keepers& keepers, channel::Previews& previews) {
