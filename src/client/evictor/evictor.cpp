@@ -16,8 +16,8 @@ constexpr uint64_t kSpinMicroseconds = 50;
 // its privileges. Hence it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
   SeccompProgram filter(failing_with(EPERM));
-  for (const int number :
-       {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield, SYS_getrusage})
+  for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
+                           SYS_getrusage, SYS_mincore})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});

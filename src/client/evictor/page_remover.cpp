@@ -1,7 +1,6 @@
 #include "client/evictor/page_remover.h"
 
-#include "base/linux.h"
-#include "client/os/kernel.h"
+#include "client/os/move_pages.h"
 
 namespace farfence::client {
 namespace {
@@ -101,10 +100,11 @@ void PageRemover::move(uintptr_t source, uintptr_t staged, Pages pages) const {
   for (size_t next = 0; next < pages.size();) {
     const size_t offset = next * kPageBytes;
     const size_t count = std::min(stride, pages.size() - next);
-    kernel::UffdioMove request{.dst = staged + offset, .src = source + offset, .len = count * kPageBytes};
-    const long result = sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
-    if (request.moved > 0) {
-      const size_t moved = request.moved / kPageBytes;
+    const auto [moved, result] =
+        move_pages(staged + offset, source + offset, count, [&](kernel::UffdioMove& request) {
+          return sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
+        });
+    if (moved != 0) {
       report(pages.subspan(next, moved), Outcome::gone);
       next += moved;
       stride = pages.size();
@@ -112,7 +112,7 @@ void PageRemover::move(uintptr_t source, uintptr_t staged, Pages pages) const {
       sys(SYS_sched_yield);
     } else if (result == -EBUSY && next >= unshared_end) {
       // A page that was ever shared by fork looks pinned until it is written.
-      sys(SYS_madvise, request.src, request.len, MADV_POPULATE_WRITE);
+      sys(SYS_madvise, source + offset, count * kPageBytes, MADV_POPULATE_WRITE);
       unshared_end = next + count;
     } else if (result != -EBUSY && count > 1) {
       stride = count / 2;

@@ -10,7 +10,7 @@
 #include "base/fd.h"
 #include "base/linux.h"
 #include "base/mapping.h"
-#include "client/os/kernel.h"
+#include "client/os/move_pages.h"
 
 namespace farfence::client {
 namespace {
@@ -54,8 +54,9 @@ class PageRemoverTest : public testing::Test {
     return text;
   }
 
- private:
   Fd userfaultfd_{static_cast<int>(sys(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
+
+ private:
   Mapping arena_ = Mapping::zeroed(kPages * kPageBytes);
   Mapping channel_ = Mapping::zeroed(sizeof(channel::Channel));
   PageRemover remover_;
@@ -84,6 +85,32 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
   if (child == 0) _exit(0);
   ASSERT_EQ(waitpid(child, nullptr, 0), child);
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "abcdefgh");
+}
+
+class MovePagesTest : public PageRemoverTest {
+ protected:
+  // Moves the first half of the pages over the second. Like Linux 6.18 at its worst, it reports no move.
+  Moved move_unreported() {
+    const auto to = reinterpret_cast<uintptr_t>(page(kPages / 2));
+    uffdio_register registration{.range = {to, kPages / 2 * kPageBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
+    EXPECT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
+    return move_pages(to, reinterpret_cast<uintptr_t>(page(0)), kPages / 2, [&](kernel::UffdioMove request) {
+      ioctl(userfaultfd_.get(), kernel::kUffdioMove, &request);
+      return -EEXIST;
+    });
+  }
+};
+
+TEST_F(MovePagesTest, CountsPagesThatTheKernelMovedAndDidNotCount) {
+  carry_out({{Action::drop, {4, 4}}});
+  EXPECT_EQ(move_unreported().pages, 4);
+  EXPECT_EQ(contents(), "....abcd");
+}
+
+TEST_F(MovePagesTest, StopsWhereTheDestinationReallyIsTaken) {
+  carry_out({{Action::drop, {4, 2}}});
+  EXPECT_EQ(move_unreported().pages, 2);
+  EXPECT_EQ(contents(), "..cdabgh");
 }
 
 TEST_F(PageRemoverTest, DiscardsLockedPagesToo) {

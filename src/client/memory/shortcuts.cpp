@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/linux.h"
+#include "client/os/move_pages.h"
 
 namespace farfence::client {
 namespace {
@@ -56,11 +56,12 @@ bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange
 
 uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
   return drop(evictor.channel(), from, [&] {
-    kernel::UffdioMove request{.dst = evictor.arena_address() + bytes_of(to),
-                               .src = evictor.arena_address() + bytes_of(from.first),
-                               .len = bytes_of(from.count)};
-    evictor.control(kernel::kUffdioMove, request);
-    return static_cast<uint32_t>(std::max<int64_t>(request.moved, 0) / kPageBytes);
+    const auto control = [&](kernel::UffdioMove& request) {
+      return evictor.control(kernel::kUffdioMove, request);
+    };
+    const uintptr_t arena = evictor.arena_address();
+    return static_cast<uint32_t>(
+        move_pages(arena + bytes_of(to), arena + bytes_of(from.first), from.count, control).pages);
   });
 }
 
