@@ -47,7 +47,8 @@ void DemandLanes::run() {
     if (thread_.bell.take() || asked || now >= partition.demand_due())
       partition.serve(faults, thread_.lane(), now);
     if (asked && (crowd || partition.has_hints())) call_assistant(now);
-    const Instant keepers_due = duties_->keepers.tend(setting_->arena, polling_, now);
+    const Instant keepers_due =
+        duties_->keepers.tend(setting_->arena, polling_ && !partition.giving_way(), now);
 
     const bool latency_class = setting_->run.latency_class;
     // Asleep, it would be woken by every fault that an assistant then takes.

@@ -206,6 +206,7 @@ void Partition::publish() {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   context_.usage.held = context_.table.held();
   context_.frames.report(context_.usage);
+  giving_way_.store(context_.giving_way(), kRelaxed);
   channel::Statistics& statistics = context_.channel.statistics;
   statistics.misses.store(context_.misses(), kRelaxed);
   statistics.faults.store(context_.faults, kRelaxed);

@@ -40,6 +40,8 @@ class Partition final : private StoredPages {
   Instant serve(std::span<const Fault> faults, Lane& lane, Instant now);
   // What the latest call to serve returned, on whichever lane.
   [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
+  // A reservation waits for its frames, and each thread of the process that is awake slows their leaving.
+  [[nodiscard]] bool giving_way() const { return giving_way_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
   // The demand lane has read the kernel's report of a fork, and has done nothing else since.
   // Nothing, unless the process prepared for it.
@@ -79,6 +81,7 @@ class Partition final : private StoredPages {
   Calls calls_{context_, loader_, outbox_, eviction_};
   Repair repair_;
   std::atomic<Instant> demand_due_{};
+  std::atomic<bool> giving_way_ = false;
   bool bulk_lane_woken_ = false;
 };
 
