@@ -26,4 +26,6 @@ void hint(const void* address, bool for_write) {
   (for_write ? farfence_fetch_for_write : farfence_fetch)(&address, 1);
 }
 
+void copy_out(void* to, const void* from, size_t bytes) { farfence_read(to, from, bytes); }
+
 }  // namespace farfence::faults

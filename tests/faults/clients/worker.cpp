@@ -69,7 +69,12 @@ uint64_t Worker::word(uint32_t page, uint32_t stamp, size_t index) const {
 }
 
 uint32_t Worker::stamp_in(uint32_t page) const {
-  const std::span<const uint64_t> words = cell(page);
+  std::span<const uint64_t> words = cell(page);
+  std::array<uint64_t, kPageBytes / sizeof(uint64_t)> copy;
+  if (page % 3 == 0) {  // The library may have these bytes before their page is mapped.
+    copy_out(copy.data(), words.data(), words.size_bytes());
+    words = std::span(copy).first(words.size());
+  }
   const auto stamp = static_cast<uint32_t>(words[0]);
   for (size_t index = 0; index < words.size(); ++index) {
     if (words[index] != word(page, stamp, index)) return kGarbled;
