@@ -95,7 +95,7 @@ struct Mailbox {
 // `resident` bits are set, and lists them. The daemon begins each turn by forgetting the listed pages, and
 // needs a turn to clear a `resident` bit, to carry out a call, or to conclude that a page has vanished.
 
-inline constexpr uint32_t kDropSlots = 256;
+inline constexpr uint32_t kDropSlots = 4096;
 inline constexpr uint32_t kDropPages = kExtentPages;  // In one slot.
 
 struct Drops {

@@ -99,7 +99,7 @@ void Arena::discard(PageRange pages) {
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.backed) return;
     region.usage.backed = region.usage.protection != PROT_NONE;
-    regions_.assign(region.pages, region.usage);
+    if (!region.usage.backed) regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
   });
 }
