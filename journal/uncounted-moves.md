@@ -1,0 +1,17 @@
+# A page that the kernel moved and did not count
+
+**Problem.** On 300 one-core machines, 2 of 14,400 healthy processes got `SIGBUS`. Each host had logged that a page which its table
+held for mapped was not there. No program read a wrong value, because the daemon poisons such a page, but its contents were lost.
+
+Only the evictor unmaps pages, so we looked for a way in which it could remove one and report that it had stayed. The kernel's
+`move_pages()` has one, since the batching of 6.18: an attempt that must be repeated, as when compaction is migrating the page,
+leaves its `EAGAIN` behind. The next attempt moves the page, sees the old error, tries the same page a third time, and ends in
+`EEXIST`. We would take that for a refusal, and then empty the staging area that held the only copy. A patch on the kernel's
+mailing list describes the same fault.
+
+**Fix.** After `EEXIST` we ask `mincore` whether the source is still there, and count the page as moved if not. `EEXIST` alone would
+nearly do, since the staging area is empty; but a debugger that reads it maps zeros there, and those must not pass for the page.
+
+**What we do not know.** We could not make the kernel do it. On 6.18.44, 330,000 moves raced against page ageing and 470,000
+against forced compaction were all counted, as were 50,000 and 18,000 raced in other ways on 7.3. The unit test therefore acts the
+kernel's part. The symptom matches, and we have found no other way to it, but the cause is inferred.
