@@ -11,7 +11,9 @@ namespace farfence::admin {
 namespace {
 
 constexpr Duration kFirstRetry = 2ms;
-constexpr Duration kLongestRetry = 50ms;
+constexpr Duration kLongestPoll = 50ms;  // Of a node that says it is working.
+// A silent node is asked ever more slowly, or slices that are only queued would be sent many times over.
+constexpr int kRetriesInPatience = 6;
 constexpr Duration kStagger = 100us;  // Between nodes, so that their replies do not overflow the socket.
 constexpr Duration kLongestCommand = 30s;
 
@@ -39,14 +41,18 @@ class Exchange {
     const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
     sender.send(node_, Traffic::urgent, wire::Writer().put(header).put(wanted).bytes(), request);
     next_send_ = now + retry_;
-    retry_ = std::min(2 * retry_, kLongestRetry);
+    retry_ = std::min(2 * retry_, patience_ / kRetriesInPatience);
     return next_send_;
   }
 
   void on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
     if (outcome_) return;
     heard_ = now;
-    if (header.status == wire::Status::working) return;
+    if (header.status == wire::Status::working) {
+      retry_ = std::min(retry_, kLongestPoll);
+      next_send_ = std::min(next_send_, now + retry_);
+      return;
+    }
     const auto* slice = reader.take<Slice>();
     if (header.status != wire::Status::ok || slice == nullptr || slice->total > kMaxReplyBytes) {
       finish(fail("it did not understand the request"));
