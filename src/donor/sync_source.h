@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "base/geometry.h"
 #include "base/time.h"
 #include "wire/transport.h"
 
 namespace farfence::donor {
+
+// Demand reads wait behind whole messages, so these are as short as paging's are beside them.
+inline constexpr size_t kPagesPerPull = 8;
 
 // Spaces out messages to a rate in bytes a second.
 class Pacer {
@@ -66,8 +70,8 @@ class SyncSourceLink {
   // Twice what the credit moves in a round trip without queues.
   [[nodiscard]] uint32_t window() const {
     if (!heard_) return 2;
-    const double messages = 2 * credit_ * to_seconds(least_round_trip_) / kMaxMessageBytes;
-    return static_cast<uint32_t>(std::clamp(messages, 4.0, 64.0));
+    const double messages = 2 * credit_ * to_seconds(least_round_trip_) / (kPagesPerPull * kPageBytes);
+    return static_cast<uint32_t>(std::clamp(messages, 8.0, 128.0));
   }
 
   Pacer pacer_;

@@ -207,7 +207,7 @@ Instant Syncer::send_pulls(Instant now, Sender& sender) {
 
 void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender) {
   SyncSourceLink& link = links_[job->source.address];
-  const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), wire::kMaxPagesPerMessage));
+  const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), kPagesPerPull));
   last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
   const Pull& pull = pulls_[last_pull_id_] = {
       job, {job->unasked.begin(), job->unasked.begin() + count}, now + link.timeout()};

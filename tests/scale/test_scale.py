@@ -16,8 +16,7 @@ def test_a_modelled_repair_gets_its_share_and_spares_faults():
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0
     # The grace period, then the rate that repairs 1.5 TiB among 39 donors in the rest of a minute.
     assert outcome["seconds"] <= 3 + 1.1 * outcome["copied_bytes"] * 8 / 7 / (0.24 * 2e9)
-    assert outcome["p99_us"] <= 1.5 * outcome["steady_p99_us"]
-    assert outcome["worst_second_p99_us"] <= 2 * outcome["steady_p99_us"]
+    assert outcome["worst_second_p99_us"] <= 1.5 * outcome["steady_p99_us"]
     assert model("kill", stored="2G", unpaced=True, limit="5s")["p99_us"] > 4 * outcome["p99_us"]
 
 
