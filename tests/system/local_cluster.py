@@ -1,5 +1,6 @@
 """Drives a real cluster through the `farfence` command. Needs no pytest, so that scripts can use it too."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -79,10 +80,10 @@ class Cluster:
 
     def close(self):
         for program in self._programs:
-            try:
-                os.killpg(program.pid, signal.SIGKILL)
-            except ProcessLookupError:
-                pass
+            # Once a program has been reaped, whoever has its number is a stranger, perhaps another test's daemon.
+            if program.returncode is None or process_state(program.pid) is None:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(program.pid, signal.SIGKILL)
             program.__exit__(None, None, None)
         self.cli("down", check=False)
         shutil.rmtree(self.dir, ignore_errors=True)
