@@ -65,6 +65,15 @@ Still so, and stated in the guarantees:
   3 of about 900 samples by the walk in `smaps`, and in 1 of 1,241, by one page, with `RssAnon` as well. A short sample
   now needs two short readings in a row. A true dip shorter than one reading would go unseen.
 
+## Rare failures of the suites
+
+Running the `system` and `faults` stages over and over, on a few overloaded cores, found two.
+
+| Seen | Cause | Evidence |
+|---|---|---|
+| A forking run's quotas added up to more than its limit, in two runs of the stage | The product: status read each process's quota at a different instant | 10 of 309 samples were over before the fix, and none of 421 after |
+| A host daemon ended by a `SIGKILL` that its test had not sent, once | The fixture: it killed the groups of programs long reaped, whose numbers other tests' daemons could have by then | Inferred. Numbers wrapped about every 80 s, and the kernel had killed nothing for memory |
+
 ## Does the suite catch anything?
 
 | Planted bug | Result |

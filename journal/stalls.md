@@ -46,6 +46,7 @@ each stall would have left pages that could never go, and enough of those end a 
 for a new daemon: a protected page that the outbox still names is not clean. The simulator catches that case when it is planted.
 
 Slow reads fell from 19 of 146 lone failures to 1 of 475. That one took 10.06 ms, across its own process's fork, and was not traced further.
+In 6,000 further seeds it was 1 of 486.
 
 ## Cutting a donor off in the benchmark
 
