@@ -109,6 +109,9 @@ program's TLB and takes 25-35 µs. It is one slow access in ten, which pushes th
 way to lift protection without the flush, short of letting the process do it; and a late call from there could unprotect the
 page's next, clean, life.
 
+Rehearsing `UFFDIO_COPY` on a page of the daemon's own while the reply is awaited cut the install from 2.3-2.9 µs to 1.8-2.1, and kept
+the lane busy for two more. We did not keep it.
+
 **Bytes before the mapping.** `farfence_read` is handed its bytes as soon as the page is opened, and skips the install and a TLB
 miss. Six pairs: 22.5-28.7 µs against 23.3-37.9 for a hint and a pointer access, better in each, by 0.8 to 9 µs. Kept beside
 `farfence_fetch`, since it suits only programs that can work on a copy.
