@@ -107,6 +107,23 @@ TEST_F(LedgerTest, ReservationThatCannotBeGatheredIsRefusedAndTheOldOneStays) {
   EXPECT_EQ(member.process.account().reserved(), 1000);
 }
 
+TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
+  Reader& slow = start(open(spec("slow")), 2 * kFrames);
+  run_for(2s);
+  slow.stopped = true;
+  const auto first = open(spec("first", kFrames * 0.4));
+  const auto second = open(spec("second", kFrames * 0.1));
+  host::FrameAccount& account = slow.process.account();
+  EXPECT_TRUE(account.reservation_waits());
+  for (int step = 0; step < 60; ++step) {
+    run_for(100ms);
+    account.give_back(kFrames / 100);
+  }
+  EXPECT_EQ(first->reservation_in_hand(), true);
+  EXPECT_EQ(second->reservation_in_hand(), true);
+  EXPECT_FALSE(account.reservation_waits());
+}
+
 TEST_F(LedgerTest, ImpossibleTermsAreRefusedAtOnce) {
   EXPECT_FALSE(cache_->open_run(spec("all", kFrames), now_));
   EXPECT_FALSE(cache_->open_run({.reserve_bytes = UINT64_MAX}, now_));

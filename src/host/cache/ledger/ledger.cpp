@@ -12,7 +12,7 @@ constexpr Duration kDemandMemory = 1s;
 // How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
-constexpr Duration kGatheringTimeout = 2s;  // Without a single frame gained.
+constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
 constexpr uint64_t kLeastOverdraft = 2048;
 
 uint64_t frames_in(uint64_t bytes) { return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0); }
@@ -152,6 +152,11 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   FARFENCE_CHECK(frames <= member.allowance + member.shared);
   const uint64_t unshared = std::min(frames, member.shared);
   member.shared -= unshared;
+  // These may go to an earlier reservation, or to make good an overdraft, but they show that frames can
+  // leave.
+  if (frames - unshared > member.overdraft && member.allowance > member.target) {
+    for (Run& run : runs_) run.last_gathered = now_;
+  }
   member.overdraft = minus_or_zero(member.overdraft, frames);
   member.gave_back |= frames > 0;
   set_allowance(member, member.allowance - (frames - unshared));
