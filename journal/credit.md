@@ -43,3 +43,31 @@ The new pool is also half the code, and keeps nothing for each caller.
 A sync request is 8 KiB and is not paced. Each host now adds up to 250 ms of its own to the grace period, so that they
 do not all come at once. At 25 and 10 Gbit/s the first second of a repair is then like the others. With 8 donors at
 2 Gbit/s the worst second after a death still had 1.3 to 3.2 times the steady p99, over three seeds.
+
+## On links that the kernel shapes
+
+The model has no scheduling jitter, and its links carry exactly their rate. `tests/scale/shaped_links.py` has neither
+luxury. At 5 Gbit/s with 1 MiB queues, counting drops for each queue showed three faults.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A lone scan lost 9,050 packets, all leaving the host while it filled its memory | The shaper carried less than the 97% that we paced at (at 90% the losses nearly stopped), and 6 MB could be in flight | A flow may have only a round trip and 1 ms of the link unanswered. The round trip is the least seen, or the queue would feed itself |
+| Four hosts on two donors lost 15,000 packets in 2 s, and a service on one had a miss p99 of 3.8 ms | The credit oscillated. Lower credits waited in the donor's own queue; then the debt drained, and all four heard "full rate" at once | While it has several callers, a donor takes no bulk request until its link has had time for the last reply. Bursts wait as requests in its socket |
+| A host with three scans got 2.28 Gbit/s, and those with one 1.2 | A scan waited out one donor's credit before turning to the other, so it used half of each | It waits only for the donor that it will ask |
+
+We also made the credit rise no faster than a 10 ms average (`b5e329b`, removed in `a005e3c`). Without the donor's holding it left
+1,347 drops in one run; with it, it changed nothing at 2 Gbit/s. An earlier form of it made the model's p99 3-5 µs worse.
+
+With the drops gone, the service's miss p99 at 2 Gbit/s was still 1.3 ms: a 15-page message is 265 µs of that link, and
+the other hosts cannot know that anyone waits. No message is now longer than 25 µs or four pages, which gave 0.13 ms.
+
+| At the end, on a quiet machine, one run | Gbit/s for each host | Miss p99, µs | Drops |
+|---|---|--:|--:|
+| One scan | 4.67 | | 0 |
+| The service alone | | 111 | 0 |
+| Beside two scans | 3.07 | 336 | 0 |
+| Beside two unpaced scans | 2.04 | 3,375 | 42,594 |
+| Four hosts, a scan each | 1.99, 1.90, 1.88, 1.84 | | 0 |
+| Three scans on the first | 2.05, 2.00, 1.99, 2.00 | | 0 |
+| A rewriting scan each, outwards | 2.00, 2.00, 2.00, 2.01 | | 0 |
+| The service beside three other hosts' scans | | 160 | 0 |

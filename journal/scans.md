@@ -40,7 +40,9 @@ fell from 2.8-4.1 to 0.7-1.9. The host's did not fall.
 - Beside the graph service, messages of 4 pages instead of 8 left its access p99 at 1.3 times its own, and took the
   scans from 1.4-1.6 to 1.3 GiB/s. Letting idle lanes oversleep their turns made the miss p99 seven times worse.
 
-## What bounds them now
+## What bounded them then
+
+[The second round](scan-pipeline.md) took these up.
 
 A page costs a lane about 6 µs, and more as lanes are added. Over a third of that goes to locks and wake-ups: the page
 table's lock, the kernel's LRU and free lists, and the partition's lock. No thread is saturated (the busiest lane 70%,
@@ -62,4 +64,4 @@ are too close to sleep between.
 | Beside two scans | 279 (3.2; 0) | 150 (1.4; 0) |
 | Beside two unpaced scans | 2,687 (1.8; 15,401) | 7,274 (1.0; 29,536) |
 
-A lone scan, paced at 97%, lost 2,333 and 120 packets, its filling included. We have not found where.
+A lone scan, paced at 97%, lost 2,333 and 120 packets, its filling included. [credit.md](credit.md#on-links-that-the-kernel-shapes) says why.
