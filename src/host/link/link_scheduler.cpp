@@ -52,7 +52,7 @@ Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages,
   if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
     share.queue.book(time_for(bytes, credit * 1024.0), earliest);
   }
-  turn = std::max(turn, side.donors[next].queue.free_at.load(std::memory_order_relaxed));
+  turn = std::max(turn, std::min(free_at(direction, donor), free_at(direction, next)));
   // The latency class is charged like the rest, but waits only for its own kind.
   if (latency_class) {
     const Duration cost = time_for(bytes, bytes_per_second_ * kLatencyClassShare);

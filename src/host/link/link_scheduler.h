@@ -20,9 +20,13 @@ class LinkScheduler {
   // A rate of zero schedules nothing.
   explicit LinkScheduler(uint64_t bits_per_second);
 
-  // Returns when the flow may send its next message, which is for `next`.
+  // Returns when the flow may send its next message, which is for this donor again or for `next`.
   [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
                              bool latency_class, Instant now);
+  // When the donor's credit has paid for all that is booked.
+  [[nodiscard]] Instant free_at(Direction direction, DonorIndex donor) const {
+    return sides_[static_cast<size_t>(direction)].donors[donor].queue.free_at.load(std::memory_order_relaxed);
+  }
   // The bytes on the wire for each byte of a message.
   void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);

@@ -58,6 +58,15 @@ const Copy& Loader::copy_for_turn(const Copies& order, uint64_t turn) const {
   return sound ? copy : order[0];
 }
 
+// This message's copy, then the other. One whose donor is out of credit for longer loses its turn.
+std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, Instant now) const {
+  return std::minmax(copy_for_turn(order, turns_), copy_for_turn(order, turns_ + 1),
+                     [&](const Copy& one, const Copy& other) {
+                       return std::max(now, context_.link.free_at(Direction::in, one.donor())) <
+                              context_.link.free_at(Direction::in, other.donor());
+                     });
+}
+
 // Sends one message's worth, and returns how many pages that was.
 size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   Flight flight{.lane = &lane, .sent_at = now};
@@ -73,7 +82,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
       cancel(page);
       continue;
     }
-    const Copy& copy = copy_for_turn(order, turns_);
+    const Copy& copy = choose_copies(order, now).first;
     if (!asked_.empty() && flight.donor != copy.donor()) break;
     flight.donor = copy.donor();
     flight.pages.push_back(ahead_.front());
@@ -84,7 +93,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   if (pages == 0) return 0;
   least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
   flight.due = now + kAbandonAfter + 4 * context_.fleet.round_trip(flight.donor);
-  const DonorIndex next = order.empty() ? flight.donor : copy_for_turn(order, turns_ + 1).donor();
+  const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
   next_turn_ = context_.link.book(Direction::in, flight.donor, pages, next, context_.run.latency_class, now);
   send_asked(lane, flights_.add(std::move(flight)));
   return pages;
