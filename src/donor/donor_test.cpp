@@ -254,6 +254,11 @@ TEST_F(DonorTest, ARepeatedSyncGetsTheSameResultAndANewOneReplacesIt) {
   EXPECT_EQ(ask(0, Kind::sync, 0, sync_from(5, {1}, 2)), result);
 }
 
+TEST_F(DonorTest, AnAuditIsLeftToTheTick) {
+  fill(0, 5, 0, 2);
+  EXPECT_EQ(sync(sync_from(5, {}, 2)).lacking, kNothing);
+}
+
 TEST_F(DonorTest, SyncsGoByRankAndPullsKeepToTheirCredit) {
   fill(1, 1, 0, kExtentPages);
   for (CopyId copy = 1; copy <= 20; ++copy) fill(0, copy, 0, 0);

@@ -172,10 +172,11 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
          ++replies) {
       donor_.on_reply(reply->from, reply->message, clock_now());
     }
-    if (replies == kRepliesPerTick && index + 1 < kMaxPullers)
-      eventfd_write(work_to_pull_[index + 1].get(), 1);
-    const Instant due = index == 0 ? donor_.tick(clock_now(), caller, responder)
-                                   : donor_.pull(clock_now(), caller, responder);
+    const Instant now = clock_now();
+    const Instant due =
+        index == 0 ? donor_.tick(now, caller, responder) : donor_.pull(now, caller, responder);
+    const bool behind = replies == kRepliesPerTick || due <= now;
+    if (behind && index + 1 < kMaxPullers) eventfd_write(work_to_pull_[index + 1].get(), 1);
     const uint32_t ready = net::wait_readable({stop_fd, work, caller.fd()}, std::min(due, caller.next_due()));
     if ((ready & 1) != 0) return;
     if (eventfd_t count = 0; (ready & 2) != 0) eventfd_read(work, &count);

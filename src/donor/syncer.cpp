@@ -68,7 +68,7 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
                         Responder& responder) {
   const uint64_t id = header.id;
   const CopyKey key{request.caller, sync.copy};
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (const auto job = jobs_.find(key); job != jobs_.end() && job->second->id == id &&
                                         job->second->incarnation == header.stamp &&
                                         job->second->sync.rank == sync.rank) {
@@ -84,25 +84,14 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
     return false;
   }
   drop_job(key);
-  lock.unlock();
-
-  // Conclusive here means that nothing is lacking, or that there is nobody to ask.
-  const Outcome audit = outcome_of(key, id, sync, has_source(sync) ? PageSet() : PageSet().set());
-  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
-    audit.send(request.path, responder);
-    return false;
-  }
   working(id).send(request.path, responder);
-
-  lock.lock();
-  drop_job(key);
   const auto rank = static_cast<size_t>(sync.rank);
   if (jobs_.size() >= kMaxJobs * (wire::kSyncRanks - rank)) return false;
   // Not make_shared: the queue's weak pointer would keep a dropped job's memory.
   const std::shared_ptr<Job> job(
       new Job{.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
   jobs_[key] = job;
-  queued_[rank].push_back(job);
+  unaudited_[rank].push_back(job);
   return true;
 }
 
@@ -113,8 +102,11 @@ void Syncer::drop_job(const CopyKey& key) {
   node.mapped()->dropped = true;
 }
 
-void Syncer::remember(const CopyKey& key, const Outcome& outcome) {
-  if (outcomes_.insert_or_assign(key, outcome).second) outcome_order_.push_back(key);
+void Syncer::finish(const Job& job, Outcome outcome, Responder& responder) {
+  outcome.incarnation = job.incarnation;
+  outcome.send(job.path, responder);
+  jobs_.erase(job.key);
+  if (outcomes_.insert_or_assign(job.key, outcome).second) outcome_order_.push_back(job.key);
   if (outcome_order_.size() > kMaxOutcomes) {
     outcomes_.erase(outcome_order_.front());
     outcome_order_.pop_front();
@@ -127,13 +119,41 @@ size_t Syncer::pending() const {
 }
 
 Instant Syncer::tick(Instant now, Sender& sender, Responder& responder) {
+  const bool more_audits = audit_next(responder);
   const std::lock_guard lock(mutex_);
   expire_pulls(now);
   advance_jobs(responder);
   Instant due = send_pulls(now, sender);
   for (const auto& [id, pull] : pulls_) due = std::min(due, pull.deadline);
   if (links_.size() > kMaxLinks && pulls_.empty()) links_.clear();
-  return due;
+  return more_audits ? now : due;
+}
+
+// After a restart an audit reads the whole copy, and every host asks at once. So it is done here and outside
+// the lock, where no write waits behind it. Returns whether more are waiting.
+bool Syncer::audit_next(Responder& responder) {
+  const auto first_waiting = [&] {
+    return std::ranges::find_if(unaudited_, [](const auto& queue) { return !queue.empty(); });
+  };
+  std::unique_lock lock(mutex_);
+  auto* const queue = first_waiting();
+  if (queue == unaudited_.end()) return false;
+  const auto job = queue->front().lock();
+  queue->pop_front();
+  if (!job) return true;
+
+  lock.unlock();
+  // Conclusive here means that nothing is lacking, or that there is nobody to ask.
+  const Outcome audit =
+      outcome_of(job->key, job->id, job->sync, has_source(job->sync) ? PageSet() : PageSet().set());
+  lock.lock();
+  if (job->dropped) return true;
+  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
+    finish(*job, audit, responder);
+  } else {
+    queued_[static_cast<size_t>(job->sync.rank)].push_back(job);
+  }
+  return first_waiting() != unaudited_.end();
 }
 
 void Syncer::expire_pulls(Instant now) {
@@ -158,11 +178,7 @@ void Syncer::expire_pulls(Instant now) {
 void Syncer::advance_jobs(Responder& responder) {
   const auto finish_if_over = [&](const std::shared_ptr<Job>& job) {
     if (job->in_flight > 0 || !job->unasked.empty() || choose_source(*job)) return false;
-    Outcome outcome = outcome_of(job->key, job->id, job->sync, job->denied_by_all);
-    outcome.incarnation = job->incarnation;
-    outcome.send(job->path, responder);
-    remember(job->key, outcome);
-    jobs_.erase(job->key);
+    finish(*job, outcome_of(job->key, job->id, job->sync, job->denied_by_all), responder);
     return true;
   };
   std::erase_if(active_, finish_if_over);

@@ -44,6 +44,8 @@ class Syncer {
     PageSet denied_by_all = PageSet().set();  // By all the sources before it.
   };
 
+  using Queues = std::array<std::deque<std::weak_ptr<Job>>, wire::kSyncRanks>;
+
   struct Pull {
     std::shared_ptr<Job> job;
     std::vector<uint16_t> offsets;
@@ -62,8 +64,9 @@ class Syncer {
                                    const PageSet& denied) const;
   [[nodiscard]] Outcome working(uint64_t id) const;
   void drop_job(const CopyKey& key);
-  void remember(const CopyKey& key, const Outcome& outcome);
+  void finish(const Job& job, Outcome outcome, Responder& responder);
 
+  bool audit_next(Responder& responder);
   void expire_pulls(Instant now);
   void advance_jobs(Responder& responder);
   bool choose_source(Job& job);
@@ -76,8 +79,9 @@ class Syncer {
   std::atomic<uint64_t> pages_pulled_ = 0;
 
   mutable std::mutex mutex_;
-  std::map<CopyKey, std::shared_ptr<Job>> jobs_;  // Queued or active.
-  std::array<std::deque<std::weak_ptr<Job>>, wire::kSyncRanks> queued_;
+  std::map<CopyKey, std::shared_ptr<Job>> jobs_;  // Until they are answered.
+  Queues unaudited_;
+  Queues queued_;
   std::vector<std::shared_ptr<Job>> active_;  // By rank.
   std::map<uint64_t, Pull> pulls_;  // By id, which is the time of sending: a late reply still times the link.
   uint64_t last_pull_id_ = 0;

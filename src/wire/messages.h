@@ -137,8 +137,8 @@ enum class SyncRank : uint32_t {
 inline constexpr size_t kSyncRanks = 3;
 
 // Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
-// from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once
-// unless it is done, and sends the result by itself when it is.
+// from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once,
+// and sends the result by itself when it is done.
 struct Sync {
   CopyId copy = 0;
   uint64_t ticket = 0;
