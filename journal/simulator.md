@@ -84,7 +84,7 @@ the failed donor. Letting a read overdraw once write-backs have stalled cut that
 
 Three more came with the model of discards and with pages shown from the outbox. A discarded page that keeps its version is
 caught by 105 seeds, a daemon that ignores the process's turn by 36, and a shown page taken for clean after a restart by 1.
-That last is thin, so programs now read what they have just protected, and a fault test stages it on real processes.
+That last is thin, so programs now read what they have just protected, which makes it 8. A fault test stages it too.
 
 Removing only the host's version check was caught by none of the 500. Donors refuse to send an old version, so it
 takes a stale reply that arrives during a later read of the same page.
