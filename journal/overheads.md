@@ -59,9 +59,9 @@ Single calls from a throwaway loop, in µs; the range of the medians of two to f
 | Small `fork`, with the whole cluster on one CPU | 66 | 6,000-6,500 | 2,000-2,200 |
 | Small `fork`, unpinned | 60 | 7,500-9,800 | 7,700-11,600 |
 
-## What did not help, and what bounds the rest
+## What did not help, and what bounded the rest
 
-The goal of under 5% with everything resident is still not shown for any program.
+[resident-programs.md](resident-programs.md) takes up `mprotect`, `mremap` and first touches again.
 
 - **`mprotect`.** Skipping the flush when no page can be dirty did nothing for stress-ng's `mmap`, whose pages are dirty. The
   kernel moves only writable pages, so they must leave before they lose write access. Letting a few stay would make them

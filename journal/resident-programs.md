@@ -1,0 +1,54 @@
+# Heaps open ahead, resident pages move, and brief protections strand a few
+
+## The problem
+
+With everything resident, SQLite and igraph were 5-7% slower than natively, and stress-ng's `mremap` 1.5 and `mmap` 15 times.
+Wall times on the shared machine were useless, so causes were found from counts of context switches and from profiles.
+
+| Job | Before | After, on a quiet machine | Change |
+|---|--:|--:|---|
+| SQLite | 1.07x | 0.83-0.99x | Heaps open ahead |
+| stress-ng `mremap` | 1.51x | 0.99-1.02x | Resident pages move, and untouched ones are skipped |
+| stress-ng `mmap` | 15.6x | 2.5-3.1x | Brief protections |
+| stress-ng `malloc` | 4.2x | 3.8-4.0x | Discarding empty pages takes no lock |
+| Redis | 1.08x | 1.01-1.16x | 4,096 slots for drops in place of 256: no gain shown |
+
+The "before" column is from another machine, and the daemon changed in between too, so small differences mean nothing.
+
+## Heaps
+
+We had thought first touches cheap, since filling ahead matches Linux's own faults. It matched them because the program *waited*: the
+daemon fills only writable pages, the heap grew by 1 MiB, and SQLite slept 4,000 times, 0.8-1.0 s of 6. Opening the heap ahead cut that to 1,200 sleeps.
+
+A larger fixed `M_TOP_PAD` would commit it in every small process, and `mallopt` cannot be called from inside `malloc`'s `brk`. So the
+library maps beyond the break. The first version took a quarter of the heap's *size*, and stress-ng's `malloc`, which trims constantly,
+then spent its time freeing pages that had just been filled. It now takes a quarter of the growth since the break last fell.
+
+## `mremap`
+
+No renumbering was needed. The process moves the pages with `UFFDIO_MOVE`, lists the source as dropped, and tells the daemon that the
+target is dirty. A restart in between is harmless, since the page map is the truth. The daemon may have met a target page already, and
+even evicted it as zeros, so for any page whose `used` bit is set it first offers zeros, which makes sure that something is mapped.
+
+## `mprotect`
+
+| Option | Verdict |
+|---|---|
+| Evict a dirty read-only page by copying it | Not built. A copy cannot see a pin that was taken earlier |
+| Let any few pages stay | Not built. Permanent guard pages would use up the allowance |
+| **Let eight small ranges stay, and only if the last protection was undone** | Kept. A program that protects pages for good strands nothing |
+
+Two versions gained little. One asked whether the last range was writable *now*, but the stressor has unmapped it by then. The other freed a
+slot when the channel's bits said clean, and those lag until the daemon's next turn.
+
+## What was left, and why
+
+- **A touch after a discard** is a trip to the daemon: about 21,000 in the `malloc` stressor, most of its extra second.
+- **Redis's saving child** takes 0.2-0.35 s longer. Blocking signals around each of its 65,000 discards is about a third of the extra time in
+  its profile. A handler that ran during the process's turn could wait for the daemon, which waits for that turn, so the blocking stays.
+- **fio.** The old 1.8x did not repeat. One slow run had 22,000 context switches and the others 2,000; we did not catch it again. Sixteen
+  threads that each touch 16 MiB take 130-150 ms against 75-100 natively, which is about fio's remaining gap.
+- **`fork`** is a hundred small system calls in the daemon, two threads and two sockets among them. None stands out.
+- **`farfence run`** starts in 10 ms. We blamed IPSec_MB, but it is 0.6 ms: about 6 ms are spread over 33 shared libraries. `run` shares
+  its parser and settings with the daemons, so shedding them means a second executable or a plug-in. We left that, for a cost paid once a run.
+- **Huge pages** were not tried. Evicting part of one frees no frame until the kernel splits it, and one pin holds all of it.
