@@ -115,9 +115,13 @@ def test_killed_while_a_script_starts_programs(rig):
     rig.wait_for(lambda status: status["hosts"] and status["committed_bytes"] == 0)
 
 
-def test_state_of_another_format_is_refused_and_left_alone(rig):
-    def swap_format(number):
-        with open(rig.memory / "host0.state" / "host", "r+b") as state:
+@pytest.mark.parametrize("file, message", [
+    ("host", "has state format 1, but this daemon reads format {}"),
+    ("partition-*", "its library speaks protocol 1, but this daemon speaks {}"),
+], ids=["state", "channel"])
+def test_state_of_another_format_is_refused_and_left_alone(rig, file, message):
+    def swap_version(number):
+        with open(min((rig.memory / "host0.state").glob(file)), "r+b") as state:
             before = int.from_bytes(state.read(8), "little")
             state.seek(0)
             state.write(number.to_bytes(8, "little"))
@@ -125,11 +129,11 @@ def test_state_of_another_format_is_refused_and_left_alone(rig):
 
     rig.load()
     rig.kill("host0")
-    current = swap_format(1)
+    current = swap_version(1)
     rig.start_node("host0")
     assert rig.await_exit("host0") != 0
-    assert f"has state format 1, but this daemon reads format {current}" in rig.logs()["host0"]
-    assert swap_format(current) == 1
+    assert message.format(current) in rig.logs()["host0"]
+    assert swap_version(current) == 1
     rig.start_node("host0")
     rig.await_progress()
     rig.verify()

@@ -50,6 +50,12 @@ Result<> Processes::restore() {
       state_.remove_record(client);
       continue;
     }
+    if (client.channel_version != channel::kProtocolVersion) {
+      return fail(
+          "cannot take over process {}: its library speaks protocol {}, but this daemon speaks {}; start the "
+          "earlier daemon, or end the process",
+          client.pid, client.channel_version, channel::kProtocolVersion);
+    }
     auto run = runs_.join(client.run, client.run_spec, client.run_owner);
     if (!run) {
       return fail("cannot take over process {}: {}; start the daemon with its earlier settings", client.pid,
@@ -138,7 +144,8 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
                           const channel::Ready& ready) {
   const ServedProcess::Origin& origin = process->origin();
   ClientRecord& client = origin.replicas->record.client;
-  client = {.evictor_inode = evictor.inode,
+  client = {.channel_version = channel::kProtocolVersion,
+            .evictor_inode = evictor.inode,
             .evictor_tid = evictor.tid,
             .pid = pid,
             .run_owner = origin.run->owner,

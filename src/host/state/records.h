@@ -15,7 +15,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 2;
+inline constexpr uint64_t kStateFormat = 3;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
@@ -57,7 +57,8 @@ inline constexpr wire::Version kLostVersion = UINT64_MAX;
 
 // How a successor finds the process again. Complete before the file has a name.
 struct ClientRecord {
-  uint64_t evictor_inode;  // Of its pidfd, so never reused.
+  uint64_t channel_version;  // A process keeps its library through an upgrade.
+  uint64_t evictor_inode;    // Of its pidfd, so never reused.
   int32_t evictor_tid;
   int32_t pid;
   uint32_t run_owner;

@@ -59,8 +59,10 @@ Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& st
   const fs::path key_path = identity_dir / "identity.key";
   const bool known = access(key_path.c_str(), F_OK) == 0;
   if (record.format != 0 && record.format != kStateFormat) {
-    return fail("{} has state format {}, but this daemon reads format {}", state_dir.string(),
-                record.format.load(), kStateFormat);
+    return fail(
+        "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "
+        "programs and remove that directory",
+        state_dir.string(), record.format.load(), kStateFormat);
   }
   if (record.format != 0 && !known) {
     return fail(
