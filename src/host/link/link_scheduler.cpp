@@ -8,15 +8,14 @@ namespace {
 struct Pace {
   double share;    // Of the link.
   Duration burst;  // A flow that overslept may catch up by this much.
+  size_t pages_per_message;
 };
 
-constexpr Pace kAlone{.share = 0.97, .burst = 200us};
-constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us};
-
-constexpr Duration kLongestQueue = 1ms;  // The lanes' own included.
+constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::kMaxPagesPerMessage};
 // A demand read waits behind one bulk message at most.
-constexpr size_t kLeastPagesPerMessage = 4;
-constexpr int kIdleForEachMessage = 6;
+constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_message = 4};
+
+constexpr Duration kLongestQueue = 1ms;     // The lanes' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
 constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
@@ -80,17 +79,10 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
          now - last_urgent_read_.load(std::memory_order_relaxed) < kUrgentReadMemory;
 }
 
-size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const {
-  if (bytes_per_second_ == 0) return wire::kMaxPagesPerMessage;
-  Duration length = kLongestMessage;
-  if (urgent_reads_about(now)) {
-    // Small messages cost processor time. If the link stands idle for lack of that, few reads meet a large
-    // one.
-    const Instant free_at =
-        sides_[static_cast<size_t>(direction)].all.free_at.load(std::memory_order_relaxed);
-    length = std::clamp((now - free_at) / kIdleForEachMessage, Duration{}, length);
-  }
-  return std::clamp(pages_in(length), kLeastPagesPerMessage, wire::kMaxPagesPerMessage);
+size_t LinkScheduler::pages_per_message(Instant now) const {
+  if (bytes_per_second_ == 0) return kAlone.pages_per_message;
+  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  return std::clamp(pages_in(kLongestMessage), kBesideUrgentReads.pages_per_message, pace.pages_per_message);
 }
 
 Duration LinkScheduler::leeway(Instant now) const {
@@ -98,7 +90,7 @@ Duration LinkScheduler::leeway(Instant now) const {
 }
 
 size_t LinkScheduler::pages_per_turn(Instant now) const {
-  const size_t message = pages_per_message(Direction::in, now);
+  const size_t message = pages_per_message(now);
   if (urgent_reads_about(now)) return message;
   return message * std::clamp<size_t>(pages_in(kLongestTurn) / message, 1, kMostMessagesPerTurn);
 }

@@ -33,7 +33,7 @@ class LinkScheduler {
 
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
-  [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
+  [[nodiscard]] size_t pages_per_message(Instant now) const;
   // How late a turn may be taken, before the link's time is lost.
   [[nodiscard]] Duration leeway(Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.

@@ -143,7 +143,7 @@ Instant Outbox::review(Instant now) {
 
 Shipment Outbox::claim(Instant now) {
   Shipment shipment;
-  const size_t most = context_.link.pages_per_message(Direction::out, now);
+  const size_t most = context_.link.pages_per_message(now);
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
     __builtin_prefetch(&slots_[queued_[index].slot]);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);

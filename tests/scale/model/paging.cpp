@@ -88,8 +88,8 @@ Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
   while (now >= next_turn_ && in_flight_ < window_) {
-    const auto count = std::min<uint32_t>(host_.link.pages_per_message(direction_, now),
-                                          kExtentPages - next_page_ % kExtentPages);
+    const auto count =
+        std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
     in_flight_ += count;
     send(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
