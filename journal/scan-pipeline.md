@@ -85,3 +85,7 @@ scattered drop costs it over 1 µs, and the one page in twenty that is dirty cos
 So about half of the scans' harm was waiting on the link, which smaller messages halve for three more cores. The rest stays
 with no link in the way, and even at half the rate. We take it for shared caches and sibling threads, but did not show that.
 The unmodified service's p99 is 1.3 times its own, the hinted one's 1.5.
+
+Small messages cost most where cores are short. We tried larger ones whenever the link had stood idle (`65c96dc`). On two cores
+the scans went from 0.09-0.13 to 0.16-0.21 GiB/s and the service's p99 from 139-150 to 162-180 µs; with 48 processes on ten, nothing
+changed. The service comes first, so it was removed.
