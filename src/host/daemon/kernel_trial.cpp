@@ -91,6 +91,9 @@ Result<> try_out_kernel() {
   Fd descriptor(ioctl(device->get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
   if (!descriptor) return fail_errno("/dev/userfaultfd gives no userfaultfd; pass the real device in");
   FARFENCE_TRY(Userfault::enable(descriptor.get()));
+  // Only the next daemon needs this, and by then programs depend on it.
+  FARFENCE_TRY(require(static_cast<bool>(take_descriptor(open_pidfd(getpid()), descriptor.get())),
+                       "take descriptors with pidfd_getfd"));
   return Trial(std::move(descriptor)).run();
 }
 

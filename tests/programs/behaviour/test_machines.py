@@ -11,7 +11,7 @@ from local_cluster import BUILD, FARFENCE, execute, farfence
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SWEEPER = BUILD / "tests/programs/sweeper"
-IOCTL, USERFAULTFD, PROCESS_MADVISE = 16, 323, 440
+IOCTL, USERFAULTFD, PIDFD_GETFD, PROCESS_MADVISE = 16, 323, 438, 440
 UFFDIO_COPY, UFFDIO_MOVE, UFFDIO_WRITEPROTECT = 0xC028AA03, 0xC028AA05, 0xC018AA06
 
 
@@ -46,10 +46,11 @@ def up(machine, directory):
     (faking(IOCTL, UFFDIO_WRITEPROTECT), "cannot lift protection"),
     (faking(IOCTL, UFFDIO_MOVE), "cannot move a page"),
     (faking(PROCESS_MADVISE, error=errno.EINVAL), "cannot drop pages"),
+    (faking(PIDFD_GETFD, error=errno.EPERM), "cannot take descriptors with pidfd_getfd"),
     (WITHOUT_DEVICE, "pass the device into this container"),
     (after("mount --bind /dev/null /dev/userfaultfd"), "pass the real device in"),
     (["setpriv", "--bounding-set=-sys_ptrace"], "needs CAP_SYS_PTRACE"),
-], ids=["copy", "protection", "move", "drop", "no device", "wrong device", "no capability"])
+], ids=["copy", "protection", "move", "drop", "takeover", "no device", "wrong device", "no capability"])
 def test_a_host_does_not_start(machine, words, directory):
     result = up(machine, directory)
     assert result.returncode == 1 and words in result.stderr
