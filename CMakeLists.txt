@@ -33,27 +33,15 @@ function(farfence_unit_test name)
 endfunction()
 
 add_subdirectory(src/base)
-
 add_subdirectory(src/crypto)
-
 add_subdirectory(src/wire)
-
 add_subdirectory(src/net)
-
 add_subdirectory(src/admin)
-
 add_subdirectory(src/donor)
-
 add_subdirectory(src/host)
-
 add_subdirectory(src/client)
-
 add_subdirectory(src/bench)
-
 add_subdirectory(src/cli)
-
 add_subdirectory(examples)
-
 add_subdirectory(tests)
-
 add_subdirectory(packaging)

@@ -9,6 +9,11 @@
 
 namespace farfence {
 
+inline unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
 // A thread's nice value, relative to its process's.
 enum class Precedence : int8_t { ordinary = 0, serves_waiters_soon = -10, serves_waiters = -15 };
 

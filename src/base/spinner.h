@@ -64,9 +64,4 @@ class Spinner {
   long preemptions_ = 0;
 };
 
-inline unsigned usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
-
 }  // namespace farfence

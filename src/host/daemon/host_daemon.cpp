@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "admin/server.h"
+#include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "host/daemon/commands.h"
