@@ -8,11 +8,11 @@ tests that found them and by the simulator. [docs/guarantees.md](../docs/guarant
 
 | Source | Promise |
 |---|---|
-| Brief | A frame is reused only after two live donors hold its page; one donor's loss loses nothing |
-| Brief | A process reads its latest write, across evictions, crashes and restarts |
-| Brief | A reservation is kept, or regained in 100 ms, whatever neighbours do |
-| Brief | Without capacity or replicas, allocation fails explicitly |
-| Brief | Two copies again within 10 minutes, with faults served |
+| Requirements | A frame is reused only after two live donors hold its page; one donor's loss loses nothing |
+| Requirements | A process reads its latest write, across evictions, crashes and restarts |
+| Requirements | A reservation is kept, or regained in 100 ms, whatever neighbours do |
+| Requirements | Without capacity or replicas, allocation fails explicitly |
+| Requirements | Two copies again within 10 minutes, with faults served |
 | Design | No timeout destroys or frees anything. True loss gives `SIGBUS` for those pages alone, and shows in status |
 | Design | Programs outlast their host daemon, and never see zeros. A forked child has a snapshot |
 | Design | Copies lie in different failure domains. Room is kept to repair the largest donor, and from batch work |
