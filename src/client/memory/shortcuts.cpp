@@ -41,6 +41,14 @@ uint32_t drop(channel::Channel& channel, PageRange pages, Take take) {
 
 constexpr size_t bytes_of(uint32_t pages) { return size_t{pages} * kPageBytes; }
 
+// The daemon may have filled the destination, and move_pages would then take a source in swap for moved.
+// Only a page that is still there refuses to move onto itself.
+long move_unless_taken(Evictor& evictor, kernel::UffdioMove& request) {
+  const long result = evictor.control(kernel::kUffdioMove, request);
+  kernel::UffdioMove probe{.dst = request.src, .src = request.src, .len = kPageBytes};
+  return result == -EEXIST && evictor.control(kernel::kUffdioMove, probe) == -EEXIST ? -EBUSY : result;
+}
+
 }  // namespace
 
 // The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
@@ -56,12 +64,13 @@ bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange
 
 uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
   return drop(evictor.channel(), from, [&] {
-    const auto control = [&](kernel::UffdioMove& request) {
-      return evictor.control(kernel::kUffdioMove, request);
-    };
-    const uintptr_t arena = evictor.arena_address();
+    const uintptr_t source = evictor.arena_address() + bytes_of(from.first);
+    // A page in swap would take its protection along, and pass for clean with the next daemon.
+    uffdio_writeprotect unprotect{.range = {source, bytes_of(from.count)}};
+    if (evictor.control(UFFDIO_WRITEPROTECT, unprotect) < 0) return 0U;
+    const auto control = [&](kernel::UffdioMove& request) { return move_unless_taken(evictor, request); };
     return static_cast<uint32_t>(
-        move_pages(arena + bytes_of(to), arena + bytes_of(from.first), from.count, control).pages);
+        move_pages(evictor.arena_address() + bytes_of(to), source, from.count, control).pages);
   });
 }
 

@@ -171,7 +171,8 @@ Calls::Verdict Calls::flush(Call& call) {
 }
 
 // A page whose `used` bit is set may have been found already, by filling ahead or by a new daemon, and may
-// even have left again as zeros. Offering it zeros makes sure that it is mapped.
+// even have left again as zeros. Offering it zeros makes sure that it is mapped. One in the outbox is
+// waited for, since it may be zeros that were filled in and left before the move.
 Calls::Verdict Calls::take_in(PageRange pages) {
   if (pages.count > channel::kDropPages) return Refusal::invalid;
   PageTable& table = context_.table;
@@ -186,7 +187,7 @@ Calls::Verdict Calls::take_in(PageRange pages) {
         (!context_.channel.used.test(page) ||
          context_.space.install({page, 1}, kZeroPage.data(), true).stop != AddressSpace::Stop::refused);
     if (mapped) context_.admit(page, true, Arrival::fresh);
-    finished &= mapped || (state != PageState::absent && state != PageState::installing);
+    finished &= mapped || state == PageState::moving || state == PageState::dropping;
   }
   return finished ? Verdict(Refusal::none) : std::nullopt;
 }
