@@ -29,6 +29,7 @@ std::optional<Invitation> decode_invitation(std::string_view entry) {
     entry.remove_prefix(2);
   }
   Invitation invitation{.hello = std::bit_cast<channel::Hello>(bytes)};
+  invitation.hello.version = channel::kProtocolVersion;  // The library may be newer than the run.
   if (!entry.starts_with(':') || entry.size() > sizeof invitation.socket.sun_path) return std::nullopt;
   std::copy(entry.begin() + 1, entry.end(), invitation.socket.sun_path);
   return invitation;

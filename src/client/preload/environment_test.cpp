@@ -18,6 +18,12 @@ TEST(Invitation, SurvivesTheEnvironmentAtItsLongest) {
   EXPECT_EQ(received.hello.spec.limit_bytes, 7);
 }
 
+TEST(Invitation, BearsTheVersionOfTheLibraryThatReadsIt) {
+  const Invitation older{.hello = {.version = channel::kProtocolVersion - 1}};
+  EXPECT_EQ(decode_invitation(encode_invitation(older).view()).value().hello.version,
+            channel::kProtocolVersion);
+}
+
 TEST(Invitation, RefusesAPathThatNoSocketCanHave) {
   EXPECT_EQ(Invitation().make(std::string(108, '/').c_str(), {}).value().error, FARFENCE_ERROR_INVALID);
 }
