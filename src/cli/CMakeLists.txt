@@ -8,6 +8,7 @@ add_library(farfence_operator STATIC
   fleet/fleet.cpp
   fleet/health.cpp
   fleet/metrics.cpp
+  fleet/objections.cpp
   fleet/survey.cpp
   local/cluster.cpp
   local/layout.cpp

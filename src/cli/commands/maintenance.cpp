@@ -5,7 +5,7 @@
 #include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
-#include "cli/fleet/health.h"
+#include "cli/fleet/objections.h"
 #include "cli/terminal.h"
 #include "net/address.h"
 

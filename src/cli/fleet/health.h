@@ -8,11 +8,4 @@ namespace farfence::cli {
 // What `farfence status --json` prints. docs/monitoring.md lists its keys and the problems' codes.
 Json report_on(const Survey& survey);
 
-// Why stopping `donor` now would make pages unavailable or block writes. Empty if it would not.
-std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor);
-// Why the other donors cannot take over the copies of `donor`.
-std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor);
-// Why forgetting `node`, a host or a donor, could destroy pages that a program still needs.
-std::vector<std::string> objections_to_forgetting(const Survey& survey, const Node& node, bool is_host);
-
 }  // namespace farfence::cli

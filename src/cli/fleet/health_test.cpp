@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/geometry.h"
+#include "cli/fleet/objections.h"
 #include "net/address.h"
 
 namespace farfence::cli {

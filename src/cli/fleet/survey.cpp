@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/geometry.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -25,6 +26,10 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
     }
   }
   return total;
+}
+
+uint64_t bytes_kept_for(const Survey& survey, const Node& host) {
+  return (testimony(survey.donors, "hosts", host, "copies") + 1) / 2 * kExtentBytes;
 }
 
 std::vector<std::string> silent_among(const std::vector<Node>& nodes) {

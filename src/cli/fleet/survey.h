@@ -42,6 +42,9 @@ uint64_t total_of(const std::vector<Node>& nodes, const char* key);
 // Sums `key` over what the `witnesses` list about `subject`: hosts about a donor, or donors about a host.
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
                    const char* key);
+// A host's far memory by the donors' count, at two copies of each extent.
+uint64_t bytes_kept_for(const Survey& survey, const Node& host);
+
 std::vector<std::string> silent_among(const std::vector<Node>& nodes);
 inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(nodes).size() < nodes.size(); }
 // Hosts are found through donors, so then nothing is known.
