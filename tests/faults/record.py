@@ -25,7 +25,7 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
-ROLES = "rwsafpx"
+ROLES = "rwsafpxvh"
 MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
@@ -99,7 +99,7 @@ class Recorder:
                     [None, "latency", "batch"].index(run_class)]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if reserve and not set("fpx") & set(roles):  # Children divide a reservation, and discards empty it.
+        if reserve and not set("fpxv") & set(roles):  # Children divide a reservation, and discards empty it.
             self.watch_reservation(reserve)
 
     def _note_terms(self, **terms):
@@ -187,7 +187,7 @@ def main():
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
                  Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
-                          **{**terms, "roles": re.sub("[fpx]", "w", args.roles)})]
+                          **{**terms, "roles": re.sub("[fpxv]", "w", args.roles)})]
     sampler = None if status_words is None else sample_status(args.record,
                                                               lambda *words: farfence(*words, *status_words))
     for recorder in recorders:

@@ -17,6 +17,7 @@ farfence_error allocate(size_t bytes, void** address);
 void discard(void* address, size_t bytes);
 void release(void* address, size_t bytes);
 void hint(const void* address, bool for_write);
+void prefetch(std::span<const void*> addresses, bool for_write);
 void copy_out(void* to, const void* from, size_t bytes);
 
 }  // namespace farfence::faults

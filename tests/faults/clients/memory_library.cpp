@@ -26,6 +26,10 @@ void hint(const void* address, bool for_write) {
   (for_write ? farfence_fetch_for_write : farfence_fetch)(&address, 1);
 }
 
+void prefetch(std::span<const void*> addresses, bool for_write) {
+  farfence_prefetch(addresses.data(), addresses.size(), for_write);
+}
+
 void copy_out(void* to, const void* from, size_t bytes) { farfence_read(to, from, bytes); }
 
 }  // namespace farfence::faults

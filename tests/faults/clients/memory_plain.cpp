@@ -18,6 +18,7 @@ farfence_error allocate(size_t bytes, void** address) {
 void discard(void* address, size_t bytes) { FARFENCE_CHECK(madvise(address, bytes, MADV_DONTNEED) == 0); }
 void release(void* address, size_t bytes) { FARFENCE_CHECK(munmap(address, bytes) == 0); }
 void hint(const void* /*address*/, bool /*for_write*/) {}
+void prefetch(std::span<const void*> /*addresses*/, bool /*for_write*/) {}
 void copy_out(void* to, const void* from, size_t bytes) { std::memcpy(to, from, bytes); }
 
 }  // namespace farfence::faults

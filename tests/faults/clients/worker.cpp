@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
+#include <cstring>
 #include <numeric>
 #include <thread>
 
@@ -43,7 +44,7 @@ Worker::Worker(const Region& region, Role role, size_t index, size_t workers, ui
       salt_(Dice(seed, index).next()),
       dice_(salt_),
       history_(std::move(history)) {
-  if (role != Role::purger && role != Role::splitter) return;
+  if (role != Role::purger && role != Role::splitter && role != Role::mover) return;
   void* address = nullptr;
   FARFENCE_CHECK(allocate(kPatchPages * kPageBytes, &address) == FARFENCE_OK);
   patch_ = static_cast<std::byte*>(address);
@@ -129,6 +130,7 @@ void Worker::seal() {
 void Worker::step() {
   const uint32_t pages = region_.pages();
   if (patch_ != nullptr) return purge();
+  if (role_ == Role::hinter) return access_prefetched();
   if (role_ == Role::scanner) return access(steps_++ % pages, true);
   access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
 }
@@ -137,6 +139,7 @@ void Worker::work(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
     if (role_ == Role::allocator) change_a_block();
+    if (role_ == Role::mover) move_patch();
     reap_child(WNOHANG);
     if ((role_ == Role::forker || role_ == Role::splitter) && !child_) fork_child();
     std::this_thread::sleep_for(kRest);
@@ -180,6 +183,12 @@ void Worker::protect(PageRange pages, int protection) const {
   FARFENCE_CHECK(mprotect(address_of(pages.first), pages.count * kPageBytes, protection) == 0);
 }
 
+void Worker::empty(PageRange pages) const {
+  discard(address_of(pages.first), pages.count * kPageBytes);
+  for (uint32_t page = pages.first; page < pages.end(); ++page)
+    history_.add({.kind = Kind::zeroed, .page = page});
+}
+
 // What was just touched is resident, so the process discards it by itself. Often nothing is touched
 // afterwards, so that an old version has time to come back.
 void Worker::purge() {
@@ -193,13 +202,43 @@ void Worker::purge() {
   if (dice_.chance(0.8)) touch(dice_.chance(0.7));
   const bool read_only = dice_.chance(0.2);
   if (read_only) protect(run, PROT_READ);
-  if (dice_.chance(0.4)) {
-    discard(address_of(run.first), run.count * kPageBytes);
-    for (uint32_t page = run.first; page < run.end(); ++page)
-      history_.add({.kind = Kind::zeroed, .page = page});
-  }
+  if (dice_.chance(0.4)) empty(run);
   if (dice_.chance(0.4)) touch(!read_only && dice_.chance(0.5));
   if (read_only) protect(run, PROT_READ | PROT_WRITE);
+}
+
+// Long resident runs are moved and the rest is copied, so both are made to alternate. A moved page that the
+// daemon has lost track of would outlast a discard of it alone.
+void Worker::move_patch() {
+  constexpr uint32_t kLongestRun = 96;
+  constexpr size_t kBytes = kPatchPages * kPageBytes;
+  std::vector<uint32_t> touched;
+  for (uint64_t runs = dice_.below(6); runs != 0; --runs) {
+    const auto first = static_cast<uint32_t>(region_.pages() + dice_.below(kPatchPages - kLongestRun));
+    for (uint32_t page = first + dice_.below(kLongestRun); page != first; --page) touched.push_back(page);
+  }
+  Event event{.kind = Kind::allocate};
+  void* place = nullptr;
+  event.seen = allocate(kBytes, &place);
+  history_.add(event);
+  if (event.seen != FARFENCE_OK) return;
+  if (dice_.chance(0.3)) std::memset(place, 0xff, dice_.below(kBytes / 8));
+  for (const uint32_t page : touched) access(page, dice_.chance(0.7));
+  FARFENCE_CHECK(mremap(patch_, kBytes, kBytes, MREMAP_MAYMOVE | MREMAP_FIXED, place) == place);
+  patch_ = static_cast<std::byte*>(place);
+  for (const uint32_t page : touched) {
+    if (dice_.chance(0.25)) empty({page, 1});
+    access(page, true);
+  }
+}
+
+// Each page is asked for some accesses before its own, and may be written in between.
+void Worker::access_prefetched() {
+  const uint32_t pages = region_.pages();
+  const uint32_t next = dice_.below(dice_.chance(0.5) ? pages : pages / 16);
+  std::array<const void*, 2> addresses{cell(next).data(), cell(dice_.below(pages)).data()};
+  prefetch(addresses, dice_.chance(0.5));
+  access(std::exchange(prefetched_.at(steps_++ % prefetched_.size()), next), dice_.chance(0.5));
 }
 
 void Worker::fork_child() {

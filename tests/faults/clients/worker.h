@@ -20,6 +20,8 @@ enum class Role : char {
   forker = 'f',     // A writer that also forks. The child reads and writes while its parent goes on.
   purger = 'p',     // In a patch of its own, also discards and protects a few pages at a time.
   splitter = 'x',   // A purger that also forks. So does its child purge.
+  mover = 'v',      // A purger that also moves its patch with mremap.
+  hinter = 'h',     // A writer that prefetches its next few pages.
 };
 
 // The memory that all workers use, in equal pieces.
@@ -67,7 +69,10 @@ class Worker {
   void change_a_block();
 
   void protect(PageRange pages, int protection) const;
+  void empty(PageRange pages) const;
   void purge();
+  void move_patch();
+  void access_prefetched();
 
   void fork_child();
   void reap_child(int options);
@@ -83,6 +88,7 @@ class Worker {
   uint32_t steps_ = 0;
   std::array<std::byte*, kBlocks> blocks_{};
   std::byte* patch_ = nullptr;
+  std::array<uint32_t, 8> prefetched_{};
   uint32_t forks_ = 0;
   std::optional<pid_t> child_;
 };
