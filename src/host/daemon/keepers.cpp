@@ -91,7 +91,7 @@ Instant Keepers::tend(Userfault& arena, bool polling, Instant now) {
       seat.place_by = std::min(seat.place_by, now + kLongestWaitForLull);
     }
     const auto pressing = [&] { return now >= seat.place_by || channel_.keepers.each[index].astray != 0; };
-if (polling && seat.place_by != kNever && (now - faulted_at_ > kLull || pressing())) {
+    if (polling && seat.place_by != kNever && (now - faulted_at_ > kLull || pressing())) {
       seat.place_by = kNever;
       place(index, now);
     }
