@@ -1,5 +1,6 @@
 #pragma once
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <utility>
@@ -21,6 +22,11 @@ class Fd {
   }
 
   [[nodiscard]] int get() const { return fd_; }
+  // Never waits.
+  [[nodiscard]] bool readable() const {
+    pollfd watch{.fd = fd_, .events = POLLIN};
+    return poll(&watch, 1, 0) > 0;
+  }
   int release() { return std::exchange(fd_, -1); }
   explicit operator bool() const { return fd_ >= 0; }
 

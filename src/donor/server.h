@@ -2,8 +2,7 @@
 //   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
 //   - one for the bulk socket, joined by more until they have emptied it;
 //   - the one that calls `run`, for syncs, heartbeats and upkeep. If pulled pages arrive faster than it can
-//   store
-//     them, more join it until the syncs are over.
+//     store them, more join it until the syncs are over.
 #pragma once
 
 #include <condition_variable>

@@ -1,6 +1,5 @@
 #include "host/daemon/client.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -81,10 +80,7 @@ Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
   return task;
 }
 
-bool Task::ended() const {
-  pollfd watch{.fd = pidfd.get(), .events = POLLIN};
-  return poll(&watch, 1, 0) > 0;
-}
+bool Task::ended() const { return pidfd.readable(); }
 
 Result<RetakenClient> retake(const Task& evictor, const channel::Ready& numbers) {
   const auto take = [&](int number) { return take_descriptor(evictor.pidfd, number); };

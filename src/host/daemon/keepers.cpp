@@ -146,8 +146,7 @@ void Keepers::place(size_t index, Instant now) {
 
 bool Keepers::is_own_thread(int tid) const { return tgkill(pid_, tid, 0) == 0; }
 
-// proc_pid_stat(5), field 39; the name before it may
-// hold any character, and ends at the last parenthesis.
+// proc_pid_stat(5), field 39; the name before it may hold any character, and ends at the last parenthesis.
 std::optional<int> Keepers::last_cpu_of(int tid) const {
   constexpr int kFieldsAfterName = 37;
   std::string line;

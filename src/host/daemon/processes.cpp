@@ -1,6 +1,5 @@
 #include "host/daemon/processes.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
@@ -181,10 +180,7 @@ void Processes::tend(int stop) {
   }
 }
 
-bool Processes::has_ends_to_tend() const {
-  pollfd watch{.fd = events_.get(), .events = POLLIN};
-  return poll(&watch, 1, 0) > 0 || ending_;
-}
+bool Processes::has_ends_to_tend() const { return events_.readable() || ending_; }
 
 void Processes::on_ended(int pidfd) {
   epoll_ctl(events_.get(), EPOLL_CTL_DEL, pidfd, nullptr);

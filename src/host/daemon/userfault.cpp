@@ -1,7 +1,5 @@
 #include "host/daemon/userfault.h"
 
-#include <poll.h>
-
 #include "base/linux.h"
 #include "host/daemon/previews.h"
 #include "host/paging/page_table.h"
@@ -38,10 +36,7 @@ Result<> Userfault::enable(int fd) {
   return {};
 }
 
-bool Userfault::has_reports() const {
-  pollfd readable{.fd = fd_.get(), .events = POLLIN};
-  return poll(&readable, 1, 0) > 0;
-}
+bool Userfault::has_reports() const { return fd_.readable(); }
 
 Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
   std::array<uffd_msg, 32> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
