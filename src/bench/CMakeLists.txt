@@ -1,5 +1,5 @@
 add_library(farfence_bench STATIC
-  flags.cpp interrupt.cpp meter.cpp recording.cpp
+  flags.cpp interrupt.cpp measure/meter.cpp measure/recording.cpp
   harness/cluster.cpp harness/cpu_use.cpp harness/cut.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/floor.cpp scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
@@ -12,5 +12,5 @@ target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net 
 add_executable(farfence-bench main.cpp)
 target_link_libraries(farfence-bench PRIVATE farfence_bench farfence_bench_quotas)
 
-farfence_unit_test(bench_test SOURCES recording_test.cpp workloads/workloads_test.cpp LIBRARIES farfence_bench)
+farfence_unit_test(bench_test SOURCES measure/recording_test.cpp workloads/workloads_test.cpp LIBRARIES farfence_bench)
 add_subdirectory(quotas)

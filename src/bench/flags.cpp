@@ -1,7 +1,7 @@
 #include "bench/flags.h"
 
 #include "base/units.h"
-#include "bench/meter.h"
+#include "bench/measure/meter.h"
 
 namespace farfence::bench {
 namespace {

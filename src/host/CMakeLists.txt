@@ -3,18 +3,18 @@ add_subdirectory(cache)
 # The logic: no clocks, threads or sockets. The simulator links it too.
 add_library(farfence_pager STATIC
   link/link_scheduler.cpp
-  paging/calls.cpp
-  paging/drops.cpp
-  paging/eviction.cpp
-  paging/faults.cpp
-  paging/loader.cpp
-  paging/loader_ahead.cpp
-  paging/loader_delivery.cpp
-  paging/outbox.cpp
+  paging/calls/calls.cpp
+  paging/calls/drops.cpp
+  paging/calls/snapshot.cpp
+  paging/evicting/eviction.cpp
+  paging/evicting/outbox.cpp
+  paging/fetching/faults.cpp
+  paging/fetching/loader.cpp
+  paging/fetching/loader_ahead.cpp
+  paging/fetching/loader_delivery.cpp
+  paging/fetching/prefetch.cpp
   paging/page_table.cpp
   paging/partition.cpp
-  paging/prefetch.cpp
-  paging/snapshot.cpp
   replicas/balance.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
@@ -30,20 +30,20 @@ target_link_libraries(farfence_pager PUBLIC
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
-  daemon/assistant.cpp
-  daemon/bulk_lanes.cpp
-  daemon/client.cpp
+  daemon/arena/keepers.cpp
+  daemon/arena/kernel_trial.cpp
+  daemon/arena/userfault.cpp
   daemon/commands.cpp
-  daemon/demand_lanes.cpp
   daemon/door.cpp
   daemon/host_daemon.cpp
-  daemon/kernel_trial.cpp
-  daemon/keepers.cpp
-  daemon/lane_thread.cpp
-  daemon/processes.cpp
-  daemon/processes_children.cpp
-  daemon/runs.cpp
-  daemon/served_process.cpp
-  daemon/userfault.cpp
+  daemon/lanes/assistant.cpp
+  daemon/lanes/bulk_lanes.cpp
+  daemon/lanes/demand_lanes.cpp
+  daemon/lanes/lane_thread.cpp
+  daemon/processes/client.cpp
+  daemon/processes/processes.cpp
+  daemon/processes/processes_children.cpp
+  daemon/processes/runs.cpp
+  daemon/processes/served_process.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

@@ -19,8 +19,8 @@ class Edit:
     broken: str
 
 
-OUTBOX = "src/host/paging/outbox.cpp"
-DROPS = "src/host/paging/drops.cpp"
+OUTBOX = "src/host/paging/evicting/outbox.cpp"
+DROPS = "src/host/paging/calls/drops.cpp"
 BUGS = {
     "free a frame after one acknowledgement": [
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
@@ -31,11 +31,11 @@ BUGS = {
     # Donors also refuse to send one, so that guard goes too.
     "the host accepts an old version": [
         Edit(
-            "src/host/paging/loader_delivery.cpp",
+            "src/host/paging/fetching/loader_delivery.cpp",
             "} else if (item.version != context_.table.version(item.tag)) {",
             "} else if (context_.table.set_version(item.tag, item.version); false) {",
         ),
-        Edit("src/host/paging/loader.cpp", ".version = context_.table.version(page),", ".version = 1,"),
+        Edit("src/host/paging/fetching/loader.cpp", ".version = context_.table.version(page),", ".version = 1,"),
     ],
     "count an acknowledgement from a replaced replica": [
         Edit(

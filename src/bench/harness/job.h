@@ -4,7 +4,7 @@
 
 #include "base/mapping.h"
 #include "bench/harness/cluster.h"
-#include "bench/meter.h"
+#include "bench/measure/meter.h"
 
 namespace farfence::bench {
 

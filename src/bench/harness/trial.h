@@ -4,7 +4,7 @@
 
 #include "bench/harness/cpu_use.h"
 #include "bench/harness/job.h"
-#include "bench/recording.h"
+#include "bench/measure/recording.h"
 
 namespace farfence::bench {
 

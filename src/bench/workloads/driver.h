@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/recording.h"
+#include "bench/measure/recording.h"
 #include "bench/workloads/options.h"
 
 namespace farfence::bench {

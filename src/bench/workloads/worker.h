@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/dice.h"
-#include "bench/meter.h"
+#include "bench/measure/meter.h"
 
 namespace farfence::bench {
 

@@ -2,7 +2,7 @@
 
 #include "admin/protocol.h"
 #include "host/daemon/host_daemon.h"
-#include "host/daemon/processes.h"
+#include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
 

@@ -3,7 +3,7 @@
 #include <future>
 #include <list>
 
-#include "host/daemon/processes.h"
+#include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
 

@@ -8,9 +8,9 @@
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
+#include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door.h"
-#include "host/daemon/kernel_trial.h"
 #include "net/address.h"
 #include "net/waiter.h"
 

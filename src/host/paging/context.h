@@ -2,7 +2,7 @@
 
 #include "host/cache/cache.h"
 #include "host/link/link_scheduler.h"
-#include "host/paging/drops.h"
+#include "host/paging/calls/drops.h"
 
 namespace farfence::host {
 

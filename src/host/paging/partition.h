@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "base/spinning_mutex.h"
-#include "host/paging/calls.h"
-#include "host/paging/faults.h"
+#include "host/paging/calls/calls.h"
+#include "host/paging/fetching/faults.h"
 
 namespace farfence::host {
 

@@ -1,5 +1,5 @@
 // The traffic that paging makes. This part is a model: it keeps the windows and timeouts of
-// src/host/paging/{outbox,loader}.cpp, and asks the shipped extent map where, and the shipped scheduler when.
+// outbox.cpp and loader.cpp, and asks the shipped extent map where, and the shipped scheduler when.
 #pragma once
 
 #include <deque>

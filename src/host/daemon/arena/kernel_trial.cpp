@@ -1,0 +1,100 @@
+#include "host/daemon/arena/kernel_trial.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <thread>
+
+#include "base/linux.h"
+#include "base/mapping.h"
+#include "base/process.h"
+#include "host/daemon/arena/userfault.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr int kPatienceMilliseconds = 10'000;
+constexpr PageRange kTried{0, 1};
+constexpr std::array<std::byte, kPageBytes> kContents{std::byte{1}};
+
+Result<> require(bool works, std::string_view ability) {
+  if (works) return {};
+  return fail("this kernel, or a seccomp filter, does not let far memory work: it cannot {}", ability);
+}
+
+class Trial {
+ public:
+  explicit Trial(Fd descriptor) : space_(std::move(descriptor), address_of(0)) {}
+
+  Result<> run() {
+    madvise(memory_.as<char>(), kExtentBytes, MADV_NOHUGEPAGE);
+    FARFENCE_TRY(require(
+        watch(0, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP) && watch(1, UFFDIO_REGISTER_MODE_WP),
+        "register memory with userfaultfd"));
+    // The kernel touches the page, so a fault that is not served fails the call and raises no signal.
+    toucher_ = std::jthread([this] { madvise(memory_.as<char>(), kPageBytes, MADV_POPULATE_READ); });
+    FARFENCE_TRY(require(reports({}), "report a fault on an absent page"));
+    FARFENCE_TRY(require(install() && holds({.pages = kTried}), "install a write-protected page"));
+    toucher_ = std::jthread([this] { madvise(memory_.as<char>(), kPageBytes, MADV_POPULATE_WRITE); });
+    FARFENCE_TRY(require(reports({.write = true, .protection = true}), "report a write to a protected page"));
+    FARFENCE_TRY(require(space_.unprotect(0) && holds({.pages = kTried, .dirty = true}), "lift protection"));
+    toucher_.join();
+    FARFENCE_TRY(require(move() && holds({.pages = {1, 1}, .dirty = true}) &&
+                             memory_.as<std::byte>()[kPageBytes] == kContents[0],
+                         "move a page"));
+    return require(install() && drop_both() && holds({}), "drop pages with process_madvise");
+  }
+
+ private:
+  [[nodiscard]] uint64_t address_of(Page page) const {
+    return reinterpret_cast<uint64_t>(memory_.as<char>() + size_t{page} * kPageBytes);
+  }
+  [[nodiscard]] bool watch(Page page, uint64_t mode) const {
+    uffdio_register request{.range = {address_of(page), kPageBytes}, .mode = mode};
+    return ioctl(space_.fd(), UFFDIO_REGISTER, &request) == 0;
+  }
+  bool reports(Fault expected) {
+    pollfd readable{.fd = space_.fd(), .events = POLLIN};
+    std::vector<Fault> faults;
+    if (TEMP_FAILURE_RETRY(poll(&readable, 1, kPatienceMilliseconds)) > 0) space_.read_reports(faults, 1);
+    return faults == std::vector{expected};
+  }
+  // Whether this is all that is mapped.
+  [[nodiscard]] bool holds(ResidentRun expected) const {
+    const auto runs = space_.resident(getpid(), {0});
+    if (!runs || runs->size() != expected.pages.count) return false;
+    return runs->empty() || (runs->front().pages.first == expected.pages.first &&
+                             runs->front().pages.count == 1 && runs->front().dirty == expected.dirty);
+  }
+  bool install() { return space_.install(kTried, kContents.data(), false).pages == 1; }
+  [[nodiscard]] bool move() const {
+    kernel::UffdioMove request{.dst = address_of(1), .src = address_of(0), .len = kPageBytes};
+    return TEMP_FAILURE_RETRY(ioctl(space_.fd(), kernel::kUffdioMove, &request)) == 0;
+  }
+  [[nodiscard]] bool drop_both() const {
+    const iovec both{memory_.as<char>(), 2 * kPageBytes};
+    return syscall(SYS_process_madvise, open_pidfd(getpid()).get(), &both, 1, MADV_DONTNEED, 0) > 0;
+  }
+
+  Mapping memory_ = Mapping::zeroed(kExtentBytes);
+  std::jthread toucher_;  // Closing the descriptor first lets it go.
+  Userfault space_;
+};
+
+}  // namespace
+
+Result<> try_out_kernel() {
+  const auto device = Userfault::open_device();
+  FARFENCE_TRY(device);
+  Fd descriptor(ioctl(device->get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
+  if (!descriptor) return fail_errno("/dev/userfaultfd gives no userfaultfd; pass the real device in");
+  FARFENCE_TRY(Userfault::enable(descriptor.get()));
+  // Only the next daemon needs this, and by then programs depend on it.
+  FARFENCE_TRY(require(static_cast<bool>(take_descriptor(open_pidfd(getpid()), descriptor.get())),
+                       "take descriptors with pidfd_getfd"));
+  return Trial(std::move(descriptor)).run();
+}
+
+}  // namespace farfence::host

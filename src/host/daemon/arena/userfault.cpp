@@ -1,0 +1,141 @@
+#include "host/daemon/arena/userfault.h"
+
+#include "base/linux.h"
+#include "host/daemon/arena/previews.h"
+#include "host/paging/page_table.h"
+
+namespace farfence::host {
+namespace {
+
+// Documentation/admin-guide/mm/pagemap.rst
+constexpr uint64_t kPagemapPresent = uint64_t{1} << 63;
+constexpr uint64_t kPagemapSwapped = uint64_t{1} << 62;
+constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
+// A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
+constexpr uint64_t kPagemapSwapType = 31;
+
+bool is_mapped(uint64_t entry) {
+  return (entry & kPagemapPresent) != 0 ||
+         ((entry & kPagemapSwapped) != 0 && (entry & kPagemapSwapType) != kPagemapSwapType);
+}
+
+}  // namespace
+
+Result<Fd> Userfault::open_device() {
+  if (Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)); device) return device;
+  return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
+}
+
+Result<> Userfault::enable(int fd) {
+  uffdio_api api{.api = UFFD_API,
+                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
+                             kernel::kUffdFeaturePoison};
+  if (ioctl(fd, UFFDIO_API, &api) != 0) {
+    return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
+  }
+  return {};
+}
+
+bool Userfault::has_reports() const { return fd_.readable(); }
+
+Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
+  std::array<uffd_msg, 32> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
+  const ssize_t size = read(fd_.get(), messages.data(), std::min(most, messages.size()) * sizeof(uffd_msg));
+  Fd child;
+  for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
+    if (message.event == UFFD_EVENT_FORK) child = Fd(static_cast<int>(message.arg.fork.ufd));
+    const auto& fault = message.arg.pagefault;
+    const uint64_t page = (fault.address - arena_) / kPageBytes;
+    if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
+    if (keepers_ != nullptr) keepers_->on_fault(static_cast<int>(fault.feat.ptid), page);
+    faults.push_back({.page = static_cast<Page>(page),
+                      .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                      .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
+  }
+  return child;
+}
+
+bool Userfault::address_space_lives() const {
+  // Private memory has no page cache to continue from, so this fails either way; but only one way with ESRCH.
+  uffdio_continue probe{.range = {arena_, kPageBytes}};
+  return ioctl(fd_.get(), UFFDIO_CONTINUE, &probe) == 0 || errno != ESRCH;
+}
+
+Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_set<Extent>& extents) const {
+  const Fd pagemap(open(fmt::format("/proc/{}/pagemap", tid).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!pagemap) return fail_errno("cannot open its page map");
+  std::vector<ResidentRun> runs;
+  std::array<uint64_t, kExtentPages> entries{};
+  for (const Extent extent : extents) {
+    const Page first = first_page_of(extent);
+    const auto offset = static_cast<off_t>(address_of(first) / kPageBytes * sizeof(uint64_t));
+    if (pread(pagemap.get(), entries.data(), sizeof entries, offset) != sizeof entries) {
+      return fail_errno("cannot read its page map");
+    }
+    for (uint32_t index = 0; index < kExtentPages; ++index) {
+      if (is_mapped(entries[index]))
+        append_resident(runs, first + index, (entries[index] & kPagemapProtected) == 0);
+    }
+  }
+  return runs;
+}
+
+AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
+  if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
+  channel::Keeper* const keeper = pages.count == 1 ? keeper_for(pages.first) : nullptr;
+  uint32_t done = 0;
+  for (uint32_t most = pages.count; done < pages.count;) {
+    uffdio_copy copy{
+        .dst = address_of(pages.first + done),
+        .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
+        .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
+        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (keeper != nullptr ? UFFDIO_COPY_MODE_DONTWAKE : 0)};
+    ioctl(fd_.get(), UFFDIO_COPY, &copy);
+    if (copy.copy > 0) {
+      done += static_cast<uint32_t>(copy.copy / kPageBytes);
+    } else if (errno == ENOENT && copy.len > kPageBytes) {
+      most = 1;  // One call cannot span two mappings.
+    } else {
+      return {.pages = done, .stop = errno == EEXIST ? Stop::present : Stop::refused};
+    }
+  }
+  wake_through(keeper, pages.first);
+  return {.pages = done};
+}
+
+channel::Keeper* Userfault::keeper_for(Page page) const {
+  return keepers_ != nullptr ? keepers_->keeper_for(page) : nullptr;
+}
+
+void Userfault::wake_through(channel::Keeper* keeper, Page page) {
+  if (keeper != nullptr && !keepers_->hand_over(*keeper, page)) wake({page, 1});
+}
+
+bool Userfault::unprotect(Page page) {
+  channel::Keeper* const keeper = keeper_for(page);
+  uffdio_writeprotect request{.range = {address_of(page), kPageBytes},
+                              .mode = keeper != nullptr ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0};
+  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) {
+    wake_through(keeper, page);
+    return true;
+  }
+  if (errno == EAGAIN) return false;
+  wake({page, 1});  // The mapping is gone, as the thread will find.
+  return true;
+}
+
+bool Userfault::poison(Page page) {
+  kernel::UffdioPoison request{.range = {address_of(page), kPageBytes}};
+  return ioctl(fd_.get(), kernel::kUffdioPoison, &request) == 0;
+}
+
+void Userfault::wake_early(Page page) {
+  if (keeper_for(page) == nullptr) wake({page, 1});
+}
+
+void Userfault::wake(PageRange pages) {
+  uffdio_range range{address_of(pages.first), uint64_t{pages.count} * kPageBytes};
+  ioctl(fd_.get(), UFFDIO_WAKE, &range);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "base/fd.h"
+#include "host/daemon/arena/keepers.h"
+#include "host/paging/process.h"
+
+namespace farfence::host {
+
+// A client's arena, through its userfaultfd.
+class Userfault final : public AddressSpace {
+ public:
+  Userfault(Fd descriptor, uint64_t arena_address) : fd_(std::move(descriptor)), arena_(arena_address) {}
+
+  // Whoever holds it can make a userfaultfd, whatever vm.unprivileged_userfaultfd says.
+  static Result<Fd> open_device();
+  // The handshake that a new descriptor needs. The fork event makes it a privileged one.
+  static Result<> enable(int fd);
+
+  // While no lane runs.
+  void set_waiters(Keepers& keepers, channel::Previews& previews) {
+    keepers_ = &keepers;
+    previews_ = &previews;
+  }
+
+  [[nodiscard]] int fd() const { return fd_.get(); }
+
+  // Unlike a read, this takes no lock that a faulting thread needs.
+  [[nodiscard]] bool has_reports() const;
+  // Appends waiting faults. If it reads the report of a fork it stops there, and returns the child's
+  // descriptor. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
+  Fd read_reports(std::vector<Fault>& faults, size_t most);
+
+  // Until the last thread has left the address space, closing the descriptor would show it zeros.
+  [[nodiscard]] bool address_space_lives() const;
+  // What the kernel has mapped in these extents.
+  [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
+                                                          const absl::btree_set<Extent>& extents) const;
+
+  Installed install(PageRange pages, const std::byte* contents, bool writable) override;
+  bool unprotect(Page page) override;
+  bool poison(Page page) override;
+  void wake(PageRange pages) override;
+  void wake_early(Page page) override;
+
+ private:
+  [[nodiscard]] channel::Keeper* keeper_for(Page page) const;
+  void wake_through(channel::Keeper* keeper, Page page);
+  [[nodiscard]] uint64_t address_of(Page page) const { return arena_ + uint64_t{page} * kPageBytes; }
+
+  Fd fd_;
+  uint64_t arena_;
+  Keepers* keepers_ = nullptr;
+  channel::Previews* previews_ = nullptr;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,221 @@
+#include "host/daemon/processes/processes.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/process.h"
+
+namespace farfence::host {
+namespace {
+
+void add_to_epoll(int events, int fd) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = fd}};
+  epoll_ctl(events, EPOLL_CTL_ADD, fd, &event);
+}
+
+}  // namespace
+
+Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
+                     net::Caller& caller, unsigned polling_cores)
+    : state_(state),
+      runs_(runs),
+      services_{fleet, link, caller, CoreBudget(polling_cores), *this},
+      events_(epoll_create1(EPOLL_CLOEXEC)),
+      children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  add_to_epoll(events_.get(), children_changed_.get());
+}
+
+// Partitions call back as they end, so they go while the rest still stands.
+Processes::~Processes() {
+  std::unique_lock lock(mutex_);
+  auto watched = std::exchange(watched_, {});
+  auto children = std::exchange(children_, {});
+  lock.unlock();
+}
+
+Result<> Processes::restore() {
+  auto records = state_.existing_records();
+  FARFENCE_TRY(records);
+  // Every reservation is opened before any partition starts to take free frames.
+  std::vector<std::tuple<Mapping, Task, std::shared_ptr<Run>>> survivors;
+  for (Mapping& record : *records) {
+    ClientRecord& client = record.as<PartitionRecord>()->client;
+    auto evictor = Task::find_evictor(client);
+    if (!evictor) return fail("cannot take over process {}: {}", client.pid, evictor.error());
+    if (!*evictor) {
+      state_.remove_record(client);
+      continue;
+    }
+    if (client.channel_version != channel::kProtocolVersion) {
+      return fail(
+          "cannot take over process {}: its library speaks protocol {}, but this daemon speaks {}; start the "
+          "earlier daemon, or end the process",
+          client.pid, client.channel_version, channel::kProtocolVersion);
+    }
+    auto run = runs_.join(client.run, client.run_spec, client.run_owner);
+    if (!run) {
+      return fail("cannot take over process {}: {}; start the daemon with its earlier settings", client.pid,
+                  run.error().reason);
+    }
+    survivors.emplace_back(std::move(record), std::move(**evictor), std::move(*run));
+  }
+  for (auto& [record, evictor, run] : survivors) {
+    FARFENCE_TRY(take_over(std::move(record), std::move(evictor), std::move(run)));
+  }
+  return {};
+}
+
+Result<> Processes::take_over(Mapping record, Task evictor, std::shared_ptr<Run> run) {
+  const ClientRecord client = record.as<PartitionRecord>()->client;
+  auto retaken = retake(evictor, client.ready);
+  if (!retaken && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == EPERM) &&
+      !evictor.ended()) {
+    return fail("cannot take over process {}: {}", client.pid, retaken.error());
+  }
+  // Otherwise it is ending, or has tampered with its descriptors. That must not keep its neighbours waiting.
+  const auto give_up = [&](const std::string& cause) {
+    spdlog::warn("giving up process {}: {}", client.pid, cause);
+    send_signal(evictor.pidfd, SIGKILL);
+    state_.remove_record(client);
+    return Result<>();
+  };
+  if (!retaken) return give_up(retaken.error());
+
+  auto replicas = std::make_unique<Replicas>(std::move(record), Fd(), services_.fleet);
+  auto arena = std::make_shared<Userfault>(std::move(retaken->userfaultfd), client.ready.arena_address);
+  auto resident = arena->resident(evictor.tid, replicas->map.open_extents());
+  if (!resident) {
+    replicas->release_all();
+    return give_up(resident.error());
+  }
+  auto process = ServedProcess::start(services_, {.run = run,
+                                                  .replicas = std::move(replicas),
+                                                  .arena = std::move(arena),
+                                                  .link = std::move(retaken->link),
+                                                  .resident = std::move(*resident),
+                                                  .arena_address = client.ready.arena_address,
+                                                  .pid = client.pid,
+                                                  .taking_over = true});
+  if (!process) return fail("cannot take over process {}: {}", client.pid, process.error());
+  (*process)->set_process(client.pid, open_pidfd(client.pid));
+  hold_run(client.pid, std::move(run));
+  watch({.pidfd = std::move(evictor.pidfd), .process = std::move(*process)});
+  return {};
+}
+
+void Processes::hold_run(int pid, std::shared_ptr<Run> run) {
+  if (Fd pidfd = open_pidfd(pid)) watch({.pidfd = std::move(pidfd), .run = std::move(run)});
+}
+
+void Processes::watch(Watched watched) {
+  const std::lock_guard lock(mutex_);
+  const int fd = watched.pidfd.get();
+  watched_.emplace(fd, std::move(watched));
+  add_to_epoll(events_.get(), fd);
+}
+
+Result<std::unique_ptr<Replicas>> Processes::new_replicas() const {
+  return state_.new_record().map([&](StateDir::Unnamed&& record) {
+    return std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
+  });
+}
+
+Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run> run, Fd userfaultfd,
+                                                            ClientLink link, uint64_t arena_address,
+                                                            int pid) {
+  auto replicas = new_replicas();
+  FARFENCE_TRY(replicas);
+  (*replicas)->record.key = random_value<Key>();
+  (*replicas)->record.ticket = random_value<uint64_t>() | 1;
+  return ServedProcess::start(services_,
+                              {.run = std::move(run),
+                               .replicas = std::move(*replicas),
+                               .arena = std::make_shared<Userfault>(std::move(userfaultfd), arena_address),
+                               .link = std::move(link),
+                               .arena_address = arena_address,
+                               .pid = pid});
+}
+
+Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
+                          const channel::Ready& ready) {
+  const ServedProcess::Origin& origin = process->origin();
+  ClientRecord& client = origin.replicas->record.client;
+  client = {.channel_version = channel::kProtocolVersion,
+            .evictor_inode = evictor.inode,
+            .evictor_tid = evictor.tid,
+            .pid = pid,
+            .run_owner = origin.run->owner,
+            .run = origin.run->token,
+            .run_spec = runs_.spec_of(*origin.run),
+            .ready = ready};
+  client.ready.arena_address = origin.arena_address;
+  FARFENCE_TRY(state_.name_record(std::exchange(origin.replicas->unnamed_file, {}).get(), client));
+  process->set_process(pid, open_pidfd(pid));
+  hold_run(pid, origin.run);
+  watch({.pidfd = std::move(evictor.pidfd), .process = process});
+  process->on_fleet_change();
+  return {};
+}
+
+void Processes::tend(int stop) {
+  constexpr int kLingerPollMs = 20;
+  add_to_epoll(events_.get(), stop);
+  for (;;) {
+    // Ends come before births, or a process that forks in a loop would fill the donors with dead children.
+    std::array<epoll_event, 64> ready{};
+    const int count =
+        epoll_wait(events_.get(), ready.data(), ready.size(), lingering_.empty() ? -1 : kLingerPollMs);
+    for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
+      if (event.data.fd == stop) return;
+      if (event.data.fd == children_changed_.get()) continue;
+      ending_ = true;
+      on_ended(event.data.fd);
+      ending_ = false;
+    }
+    if (drain_eventfd(children_changed_.get())) tend_next_child();
+    std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
+  }
+}
+
+bool Processes::has_ends_to_tend() const { return events_.readable() || ending_; }
+
+void Processes::on_ended(int pidfd) {
+  epoll_ctl(events_.get(), EPOLL_CTL_DEL, pidfd, nullptr);
+  std::unique_lock lock(mutex_);
+  const Watched ended = std::move(watched_.extract(pidfd).mapped());
+  lock.unlock();
+  if (!ended.process) return;
+  ended.process->mark_ended();
+  state_.remove_record(ended.process->origin().replicas->record.client);
+  lingering_.push_back(ended.process->origin().arena);
+  const RefusalCounts refusals = ended.process->report().refusals;
+  lock.lock();
+  std::ranges::transform(past_refusals_, refusals, past_refusals_.begin(), std::plus());
+  lock.unlock();
+}
+
+void Processes::on_fleet_change() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [fd, watched] : watched_) {
+    if (watched.process) watched.process->on_fleet_change();
+  }
+}
+
+std::vector<std::shared_ptr<ServedProcess>> Processes::list() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<ServedProcess>> processes;
+  for (const auto& [fd, watched] : watched_) {
+    if (watched.process) processes.push_back(watched.process);
+  }
+  return processes;
+}
+
+RefusalCounts Processes::past_refusals() const {
+  const std::lock_guard lock(mutex_);
+  return past_refusals_;
+}
+
+}  // namespace farfence::host

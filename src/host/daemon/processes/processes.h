@@ -1,0 +1,82 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+
+#include "host/daemon/processes/served_process.h"
+#include "host/state/state_dir.h"
+
+namespace farfence::host {
+
+// Every process on the host, from its attachment or birth to its end. Safe for any thread.
+// Starting and ending a partition can take milliseconds, so neither is done under the lock.
+class Processes final : private Nursery {
+ public:
+  Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, net::Caller& caller,
+            unsigned polling_cores);
+  ~Processes() override;
+
+  // Takes over the processes that the last daemon served.
+  Result<> restore();
+
+  // Keeps the run open for as long as the process lives, through any exec.
+  void hold_run(int pid, std::shared_ptr<Run> run);
+  Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
+                                                   uint64_t arena_address, int pid);
+  // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
+  std::shared_ptr<ServedProcess> claim_child(uint64_t ticket);
+  // From here on the partition outlives the daemon, and ends with the evictor.
+  Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
+                 const channel::Ready& ready);
+
+  // Starts children and ends partitions, until `stop` is readable.
+  void tend(int stop);
+  // Whether some process may have ended whose frames and run are still held.
+  [[nodiscard]] bool has_ends_to_tend() const;
+
+  void on_fleet_change();
+  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
+  // Of the partitions that have ended.
+  [[nodiscard]] RefusalCounts past_refusals() const;
+
+ private:
+  struct Child {
+    std::optional<Birth> birth;
+    std::shared_ptr<ServedProcess> process;
+    bool abandoned = false;
+  };
+  // What ends when a pidfd becomes readable.
+  struct Watched {
+    Fd pidfd;
+    std::shared_ptr<Run> run;
+    std::shared_ptr<ServedProcess> process;
+  };
+
+  Result<ChildRecord> expect_child() override;
+  void stop_expecting_child(uint64_t ticket) override;
+  void on_birth(Birth birth) override;
+
+  Result<std::unique_ptr<Replicas>> new_replicas() const;
+  Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
+  void watch(Watched watched);
+  void on_ended(int pidfd);
+  void tend_next_child();
+  Result<std::shared_ptr<ServedProcess>> start_child(Birth birth);
+
+  const StateDir& state_;
+  Runs& runs_;
+  HostServices services_;
+  Fd events_;
+  Fd children_changed_;
+  std::vector<std::shared_ptr<Userfault>> lingering_;  // Of the tending thread.
+  std::atomic<bool> ending_ = false;
+
+  mutable std::mutex mutex_;
+  std::condition_variable child_started_;
+  std::map<uint64_t, Child> children_;  // By ticket.
+  std::map<int, Watched> watched_;      // By descriptor.
+  RefusalCounts past_refusals_{};
+};
+
+}  // namespace farfence::host

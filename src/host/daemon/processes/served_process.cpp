@@ -1,0 +1,92 @@
+#include "host/daemon/processes/served_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "base/process.h"
+
+namespace farfence::host {
+
+ServedProcess::ServedProcess(HostServices& host, Origin origin)
+    : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
+  origin_.arena->set_waiters(keepers_, origin_.link.channel().previews);
+}
+
+Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) {
+  std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
+  Origin& from = self->origin_;
+  uint64_t inherited = 0;
+  for (const ResidentRun& run : from.resident) inherited += run.pages.count;
+  ServedProcess* const process = self.get();
+  self->membership_ =
+      from.run->cache->join(from.pid, inherited, [process] { process->wake_bulk_lane(); }, clock_now());
+  self->partition_.emplace(PartitionParts{.fleet = host.fleet,
+                                          .link = host.link,
+                                          .run = from.run->terms,
+                                          .replicas = *from.replicas,
+                                          .channel = from.link.channel(),
+                                          .space = *from.arena,
+                                          .surroundings = *process,
+                                          .frames = *self->membership_.frames,
+                                          .policy = *self->membership_.policy},
+                           std::exchange(from.resident, {}), from.taking_over, clock_now());
+  const LaneSetting& setting = self->setting_.emplace(
+      LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
+  FARFENCE_TRY(
+      self->demand_.start(setting, {.polling = host.polling,
+                                    .polling_flag = from.link.channel().hints.polling,
+                                    .keepers = self->keepers_,
+                                    .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));
+  FARFENCE_TRY(self->bulk_.start(setting, from.link.doorbell.get()));
+  return self;
+}
+
+ServedProcess::~ServedProcess() {
+  demand_.stop();
+  bulk_.stop();
+  partition_.reset();
+  if (ended_) origin_.replicas->release_all();
+}
+
+void ServedProcess::set_process(int pid, Fd pidfd) {
+  pidfd_ = std::move(pidfd);
+  pid_ = pid;
+  ended_ = false;
+}
+
+Result<ChildRecord> ServedProcess::expect_child() {
+  auto child = host_.nursery.expect_child();
+  demand_.set_forking(child.has_value());
+  return child;
+}
+
+void ServedProcess::stop_expecting_child(uint64_t ticket) {
+  demand_.set_forking(false);
+  host_.nursery.stop_expecting_child(ticket);
+}
+
+void ServedProcess::on_fork(Fd child) {
+  auto inheritance = partition_->on_fork();
+  if (!inheritance) return;  // The child cannot adopt a partition, so its parent ends it and tries again.
+  host_.nursery.on_birth({.inheritance = std::move(*inheritance),
+                          .userfaultfd = std::move(child),
+                          .arena_address = origin_.arena_address,
+                          .run = origin_.run});
+}
+
+void ServedProcess::ring_evictor() {
+  std::atomic<uint32_t>& bell = origin_.link.channel().evictor_bell;
+  ++bell;
+  wake_futex(bell);
+}
+
+void ServedProcess::wake_caller() { wake_futex(origin_.link.channel().mailbox.answered); }
+
+void ServedProcess::stop_process(std::string_view reason) {
+  if (pid_ == 0 || ended_.exchange(true)) return;
+  spdlog::error("killing process {}: {}", pid_.load(), reason);
+  send_signal(pidfd_, SIGKILL);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,211 @@
+#include "host/paging/calls/calls.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+
+using channel::Refusal;
+using Kind = channel::Call;
+
+Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction)
+    : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction) {
+  charge_run(context.map.open_extents().size());
+}
+
+Calls::~Calls() { charge_run(0); }
+
+void Calls::charge_run(uint64_t extents) {
+  const uint64_t change = extents - std::exchange(charged_, extents);
+  context_.run.committed_extents += change;
+  context_.run.user->committed_extents += change;
+  context_.channel.statistics.committed_pages = extents * kExtentPages;
+}
+
+void Calls::accept() {
+  const channel::Mailbox& mailbox = context_.channel.mailbox;
+  const uint32_t asked = mailbox.asked.load(std::memory_order_acquire);
+  if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
+  call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
+  if (context_.frozen) snapshot_.reset();
+  if ((call_->kind == Kind::discard || call_->kind == Kind::release) && call_->pages.within_arena()) {
+    context_.discarding = call_->pages;
+  }
+}
+
+Instant Calls::step(Outgoing& outgoing, Instant now) {
+  if (!call_) return kNever;
+  const Verdict verdict = carry_out(*call_, outgoing, now);
+  if (!verdict) return now + Commitment::kPollInterval;
+
+  ++refusals_[static_cast<size_t>(*verdict)];
+  context_.table.mark_empty(std::exchange(context_.discarding, {}));
+  charge_run(context_.map.open_extents().size());
+  channel::Mailbox& mailbox = context_.channel.mailbox;
+  mailbox.refusal = *verdict;
+  mailbox.value = snapshot_ ? snapshot_->ticket() : 0;
+  mailbox.answered.store(call_->number, std::memory_order_release);
+  context_.answer_to_announce = true;
+  call_.reset();
+  return kNever;
+}
+
+bool Calls::holds_orders() const {
+  return context_.discarding.count != 0 || (call_ && call_->kind == Kind::flush && outbox_.has_room()) ||
+         (snapshot_ && snapshot_->holds_orders());
+}
+
+Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
+  if (!call.pages.within_arena()) return Refusal::invalid;
+  switch (call.kind) {
+    case Kind::commit:
+      return commit(call, now);
+    case Kind::discard:
+      return discard(call);
+    case Kind::release: {
+      const Verdict verdict = discard(call);
+      if (verdict) release(call.pages);
+      return verdict;
+    }
+    case Kind::flush:
+      return flush(call);
+    case Kind::take_in:
+      return take_in(call.pages);
+    case Kind::fork_begin:
+      return begin_fork(call, outgoing, now);
+    case Kind::fork_end:
+      snapshot_.reset();
+      return Refusal::none;
+  }
+  return Refusal::invalid;
+}
+
+// Whether all that is charged, and `for_child` more, is allowed.
+bool Calls::within_limits(uint64_t for_child) const {
+  const RunTerms& run = context_.run;
+  return charged_ <= run.process_limit_extents &&
+         run.committed_extents + for_child <= run.run_limit_extents &&
+         run.user->committed_extents + for_child <= run.user->limit_extents;
+}
+
+Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    std::vector<Extent> missing;
+    for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
+      if (!context_.committed(page)) missing.push_back(extent_of(page));
+    }
+    // Charged before the check, so that two processes cannot both take the last of a limit.
+    charge_run(charged_ + missing.size());
+    if (!missing.empty() && !within_limits(0)) return Refusal::limit;
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
+                        now);
+  }
+  const Verdict verdict = commitment_->step(now);
+  if (verdict) commitment_.reset();
+  return verdict;
+}
+
+// The pieces of the range, one for each extent, in which any page may be other than absent zeros.
+std::vector<PageRange> Calls::parts_in_use(PageRange pages) const {
+  std::vector<PageRange> parts;
+  const auto& open = context_.map.open_extents();
+  for (auto at = open.lower_bound(extent_of(pages.first)); at != open.end(); ++at) {
+    const Page first = std::max(pages.first, first_page_of(*at));
+    if (first >= pages.end()) break;
+    if (context_.table.holds_any(*at) || context_.table.written(*at)) {
+      parts.push_back({first, std::min(pages.end(), first_page_of(*at + 1)) - first});
+    }
+  }
+  return parts;
+}
+
+Calls::Verdict Calls::discard(Call& call) {
+  if (eviction_.busy()) return std::nullopt;
+  if (call.begun) return Refusal::none;
+
+  bool mapped = context_.poisoned;
+  bool installing = false;
+  for (const PageRange part : parts_in_use(call.pages)) {
+    for (Page page = part.first; page < part.end(); ++page) {
+      installing |= context_.table.state(page) == PageState::installing;
+      if (context_.table.state(page) == PageState::loading) loader_.cancel(page);
+    }
+  }
+  if (installing) return std::nullopt;
+  for (const PageRange part : parts_in_use(call.pages)) {
+    for (Page page = part.first; page < part.end(); ++page) mapped |= forget(page);
+  }
+  call.begun = true;
+  if (!mapped || call.pages.count == 0) return Refusal::none;
+  eviction_.order_discard(call.pages);
+  return std::nullopt;
+}
+
+// Returns whether the page is still mapped.
+bool Calls::forget(Page page) {
+  PageTable& table = context_.table;
+  const PageState state = table.state(page);
+  table.set_version(page, 0);  // Before the outbox lets go, or a crash would leave a version never stored.
+  if (state == PageState::absent) return false;
+  const bool shown = state == PageState::outbox && outbox_.shown(page);
+  if (state == PageState::outbox) outbox_.withdraw(page);
+  if (is_queued(state)) context_.policy.forget(page);
+  table.set_state(page, PageState::absent);
+  return shown || is_mapped(state);
+}
+
+void Calls::release(PageRange pages) {
+  const auto& open = context_.map.open_extents();
+  const Extent first = extent_of(pages.first + kExtentPages - 1);
+  for (auto at = open.lower_bound(first); at != open.end() && *at < extent_of(pages.end());
+       at = open.lower_bound(first)) {
+    context_.map.close(*at);
+  }
+}
+
+Calls::Verdict Calls::flush(Call& call) {
+  if (eviction_.busy()) return std::nullopt;
+  call.pages = eviction_.order_flush(call.pages);
+  return eviction_.busy() || call.pages.count != 0 ? Verdict() : Refusal::none;
+}
+
+// A page whose `used` bit is set may have been found already, by filling ahead or by a new daemon, and may
+// even have left again as zeros. Offering it zeros makes sure that it is mapped. One in the outbox is
+// waited for, since it may be zeros that were filled in and left before the move.
+Calls::Verdict Calls::take_in(PageRange pages) {
+  if (pages.count > channel::kDropPages) return Refusal::invalid;
+  PageTable& table = context_.table;
+  bool finished = true;
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (!context_.committed(page) || table.version(page) != 0) continue;
+    if (table.state(page) == PageState::loading) loader_.cancel(page);
+    const PageState state = table.state(page);
+    if (is_mapped(state)) continue;
+    const bool mapped =
+        state == PageState::absent &&
+        (!context_.channel.used.test(page) ||
+         context_.space.install({page, 1}, kZeroPage.data(), true).stop != AddressSpace::Stop::refused);
+    if (mapped) context_.admit(page, true, Arrival::fresh);
+    finished &= mapped || state == PageState::moving || state == PageState::dropping;
+  }
+  return finished ? Verdict(Refusal::none) : std::nullopt;
+}
+
+Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
+  if (!std::exchange(call.begun, true)) {
+    snapshot_.reset();
+    if (charged_ != 0 && !within_limits(charged_)) return Refusal::limit;
+    auto child = context_.surroundings.expect_child();
+    if (!child) {
+      spdlog::error("cannot prepare a fork: {}", child.error());
+      return Refusal::host;
+    }
+    snapshot_.emplace(context_, loader_, eviction_, std::move(*child), claim(), now);
+  }
+  const Verdict verdict = snapshot_->step(outgoing, now);
+  if (verdict && verdict != Refusal::none) snapshot_.reset();
+  return verdict;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "host/paging/calls/snapshot.h"
+#include "host/replicas/commitment.h"
+
+namespace farfence::host {
+
+// How many calls were refused, by channel::Refusal.
+using RefusalCounts = std::array<uint64_t, static_cast<size_t>(channel::Refusal::host) + 1>;
+
+// Carries out what the process asks through its mailbox. Every call can be repeated from the start.
+class Calls {
+ public:
+  Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction);
+  Calls(const Calls&) = delete;
+  ~Calls();
+
+  // Takes up a new call, if there is one. From then on no fault sees a range that is being discarded.
+  void accept();
+  // Returns when to call again.
+  Instant step(Outgoing& outgoing, Instant now);
+
+  // A call needs the evictor to itself, or needs it to keep still.
+  [[nodiscard]] bool holds_orders() const;
+  [[nodiscard]] Snapshot* snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
+  void abandon_fork() { snapshot_.reset(); }
+  [[nodiscard]] bool in_progress() const { return call_.has_value(); }
+  [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
+
+ private:
+  struct Call {
+    channel::Call kind{};
+    uint32_t number = 0;
+    PageRange pages;
+    bool begun = false;
+  };
+  using Verdict = std::optional<channel::Refusal>;
+
+  Verdict carry_out(Call& call, Outgoing& outgoing, Instant now);
+  Verdict commit(Call& call, Instant now);
+  Verdict discard(Call& call);
+  Verdict flush(Call& call);
+  Verdict take_in(PageRange pages);
+  Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
+  void release(PageRange pages);
+  bool forget(Page page);
+  [[nodiscard]] std::vector<PageRange> parts_in_use(PageRange pages) const;
+  [[nodiscard]] bool within_limits(uint64_t for_child) const;
+  [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
+  void charge_run(uint64_t extents);
+
+  Context& context_;
+  Loader& loader_;
+  Outbox& outbox_;
+  Eviction& eviction_;
+  std::optional<Call> call_;
+  std::optional<Commitment> commitment_;
+  std::optional<Snapshot> snapshot_;
+  uint64_t charged_ = 0;  // Extents that count against the run.
+  RefusalCounts refusals_{};
+};
+
+}  // namespace farfence::host

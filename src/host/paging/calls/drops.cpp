@@ -1,0 +1,32 @@
+#include "host/paging/calls/drops.h"
+
+namespace farfence::host {
+
+bool Drops::take_turn() {
+  Turn turn = Turn::nobody;
+  // A daemon that was killed may have left its turn to this one.
+  return shared_.turn.compare_exchange_strong(turn, Turn::daemon) || turn != Turn::process;
+}
+
+// Repeating this is harmless, as long as nothing was installed in between.
+void Drops::forget_listed() {
+  const uint32_t listed = shared_.listed;
+  for (uint32_t left = std::min(listed - shared_.forgotten, channel::kDropSlots); left != 0; --left) {
+    const PageRange pages = shared_.ranges[(listed - left) % channel::kDropSlots];
+    if (!pages.within_arena() || pages.count > channel::kDropPages) continue;
+    for (Page page = pages.first; page < pages.end(); ++page) forget(page);
+  }
+  shared_.forgotten.store(listed, std::memory_order_release);
+  versions_hold_ = true;
+}
+
+void Drops::forget(Page page) {
+  const PageState state = table_.state(page);
+  if (!is_mapped(state) && state != PageState::absent) return;  // The list is rubbish.
+  if (is_queued(state)) policy_.forget(page);
+  table_.set_version(page, 0);
+  table_.set_state(page, PageState::absent);
+  table_.mark_empty(page);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,141 @@
+#include "host/paging/calls/snapshot.h"
+
+#include <algorithm>
+
+#include "host/replicas/commitment.h"
+
+namespace farfence::host {
+
+using channel::Refusal;
+
+Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRecord child, Claim claim,
+                   Instant now)
+    : context_(context),
+      loader_(loader),
+      eviction_(eviction),
+      child_(std::move(child)),
+      claim_(claim),
+      last_progress_(now) {
+  child_.replicas->record.key = context.replicas.record.key;
+  child_.replicas->record.ticket = context.replicas.record.ticket;
+}
+
+Snapshot::~Snapshot() {
+  context_.cloning = context_.frozen = false;
+  if (child_.replicas) child_.replicas->release_all();
+  context_.surroundings.stop_expecting_child(child_.ticket);
+}
+
+std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
+  ExtentMap& clones = child_.replicas->map;
+  clones.refresh();
+  if (stage_ != Stage::repairing && !all_safe()) start_again(now);
+  if (stage_ == Stage::repairing) {
+    if (room_) {
+      if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
+      room_.reset();
+      last_progress_ = now;
+    }
+    if (!hasten_repair(now)) {
+      return now - last_progress_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
+    }
+    stage_ = Stage::draining;
+  }
+  if (stage_ == Stage::draining) {
+    if (eviction_.busy() || context_.table.count(PageState::outbox) != 0) return std::nullopt;
+    start_cloning();
+    // The clones count as complete only if the originals are, by a view no older than the child's.
+    context_.map.refresh();
+    if (!all_safe()) start_again(now);
+  }
+  if (stage_ == Stage::cloning) {
+    child_.replicas->grants.send(outgoing, now);
+    if (!child_.replicas->grants.idle()) return std::nullopt;
+    if (!std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); })) {
+      return on_clones_missing(now);
+    }
+    loader_.cancel_read_ahead();
+    context_.cloning = false;
+    context_.frozen = true;
+    stage_ = Stage::freezing;
+  }
+  if (stage_ != Stage::freezing || context_.table.count(PageState::installing) != 0 ||
+      !context_.surroundings.one_demand_lane())
+    return std::nullopt;
+  for (const Extent extent : clones.open_extents()) clones.commit(extent);
+  stage_ = Stage::ready;
+  return Refusal::none;
+}
+
+bool Snapshot::all_safe() const {
+  const ExtentMap& map = context_.map;
+  return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
+}
+
+// Puts a few extents at a time ahead of other repairs, and returns whether all are safe. A further failure
+// sets repair back, but only repair that stands still is a reason to refuse.
+bool Snapshot::hasten_repair(Instant now) {
+  constexpr size_t kHastenedAtOnce = 16;
+  ExtentMap& map = context_.map;
+  const auto safe = [&](Extent extent) { return map.safe(extent); };
+  const auto hastened = [&] {
+    return std::ranges::subrange(unsafe_.begin(),
+                                 unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
+  };
+  if (const auto done = std::ranges::remove_if(hastened(), safe); !done.empty()) {
+    unsafe_.erase(done.begin(), done.end());
+    last_progress_ = now;
+  }
+  if (unsafe_.empty()) std::ranges::remove_copy_if(map.open_extents(), std::back_inserter(unsafe_), safe);
+  for (const Extent extent : hastened()) map.note_waiter(extent, ExtentMap::Waiter::read);
+  return unsafe_.empty();
+}
+
+// Other processes may take the room that is made, but not for ever.
+std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
+  constexpr unsigned kMostRefusals = 8;
+  start_again(now);
+  if (context_.map.revision() != revision_at_cloning_) return std::nullopt;  // A donor failed, not refused.
+  if (++refusals_ > kMostRefusals) return Refusal::capacity;
+  room_.emplace(context_.map, context_.replicas.grants, context_.fleet, claim_, now);
+  return std::nullopt;
+}
+
+void Snapshot::start_cloning() {
+  const uint32_t ceiling = context_.fleet.ceiling(claim_);
+  Replicas& child = *child_.replicas;
+  for (const Extent extent : context_.map.open_extents()) {
+    child.map.open(extent);
+    context_.table.copy_versions(extent, child.record);
+    for (const Copy& copy : context_.map.copies(extent)) {
+      if (copy.complete && context_.map.view()[copy.donor()].up())
+        child.grants.add_clone(extent, copy, ceiling);
+    }
+  }
+  revision_at_cloning_ = context_.map.revision();
+  context_.cloning = true;
+  stage_ = Stage::cloning;
+}
+
+void Snapshot::start_again(Instant now) {
+  last_progress_ = now;
+  child_.replicas->release_all();
+  context_.cloning = context_.frozen = false;
+  stage_ = Stage::repairing;
+}
+
+void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
+  if (stage_ == Stage::cloning) child_.replicas->grants.on_reply(header, reader);
+}
+
+std::optional<Inheritance> Snapshot::hand_over() {
+  if (stage_ != Stage::ready) return std::nullopt;
+  Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
+  for (const Extent extent : context_.map.open_extents())
+    context_.table.list_resident(extent, inheritance.resident);
+  context_.frozen = false;
+  stage_ = Stage::handed_over;
+  return inheritance;
+}
+
+}  // namespace farfence::host

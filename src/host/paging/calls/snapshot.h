@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "host/paging/evicting/eviction.h"
+#include "host/paging/fetching/loader.h"
+#include "host/replicas/clone_room.h"
+
+namespace farfence::host {
+
+// What a child of fork starts its partition from.
+struct Inheritance {
+  ChildRecord record;
+  std::vector<ResidentRun> resident;
+};
+
+// Prepares a fork. Once the donors have every page that is not mapped, twice over, it has them clone each
+// copy for the child, and freezes the partition. The kernel gives the child the mapped pages.
+class Snapshot {
+ public:
+  Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRecord child, Claim claim, Instant now);
+  Snapshot(const Snapshot&) = delete;
+  ~Snapshot();
+
+  // Call after every event, and again within a millisecond or so, until it gives the verdict.
+  std::optional<channel::Refusal> step(Outgoing& outgoing, Instant now);
+  void on_grant_reply(const wire::Header& header, wire::Reader reader);
+  [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
+  [[nodiscard]] bool holds_orders() const {
+    return stage_ != Stage::repairing && stage_ != Stage::handed_over;
+  }
+
+  // The kernel has reported a fork. Nothing, unless it is the one prepared for.
+  std::optional<Inheritance> hand_over();
+
+ private:
+  enum class Stage : uint8_t { repairing, draining, cloning, freezing, ready, handed_over };
+
+  [[nodiscard]] bool all_safe() const;
+  [[nodiscard]] bool hasten_repair(Instant now);
+  std::optional<channel::Refusal> on_clones_missing(Instant now);
+  void start_cloning();
+  void start_again(Instant now);
+
+  Context& context_;
+  Loader& loader_;
+  Eviction& eviction_;
+  ChildRecord child_;
+  Claim claim_;
+  Stage stage_ = Stage::repairing;
+  std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
+  Instant last_progress_;
+  uint64_t revision_at_cloning_ = 0;
+  unsigned refusals_ = 0;
+  std::optional<CloneRoom> room_;  // Being made, after a refusal.
+};
+
+}  // namespace farfence::host

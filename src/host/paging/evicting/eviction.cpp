@@ -1,0 +1,285 @@
+#include "host/paging/evicting/eviction.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+using channel::Action;
+
+// However many pages are stuck, these stay too, so that an instruction that touches several can finish.
+constexpr uint64_t kWorkingPages = 16;
+constexpr size_t kLongestSearch = 8192;
+constexpr Duration kRetryPinned = 100ms;
+constexpr Duration kRetryUnwritable = 20ms;
+
+constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
+// In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
+constexpr uint32_t kBlockPages = 128;
+constexpr uint64_t kLeftForReplacementOrder = 2048;
+
+// Roughly microseconds of the evictor's time, during which a fault on any page of the order waits.
+// Each separate move flushes the TLB; drops share one flush.
+constexpr unsigned kCostOfDrop = 2;
+constexpr unsigned kCostOfMove = 26;
+constexpr unsigned kOrderBudget = 250;
+constexpr unsigned kHurriedOrderBudget = 2000;
+
+}  // namespace
+
+void Eviction::restore() {
+  const channel::Order& order = context_.channel.order;
+  issued_ = order.issued;
+  busy_ = order.settled != issued_;
+  if (!busy_) return;
+  for (const channel::Step step :
+       std::span(order.steps).first(std::min(order.step_count, channel::kOrderSteps))) {
+    if (step.action == Action::discard || !step.pages.within_arena()) return;
+    for (Page page = step.pages.first; page < step.pages.end() && victims_.size() < channel::kOrderPages;
+         ++page) {
+      const Victim victim{page, step.action == Action::move, order.pages[victims_.size()].slot};
+      if (!context_.committed(page) || context_.table.state(page) != PageState::absent) return;
+      if (victim.dirty && !outbox_.lend_exactly(victim.slot)) return;
+      context_.table.set_state(page, victim.dirty ? PageState::moving : PageState::dropping);
+      victims_.push_back(victim);
+    }
+  }
+}
+
+bool Eviction::settle(Instant now) {
+  channel::Order& order = context_.channel.order;
+  if (!busy_ || order.done.load(std::memory_order_acquire) != issued_) return false;
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    const auto [page, dirty, slot] = victims_[index];
+    if (order.pages[index].outcome != channel::Outcome::gone) {
+      if (dirty) outbox_.hand_back(slot);
+      set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
+      retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
+    } else if (dirty) {
+      outbox_.fill(slot, page, now);
+    } else {
+      context_.table.set_state(page, PageState::absent);
+    }
+  }
+  victims_.clear();
+  order.settled.store(issued_, std::memory_order_release);
+  busy_ = false;
+  return true;
+}
+
+uint64_t Eviction::frames_to_keep_free() const {
+  return eviction_slack(context_.frames.target()) + context_.policy.headroom();
+}
+
+// How many pages may be chosen, at most.
+uint64_t Eviction::spare_pages() const {
+  const PageTable& table = context_.table;
+  return std::min(table.mapped() - std::min(table.mapped(), eviction_floor(context_.frames.reserved())),
+                  table.queued() - std::min(table.queued(), kWorkingPages));
+}
+
+// Frames to free, beyond those that are on their way out.
+int64_t Eviction::shortfall(Instant now) const {
+  const uint64_t quota = std::min(context_.frames.target(), context_.frames.allowance());
+  const uint64_t staying = context_.table.held() - outbox_.expected(now);
+  return static_cast<int64_t>(staying + std::min(frames_to_keep_free(), quota / 2)) -
+         static_cast<int64_t>(quota);
+}
+
+bool Eviction::is_due(Instant now) const {
+  constexpr uint64_t kLargestBatch = 128;
+  const uint64_t batch = std::min(frames_to_keep_free() / 4, kLargestBatch);
+  return !busy_ && shortfall(now) >= static_cast<int64_t>(batch);
+}
+
+bool Eviction::admits_fault(Instant now) {
+  if (context_.run.latency_class || !context_.giving_way()) return true;
+  if (now < next_admission_) return false;
+  next_admission_ = now + kBetweenFaultsWhileGivingWay;
+  return true;
+}
+
+void Eviction::follow_quota() {
+  FrameAccount& frames = context_.frames;
+  const uint64_t wanted = frames_to_keep_free();
+  const uint64_t needed = std::max(frames.target(), context_.table.held() + eviction_slack(0));
+  if (frames.allowance() > needed) {
+    frames.give_back(frames.allowance() - needed);
+  } else if (context_.free_frames() < wanted) {
+    frames.ask(2 * wanted - context_.free_frames());
+  }
+}
+
+Instant Eviction::evict(bool pressed, Instant now) {
+  follow_quota();
+  if (now >= retry_pinned_at_) {
+    readmit(pinned_);
+    retry_pinned_at_ = kNever;
+  }
+  if (now >= retry_unwritable_at_ || (awaiting_outbox_ && !outbox_.stalled(now))) {
+    awaiting_outbox_ = false;
+    readmit(unwritable_);
+    retry_unwritable_at_ = kNever;
+  }
+  if (!busy_) order_probes(now);
+  const PageTable& table = context_.table;
+  if (!busy_ && (pressed || is_due(now) || table.held() > context_.frames.target())) {
+    const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
+    const uint64_t spare = spare_pages();
+    exhausted_ = spare == 0;
+    choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
+    if (!victims_.empty()) {
+      issue_victims();
+    } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || outbox_.stalled(now))) {
+      return now;  // The search was cut short.
+    }
+  }
+  return std::min(retry_pinned_at_, retry_unwritable_at_);
+}
+
+void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
+  count = std::min<uint64_t>(count, channel::kOrderPages);
+  const bool stalled = outbox_.stalled(now);
+  const bool by_block = leaves_by_block();
+  const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
+  unsigned cost = 0;
+  unsigned steps = 0;
+  for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
+    if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
+    if (!outbox_.has_room() && !stalled) return;
+    const auto page =
+        context_.table.queued() > kWorkingPages ? context_.policy.choose_victim() : std::nullopt;
+    if (!page) {
+      exhausted_ = true;
+      return;
+    }
+    const bool dirty = context_.table.state(*page) == PageState::dirty;
+    const bool no_replicas = dirty && context_.map.write_targets(extent_of(*page)).empty();
+    if (no_replicas || (dirty && (stalled || !outbox_.has_room()))) {
+      if (no_replicas) context_.map.note_waiter(extent_of(*page), ExtentMap::Waiter::write);
+      set_aside(*page, true, unwritable_);
+      awaiting_outbox_ |= !no_replicas && !outbox_.short_of_replicas();
+      // Readmitting costs time for each page, so a long list waits longer.
+      retry_unwritable_at_ =
+          std::min(retry_unwritable_at_, now + kRetryUnwritable + Duration(context_.table.mapped() * 100));
+      continue;
+    }
+    const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
+                           (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
+    take(*page);
+    const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
+    steps += added;
+    cost += added * (dirty ? kCostOfMove : kCostOfDrop);
+  }
+}
+
+// Speed matters more than which pages go first if a reservation waits, or if most are about to go.
+bool Eviction::leaves_by_block() const {
+  const uint64_t held = context_.table.held();
+  const uint64_t target = context_.frames.target();
+  return held > target + kLeftForReplacementOrder && (context_.giving_way() || held > 2 * target);
+}
+
+// Pages are removed by the run, and sent by the extent. Returns how many steps these add, at most.
+unsigned Eviction::take_neighbours(Page page, uint64_t count) {
+  const bool may_write = !short_of_replicas() && !context_.map.write_targets(extent_of(page)).empty();
+  const Page first = page - page % kBlockPages;
+  unsigned steps = 0;
+  PageState last = PageState::absent;
+  for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
+    const PageState state = context_.table.state(next);
+    if (state == PageState::clean || (state == PageState::dirty && may_write && outbox_.has_room())) {
+      context_.policy.forget(next);
+      take(next);
+      steps += state != last ? 1 : 0;
+    }
+    last = state;
+  }
+  return steps;
+}
+
+void Eviction::order_probes(Instant now) {
+  const PageTable& table = context_.table;
+  while (victims_.size() < channel::kOrderSteps && spare_pages() != 0 && outbox_.has_room() &&
+         !short_of_replicas()) {
+    const auto page = context_.policy.choose_probe(now);
+    if (!page) break;
+    if (table.state(*page) == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty()) {
+      context_.policy.keep(*page);
+    } else {
+      take(*page);
+    }
+  }
+  if (!victims_.empty()) issue_victims();
+}
+
+void Eviction::take(Page page) {
+  const bool dirty = is_mapped_dirty(context_.table.state(page));
+  victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
+  context_.table.set_state(page, dirty ? PageState::moving : PageState::dropping);
+}
+
+void Eviction::issue_victims() {
+  channel::Order& order = context_.channel.order;
+  std::ranges::sort(victims_, {}, [](const Victim& victim) { return std::pair(victim.dirty, victim.page); });
+  uint32_t steps = 0;
+  channel::Step step{};
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    const Victim& victim = victims_[index];
+    const Action action = victim.dirty ? Action::move : Action::drop;
+    if (index == 0 || step.action != action || step.pages.end() != victim.page) {
+      step = {.action = action, .pages = {victim.page, 0}};
+      ++steps;
+    }
+    ++step.pages.count;
+    order.steps.at(steps - 1) = step;
+    order.pages[index] = {.slot = victim.slot, .outcome = {}};
+  }
+  order.step_count = steps;
+  issue();
+}
+
+void Eviction::issue() {
+  context_.channel.order.issued.store(++issued_, std::memory_order_release);
+  busy_ = true;
+  context_.order_to_announce = true;
+}
+
+void Eviction::order_discard(PageRange pages) {
+  context_.channel.order.steps[0] = {.action = Action::discard, .pages = pages};
+  context_.channel.order.step_count = 1;
+  issue();
+}
+
+PageRange Eviction::order_flush(PageRange pages) {
+  Page page = pages.first;
+  for (; page < pages.end() && victims_.size() < channel::kOrderSteps; ++page) {
+    if (!context_.table.holds_any(extent_of(page))) {
+      page = first_page_of(extent_of(page) + 1) - 1;
+      continue;
+    }
+    const PageState state = context_.table.state(page);
+    if (state == PageState::installing || (is_mapped_dirty(state) && !outbox_.has_room())) break;
+    if (state == PageState::dirty) context_.policy.forget(page);
+    if (is_mapped_dirty(state)) take(page);
+  }
+  if (!victims_.empty()) issue_victims();
+  return {page, page < pages.end() ? pages.end() - page : 0};
+}
+
+void Eviction::set_aside(Page page, bool dirty, std::vector<Page>& list) {
+  context_.table.set_state(page, dirty ? PageState::stuck_dirty : PageState::stuck_clean);
+  list.push_back(page);
+}
+
+void Eviction::readmit(std::vector<Page>& list) {
+  for (const Page page : list) {
+    const PageState state = context_.table.state(page);
+    if (state != PageState::stuck_clean && state != PageState::stuck_dirty) continue;
+    context_.table.set_state(page, state == PageState::stuck_dirty ? PageState::dirty : PageState::clean);
+    context_.policy.keep(page);
+  }
+  list.clear();
+}
+
+}  // namespace farfence::host

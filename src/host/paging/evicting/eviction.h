@@ -1,0 +1,80 @@
+#pragma once
+
+#include <vector>
+
+#include "host/paging/evicting/outbox.h"
+
+namespace farfence::host {
+
+// Keeps frames free ahead of need, by giving the process's evictor one order at a time.
+// The order in the channel is only ever read back for its outcomes, except by a restarted daemon.
+class Eviction {
+ public:
+  Eviction(Context& context, Outbox& outbox) : context_(context), outbox_(outbox) {}
+
+  // Takes over the order that the last daemon left unsettled, before any page is admitted.
+  void restore();
+
+  [[nodiscard]] bool busy() const { return busy_; }
+  // Enters the outcomes of the order, if the evictor has finished it. Returns whether it had.
+  bool settle(Instant now);
+
+  // Whether evict would have something to do.
+  [[nodiscard]] bool is_due(Instant now) const;
+  // Orders pages out if too few frames are free, and follows the quota down. Returns when to call again.
+  // `pressed` says that a fault waits for a frame.
+  Instant evict(bool pressed, Instant now);
+
+  // A TLB flush is cheap only while the process's threads sleep. So one of the batch class that is giving way
+  // gets few new frames.
+  bool admits_fault(Instant now);
+
+  // Neither may be called while busy.
+  void order_discard(PageRange pages);
+  // Moves out dirty pages from the start of the range, and returns the part that is still to be looked at.
+  PageRange order_flush(PageRange pages);
+
+  // The frames are taken by pages that cannot leave, so waiting will not free one.
+  [[nodiscard]] bool is_stuck(Instant now) const {
+    return !busy_ && exhausted_ && outbox_.expected(now) == 0;
+  }
+  [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
+
+ private:
+  struct Victim {
+    Page page = 0;
+    bool dirty = false;
+    uint32_t slot = 0;
+  };
+
+  [[nodiscard]] uint64_t frames_to_keep_free() const;
+  [[nodiscard]] uint64_t spare_pages() const;
+  [[nodiscard]] int64_t shortfall(Instant now) const;
+  void follow_quota();
+  void choose_victims(uint64_t count, bool hurried, Instant now);
+  void order_probes(Instant now);
+  void take(Page page);
+  [[nodiscard]] bool leaves_by_block() const;
+  unsigned take_neighbours(Page page, uint64_t count);
+  void issue_victims();
+  void issue();
+  void set_aside(Page page, bool dirty, std::vector<Page>& list);
+  void readmit(std::vector<Page>& list);
+
+  Context& context_;
+  Outbox& outbox_;
+  bool busy_ = false;
+  uint32_t issued_ = 0;
+  std::vector<Victim> victims_;  // Of the order under way, as in the channel.
+  bool exhausted_ = false;       // The last search for victims came to the end of what may leave.
+
+  // Stuck pages. The lists may also name pages that have since moved on.
+  std::vector<Page> pinned_;      // Retried on a timer.
+  std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
+  Instant retry_pinned_at_ = kNever;
+  Instant retry_unwritable_at_ = kNever;
+  Instant next_admission_{};
+  bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.
+};
+
+}  // namespace farfence::host

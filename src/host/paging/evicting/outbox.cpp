@@ -1,0 +1,242 @@
+#include "host/paging/evicting/outbox.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kResendAfter = 20ms;
+constexpr Duration kStalledAfter = 2ms;
+// Pages in flight. It halves on a timeout and grows by one for each frame freed.
+constexpr size_t kLeastWindow = 60;
+constexpr size_t kLargestWindow = 768;
+
+bool is_zeros(std::span<const std::byte, kPageBytes> page) {
+  return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
+}
+
+bool same_donors(const Copies& one, const Copies& other) {
+  return std::ranges::is_permutation(one, other, {}, &Copy::donor, &Copy::donor);
+}
+
+}  // namespace
+
+Outbox::Outbox(Context& context)
+    : context_(context),
+      slots_(channel::kOutboxSlots),
+      free_(channel::kOutboxSlots),
+      window_(kLargestWindow / 2) {
+  std::iota(free_.rbegin(), free_.rend(), 0);
+}
+
+uint32_t Outbox::lend() {
+  const uint32_t slot = free_.back();
+  free_.pop_back();
+  slots_[slot] = {.stage = Slot::Stage::lent};
+  return slot;
+}
+
+bool Outbox::lend_exactly(uint32_t slot) {
+  if (std::erase(free_, slot) == 0) return false;
+  slots_[slot] = {.stage = Slot::Stage::lent};
+  return true;
+}
+
+void Outbox::fill(uint32_t slot, Page page, Instant now) {
+  context_.channel.outbox_pages[slot].store(page + 1, std::memory_order_release);
+  context_.table.set_state(page, PageState::outbox);
+  slots_[slot].page = page;
+  slot_of_[page] = slot;
+  post(queued_, slot, Slot::Stage::queued, now);
+}
+
+void Outbox::hand_back(uint32_t slot) {
+  context_.channel.outbox_pages[slot].store(0, std::memory_order_release);
+  set_stage(slot, Slot::Stage::free);
+  if (slots_[slot].readers == 0) free_.push_back(slot);
+}
+
+const std::byte* Outbox::contents(Page page) const {
+  return context_.channel.outbox[slot_of_.at(page)].data();
+}
+
+void Outbox::withdraw(Page page) { hand_back(slot_of_.extract(page).mapped()); }
+
+void Outbox::free_frame(uint32_t slot) {
+  withdraw(slots_[slot].page);
+  if (slots_[slot].shown) return context_.admit(slots_[slot].page, false, Arrival::demanded);
+  context_.table.set_state(slots_[slot].page, PageState::absent);
+}
+
+void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
+  const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
+  slots_[slot].posting = ++last_posting_;
+  in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
+  if (before == Slot::Stage::blocked) blocked_.erase(slot);
+  if (stage == Slot::Stage::blocked) blocked_.insert(slot);
+}
+
+void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due) {
+  set_stage(slot, stage);
+  queue.push_back({.slot = slot, .posting = slots_[slot].posting, .due = due});
+}
+
+bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
+
+Instant Outbox::next_turn() const { return !queued_.empty() && in_flight_ < window_ ? next_turn_ : kNever; }
+
+bool Outbox::stalled(Instant now) const {
+  if (in_flight_ == 0) return !blocked_.empty() && blocked_.size() == slot_of_.size();
+  return !acknowledged_ && now - waiting_since_ >= kStalledAfter + 2 * round_trip_;
+}
+
+Copies Outbox::settle(uint32_t index) {
+  const Slot& slot = slots_[index];
+  const Extent extent = extent_of(slot.page);
+  const Copies targets = context_.map.write_targets(extent);
+  if (targets.empty()) {
+    context_.map.note_waiter(extent, ExtentMap::Waiter::write);
+    set_stage(index, Slot::Stage::blocked);
+    return {};
+  }
+  Copies missing;
+  for (const Copy& target : targets) {
+    const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
+      return from.copy == target.id() && from.generation == context_.map.view()[target.donor()].generation;
+    });
+    if (!acknowledged) missing.push_back(target);
+  }
+  if (missing.empty()) {
+    // Otherwise a read could be sent to a donor for a version that it was never given.
+    FARFENCE_CHECK(slot.version != 0 && slot.version == context_.table.version(slot.page));
+    context_.map.note_write(extent, targets);
+    free_frame(index);
+    ++context_.pages_written;
+    window_ = std::min(window_ + 1, kLargestWindow);
+    acknowledged_ = true;
+  }
+  return missing;
+}
+
+Instant Outbox::review(Instant now) {
+  if (std::exchange(acknowledged_, false)) waiting_since_ = now;
+  if (std::exchange(map_revision_, context_.map.revision()) != map_revision_) {
+    while (!blocked_.empty()) post(queued_, *blocked_.begin(), Slot::Stage::queued, now);
+  }
+  bool timed_out = false;
+  for (; !sent_.empty() && (!is_live(sent_.front()) || now >= sent_.front().due); sent_.pop_front()) {
+    if (!is_live(sent_.front())) continue;
+    const uint32_t slot = sent_.front().slot;
+    const Copies missing = settle(slot);
+    for (const Copy& copy : missing) context_.fleet.suspect(copy.donor());
+    if (!missing.empty()) post(queued_, slot, Slot::Stage::queued, now);
+    timed_out = true;
+  }
+  if (timed_out) window_ = std::max(window_ / 2, kLeastWindow);
+
+  Instant next = sent_.empty() ? kNever : sent_.front().due;
+  if (in_flight_ != 0 && !stalled(now))
+    next = std::min(next, waiting_since_ + kStalledAfter + 2 * round_trip_);
+  return next;
+}
+
+Shipment Outbox::claim(Instant now) {
+  Shipment shipment;
+  const size_t most = context_.link.pages_per_message(now);
+  for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
+    __builtin_prefetch(&slots_[queued_[index].slot]);
+    __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
+  }
+  for (; !queued_.empty() && shipment.items.size() < most; queued_.pop_front()) {
+    if (!is_live(queued_.front())) continue;
+    const uint32_t index = queued_.front().slot;
+    Slot& slot = slots_[index];
+    if (slot.version == 0 && is_zeros(context_.channel.outbox[index])) {
+      context_.table.set_version(slot.page, 0);
+      free_frame(index);
+      continue;
+    }
+    Copies missing = settle(index);
+    if (missing.empty()) continue;
+    if (!shipment.items.empty() && !same_donors(missing, shipment.items.front().to)) break;
+
+    if (slot.version == 0) {
+      slot.version = context_.fleet.next_version();
+      context_.table.set_version(slot.page, slot.version);
+    }
+    round_trip_ = {};
+    for (const Copy& copy : missing)
+      round_trip_ = std::max(round_trip_, context_.fleet.round_trip(copy.donor()));
+    if (in_flight_ == 0 && !slot.sent_before) waiting_since_ = now;
+    slot.sent_before = true;
+    ++slot.readers;
+    post(sent_, index, Slot::Stage::sent, now + kResendAfter + 4 * round_trip_);
+    shipment.items.push_back(
+        {.slot = index, .page = slot.page, .version = slot.version, .to = std::move(missing)});
+  }
+  if (shipment.items.empty()) return shipment;
+  Duration least_round_trip{};
+  for (const Copy& copy : shipment.items.front().to) {
+    least_round_trip = std::max(least_round_trip, context_.fleet.least_round_trip(copy.donor()));
+    shipment.destinations.push_back({copy.donor(), context_.map.view()[copy.donor()].address});
+    next_turn_ = std::max(next_turn_, context_.link.book(Direction::out, copy.donor(), shipment.items.size(),
+                                                         copy.donor(), context_.run.latency_class, now));
+  }
+  window_ = std::min(window_, context_.link.most_in_flight(least_round_trip) / 2);  // Each goes out twice.
+  return shipment;
+}
+
+void Outbox::send(const Shipment& shipment, Lane& lane) const {
+  lane.sealed.resize(wire::kMaxPagesPerMessage);
+  const auto sealed = std::span(lane.sealed).first(shipment.items.size());
+  for (size_t index = 0; index < sealed.size(); ++index) {
+    const Shipment::Item& item = shipment.items[index];
+    context_.sealer.seal(item.page, item.version, context_.channel.outbox[item.slot].data(), sealed[index]);
+  }
+  for (const auto& [donor, address] : shipment.destinations) {
+    const wire::Header header{
+        .kind = wire::Kind::write, .count = static_cast<uint16_t>(sealed.size()), .id = donor};
+    wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header, std::as_bytes(sealed));
+    for (const Shipment::Item& item : shipment.items) {
+      writer.put(wire::PageItem{.copy = std::ranges::find(item.to, donor, &Copy::donor)->id(),
+                                .version = item.version,
+                                .tag = item.slot,
+                                .offset = static_cast<uint16_t>(item.page % kExtentPages)});
+    }
+  }
+  lane.outgoing.flush(lane.sender);
+}
+
+void Outbox::finish(const Shipment& shipment) {
+  for (const Shipment::Item& item : shipment.items) {
+    Slot& slot = slots_[item.slot];
+    if (--slot.readers == 0 && slot.stage == Slot::Stage::free) free_.push_back(item.slot);
+  }
+}
+
+void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
+  if (!context_.hear(header, Direction::out)) return;
+  const auto items = reader.take<wire::PageItem>(header.count);
+  for (const wire::PageItem& item : items) {
+    if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);
+  }
+  for (const wire::PageItem& item : items) {
+    if (item.tag >= slots_.size()) continue;
+    Slot& slot = slots_[item.tag];
+    if (slot.stage < Slot::Stage::queued || slot.version == 0 || slot.version != item.version) continue;
+    const Extent extent = extent_of(slot.page);
+    const Copy* copy = context_.map.find(extent, item.copy);
+    if (copy == nullptr || copy->donor() != header.id || !context_.map.is_current(copy->donor(), header))
+      continue;
+
+    if (item.status == wire::Status::no_such_copy) {
+      context_.map.remove(extent, item.copy);
+    } else if (item.status == wire::Status::ok) {
+      slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
+      settle(item.tag);
+    }
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,226 @@
+#include "host/paging/fetching/faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+using Stop = AddressSpace::Stop;
+
+constexpr Duration kRetryWaiting = 2ms;
+constexpr uint64_t kOverdraftStep = 32;
+// While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
+constexpr uint64_t kFramesLeftForReads = 48;
+// No page can leave during a fork, and the thread that forks may itself need one.
+constexpr uint64_t kForkOverdraft = 4096;
+constexpr Duration kStopAfter = 2s;
+
+}  // namespace
+
+Instant Faults::serve(std::span<const Fault> faults, Instant now) {
+  context_.faults += faults.size();
+  starved_ = false;
+  context_.drops.catch_up();
+  const uint64_t admitted = context_.table.held();
+  std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); });
+  for (const Fault& fault : faults) {
+    if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back(fault);
+  }
+  if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
+  if (starved_) starved_since_ = std::min(starved_since_, now);
+  serve_hints(now);
+  doubts_.wake_threads(context_.space);
+  return waiting_.empty() ? kNever : now + kRetryWaiting;
+}
+
+void Faults::serve_hints(Instant now) {
+  channel::Hints& hints = context_.channel.hints;
+  const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
+  if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
+  // One message's worth, which leaves the rest to other lanes.
+  absl::InlinedVector<Fault, wire::kMaxPagesPerMessage> taken;
+  for (; hints_read_ != claimed && taken.size() < wire::kMaxPagesPerMessage; ++hints_read_) {
+    // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
+    constexpr int kTries = 64;
+    auto& slot = hints.slots[hints_read_ % channel::kHintSlots];
+    for (int tries = 0; tries < kTries && slot.load(std::memory_order_relaxed) == 0; ++tries)
+      __builtin_ia32_pause();
+    const uint32_t hint = slot.exchange(0, std::memory_order_acquire);
+    if (hint == 0) {
+      hints_read_ = claimed - 1;
+      continue;
+    }
+    const Page page = (hint & ~channel::kHintForWrite) - 1;
+    if (!context_.committed(page)) continue;
+    taken.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0});
+    context_.table.anticipate(page);
+    context_.policy.anticipate(page);
+  }
+  for (const Fault& hint : taken) serve_hint(hint.page, hint.write, now);
+}
+
+void Faults::serve_hint(Page page, bool for_write, Instant now) {
+  if (context_.table.version(page) == kLostVersion) return;
+  const bool write = for_write && context_.channel.writable.test(page);
+  const bool mapped = is_mapped(context_.table.state(page));
+  if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped, .hinted = true}, now);
+}
+
+bool Faults::try_serve(const Fault& fault, Instant now) {
+  const Page page = fault.page;
+  if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
+  const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
+  if (dubious && !doubts_.came_back(page, context_.map.revision())) return true;
+  switch (context_.table.state(page)) {
+    case PageState::absent:
+      return serve_absent(fault, now);
+    case PageState::loading:
+      if (context_.table.version(page) == 0) {
+        loader_.cancel(page);  // Zeros are quicker made here than waited for.
+        return serve_absent(fault, now);
+      }
+      loader_.expedite(page, fault.write, now);
+      if (early_wakes_.came_too_soon(page)) return true;
+      consult_policy(fault, Absence::arriving, now);
+      prefetch_.start(ahead_);
+      return true;
+    case PageState::outbox:
+      return serve_from_outbox(fault);
+    case PageState::moving:
+      // The evictor itself writes to a page that a fork has shared, to make it movable.
+      return fault.protection && context_.space.unprotect(page);
+    case PageState::installing:
+    case PageState::dropping:
+      return false;
+    default:
+      return serve_mapped(fault);
+  }
+}
+
+bool Faults::serve_mapped(const Fault& fault) {
+  const Page page = fault.page;
+  if (!fault.protection) {
+    // Nearly always the report is merely old. If the page has vanished unseen, its contents are unknown.
+    context_.drops.while_still([&] {
+      if (!is_mapped(context_.table.state(page)) || !context_.space.poison(page)) return;
+      context_.poisoned = true;
+      spdlog::warn("a process dropped a far page without telling farfence; it gets SIGBUS there");
+    });
+    context_.space.wake({page, 1});
+    return true;
+  }
+  const PageState state = context_.table.state(page);
+  if (!is_mapped_dirty(state) && writes_must_wait()) return false;
+  // Under the lock: a late call could otherwise unprotect the page's next, clean, life. A page that stays
+  // protected stays clean, as it would be to the next daemon, so repair must go on keeping its copies.
+  // The bit goes first for a thread that waits in its fault, and may call mprotect the moment that it wakes.
+  if (!fault.hinted) context_.channel.unprotected.set(page, true);
+  if (!context_.space.unprotect(page)) {
+    context_.channel.unprotected.set(page, is_mapped_dirty(state));
+    return false;
+  }
+  if (!is_mapped_dirty(state)) {
+    context_.table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
+    context_.policy.on_first_write(page);
+  }
+  return true;
+}
+
+bool Faults::serve_absent(const Fault& fault, Instant now) {
+  const Page page = fault.page;
+  const wire::Version version = context_.table.version(page);
+  if (!context_.committed(page) || version == kLostVersion) {
+    refuse(page);
+    return true;
+  }
+  if (!find_frame(fault.write, now)) return false;
+  consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
+  if (version != 0 && prefetch_.is_batch(ahead_)) {
+    prefetch_.start_batch(fault, ahead_, now);
+    return true;
+  }
+  if (version != 0) {
+    loader_.demand(page, fault.write, now);
+    if (!fault.hinted && context_.run.latency_class) early_wakes_.on_read_started(page);
+  } else {
+    context_.table.mark_used(page);
+    const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
+    const Stop stop = install(page, kZeroPage.data(), writable);
+    if (stop != Stop::refused) context_.admit(page, writable || stop == Stop::present, Arrival::fresh);
+  }
+  prefetch_.start(ahead_);
+  return true;
+}
+
+bool Faults::serve_from_outbox(const Fault& fault) {
+  const Page page = fault.page;
+  if (!outbox_.shown(page)) {
+    // A dirty page could never leave a mapping that is not writable, so there its write-back goes on.
+    const bool recall = fault.write || context_.channel.writable.test(page);
+    const Stop stop = install(page, outbox_.contents(page), recall);
+    if (stop == Stop::refused) return true;
+    if (!recall && stop == Stop::none) {
+      outbox_.show(page);
+      return true;
+    }
+  } else if (!fault.write) {
+    context_.space.wake({page, 1});
+    return true;
+  } else if (!context_.space.unprotect(page)) {
+    return false;
+  }
+  outbox_.withdraw(page);
+  context_.admit(page, true, Arrival::demanded);
+  return true;
+}
+
+// Wakes the page's waiters whatever the outcome.
+Stop Faults::install(Page page, const std::byte* contents, bool writable) {
+  const Stop stop = context_.space.install({page, 1}, contents, writable).stop;
+  if (stop != Stop::none) context_.space.wake({page, 1});
+  return stop;
+}
+
+void Faults::refuse(Page page) {
+  context_.table.mark_used(page);
+  context_.poisoned |= context_.space.poison(page);
+  context_.space.wake({page, 1});
+}
+
+bool Faults::writes_must_wait() const {
+  const PageTable& table = context_.table;
+  return !context_.frozen && eviction_.short_of_replicas() &&
+         table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <
+             std::min(kFramesLeftForReads, context_.frames.allowance() / 4) + 1;
+}
+
+bool Faults::find_frame(bool write, Instant now) {
+  if ((write && writes_must_wait()) || !eviction_.admits_fault(now)) return false;
+  if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
+  if (context_.free_frames() != 0) return true;
+  const bool forking = context_.frozen || (context_.cloning && !write);
+  if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
+  // A read does not wait for write-backs that are getting no answer.
+  const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
+  if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {
+    if (context_.frames.overdraw(kOverdraftStep) && context_.free_frames() != 0) return true;
+    const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
+                          context_.table.stuck() != 0;
+    if (for_good && starved_since_ < now - kStopAfter) {
+      context_.surroundings.stop_process("its pinned or locked pages exceed its quota and overdraft");
+    }
+  }
+  starved_ = true;
+  return false;
+}
+
+void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
+  ahead_.ranges.clear();
+  ahead_.batch_end.reset();
+  ahead_.for_write = false;
+  context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
+}
+
+}  // namespace farfence::host

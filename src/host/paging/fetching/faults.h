@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "host/paging/fetching/doubts.h"
+#include "host/paging/fetching/early_wakes.h"
+#include "host/paging/fetching/prefetch.h"
+
+namespace farfence::host {
+
+// Decides what each fault and hint needs. Runs on the demand lane only.
+// A fault that cannot be served yet waits here; one on a page that is loading waits in the kernel.
+class Faults {
+ public:
+  Faults(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, Prefetch& prefetch)
+      : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), prefetch_(prefetch) {}
+
+  // Serves these, the hints, and the faults that were waiting. Returns when to call again.
+  Instant serve(std::span<const Fault> faults, Instant now);
+  // Without the lock.
+  [[nodiscard]] bool has_hints() const {
+    return context_.channel.hints.claimed.load(std::memory_order_acquire) != hints_read_;
+  }
+
+  [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
+  // Since when a fault has been waiting for a frame.
+  [[nodiscard]] Instant starved_since() const { return starved_since_; }
+  // Pages whose threads are to be woken once their reads have been sent.
+  EarlyWakes::Pages take_early_wakes() { return early_wakes_.take(); }
+
+ private:
+  // Each returns false if the fault must wait.
+  bool try_serve(const Fault& fault, Instant now);
+  bool serve_mapped(const Fault& fault);
+  bool serve_absent(const Fault& fault, Instant now);
+  bool serve_from_outbox(const Fault& fault);
+  bool find_frame(bool write, Instant now);
+
+  void serve_hints(Instant now);
+  void serve_hint(Page page, bool for_write, Instant now);
+  [[nodiscard]] bool writes_must_wait() const;
+  AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
+  void refuse(Page page);
+  void consult_policy(const Fault& fault, Absence absence, Instant now);
+
+  Context& context_;
+  Loader& loader_;
+  Outbox& outbox_;
+  Eviction& eviction_;
+  Prefetch& prefetch_;
+  std::vector<Fault> waiting_;
+  Doubts doubts_;
+  EarlyWakes early_wakes_;
+  ReadAhead ahead_;
+  std::atomic<uint32_t> hints_read_ = 0;
+  bool starved_ = false;
+  Instant starved_since_ = kNever;
+};
+
+}  // namespace farfence::host

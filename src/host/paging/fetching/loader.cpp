@@ -1,0 +1,126 @@
+// Asking for pages that a thread waits for. loader_ahead.cpp asks for the rest, and loader_delivery.cpp takes
+// the answers.
+#include "host/paging/fetching/loader.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kHedgeAfter = 700us;
+constexpr Duration kLongestHedge = 40ms;
+// Read-ahead that a thread waits for gets longer, since it queues behind other read-ahead.
+constexpr Duration kExpediteAfter = 3ms;
+constexpr Duration kAwaitBatchFor = 5ms;
+
+}  // namespace
+
+Loader::Load* Loader::load_of(Page page) {
+  const auto found = loads_.find(page);
+  return found == loads_.end() ? nullptr : &found->second;
+}
+
+void Loader::demand(Page page, bool write, Instant now) {
+  context_.table.set_state(page, PageState::loading);
+  want(page, {.write = write}, now);
+  // A service need not declare itself. But a scan's own few misses must not slow the link for it.
+  if (context_.run.latency_class || (context_.policy.headroom() == 0 && !context_.giving_way()))
+    context_.link.note_urgent_read(now);
+}
+
+void Loader::await(Page page, bool write, Instant now) {
+  context_.table.set_state(page, PageState::loading);
+  want(page, {.write = write, .due = now + kAwaitBatchFor}, now);
+}
+
+void Loader::expedite(Page page, bool write, Instant now) {
+  if (Load* load = load_of(page)) {
+    load->write |= write;
+    return;
+  }
+  Load& load = want(page, {.write = write, .speculative = true, .due = now + kExpediteAfter}, now);
+  if (const Flight* flight = flights_.carrying(page)) follow(*flight, load);
+}
+
+Loader::Load& Loader::want(Page page, const Load& load, Instant now) {
+  wanted_.push_back(page);
+  ++context_.usage.total_misses;
+  Load& entry = loads_[page] = load;
+  entry.wanted_at = now;
+  return entry;
+}
+
+void Loader::follow(const Flight& flight, Load& load) const {
+  load.attempts = 1;
+  load.donor = flight.donor;
+  load.due = flight.sent_at + kExpediteAfter + 4 * context_.fleet.round_trip(flight.donor);
+}
+
+void Loader::cancel(Page page) {
+  context_.table.set_state(page, PageState::absent);
+  if (loads_.erase(page) != 0) context_.space.wake({page, 1});
+}
+
+bool Loader::blocked() const {
+  constexpr uint8_t kAttemptsInASecond = 45;
+  return std::ranges::any_of(loads_,
+                             [](const auto& entry) { return entry.second.attempts >= kAttemptsInASecond; });
+}
+
+Instant Loader::send_demands(Lane& lane, Instant now) {
+  std::erase_if(wanted_, [&](Page page) { return !loads_.contains(page); });
+  Instant next = kNever;
+  for (const Page page : wanted_) {
+    Load& load = loads_.at(page);
+    if (now >= load.due && is_loading(page)) retry(page, load, now);
+    next = std::min(next, std::max(load.due, now + kHedgeAfter / 4));
+  }
+  std::ranges::stable_sort(asked_, {}, &Asked::donor);
+  send_asked(lane);
+  return next;
+}
+
+void Loader::retry(Page page, Load& load, Instant now) {
+  const Copies order = context_.map.read_order(extent_of(page));
+  if (order.empty()) {
+    load.due = now + kLongestHedge;  // Repair is about to declare it lost.
+    return;
+  }
+  size_t next = 0;
+  if (load.attempts != 0) {
+    if (load.due != Instant{}) context_.fleet.suspect(load.donor);
+    const auto last = std::ranges::find(order, load.donor, &Copy::donor);
+    if (last != order.end()) next = static_cast<size_t>(last - order.begin() + 1) % order.size();
+  }
+  ask(order[next], page);
+  load.donor = order[next].donor();
+  if (load.attempts < UINT8_MAX) ++load.attempts;
+  const Duration backoff = std::min((now - load.wanted_at) / 4, kLongestHedge);
+  load.due = now + std::max(kHedgeAfter, backoff) + 3 * context_.fleet.round_trip(load.donor);
+}
+
+void Loader::ask(const Copy& copy, Page page) {
+  asked_.push_back({copy.donor(),
+                    {.copy = copy.id(),
+                     .version = context_.table.version(page),
+                     .tag = page,
+                     .offset = static_cast<uint16_t>(page % kExtentPages)}});
+}
+
+void Loader::send_asked(Lane& lane, uint32_t flight) {
+  for (std::span rest(asked_); !rest.empty();) {
+    const DonorIndex donor = rest.front().donor;
+    uint16_t count = 1;
+    while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
+    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = uint64_t{flight} << 32 | donor};
+    if (const Address address = context_.map.view()[donor].address; address != Address{}) {
+      ++lane.reads_unanswered;
+      wire::Writer& writer = lane.outgoing.add(address, lane.traffic, header).put(wire::Read{});
+      for (const Asked& asked : rest.first(count)) writer.put(asked.item);
+    }
+    rest = rest.subspan(count);
+  }
+  asked_.clear();
+}
+
+}  // namespace farfence::host

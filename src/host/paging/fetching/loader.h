@@ -1,0 +1,122 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "host/paging/context.h"
+#include "host/paging/fetching/flights.h"
+
+namespace farfence::host {
+
+// Pages that a lane has claimed, and maps outside the lock.
+struct Delivery {
+  struct Item {
+    Page page = 0;
+    wire::Version version = 0;
+    const std::byte* contents = nullptr;
+    bool writable = false;
+    enum class Fate : uint8_t { mapped, was_present, refused } fate = Fate::refused;
+  };
+  absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
+};
+
+// Brings pages in. A page that is `loading` or `installing` has a Load here if a thread waits for it.
+// Otherwise it is read-ahead, which is queued, in a flight or in a delivery.
+//
+// A demand read goes out at once on the demand lane, and is hedged to each copy in turn for as long as it
+// takes. Read-ahead goes out on a bulk lane at the link's pace, once, unless a thread comes to wait for it.
+class Loader {
+ public:
+  explicit Loader(Context& context) : context_(context) {}
+
+  // These three take a frame for an absent page.
+  void demand(Page page, bool write, Instant now);
+  void read_ahead(Page page, bool write);
+  // A thread waits for it, but it is to go with the read-ahead, once it is queued; or else when it is
+  // overdue.
+  void await(Page page, bool write, Instant now);
+
+  void queue(AheadPage page) { ahead_.push_back(page); }
+  // At the front, if `last` has left the queue.
+  void queue_after(Page last, AheadPage page);
+  // A thread waits for a page that is loading.
+  void expedite(Page page, bool write, Instant now);
+  // For a page that is loading. Its waiters fault again.
+  void cancel(Page page);
+  void cancel_read_ahead();
+
+  Instant send_demands(Lane& lane, Instant now);
+  // When more read-ahead may be asked for: by any lane, and by this one.
+  [[nodiscard]] Instant next_turn() const;
+  [[nodiscard]] Instant next_turn(const Lane& lane) const;
+  void take_turn(Lane& lane, Instant now);
+  // Gives up on flights that are overdue. Returns when to call again.
+  Instant expire_read_ahead(Instant now);
+  [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
+
+  // open outside the lock, claim, deliver outside the lock, finish.
+  void open(const wire::Header& header, wire::Reader reader, Lane& lane) const;
+  // Takes the lane's replies. The delivery is good until that lane opens another.
+  void claim(Lane& lane, Delivery& delivery, Instant now);
+  void claim_fresh(Delivery& delivery);
+  void deliver(Delivery& delivery) const;
+  void finish(const Delivery& delivery, Instant now);
+
+  // Some thread has waited for a page for a second or so, and no copy has supplied it.
+  [[nodiscard]] bool blocked() const;
+
+  // Whether a reply has made a demand read due since the last call.
+  bool take_retry() { return std::exchange(retry_, false); }
+
+ private:
+  struct Load {
+    bool write = false;
+    bool speculative = false;  // It began as read-ahead.
+    bool mend = false;         // A donor has a forged copy, so the page is to be written afresh.
+    uint8_t attempts = 0;
+    DonorIndex donor = 0;  // Last asked.
+    Instant wanted_at{};
+    Instant due{};
+  };
+  struct Asked {
+    DonorIndex donor;
+    wire::PageItem item;
+  };
+
+  Load& want(Page page, const Load& load, Instant now);
+  // The page is on its way in this flight, so it is not asked for again yet.
+  void follow(const Flight& flight, Load& load) const;
+  void retry(Page page, Load& load, Instant now);
+  void ask(const Copy& copy, Page page);
+  void send_asked(Lane& lane, uint32_t flight = 0);
+  [[nodiscard]] bool is_loading(Page page) const {
+    return page < kArenaPages && context_.table.state(page) == PageState::loading;
+  }
+  [[nodiscard]] Load* load_of(Page page);
+
+  [[nodiscard]] const Copy& copy_for_turn(const Copies& order, uint64_t turn) const;
+  [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
+  size_t ask_next_ahead(Lane& lane, Instant now);
+  // Cancels a page that is loading, unless a thread waits for it.
+  void abandon(Page page);
+
+  void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
+  void on_forgery(Page page);
+  void claim_page(AheadPage page, const std::byte* contents, Delivery& delivery);
+
+  Context& context_;
+  absl::flat_hash_map<Page, Load> loads_;
+  // These four may name pages whose loads have ended.
+  std::vector<Page> wanted_;
+  std::deque<AheadPage> ahead_;
+  std::deque<AheadPage> fresh_;  // Read-ahead of zeros.
+  Flights flights_;
+  std::vector<Asked> asked_;
+  Instant next_turn_{};
+  uint64_t turns_ = 0;
+  Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
+  bool retry_ = false;
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,111 @@
+// Asking for read-ahead. Its books are kept by the message, since a scan brings a page every microsecond.
+#include <algorithm>
+
+#include "host/paging/fetching/loader.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kAbandonAfter = 50ms;
+// A lane that awaits more pages than this, and than its part of what a round trip holds, leaves the next turn
+// to another.
+constexpr size_t kLeastWindow = 60;
+
+}  // namespace
+
+void Loader::read_ahead(Page page, bool write) {
+  context_.table.set_state(page, PageState::loading);
+  (context_.table.version(page) == 0 ? fresh_ : ahead_).push_back({page, write});
+}
+
+void Loader::queue_after(Page last, AheadPage page) {
+  ahead_.insert(std::ranges::find(ahead_.rbegin(), ahead_.rend(), last, &AheadPage::page).base(), page);
+}
+
+void Loader::cancel_read_ahead() {
+  for (const AheadPage ahead : std::exchange(ahead_, {})) abandon(ahead.page);
+  for (const AheadPage ahead : std::exchange(fresh_, {})) abandon(ahead.page);
+  while (const auto flight = flights_.remove_oldest()) {
+    for (const AheadPage ahead : flight->pages) abandon(ahead.page);
+  }
+}
+
+void Loader::abandon(Page page) {
+  if (is_loading(page) && !loads_.contains(page)) cancel(page);
+}
+
+Instant Loader::next_turn() const {
+  const bool has_room = flights_.pages() < context_.link.most_in_flight(least_round_trip_);
+  return !ahead_.empty() && has_room ? next_turn_ : kNever;
+}
+
+Instant Loader::next_turn(const Lane& lane) const {
+  const size_t window = kLeastWindow + context_.link.pages_in(least_round_trip_ / kMostBulkLanes);
+  return lane.pages_awaited <= window ? next_turn() : kNever;
+}
+
+void Loader::take_turn(Lane& lane, Instant now) {
+  const size_t turn = context_.link.pages_per_turn(now);
+  for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
+  ++turns_;
+}
+
+// Sound copies take turns, so that a scan draws on two donors' links and cores at once.
+const Copy& Loader::copy_for_turn(const Copies& order, uint64_t turn) const {
+  const Copy& copy = order[turn % order.size()];
+  const bool sound =
+      copy.complete && context_.map.view()[copy.donor()].up() && !context_.fleet.suspected(copy.donor());
+  return sound ? copy : order[0];
+}
+
+// This message's copy, then the other. One whose donor is out of credit for longer loses its turn.
+std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, Instant now) const {
+  return std::minmax(copy_for_turn(order, turns_), copy_for_turn(order, turns_ + 1),
+                     [&](const Copy& one, const Copy& other) {
+                       return std::max(now, context_.link.free_at(Direction::in, one.donor())) <
+                              context_.link.free_at(Direction::in, other.donor());
+                     });
+}
+
+// Sends one message's worth, and returns how many pages that was.
+size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
+  Flight flight{.lane = &lane, .sent_at = now};
+  const size_t most = context_.link.pages_per_message(now);
+  Copies order;
+  for (Extent extent = kArenaExtents; !ahead_.empty() && asked_.size() < most; ahead_.pop_front()) {
+    const Page page = ahead_.front().page;
+    Load* const load = load_of(page);
+    if (!is_loading(page) || context_.table.version(page) == 0 || (load != nullptr && load->attempts != 0))
+      continue;
+    if (std::exchange(extent, extent_of(page)) != extent_of(page)) order = context_.map.read_order(extent);
+    if (order.empty()) {
+      cancel(page);
+      continue;
+    }
+    const Copy& copy = choose_copies(order, now).first;
+    if (!asked_.empty() && flight.donor != copy.donor()) break;
+    flight.donor = copy.donor();
+    flight.pages.push_back(ahead_.front());
+    ask(copy, page);
+    if (load != nullptr) follow(flight, *load);
+  }
+  const size_t pages = asked_.size();
+  if (pages == 0) return 0;
+  least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
+  flight.due = now + kAbandonAfter + 4 * context_.fleet.round_trip(flight.donor);
+  const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
+  next_turn_ = context_.link.book(Direction::in, flight.donor, pages, next, context_.run.latency_class, now);
+  send_asked(lane, flights_.add(std::move(flight)));
+  return pages;
+}
+
+Instant Loader::expire_read_ahead(Instant now) {
+  while (now >= flights_.oldest_due()) {
+    const Flight flight = *flights_.remove_oldest();
+    context_.fleet.suspect(flight.donor);
+    for (const AheadPage ahead : flight.pages) abandon(ahead.page);
+  }
+  return flights_.oldest_due();
+}
+
+}  // namespace farfence::host

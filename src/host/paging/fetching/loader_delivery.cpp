@@ -1,0 +1,153 @@
+// Taking the answers to reads: open outside the lock, claim under it, map outside it, finish under it again.
+#include <spdlog/spdlog.h>
+
+#include "host/paging/fetching/loader.h"
+
+namespace farfence::host {
+namespace {
+
+using Fate = Delivery::Item::Fate;
+
+constexpr size_t kFreshPagesAtOnce = 64;
+
+const std::byte* zeros() {
+  static const Mapping kZeros = Mapping::zeroed(kFreshPagesAtOnce * kPageBytes);
+  return kZeros.as<std::byte>();
+}
+
+bool continues(const Delivery::Item& last, const Delivery::Item& next) {
+  return next.page == last.page + 1 && next.contents == last.contents + kPageBytes &&
+         next.writable == last.writable;
+}
+
+// Maps neighbouring pages with one call.
+void install_run(AddressSpace& space, std::span<Delivery::Item> run) {
+  while (!run.empty()) {
+    const auto [mapped, stop] = space.install({run.front().page, static_cast<uint32_t>(run.size())},
+                                              run.front().contents, run.front().writable);
+    for (Delivery::Item& item : run.first(mapped)) item.fate = Fate::mapped;
+    if (mapped == run.size()) return;
+    run[mapped].fate = stop == AddressSpace::Stop::present ? Fate::was_present : Fate::refused;
+    run = run.subspan(mapped + 1);
+  }
+}
+
+}  // namespace
+
+void Loader::open(const wire::Header& header, wire::Reader reader, Lane& lane) const {
+  size_t offset = 0;
+  for (const OpenedReply& earlier : lane.replies) offset += earlier.items.size() * kPageBytes;
+  const auto items = reader.take<wire::PageItem>(std::min<size_t>(header.count, wire::kMaxPagesPerMessage));
+  lane.plain.resize(std::max(lane.plain.size(), offset + items.size() * kPageBytes));
+  OpenedReply& reply = lane.replies.emplace_back(header);
+  for (const wire::PageItem& item : items) {
+    const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
+    reply.items.push_back({item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed,
+                                                                           &lane.plain[offset])});
+    offset += kPageBytes;
+  }
+}
+
+void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
+  const bool bulk = lane.traffic == Traffic::bulk;
+  size_t pages = 0;
+  for (const auto& [header, items] : lane.replies) {
+    const size_t first = std::exchange(pages, pages + items.size());
+    if (!context_.hear(header, Direction::in)) continue;
+    const std::optional<Flight> flight = bulk ? flights_.remove(header.id >> 32) : std::nullopt;
+    if (bulk && context_.frozen) continue;
+    for (size_t index = 0; index < items.size(); ++index) {
+      const OpenedReply::Item& item = items[index];
+      if (!is_loading(item.tag)) continue;
+      if (item.status != wire::Status::ok) {
+        on_refusal(header, item, now);
+      } else if (item.version != context_.table.version(item.tag)) {
+        continue;
+      } else if (!item.genuine) {
+        on_forgery(item.tag);
+      } else {
+        const bool write = flight && index < flight->pages.size() && flight->pages[index].write;
+        claim_page({item.tag, write}, &lane.plain[(first + index) * kPageBytes], delivery);
+      }
+    }
+    if (!flight) continue;
+    for (const AheadPage ahead : flight->pages) abandon(ahead.page);  // The donor did not supply these.
+  }
+  lane.replies.clear();
+}
+
+// A refusal only sets repair going. Whether the page is lost is for repair to say.
+void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now) {
+  const Extent extent = extent_of(item.tag);
+  const Copy* copy = context_.map.find(extent, item.copy);
+  if (copy == nullptr || !copy->granted) return;
+  if (context_.map.is_current(copy->donor(), header)) {
+    if (item.status == wire::Status::no_such_copy) {
+      context_.map.remove(extent, item.copy);
+    } else if (copy->complete) {
+      context_.map.set_complete(extent, item.copy, false);
+    }
+  }
+  Load* const load = load_of(item.tag);
+  if (load == nullptr) return;
+  if (load->attempts < context_.map.copies(extent).size()) {
+    load->due = {};
+    retry_ = true;
+  } else if (now > load->wanted_at) {
+    context_.map.note_waiter(extent, ExtentMap::Waiter::read);
+  }
+}
+
+void Loader::on_forgery(Page page) {
+  Load* const load = load_of(page);
+  if (load == nullptr || !std::exchange(load->mend, true))
+    spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
+}
+
+void Loader::claim_fresh(Delivery& delivery) {
+  for (size_t claimed = 0; !fresh_.empty() && claimed < kFreshPagesAtOnce; fresh_.pop_front()) {
+    const Page page = fresh_.front().page;
+    if (is_loading(page) && context_.table.version(page) == 0)
+      claim_page(fresh_.front(), zeros() + claimed++ * kPageBytes, delivery);
+  }
+}
+
+void Loader::claim_page(AheadPage page, const std::byte* contents, Delivery& delivery) {
+  const Load* const load = load_of(page.page);
+  const bool certain = load != nullptr && load->write && !load->speculative;
+  const bool likely = page.write || (load != nullptr && (load->write || load->mend));
+  context_.table.set_state(page.page, PageState::installing);
+  // A dirty page cannot leave a mapping that is not writable, so none is made dirty there on a guess.
+  delivery.items.push_back({.page = page.page,
+                            .version = context_.table.version(page.page),
+                            .contents = contents,
+                            .writable = certain || (likely && context_.channel.writable.test(page.page))});
+}
+
+void Loader::deliver(Delivery& delivery) const {
+  const std::span items(delivery.items);
+  for (size_t first = 0, end = 1; first < items.size(); first = end++) {
+    while (end < items.size() && continues(items[end - 1], items[end])) ++end;
+    install_run(context_.space, items.subspan(first, end - first));
+  }
+}
+
+void Loader::finish(const Delivery& delivery, Instant now) {
+  for (const Delivery::Item& item : delivery.items) {
+    if (item.fate == Fate::refused) {
+      cancel(item.page);
+      continue;
+    }
+    const auto load = loads_.extract(item.page);
+    if (load) context_.usage.total_stall += now - load.mapped().wanted_at;
+    if (item.version != 0) ++context_.pages_read;
+    // Repair may have given the page up while it was on its way.
+    const bool only_copy = context_.table.version(item.page) == kLostVersion;
+    if (only_copy) context_.table.set_version(item.page, item.version);
+    context_.admit(item.page, item.writable || only_copy || item.fate == Fate::was_present,
+                   load && !load.mapped().speculative ? Arrival::demanded : Arrival::ahead);
+    if (item.fate == Fate::was_present) context_.space.wake({item.page, 1});
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,86 @@
+#include "host/paging/fetching/prefetch.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+constexpr uint64_t kFramesLeftForDemand = 8;
+constexpr uint64_t kFramesWorthResuming = 60;  // So that messages are full.
+constexpr uint64_t kMostFramesAtOnce = 240;    // So that the lock is not held for long.
+
+}  // namespace
+
+void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant now) {
+  // More than all streams' windows together: these have been overtaken.
+  if (waiting_.size() > context_.frames.target() / 2) waiting_.clear();
+  loader_.await(marker.page, marker.write, now);
+  const bool write = ahead.for_write && !eviction_.short_of_replicas();
+  if (const auto last = std::find_if(waiting_.rbegin(), waiting_.rend(),
+                                     [&](const Wish& wish) { return wish.page == *ahead.batch_end; });
+      last != waiting_.rend()) {
+    waiting_.insert(last.base(), {.page = marker.page, .write = write, .marker = true});
+  } else {
+    loader_.queue_after(*ahead.batch_end, {marker.page, write});
+  }
+  for (const PageRange range : ahead.ranges) {
+    for (Page page = range.first; page != range.end(); ++page) waiting_.push_back({page, ahead.for_write});
+  }
+  ask_for_frames(waiting_.size());
+  grant_waiting();
+  queued_ = true;
+}
+
+void Prefetch::start(const ReadAhead& ahead) {
+  if (ahead.ranges.empty() || context_.frozen) return;
+  uint64_t pages = 0;
+  for (const PageRange range : ahead.ranges) pages += range.count;
+  ask_for_frames(pages);
+
+  const bool may_dirty = !eviction_.short_of_replicas();
+  uint64_t free_frames = context_.free_frames();
+  for (const PageRange range : ahead.ranges) {
+    for (Page page = range.first; page != range.end(); ++page) {
+      if (!grant({page, ahead.for_write}, may_dirty, free_frames)) return;
+    }
+  }
+}
+
+void Prefetch::resume() {
+  if (context_.frozen) waiting_.clear();
+  if (context_.free_frames() >= kFramesLeftForDemand + std::min(waiting_.size(), kFramesWorthResuming))
+    grant_waiting();
+  queued_ = false;  // The caller is a bulk lane.
+}
+
+void Prefetch::ask_for_frames(uint64_t pages) {
+  const uint64_t wanted = pages + kFramesLeftForDemand;
+  if (context_.free_frames() < wanted) context_.frames.ask(wanted - context_.free_frames());
+}
+
+void Prefetch::grant_waiting() {
+  const bool may_dirty = !eviction_.short_of_replicas();
+  uint64_t free_frames = std::min(context_.free_frames(), kFramesLeftForDemand + kMostFramesAtOnce);
+  while (!waiting_.empty() && grant(waiting_.front(), may_dirty, free_frames)) waiting_.pop_front();
+}
+
+bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
+  const Page page = wish.page;
+  if (wish.marker) {
+    loader_.queue({page, may_dirty && wish.write});
+    return true;
+  }
+  if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
+      context_.discarding.contains(page)) {
+    return true;
+  }
+  const wire::Version version = context_.table.version(page);
+  if (version == kLostVersion || (version == 0 && !context_.channel.writable.test(page))) return true;
+  if (free_frames <= kFramesLeftForDemand) return false;
+  loader_.read_ahead(page, may_dirty && (wish.write || version == 0));
+  queued_ = true;
+  --free_frames;
+  return true;
+}
+
+}  // namespace farfence::host
