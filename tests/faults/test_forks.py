@@ -64,7 +64,8 @@ def test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair(rig, victi
     assert max(committed_mib(rig)) <= BATCH_CEILING * 512
     rig.kill(victim)
     rig.await_two_copies()
-    rig.restart("donor1", empty=True)
+    rig.kill("donor1")
+    rig.add_donor()  # Two donors could not hold everything twice, so a write might wait for ever.
     assert next_step(parent) == "right"
     parent.wait()
     rig.verify()
