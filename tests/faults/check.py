@@ -6,6 +6,7 @@ A record is a directory with a folder for each recorder, and optionally status.j
 
 import argparse
 import collections
+import errno
 import json
 import sys
 from pathlib import Path
@@ -42,14 +43,17 @@ def read_lines(path):
 class Verdict:
     """`broken` has a line for each broken promise; `figures` says how much the record shows.
 
-    `loss` admits SIGBUS and lost pages, and `refusals` admits refusals that name their cause. Nothing admits a
-    wrong read.
+    `loss` admits SIGBUS and lost pages, `refusals` admits refused allocations that name their cause, and `full`
+    admits forks that fail with ENOMEM too. Nothing admits a wrong read.
     """
 
-    def __init__(self, record, loss=False, refusals=False):
+    def __init__(self, record, loss=False, refusals=False, full=False):
         self.broken = []
         self.figures = collections.Counter()
-        self._loss, self._refusals = loss, refusals
+        self._loss = loss
+        self._admitted = set(history.REFUSALS.values()) if refusals or full else set()
+        if full:
+            self._admitted.add(history.fork_refusal(errno.ENOMEM))
         recorders = sorted(path.parent for path in Path(record).glob("*/terms.json"))
         for recorder in recorders:
             terms = json.loads((recorder / "terms.json").read_text())
@@ -86,8 +90,7 @@ class Verdict:
         bus = history.only(events, Kind.bus)
         self._require(self._loss or not len(bus), "no loss", f"{who} got SIGBUS {len(bus)} times: {bus[:3]}")
         for cause, count in collections.Counter(history.refusals(events)).items():
-            named = cause in history.REFUSALS.values()
-            self._require(self._refusals and named, "admission", f"{who} was refused {count} times: {cause}")
+            self._require(cause in self._admitted, "admission", f"{who} was refused {count} times: {cause}")
             self.figures["refusals"] += count
         self._count(events)
 
@@ -154,6 +157,7 @@ def main():
     parser.add_argument("record", type=Path)
     parser.add_argument("--loss", action="store_true", help="both copies of some pages were destroyed")
     parser.add_argument("--refusals", action="store_true", help="the donors lacked room or replicas at some time")
+    parser.add_argument("--full", action="store_true", help="the same, and they may have lacked room for a fork")
     verdict = Verdict(**vars(parser.parse_args()))
     print(verdict)
     return bool(verdict.broken)

@@ -33,7 +33,11 @@ def of_child(path, number):
     return path.with_suffix(f".{number}.history")
 
 
+def fork_refusal(code):
+    return f"fork: errno {code}"
+
+
 def refusals(events):
     """The cause of each refused allocation or fork."""
     allocations = [REFUSALS.get(code, f"error {code}") for code in only(events, Kind.allocate)["seen"] if code]
-    return allocations + [f"fork: errno {code}" for code in only(events, Kind.fork)["seen"] if code]
+    return allocations + [fork_refusal(code) for code in only(events, Kind.fork)["seen"] if code]

@@ -33,10 +33,11 @@ class Rig(Cluster):
         self._sampler = None
         super().__init__(**options)
 
-    def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", **host_options):
+    def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
+           **host_options):
         """`donor_mib` and `domains` may have an entry for each donor."""
         farfence("keygen", self.dir / "key")
-        self._link = link
+        self._link, self._latency = link, latency
         self._first_donors = donors
         for index in range(donors):
             self.add_donor(donor_mib if isinstance(donor_mib, int) else donor_mib[index], domains and domains[index])
@@ -105,10 +106,14 @@ class Rig(Cluster):
         self.start_node(name)
         return name
 
+    def configure(self, name, **options):
+        """For its next start."""
+        self._options[name].update(options)
+
     def start_node(self, name, empty=False):
         """Does not wait for it. With empty=True it starts as after a reboot."""
         options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
-                   "inject_latency": "3us", **self._options[name]}
+                   "inject_latency": self._latency, **self._options[name]}
         if empty and name in self.donors:
             options["store"].unlink()
         elif empty:
@@ -141,6 +146,15 @@ class Rig(Cluster):
         pairs = [(senders, receivers), (receivers, senders)][:1 + both_ways]
         rules = [f"ip saddr {{ {', '.join(map(self.ip, sources))} }} ip daddr {{ {', '.join(map(self.ip, sinks))} }} "
                  f"numgen random mod 100 <= {percent - 1} drop;" for sources, sinks in pairs]
+        self._filter(rules)
+
+    def garble(self, offsets, percent):
+        """For each offset, overwrites that byte in some of all the datagrams. Loopback checks no UDP checksum."""
+        self._filter([f"udp length > {8 + offset} numgen random mod 100 < {percent} @th,{8 * (8 + offset)},8 set 0x55;"
+                      for offset in offsets])
+
+    @staticmethod
+    def _filter(rules):
         execute(["nft", "table ip cuts { chain input { type filter hook input priority 0;", *rules, "}; }"])
 
     def heal(self):

@@ -1,38 +1,95 @@
-"""The mixed faults for minutes, under every kind of recorder. Pytest runs this file only if it is named.
+"""The mixed faults for minutes, under every kind of recorder, on several fleets. Pytest runs this only if it is named.
 
-SOAK_SEEDS="2 3 4" chooses the orders, and SOAK_SECONDS how long each lasts.
+SOAK_SEEDS="2 3 4" chooses the orders, SOAK_SECONDS how long each lasts, and pytest's -k the fleets.
 """
 
 import os
 import random
+import signal
 import time
 
 import pytest
 
-from local_cluster import MiB
+from local_cluster import MiB, execute, wait_until
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
+FLEETS = {
+    "plain": {},
+    "slow_links": {"link": "500Mbit", "latency": "300us"},
+    "small_packets": {"mtu": 1500},
+    "unequal_donors": {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")},
+    "nearly_full": {"room_mib": 56},
+    "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
+    "small_caches": {"cache": "16M"},
+}
 
 
+def start_recorders(rig):
+    return [
+        rig.recorder("forking", host=0, plain=True, roles="rwsf"),
+        rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),
+        rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
+        rig.recorder("unbounded", host=0, roles="hs", limit=0),
+        rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB),
+        rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),
+    ]
+
+
+def fill_all_but(rig, mib):
+    """Leaves batch work about that much room, for which forks and allocations then race."""
+    room = rig.recorder("room", host=1, roles="r", size=mib * MiB)
+    rig.recorder("ballast", host=1, roles="r", size=1024 * MiB, piece=4 * MiB)
+    room.finish()
+
+
+def disturb(rig, dice, working):
+    """Like hinder, with more kinds."""
+    kind = dice.choice(["garble", "stop", "drain", *["hinder"] * 6])
+    if kind == "garble":
+        rig.garble([dice.randrange(most) for most in (64, 256, 1400, 4096, 30000)], percent=5)
+        return rig.heal
+    if kind == "stop":
+        program = dice.choice(working).process
+        program.send_signal(signal.SIGSTOP)
+        return lambda: program.send_signal(signal.SIGCONT)
+    if kind == "drain":
+        donor = dice.choice(rig.donors)
+        rig.cli("drain", donor, "--no-wait", check=False)  # It may object, or find the donor still starting.
+        return lambda: wait_until(lambda: rig.cli("drain", donor, "--cancel", check=False).returncode == 0)
+    return hinder(rig, dice)
+
+
+@pytest.mark.parametrize("fleet", FLEETS)
 @pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
-def test_soak(make_rig, seed):
-    rig = make_rig(donors=4, hosts=2, polling_cores=2)
-    rig.recorder("forking", host=0, plain=True, roles="rwsf").do("work")
-    rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB).do("work")
-    rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency").do("work")
-    rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB).do("work")
-    rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency").do("work")
-    dice = random.Random(seed)
+def test_soak(make_rig, seed, fleet):
+    options = {"donors": 4, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
+    execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
+    room_mib = options.pop("room_mib", None)
+    rig = make_rig(**options)
+    working = start_recorders(rig)
+    if room_mib:
+        fill_all_but(rig, room_mib)
+    for recorder in working:
+        recorder.do("work")
+
+    dice = random.Random(f"{seed} {fleet}")
     end_at = time.monotonic() + SECONDS
     while time.monotonic() < end_at:
         rig.await_health()
-        rig.restart(dice.choice(rig.donors), empty=True)
+        victim = dice.choice(rig.donors)
+        rig.kill(victim)
+        if dice.random() < 0.3:  # The others must have room to do without it.
+            rig.await_problem("DONOR_DOWN")
+            rig.await_two_copies()
+        rig.start_node(victim, empty=True)
         for _ in range(8):
-            end = hinder(rig, dice)
+            end = disturb(rig, dice, working)
             time.sleep(dice.uniform(0, 0.3) if dice.random() < 0.95 else 4)  # Now and then past the grace period.
             if dice.random() < 0.5:
                 rig.restart(dice.choice(rig.alive()))
             end()
-        rig.await_progress()
-    rig.verify(refusals=True)
+        for recorder in working:
+            recorder.await_progress()
+    figures = rig.verify(refusals=True, full=bool(room_mib))
+    assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
