@@ -5,6 +5,9 @@
 namespace farfence::client {
 namespace {
 
+// Most holders make one short system call, and a sleep costs several times that.
+constexpr uint64_t kSpinMicroseconds = 30;
+
 bool has_handler(int signal) {
   SignalAction action;
   sys(SYS_rt_sigaction, signal, nullptr, &action, sizeof action.mask);
@@ -15,9 +18,15 @@ bool has_handler(int signal) {
 
 void Mutex::lock() {
   const uint64_t mask = change_signal_mask(SIG_SETMASK, ~uint64_t{0});
-  if (uint32_t expected = unheld; !state_.compare_exchange_strong(expected, held)) {
-    while (state_.exchange(contended) != unheld) sleep_while(state_, contended);
+  const auto take = [&] {
+    uint32_t expected = unheld;
+    return state_ == unheld && state_.compare_exchange_strong(expected, held);
+  };
+  bool taken = take();
+  if (!taken) {
+    for (const SpinBudget spin(kSpinMicroseconds); !taken && spin.pause();) taken = take();
   }
+  while (!taken && state_.exchange(contended) != unheld) sleep_while(state_, contended);
   holders_mask_ = mask;
 }
 
