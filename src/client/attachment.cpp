@@ -85,32 +85,39 @@ MaybeFailure join(Attachment& attachment, const Invitation& invitation, const Pr
     return failure;
   // The thread is running now, so there can be no second attempt.
   if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_attachment_2.store(&attachment, std::memory_order_release);
+  farfence_attachment_3.store(&attachment, std::memory_order_release);
   return std::nullopt;
 }
 
 }  // namespace
 
-constinit std::atomic<Attachment*> farfence_attachment_2 = nullptr;
+constinit std::atomic<Attachment*> farfence_attachment_3 = nullptr;
 
 MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls,
-                    const ProgramFilter* filter) {
+                    ProgramFilter* filter) {
   if (unfinished == nullptr) {
     std::array<int, kServedCalls.size() + 8> numbers{};
     const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
     if (auto failure = detour_libc({numbers.begin(), end}, handler)) return failure;
     unfinished = new (&storage) Attachment;
   }
+  if (filter != nullptr) filter->locate_sigaction(address_after_call(SYS_rt_sigaction));
   serve_trapped_calls(handler);
   if (auto failure = join(*unfinished, invitation, filter)) return failure;
-  unblock_traps();
+  serve_trapped_calls(handler);  // Another thread may have set its own meanwhile.
   return std::nullopt;
 }
 
 std::optional<long> handle_system_call(SystemCall& call) {
+  const Arguments& arguments = call.arguments;
+  // The filter traps these two a moment before the process has attached.
+  if (call.number == SYS_io_uring_enter) return enter_ring(arguments);
+  if (call.number == SYS_io_uring_setup) {
+    unfinished->calls.expect_pins();
+    return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
+  }
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return std::nullopt;
-  const Arguments& arguments = call.arguments;
   switch (call.number) {
     case SYS_fork:
     case SYS_clone:
@@ -122,9 +129,6 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return handle_sigaction(*attachment, call);
     case SYS_rt_sigprocmask:
       return handle_sigprocmask(call);
-    case SYS_io_uring_setup:
-      attachment->calls.expect_pins();
-      return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_mmap:
       return handle_mmap(*attachment, call);
     case SYS_mremap: {

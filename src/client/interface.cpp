@@ -4,6 +4,7 @@
 
 #include "client/attachment.h"
 #include "client/traps/rings.h"
+#include "client/traps/trapped_calls.h"
 #include "farfence.h"
 
 namespace farfence::client {
@@ -35,8 +36,11 @@ MaybeFailure attach_with(const farfence_options& options) {
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
   if (auto failure = check_no_ring_is_open()) return failure;
-  const ProgramFilter filter;
-  return attach(invitation, handle_system_call, {}, &filter);
+  ProgramFilter filter;
+  if (auto failure = attach(invitation, handle_system_call, {}, &filter)) return failure;
+  // Another thread may have made one before the filter was in place.
+  if (auto failure = check_no_ring_is_polled()) stop_program({failure->reason.view()});
+  return std::nullopt;
 }
 
 uint32_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
@@ -109,11 +113,15 @@ const char* farfence_error_message(farfence_error error) {
 }
 
 farfence_error farfence_attach(const farfence_options* options) {
-  const std::lock_guard lock(attaching);
-  if (current_attachment() != nullptr) return FARFENCE_OK;
-  const MaybeFailure failure = attach_with(options != nullptr ? *options : farfence_options{});
-  attach_failure = failure ? failure->reason : Message();
-  return failure ? failure->error : FARFENCE_OK;
+  {
+    const std::lock_guard lock(attaching);
+    if (current_attachment() != nullptr) return FARFENCE_OK;
+    const MaybeFailure failure = attach_with(options != nullptr ? *options : farfence_options{});
+    attach_failure = failure ? failure->reason : Message();
+    if (failure) return failure->error;
+  }
+  unblock_traps();
+  return FARFENCE_OK;
 }
 
 const char* farfence_attach_failure() { return attach_failure.c_str(); }

@@ -36,6 +36,9 @@ target_link_options(linked_behaviour PRIVATE LINKER:--wrap=mmap)
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)
 
+add_executable(foreign_ring behaviour/foreign_ring.cpp)
+target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
+
 add_executable(faking behaviour/faking.cpp)
 
 add_executable(sweeper behaviour/sweeper.cpp)

@@ -87,6 +87,26 @@ def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):
     assert execute(python(script), env=cluster.env()).stdout.split() == ["ring", str(errno.EPERM)]
 
 
+def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster):
+    script = "os.system('trap \"echo caught\" SYS; kill -SYS $$')"
+    assert execute(python(script), env=cluster.env()).stdout == "caught\n"
+
+
+def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):
+    """As sanitizers do, with a range from far below."""
+    child = """
+from ctypes import CDLL, c_long
+import mmap
+libc, start, size = CDLL(None), c_long(0x60 << 40), c_long(0x10 << 40)
+libc.mmap.restype = c_long
+MAP_FIXED = 0x10
+assert libc.mmap(start, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED, -1, c_long(0)) == start.value
+assert libc.madvise(start, size, mmap.MADV_DONTDUMP) == 0
+"""
+    execute(python(f"import subprocess; subprocess.run([sys.executable, '-c', {child!r}], check=True)"),
+            env=cluster.env())
+
+
 def test_forks_are_right_while_the_host_daemon_restarts(cluster):
     program = cluster.spawn(python("""
 import select

@@ -39,6 +39,7 @@ class Evictor {
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
+  BlankPages& blank_pages() { return remover_.blank_pages(); }
   [[nodiscard]] long process_id() const { return process_id_; }
 
  private:

@@ -30,6 +30,7 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
 long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   arena_ = arena_address;
   userfaultfd_ = userfaultfd;
+  blank_pages_.forget_drop();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return own_pidfd_;
   const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
@@ -59,7 +60,7 @@ void PageRemover::carry_out(channel::Channel& channel) {
       drop_outcomes_[drop_count++] = pages.data();
       continue;
     }
-    move(address, staging_ + staged_bytes, pages);
+    move(step.pages.first, staging_ + staged_bytes, pages);
     for (const channel::OrderedPage& page : pages) {
       if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staging_ + staged_bytes);
       staged_bytes += kPageBytes;
@@ -94,11 +95,18 @@ void PageRemover::drop(size_t range_count, size_t staged_bytes) {
   if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
 }
 
-void PageRemover::move(uintptr_t source, uintptr_t staged, Pages pages) const {
+void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
+  const uintptr_t source = address_of(first);
   size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
   size_t unshared_end = 0;
   for (size_t next = 0; next < pages.size();) {
     const size_t offset = next * kPageBytes;
+    const PageRange rest{static_cast<Page>(first + next), static_cast<uint32_t>(pages.size() - next)};
+    if (const uint32_t dropped = blank_pages_.drop(rest, source + offset)) {
+      report(pages.subspan(next, dropped), Outcome::gone);  // Their place in the staging area reads as zeros.
+      next += dropped;
+      continue;
+    }
     const size_t count = std::min(stride, pages.size() - next);
     const auto [moved, result] =
         move_pages(staged + offset, source + offset, count, [&](kernel::UffdioMove& request) {

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "channel/channel.h"
+#include "client/evictor/blank_pages.h"
 
 namespace farfence::client {
 
@@ -18,17 +18,21 @@ class PageRemover {
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel);
 
+  // For the process's other threads too.
+  BlankPages& blank_pages() { return blank_pages_; }
+
  private:
   using Pages = std::span<channel::OrderedPage>;
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + (size_t{page} * kPageBytes); }
   void drop(size_t range_count, size_t staged_bytes);
-  void move(uintptr_t source, uintptr_t staged, Pages pages) const;
+  void move(Page first, uintptr_t staged, Pages pages);
 
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
+  BlankPages blank_pages_;
   // The order's drop steps, and where each one's outcomes go.
   std::array<iovec, channel::kOrderSteps + 1> drops_;
   std::array<channel::OrderedPage*, channel::kOrderSteps> drop_outcomes_;

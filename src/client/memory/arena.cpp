@@ -14,7 +14,8 @@ constexpr size_t kMostRegionsAsMappings = 8192;
 // Half of the least overdraft that the daemon gives a run. It kills a process whose pages cannot leave.
 constexpr uint64_t kAlwaysLockablePages = 1024;
 
-bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0; }
+// As the daemon sees it.
+bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.blank; }
 
 }  // namespace
 
@@ -24,8 +25,13 @@ MaybeFailure Arena::claim_addresses() {
   sys(SYS_getrandom, &random, sizeof random, 0);
   constexpr uintptr_t kPlaces = (kWindowBytes - kWindowMarginBytes - kArenaBytes) / kExtentBytes;
   const uintptr_t address = kWindowAddress + kWindowMarginBytes + (random % kPlaces * kExtentBytes);
-  const long result = sys_mmap(address, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
-  if (result < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", result);
+  const long fence =
+      sys_mmap(address - kPageBytes, kPageBytes + kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+  if (fence < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", fence);
+  if (const long result = sys(kernel::kSysMseal, fence, kPageBytes, 0); result < 0) {
+    sys(SYS_munmap, fence, kPageBytes + kArenaBytes);
+    return kernel_failure("seal the page below far memory with mseal", result);
+  }
   base_ = address;
 
   // The kernel merges only pieces that share an anon_vma, and makes one at the first touch: so touch it
@@ -67,7 +73,7 @@ void Arena::unmap(PageRange pages) {
 void Arena::cede(PageRange pages) {
   replace(pages, {});
   // Read-ahead could install pages until they lost their registration, and an order would then follow them.
-  blank(pages);
+  wall_off(pages);
   regions_.assign(pages, {Usage::Kind::foreign});
   commitment_.empty(pages);
 }
@@ -82,7 +88,11 @@ farfence_error Arena::protect(PageRange pages, int protection) {
     if (may_be_dirty(host_.evictor.channel(), pages) && !brief_protections_.on_taking_writing(pages))
       host_.call(channel::Call::flush, pages);
   }
-  if (on_pages(SYS_mprotect, pages, protection) < 0) return FARFENCE_ERROR_SYSTEM;
+  stop_filling(pages);
+  if (on_pages(SYS_mprotect, pages, protection) < 0) {
+    restore_writable(pages);
+    return FARFENCE_ERROR_SYSTEM;
+  }
   regions_.for_each(pages, [&](Region region) {
     region.usage.protection = protection;
     region.usage.backed |= accessible;
@@ -97,11 +107,20 @@ farfence_error Arena::protect(PageRange pages, int protection) {
 
 void Arena::discard(PageRange pages) {
   regions_.for_each(pages, [&](Region region) {
-    if (!region.usage.backed) return;
+    if (!region.usage.backed || region.usage.blank) return;
     region.usage.backed = region.usage.protection != PROT_NONE;
     if (!region.usage.backed) regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
   });
+}
+
+bool Arena::fill_ahead(PageRange pages) {
+  if (commitment_.back(pages) != FARFENCE_OK) return false;
+  set_flag(pages, &Usage::backed, true);
+  if (!host_.evictor.blank_pages().mark(pages)) return false;
+  set_flag(pages, &Usage::blank, true);
+  mark_writable(pages, true);
+  return true;
 }
 
 bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
@@ -125,8 +144,7 @@ bool Arena::write_back(PageRange pages) {
   mark_writable(pages, false);
   host_.call(channel::Call::flush, pages);
   const bool clean = host_.evictor.channel().unprotected.all(false, pages);
-  regions_.for_each(pages,
-                    [&](const Region& region) { mark_writable(region.pages, is_writable(region.usage)); });
+  restore_writable(pages);
   return clean;
 }
 
@@ -187,13 +205,14 @@ void Arena::replace(PageRange pages, Usage usage) {
   regions_.for_each(pages, [&](const Region& old) {
     held_anything |= old.usage.backed || old.usage.is_foreign();
     if (is_writable(old.usage)) mark_writable(old.pages, false);
+    stop_filling(old.pages);
     if (old.usage.locked) on_pages(SYS_munlock, old.pages);
     if (has_guards_ && old.usage.is_free() && !usage.is_free()) {
       on_pages(SYS_madvise, old.pages, kernel::kMadvGuardRemove);
       held_anything = true;  // After a hint there, the daemon would take the mark for a page.
     }
     if (!old.usage.is_foreign()) return;
-    blank(old.pages);
+    wall_off(old.pages);
     if (const long result = enrol(old.pages); result < 0) {
       stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
     }
@@ -203,8 +222,17 @@ void Arena::replace(PageRange pages, Usage usage) {
   if (held_anything) commitment_.empty(pages);
 }
 
+// Comes before any change that could let the pages hold data. Their `writable` bits are left to the caller.
+void Arena::stop_filling(PageRange pages) {
+  regions_.for_each(pages, [&](const Region& region) {
+    if (!region.usage.blank) return;
+    host_.evictor.blank_pages().unmark(region.pages);
+    set_flag(region.pages, &Usage::blank, false);
+  });
+}
+
 // Puts an inaccessible, unregistered mapping over the pages.
-void Arena::blank(PageRange pages) const {
+void Arena::wall_off(PageRange pages) const {
   const long result =
       sys_mmap(address_of(pages.first), size_t{pages.count} * kPageBytes, PROT_NONE, kAnonymous | MAP_FIXED);
   if (result < 0) stop_program({"cannot replace a mapping in far memory: ", cause_of(result)});
@@ -219,16 +247,13 @@ long Arena::enrol(PageRange pages) {
   return host_.evictor.control(UFFDIO_REGISTER, request);
 }
 
+void Arena::restore_writable(PageRange pages) {
+  regions_.for_each(pages,
+                    [&](const Region& region) { mark_writable(region.pages, is_writable(region.usage)); });
+}
+
 void Arena::mark_writable(PageRange pages, bool writable) {
-  channel::PageBits& bits = host_.evictor.channel().writable;
-  for (Page page = pages.first; page < pages.end();) {
-    if (page % 64 == 0 && pages.end() - page >= 64) {
-      bits.words[page / 64].store(writable ? ~uint64_t{0} : 0, std::memory_order_release);
-      page += 64;
-    } else {
-      bits.set(page++, writable);
-    }
-  }
+  set_bits(host_.evictor.channel().writable, pages, writable);
 }
 
 }  // namespace farfence::client

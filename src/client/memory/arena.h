@@ -4,6 +4,7 @@
 // - Pages that are not backed hold no data, here or on donors, so they read as zeros once mapped.
 // - The daemon knows of no foreign page, and cannot install one.
 // - Far and free pages stay out of children, except during a fork that the daemon has been told of.
+// - The page below is sealed, as a fence: the kernel refuses a mapping that would reach in from there.
 #pragma once
 
 #include "client/memory/commitment.h"
@@ -23,6 +24,7 @@ class Arena {
   MaybeFailure serve_faults();
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + (size_t{page} * kPageBytes); }
+  [[nodiscard]] uintptr_t fence() const { return base_ - kPageBytes; }
   // kArenaPages or more for an address outside. These two need no mutex.
   [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
@@ -36,6 +38,8 @@ class Arena {
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
   void discard(PageRange pages);
+  // Commits pages that are not backed, and lets the daemon fill them, though they stay inaccessible.
+  bool fill_ahead(PageRange pages);
   // Whether discarding the bytes would succeed and change nothing. It needs no mutex, and errs towards false.
   [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;
   // The first run of these pages that may hold anything but zeros.
@@ -58,8 +62,10 @@ class Arena {
     return sys(number, address_of(pages.first), size_t{pages.count} * kPageBytes, args...);
   }
   void replace(PageRange pages, Usage usage);
-  void blank(PageRange pages) const;
+  void stop_filling(PageRange pages);
+  void wall_off(PageRange pages) const;
   long enrol(PageRange pages);
+  void restore_writable(PageRange pages);
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;

@@ -46,8 +46,9 @@ long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, 
     if (const long outcome = step(); outcome < 0) result = outcome;
   };
   const Span inside = span_of(span.inside);
-  if (inside.address > span.address)
-    attempt([&] { return forward(span.address, inside.address - span.address); });
+  if (span.address < arena_.fence())
+    attempt([&] { return forward(span.address, arena_.fence() - span.address); });
+  if (span.address <= arena_.fence()) attempt([] { return -ENOMEM; });
   arena_.regions().for_each(span.inside, [&](const Region& region) {
     attempt([&]() -> long {
       if (region.usage.is_free()) return -ENOMEM;
@@ -110,7 +111,7 @@ long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
   if (span.outside()) return sys(SYS_munmap, address, bytes);
   arena_.unmap(span.inside);
   const uintptr_t arena_end = arena_.address_of(kArenaPages);
-  if (address < arena_.address_of(0)) sys(SYS_munmap, address, arena_.address_of(0) - address);
+  if (address < arena_.fence()) sys(SYS_munmap, address, arena_.fence() - address);
   if (span.end() > arena_end) sys(SYS_munmap, arena_end, span.end() - arena_end);
   return 0;
 }

@@ -9,7 +9,8 @@ namespace farfence::client {
 // libraries.
 inline constexpr uintptr_t kWindowAddress = uintptr_t{0x68} << 40;
 inline constexpr uintptr_t kWindowBytes = uintptr_t{1} << 40;
-// No arena lies this near its bottom, so the filter need not add an address to a length.
+// No arena lies this near its bottom, so the filter need add only the upper halves of an address and a
+// length.
 inline constexpr uintptr_t kWindowMarginBytes = kWindowBytes / 4;
 
 }  // namespace farfence::client

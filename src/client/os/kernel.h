@@ -19,7 +19,8 @@
 namespace farfence::client {
 
 // The filter in traps/ lets a call on far memory through only if it bears this mark in bits that the kernel
-// ignores: the upper half of mmap's descriptor, and of every other call's sixth argument.
+// ignores: the upper half of mmap's descriptor, of io_uring_enter's flags, and of every other call's sixth
+// argument.
 inline constexpr uint32_t kOwnCallMark = 0x66617266;
 
 using Arguments = std::array<uint64_t, 6>;
@@ -46,8 +47,12 @@ long raw_system_call(long number, const Arguments& arguments) {
   return number;
 }
 
-// For mmap, or any call with fewer than six arguments.
+// For those two, or any call with fewer than six arguments.
 inline long own_system_call(long number, Arguments arguments) {
+  if (number == SYS_io_uring_enter) {  // No call that lacks a fourth argument is told apart by this mark.
+    arguments[3] = static_cast<uint32_t>(arguments[3]) | (uint64_t{kOwnCallMark} << 32);
+    return raw_system_call(number, arguments);
+  }
   if (number != SYS_mmap) {
     arguments[5] = 0;
     return raw_system_call<0, kOwnCallMark>(number, arguments);

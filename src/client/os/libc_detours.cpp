@@ -89,6 +89,7 @@ constexpr size_t kMaxSites = kPageBytes / sizeof(Thunk);
 
 constinit CallHandler installed_handler = nullptr;
 constinit std::span<uint8_t> detoured_code;
+constinit std::span<const Thunk> installed_thunks;
 
 std::span<uint8_t> libc_code() {
   std::span<uint8_t> code;
@@ -195,6 +196,12 @@ bool is_for_libc_itself(const SystemCall& call) {
   return return_address - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
+uintptr_t address_after_call(int number) {
+  const auto thunk =
+      std::ranges::find_if(installed_thunks, [&](const Thunk& one) { return one.number == number; });
+  return reinterpret_cast<uintptr_t>(thunk->instruction) + kSyscall.size();
+}
+
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
   const std::span<uint8_t> code = libc_code();
   std::array<Site, kMaxSites> room{};
@@ -218,6 +225,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
 
   installed_handler = handler;
   detoured_code = code;
+  installed_thunks = {thunks, sites.size()};
   for (size_t i = 0; i < sites.size(); ++i) divert(sites[i].displaced.data(), &thunks[i]);
   protect_sites(sites, PROT_READ | PROT_EXEC);
   return std::nullopt;

@@ -29,4 +29,7 @@ bool is_for_libc_itself(const SystemCall& call);
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler);
 
+// Where libc goes on after a call that has a detour.
+uintptr_t address_after_call(int number);
+
 }  // namespace farfence::client

@@ -13,13 +13,15 @@
 
 namespace farfence::client {
 
-// A condition on one 32-bit word of seccomp_data. The default always holds.
+// A condition on one 32-bit word of seccomp_data, or on two combined. The default always holds.
 struct Test {
   uint32_t offset = 0;
   uint32_t mask = 0;
   uint16_t comparison = BPF_JEQ;
   uint32_t value = 0;
   bool outcome = true;
+  uint32_t other_offset = 0;
+  uint16_t combination = BPF_ADD;
 };
 
 constexpr uint32_t lower_half(int argument) { return offsetof(seccomp_data, args) + (8 * size_t(argument)); }
@@ -31,6 +33,12 @@ constexpr Test equals(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
 constexpr Test differs(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JEQ, value, false}; }
 constexpr Test at_least(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGE, value, true}; }
 constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGT, value, false}; }
+constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
+  return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
+}
+constexpr Test is_null(int argument) {
+  return {lower_half(argument), ~0U, BPF_JEQ, 0, true, upper_half(argument), BPF_OR};
+}
 
 constexpr uint32_t failing_with(int error) { return SECCOMP_RET_ERRNO | error; }
 
@@ -63,11 +71,18 @@ class SeccompProgram {
   }
 
  private:
-  static size_t length_of(const Test& test) { return test.mask == 0 ? 0 : test.mask == ~0U ? 2 : 3; }
+  static size_t length_of(const Test& test) {
+    return test.mask == 0 ? 0 : (test.mask == ~0U ? 2 : 3) + (test.other_offset == 0 ? 0 : 3);
+  }
 
   void check(const Test& test, size_t skipped_on_failure) {
     if (test.mask == 0) return;
     emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, test.offset));
+    if (test.other_offset != 0) {
+      emit(BPF_STMT(BPF_MISC | BPF_TAX, 0));
+      emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, test.other_offset));
+      emit(BPF_STMT(BPF_ALU | test.combination | BPF_X, 0));
+    }
     if (test.mask != ~0U) emit(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, test.mask));
     sock_filter jump = BPF_JUMP(BPF_JMP | test.comparison | BPF_K, test.value, 0, 0);
     (test.outcome ? jump.jf : jump.jt) = skipped_on_failure;
@@ -78,7 +93,7 @@ class SeccompProgram {
     code_[size_++] = instruction;
   }
 
-  std::array<sock_filter, 384> code_{};
+  std::array<sock_filter, 640> code_{};
   uint16_t size_ = 0;
 };
 

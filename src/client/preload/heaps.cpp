@@ -9,30 +9,42 @@ constexpr uint32_t kThreadHeapPages = 16 * kExtentPages;  // Each is aligned to 
 
 Page pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
 
-// How far a heap that has grown by so much is opened beyond its end, and so how much more it commits.
+// How far a heap that has grown by so much is filled beyond its end, and so how much more it commits.
 uint32_t lead_for(uint32_t growth) { return std::min(growth / 4, kMostPagesAhead); }
 
 // Where the pages that were mapped for a break at `end` to grow into stop.
 Page end_of_lead(const Arena& arena, Page end) {
   if (end == kArenaPages) return end;
   const Region region = arena.regions().at(end);
-  const bool untouched = region.usage.ahead_of_break && region.usage.protection == kReadWrite;
+  const bool untouched = region.usage.ahead_of_break && region.usage.blank;
   return untouched ? region.pages.end() : end;
 }
 
-bool map_if_free(Arena& arena, Page first, Page end) {
+bool map_if_free(Arena& arena, Page first, Page end, int protection) {
   const PageRange pages{first, end - first};
-  return end <= kArenaPages && arena.regions().all_free(pages) && arena.map(pages, kReadWrite) == FARFENCE_OK;
+  return end <= kArenaPages && arena.regions().all_free(pages) && arena.map(pages, protection) == FARFENCE_OK;
+}
+
+void extend_lead(Arena& arena, Page first, Page end) {
+  if (!map_if_free(arena, first, end, PROT_NONE)) return;
+  const PageRange pages{first, end - first};
+  arena.set_flag(pages, &Usage::ahead_of_break, true);
+  if (!arena.fill_ahead(pages)) arena.unmap(pages);
 }
 
 bool grow_break(Arena& arena, Page end, Page new_end, uint32_t growth) {
-  Page open = end_of_lead(arena, end);
-  if (open < new_end && !map_if_free(arena, open, new_end)) return false;
-  arena.set_flag({end, new_end - end}, &Usage::ahead_of_break, false);
-  open = std::max(open, new_end);
+  const Page filled = end_of_lead(arena, end);
+  if (filled < new_end && !map_if_free(arena, filled, new_end, kReadWrite)) return false;
+  if (const PageRange taken{end, std::min(filled, new_end) - end}; taken.count != 0) {
+    if (arena.protect(taken, kReadWrite) != FARFENCE_OK) {
+      arena.unmap({end, std::max(filled, new_end) - end});
+      return false;
+    }
+    arena.set_flag(taken, &Usage::ahead_of_break, false);
+  }
+  const Page ready = std::max(filled, new_end);
   const uint32_t lead = lead_for(growth);
-  if (growth >= kExtentPages && open - new_end < lead / 2 && map_if_free(arena, open, new_end + lead))
-    arena.set_flag({open, new_end + lead - open}, &Usage::ahead_of_break, true);
+  if (growth >= kExtentPages && ready - new_end < lead / 2) extend_lead(arena, ready, new_end + lead);
   return true;
 }
 
@@ -52,14 +64,16 @@ long ProgramBreak::move(Arena& arena, uintptr_t address) {
   return static_cast<long>(bottom + offset_);
 }
 
-void open_thread_heap_ahead(Arena& arena, Page end) {
+void fill_thread_heap_ahead(Arena& arena, Page end) {
   const uint32_t size = (arena.address_of(end - 1) / kPageBytes % kThreadHeapPages) + 1;
   const uint32_t lead = std::min(std::max(lead_for(size), kLeastThreadHeapStep), kThreadHeapPages - size);
-  const Page open = arena.regions().at(end - 1).pages.end();
-  if (open - end >= (lead + 1) / 2 || open == kArenaPages) return;
-  const Region next = arena.regions().at(open);
+  if (end == kArenaPages) return;
+  const Region after = arena.regions().at(end);
+  const Page ready = after.usage.backed ? after.pages.end() : end;
+  if (ready - end >= (lead + 1) / 2 || ready == kArenaPages) return;
+  const Region next = arena.regions().at(ready);
   if (next.usage.is_far() && !next.usage.backed)
-    arena.protect({open, std::min(end + lead, next.pages.end()) - open}, kReadWrite);
+    arena.fill_ahead({ready, std::min(end + lead, next.pages.end()) - ready});
 }
 
 }  // namespace farfence::client

@@ -1,7 +1,7 @@
 // The memory that malloc grows a little at a time: the program break, and the heaps of glibc's threads.
 //
-// The daemon fills fresh pages ahead of their first touch only where the program may write. So a heap that
-// has grown large is opened further than was asked, and its pages are filled while the program computes.
+// The daemon fills fresh pages ahead of their first touch only where it is told that it may. For a heap that
+// has grown large, that is further than the heap's end, so its pages are filled while the program computes.
 #pragma once
 
 #include "client/memory/arena.h"
@@ -20,6 +20,6 @@ class ProgramBreak {
 };
 
 // Follows glibc's mprotect that opened a thread's heap up to this page, inside the heap's reservation.
-void open_thread_heap_ahead(Arena& arena, Page end);
+void fill_thread_heap_ahead(Arena& arena, Page end);
 
 }  // namespace farfence::client

@@ -11,6 +11,7 @@
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
+#include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
 namespace farfence::client {
@@ -29,7 +30,7 @@ std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
   }
   const std::lock_guard lock(attachment.host.mutex);
   const long result = attachment.calls.mprotect(address, bytes, kReadWrite);
-  if (result == 0) open_thread_heap_ahead(attachment.arena, last_page + 1);
+  if (result == 0) fill_thread_heap_ahead(attachment.arena, last_page + 1);
   return result;
 }
 
@@ -44,6 +45,10 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
       unblock_traps();
       return error;
     }
+    case SYS_pidfd_getfd:
+      return take_descriptor(call.arguments);
+    case SYS_io_uring_enter:
+      return std::nullopt;  // A run has no ring but its own.
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_brk: {
@@ -93,6 +98,7 @@ void tune_malloc() {
   dladdr(&kExtraCalls, &self);
   prepare_for_exec(*environment, self.dli_fname);
   attach_patiently(*invitation);
+  unblock_traps();
   current_attachment()->calls.place_new_mappings_far();
   brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
   tune_malloc();

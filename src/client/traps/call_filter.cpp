@@ -14,6 +14,7 @@ namespace farfence::client {
 namespace {
 
 constexpr uint32_t kTrap = SECCOMP_RET_TRAP | kTrapTag;
+constexpr uint32_t kCaller = offsetof(seccomp_data, instruction_pointer);  // Its lower half.
 
 constexpr uint32_t upper(uint64_t value) { return value >> 32; }
 constexpr Test in_window(int argument) {
@@ -22,26 +23,47 @@ constexpr Test in_window(int argument) {
 constexpr Test has_flag(int argument, uint32_t flag) { return equals(lower_half(argument), flag, flag); }
 constexpr Test unmarked(int argument = 5) { return differs(upper_half(argument), kOwnCallMark); }
 
-// A rule for each call on a range of addresses: its first two arguments, for which `first` and `second` hold.
+// A rule for each call on a range of addresses, its first two arguments, for which `first` and `second` hold.
 void trap_range_calls(SeccompProgram& filter, Test first, Test second = {}) {
-  filter.add(SYS_mmap, kTrap, {first, second, has_flag(3, MAP_FIXED), unmarked(4)});
   for (const int number : {SYS_munmap, SYS_mprotect, SYS_pkey_mprotect, SYS_madvise, SYS_mremap, SYS_mlock,
                            SYS_mlock2, SYS_munlock, SYS_mincore, SYS_msync}) {
     filter.add(number, kTrap, {first, second, unmarked()});
   }
 }
 
+// A sanitizer in a program with no handler maps across the window, and gives this advice, which every arena
+// has taken already. Such a mapping fails at an arena's fence.
+void guard_window_from_below(SeccompProgram& filter) {
+  for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTDUMP})
+    filter.add(SYS_madvise, SECCOMP_RET_ALLOW, {equals(lower_half(2), advice)});
+  trap_range_calls(filter, at_most(upper_half(0), upper(kWindowAddress)),
+                   sum_at_least(upper_half(0), upper_half(1), upper(kWindowAddress)));
+}
+
 void guard_window(SeccompProgram& filter) {
   trap_range_calls(filter, in_window(0));
+  guard_window_from_below(filter);
+  filter.add(SYS_mmap, kTrap, {in_window(0), has_flag(3, MAP_FIXED), unmarked(4)});
   filter.add(SYS_mremap, kTrap, {in_window(4), has_flag(3, MREMAP_FIXED), unmarked()});
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
-  filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0)});
+  filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});
   // Its ranges are out of the filter's sight. The advice that is let through changes no contents.
   const uint32_t advice = lower_half(3);
   filter.add(SYS_process_madvise, failing_with(EINVAL),
              {differs(advice, MADV_COLD), differs(advice, MADV_PAGEOUT), differs(advice, MADV_WILLNEED),
               unmarked()});
+}
+
+// After these rules, what is left of rt_sigaction is a program's change to the action of SIGSYS.
+void single_out_sigsys_changes(SeccompProgram& filter) {
+  for (const Test other : {differs(lower_half(0), SIGSYS), is_null(1), equals(upper_half(5), kOwnCallMark)})
+    filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {other});
+  // Go's children reset every handler before they exec, with all signals blocked, so a trap would kill them.
+  // Their stacks are in Go's heap, which is far or else below any position-independent executable.
+  constexpr uintptr_t kBelowExecutables = uintptr_t{0x50} << 40;
+  for (const Test in_heap : {in_window(1), at_most(upper_half(1), upper(kBelowExecutables))})
+    filter.add(SYS_rt_sigaction, failing_with(0), {in_heap, is_null(2)});
 }
 
 ProgramFilter::Code code_of(const dl_phdr_info& object) {
@@ -55,13 +77,11 @@ ProgramFilter::Code code_of(const dl_phdr_info& object) {
 }
 
 // The filter compares halves of addresses, so this takes a rule for each upper half.
-void trap_rings_made_by(SeccompProgram& filter, ProgramFilter::Code code) {
-  constexpr uint32_t kLower = offsetof(seccomp_data, instruction_pointer);
+void trap_calls_from(SeccompProgram& filter, ProgramFilter::Code code, int number, Test test = {}) {
   for (uintptr_t first = code.first; first != 0 && first <= code.last; first = (first | UINT32_MAX) + 1) {
     const uintptr_t last = std::min(code.last, first | UINT32_MAX);
-    filter.add(
-        SYS_io_uring_setup, kTrap,
-        {equals(kLower + 4, upper(first)), at_least(kLower, first), at_most(kLower, last), unmarked()});
+    filter.add(number, kTrap,
+               {equals(kCaller + 4, upper(first)), at_least(kCaller, first), at_most(kCaller, last), test});
   }
 }
 
@@ -78,18 +98,12 @@ MaybeFailure install_for_process(SeccompProgram& filter) {
 MaybeFailure filter_run() {
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_window(filter);
-  // A range that reaches an arena from below the window is at least this long.
-  trap_range_calls(filter, at_most(upper_half(0), upper(kWindowAddress)),
-                   at_least(upper_half(1), upper(kWindowMarginBytes)));
-  for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup})
+  for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, kDeclinedCloneFlags), unmarked()});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
-  // Go's children reset every handler before they exec, while a trap would kill them. This one stays.
-  for (const uint32_t action_half : {lower_half(1), upper_half(1)}) {
-    filter.add(SYS_rt_sigaction, failing_with(0),
-               {equals(lower_half(0), SIGSYS), differs(action_half, 0), unmarked()});
-  }
+  single_out_sigsys_changes(filter);
+  filter.add(SYS_rt_sigaction, kTrap, {});
   return install_for_process(filter);
 }
 
@@ -97,11 +111,11 @@ MaybeFailure filter_run() {
 ProgramFilter::ProgramFilter() {
   constexpr size_t kSyscallBytes = 32;
   const auto entry = reinterpret_cast<uintptr_t>(&syscall);
-  ring_makers_[0] = {entry, entry + kSyscallBytes};
+  own_code_[0] = {entry, entry + kSyscallBytes};
   const auto look_at = [](dl_phdr_info* object, size_t, void* self) {
-    auto& makers = static_cast<ProgramFilter*>(self)->ring_makers_;
-    if (object->dlpi_name[0] == '\0' && object->dlpi_addr != 0) makers[1] = code_of(*object);
-    if (std::strstr(object->dlpi_name, "/liburing") != nullptr) makers[2] = code_of(*object);
+    auto& code = static_cast<ProgramFilter*>(self)->own_code_;
+    if (object->dlpi_name[0] == '\0' && object->dlpi_addr != 0) code[1] = code_of(*object);
+    if (std::strstr(object->dlpi_name, "/liburing") != nullptr) code[2] = code_of(*object);
     return 0;
   };
   dl_iterate_phdr(look_at, this);
@@ -110,8 +124,22 @@ ProgramFilter::ProgramFilter() {
 MaybeFailure ProgramFilter::install() const {
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_window(filter);
-  for (const Code code : ring_makers_) trap_rings_made_by(filter, code);
-  filter.add(SYS_io_uring_setup, failing_with(EPERM), {unmarked()});  // As where io_uring is switched off.
+  single_out_sigsys_changes(filter);
+  filter.add(SYS_io_uring_enter, SECCOMP_RET_ALLOW, {equals(lower_half(1), 0)});  // It submits nothing.
+  for (const Code code : own_code_) {
+    trap_calls_from(filter, code, SYS_io_uring_setup, unmarked());
+    trap_calls_from(filter, code, SYS_io_uring_enter, unmarked(3));
+    trap_calls_from(filter, code, SYS_rt_sigaction);
+  }
+  // As where io_uring is switched off.
+  filter.add(SYS_io_uring_setup, failing_with(EPERM), {unmarked()});
+  filter.add(SYS_io_uring_enter, failing_with(EPERM), {unmarked(3)});
+  // Another program's libc has its call at the same place in a page. Here a detour comes before that call.
+  filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW,
+             {equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)});
+  // Go does not start unless this succeeds. SIGSYS then kills it, as its own handler would.
+  filter.add(SYS_rt_sigaction, failing_with(0), {is_null(2)});
+  filter.add(SYS_rt_sigaction, failing_with(EINVAL), {});
   return install_for_process(filter);
 }
 

@@ -25,10 +25,13 @@ class ProgramFilter {
 
   // On a thread of libc's.
   ProgramFilter();
+  // Needed before installing: the address after the instruction with which libc calls rt_sigaction.
+  void locate_sigaction(uintptr_t address) { after_libc_sigaction_ = address; }
   [[nodiscard]] MaybeFailure install() const;
 
  private:
-  std::array<Code, 3> ring_makers_{};  // libc's syscall(), the executable, and liburing.
+  std::array<Code, 3> own_code_{};  // libc's syscall(), the executable, and liburing.
+  uintptr_t after_libc_sigaction_ = 0;
 };
 
 }  // namespace farfence::client

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <linux/io_uring.h>
 
+#include <cstdlib>
+
 #include "base/linux.h"
 
 namespace farfence::client {
@@ -26,14 +28,61 @@ long forbid_madvise(long ring, uint32_t how) {
     allowed[count++] = {.opcode = IORING_RESTRICTION_SQE_OP, .sqe_op = static_cast<uint8_t>(operation)};
   }
   const size_t without_registering = count;
-  for (uint8_t operation = 0; operation < kMostRegisterOperations; ++operation)
+  for (uint8_t operation = 0; operation < kMostRegisterOperations; ++operation) {
+    if (operation == IORING_REGISTER_ENABLE_RINGS) continue;  // See check_restricted.
     allowed[count++] = {.opcode = IORING_RESTRICTION_REGISTER_OP, .register_op = operation};
+  }
 
   // The kernel does not say how many of the last kind it has, and refuses a list with more.
   long result = -EINVAL;
   for (; result == -EINVAL && count > without_registering; --count)
     result = sys(SYS_io_uring_register, ring, how | IORING_REGISTER_RESTRICTIONS, allowed.data(), count);
   return result;
+}
+
+// Of two operations that an enabled ring has no use for, ours forbid one and allow the other, as nobody else
+// has reason to. Returns zero, EACCES for another ring, or the kernel's error for what is not a usable ring.
+long check_restricted(long ring, uint32_t how) {
+  const auto attempt = [&](uint32_t operation) {
+    return sys(SYS_io_uring_register, ring, how | operation, nullptr, 1);
+  };
+  const long enabling = attempt(IORING_REGISTER_ENABLE_RINGS);
+  if (enabling != -EACCES) return enabling == -EINVAL ? -EACCES : enabling;
+  return attempt(IORING_REGISTER_RESTRICTIONS) == -EBADFD ? 0 : -EACCES;
+}
+
+// Fails if `test` holds for an entry of the directory.
+template <typename Test>
+MaybeFailure look_for_ring(const char* path, Test test) {
+  DIR* directory = opendir(path);
+  if (directory == nullptr) return kernel_failure("look for io_uring rings in /proc", -errno);
+  bool found = false;
+  while (const dirent* entry = readdir(directory)) found |= test(dirfd(directory), entry->d_name);
+  closedir(directory);
+  if (!found) return std::nullopt;
+  return Failure{FARFENCE_ERROR_INVALID,
+                 Message({"an io_uring ring is open, and could discard far pages unseen: open it later"})};
+}
+
+bool is_ring(int descriptors, const char* name) {
+  std::array<char, 32> target{};
+  sys(SYS_readlinkat, descriptors, name, target.data(), target.size() - 1);
+  return std::string_view(target.data()) == "anon_inode:[io_uring]";
+}
+
+// Such a thread has its flag from the start, but its name only once it has run.
+bool polls_a_ring(int threads, const char* name) {
+  constexpr unsigned long kIoThread = 0x10;  // PF_IO_WORKER
+  constexpr int kFieldsToFlags = 7;          // From the name.
+  std::array<char, 256> status{};
+  const long file = sys(SYS_openat, threads, Message({name, "/stat"}).c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return false;
+  sys(SYS_read, file, status.data(), status.size() - 1);
+  sys(SYS_close, file);
+  const char* field = std::strrchr(status.data(), ')');
+  for (int i = 0; i < kFieldsToFlags && field != nullptr; ++i) field = std::strchr(field + 1, ' ');
+  return field != nullptr && (std::strtoul(field, nullptr, 10) & kIoThread) != 0 &&
+         std::strstr(status.data(), "(iou-wrk-") == nullptr;
 }
 
 }  // namespace
@@ -55,19 +104,27 @@ long set_up_ring(uint32_t entries, io_uring_params* parameters) {
   return result < 0 ? result : ring;
 }
 
-MaybeFailure check_no_ring_is_open() {
-  DIR* descriptors = opendir("/proc/thread-self/fd");
-  if (descriptors == nullptr) return kernel_failure("look for io_uring rings in /proc", -errno);
-  bool found = false;
-  while (const dirent* entry = readdir(descriptors)) {
-    std::array<char, 32> target{};
-    sys(SYS_readlinkat, dirfd(descriptors), entry->d_name, target.data(), target.size() - 1);
-    found |= std::string_view(target.data()) == "anon_inode:[io_uring]";
-  }
-  closedir(descriptors);
-  if (!found) return std::nullopt;
-  return Failure{FARFENCE_ERROR_INVALID,
-                 Message({"an io_uring ring is open, and could discard far pages unseen: open it later"})};
+long enter_ring(const Arguments& arguments) {
+  const bool indexed = (arguments[3] & IORING_ENTER_REGISTERED_RING) != 0;
+  const long result =
+      check_restricted(static_cast<long>(arguments[0]), indexed ? kernel::kRingUseRegisteredRing : 0);
+  return result < 0 ? result : own_system_call(SYS_io_uring_enter, arguments);
 }
+
+long take_descriptor(const Arguments& arguments) {
+  const long descriptor = own_system_call(SYS_pidfd_getfd, arguments);
+  if (descriptor < 0) return descriptor;
+  const long result = check_restricted(descriptor, 0);
+  if (result != -EACCES && result != -EEXIST) return descriptor;  // The second: it is another thread's ring.
+  sys(SYS_close, descriptor);
+  return -EACCES;
+}
+
+MaybeFailure check_no_ring_is_open() {
+  if (auto failure = look_for_ring("/proc/thread-self/fd", is_ring)) return failure;
+  return check_no_ring_is_polled();
+}
+
+MaybeFailure check_no_ring_is_polled() { return look_for_ring("/proc/self/task", polls_a_ring); }
 
 }  // namespace farfence::client

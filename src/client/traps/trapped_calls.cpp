@@ -114,8 +114,12 @@ std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& c
   if (static_cast<int>(call.arguments[0]) != SIGSYS) return std::nullopt;
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);
-  // A child of vfork has handlers of its own, but shares `programs_action`.
-  if (sys(SYS_getpid) != attachment.host.evictor.process_id()) return exchange_action(wanted, previous);
+  // A child of vfork shares `programs_action`. Without a handler a trap kills it, but one would hide the
+  // trap.
+  if (sys(SYS_getpid) != attachment.host.evictor.process_id()) {
+    return wanted != nullptr && wanted->handler > SignalAction::kIgnore ? -EINVAL
+                                                                        : exchange_action(wanted, previous);
+  }
 
   const std::lock_guard lock(attachment.host.mutex);
   const SignalAction before = programs_action;

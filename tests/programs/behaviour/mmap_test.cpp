@@ -192,6 +192,41 @@ TEST(Break, ThatGrowsLargeInStepsAndShrinksComesBackAsZeros) {
   }
 }
 
+// Whether every access in the 16 MiB from `end` on raises SIGSEGV.
+bool nothing_follows(std::byte* end) {
+  for (size_t offset = 0; offset < 16 * kMiB; offset = (2 * offset) + kPage) {
+    if (!read_faults(bytes_at(end + offset, kPage))) return false;
+  }
+  return true;
+}
+
+TEST(Break, ThatKeepsGrowingEndsWhereItSays) {
+  free(malloc(kMiB / 16));
+  sbrk(-reinterpret_cast<intptr_t>(sbrk(0)) & (kPage - 1));
+  const Bytes heap = bytes_at(sbrk(0), kBeyondQuota);
+  for (size_t offset = 0; offset < heap.size(); offset += kMiB) {
+    fill(bytes_at(sbrk(kMiB), kMiB), 1);
+    ASSERT_TRUE(nothing_follows(heap.data() + offset + kMiB)) << "after " << offset;
+  }
+  evict(bytes_at(heap.data() + heap.size(), 4 * kMiB));  // Whatever was filled ahead.
+  const Bytes more = bytes_at(sbrk(4 * kMiB), 4 * kMiB);
+  expect_paged(more, kZeros);
+  EXPECT_HOLDS(heap, 1);
+}
+
+TEST(ThreadHeap, ThatKeepsGrowingEndsAfterItsLastBlock) {
+  in_threads(1, [](unsigned) {
+    constexpr size_t kBlockBytes = 16 * kPage;
+    std::array<Bytes, kBeyondQuota / kBlockBytes> blocks;
+    for (Bytes& block : blocks) {
+      block = bytes_at(malloc(kBlockBytes), kBlockBytes);
+      fill(block, 1);
+    }
+    EXPECT_TRUE(nothing_follows(blocks.back().data() + kBlockBytes + (2 * kPage)));
+    for (const Bytes block : blocks) ASSERT_HOLDS(block, 1);
+  });
+}
+
 TEST_P(Mmap, ReusedAddressesAreZero) {
   unmap(placed_block(1));
   expect_paged(map(kBlockPages * kPage), kZeros);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 
 #include "support/inline_call.h"
 #include "support/paged.h"
@@ -103,6 +104,12 @@ TEST(BlockedSignals, StopNoInlineCallOnThisThreadOrANewOne) {
 
 volatile sig_atomic_t sigsys_count = 0;
 
+TEST(BlockedSignals, AreNoneOnceAttached) {
+  sigset_t blocked;
+  must(sigprocmask(SIG_BLOCK, nullptr, &blocked));
+  EXPECT_FALSE(sigismember(&blocked, SIGSYS));
+}
+
 TEST(BlockedSignals, HoldBackTheProgramsOwnSigsys) {
   signal(SIGSYS, [](int) { sigsys_count = sigsys_count + 1; });
   sigset_t none;
@@ -121,12 +128,90 @@ TEST(BlockedSignals, HoldBackTheProgramsOwnSigsys) {
   EXPECT_EQ(sigsys_count, 2);
 }
 
-// Only a run's filter traps a call that starts outside far memory.
-TEST(LongRange, IsSeenFromFarBelowInARun) {
+struct KernelAction {
+  void (*handler)(int) = nullptr;
+  uint64_t flags = 0;
+  void (*restorer)() = nullptr;
+  uint64_t mask = 0;
+};
+
+// Has the flags and restorer that libc would give it.
+KernelAction counting_action() {
+  signal(SIGUSR1, [](int) { sigsys_count = sigsys_count + 1; });
+  KernelAction action;
+  must(inline_call(SYS_rt_sigaction, SIGUSR1, nullptr, &action, sizeof action.mask));
+  return action;
+}
+
+TEST(OwnSigsysHandler, SetInlineGetsItsSignalAndStopsNoInlineCall) {
   const Bytes block = map_filled(kBytes, 1);
-  if (!runs_far()) return;  // Natively the range would hold the program itself.
+  const KernelAction action = counting_action();
+  ASSERT_EQ(inline_call(SYS_rt_sigaction, SIGSYS, &action, nullptr, sizeof action.mask), 0);
+  check_discard(inline_instruction, block);
+  EXPECT_EQ(sigsys_count, 0);
+  raise(SIGSYS);
+  EXPECT_EQ(sigsys_count, 1);
+}
+
+TEST(OwnSigsysHandler, SetThroughSyscallReportsTheOldOne) {
+  const Bytes block = map_filled(kBytes, 1);
+  const KernelAction action = counting_action();
+  KernelAction old = action;
+  ASSERT_EQ(syscall(SYS_rt_sigaction, SIGSYS, &action, &old, sizeof action.mask), 0);
+  EXPECT_EQ(old.handler, SIG_DFL);
+  check_discard(inline_instruction, block);
+  raise(SIGSYS);
+  EXPECT_EQ(sigsys_count, 1);
+}
+
+TEST(OwnSigsysHandler, SetFromUnknownCodeStopsNoInlineCall) {
+  const Bytes block = map_filled(kBytes, 1);
+  constexpr std::array<uint8_t, 11> kCode{0xb8, SYS_rt_sigaction,
+                                          0,    0,
+                                          0,  // mov $number, %eax
+                                          0x49, 0x89,
+                                          0xca,  // mov %rcx, %r10
+                                          0x0f, 0x05,
+                                          0xc3};  // syscall; ret
+  const Bytes code = map(kPage);
+  std::memcpy(code.data(), kCode.data(), kCode.size());
+  protect(code, PROT_READ | PROT_EXEC);
+  const auto set_action = reinterpret_cast<long (*)(int, const void*, void*, size_t)>(code.data());
+  const KernelAction action = counting_action();
+  KernelAction old = action;
+  const long result = set_action(SIGSYS, &action, &old, sizeof action.mask);
+  EXPECT_TRUE(result == -EINVAL || (result == 0 && old.handler == SIG_DFL));
+  EXPECT_EQ(set_action(SIGSYS, &action, nullptr, sizeof action.mask), 0);
+  check_discard(inline_instruction, block);
+}
+
+TEST(OwnSigsysHandler, IsNotPutInPlaceByAChildThatSharesMemory) {
+  const Bytes block = map_filled(kBytes, 1);
+  alignas(16) std::array<std::byte, 64 << 10> stack{};
+  const auto child = [](void*) { return signal(SIGSYS, [](int) {}), 0; };
+  ASSERT_TRUE(succeeds(clone(child, stack.end(), CLONE_VM | CLONE_VFORK | CLONE_SIGHAND | SIGCHLD, nullptr)));
+  check_discard(inline_instruction, block);
+}
+
+// Natively a range of this length would hold the program itself.
+constexpr long kReach = 1L << 40;
+
+TEST(LongRange, CannotBeMappedOverFarMemory) {
+  const Bytes block = map_filled(kBytes, 1);
+  if (!runs_far()) return;
   evict(block);
-  constexpr long kReach = 1L << 40;
+  const std::byte* start = block.data() + kBytes - kReach;
+  constexpr int kFlags = kAnonymous | MAP_NORESERVE;
+  EXPECT_LT(inline_call(SYS_mmap, start, kReach, PROT_READ, kFlags | MAP_FIXED, -1), 0);
+  const long local = must(inline_call(SYS_mmap, nullptr, kPage, PROT_READ, kFlags, -1));
+  EXPECT_LT(inline_call(SYS_mremap, local, kPage, kReach, MREMAP_MAYMOVE | MREMAP_FIXED, start), 0);
+  expect_paged(block, 1);
+}
+
+TEST(LongRange, IsSeenFromFarBelow) {
+  const Bytes block = map_filled(kBytes, 1);
+  if (!runs_far()) return;
+  evict(block);
   EXPECT_EQ(inline_call(SYS_madvise, block.data() + kBytes - kReach, kReach, MADV_WIPEONFORK), -ENOMEM);
   const pid_t child = fork();
   if (child == 0) _exit(std::ranges::count(block, std::byte{0}) == kBytes ? 0 : 1);
