@@ -83,7 +83,7 @@ Trace run_crowd(const Experiment& experiment, const std::vector<Program>& progra
     std::ofstream log(experiment.quota_log);
     trace.write_quotas(log, programs);
   }
-  return trace.after(experiment.settling);
+  return trace.between(experiment.settling, experiment.settling + duration);
 }
 
 // What a reservation takes, with the free frames that eviction keeps on top of it.

@@ -1,6 +1,8 @@
 // Cases with a few large programs.
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "bench/quotas/experiment.h"
 
 namespace farfence::bench {
@@ -12,10 +14,30 @@ Program graph(uint32_t pages) {
   return {.name = "graph", .shape = Shape::graph, .pages = pages, .rate = kGraphRate, .writes = 0.05};
 }
 
-double worst_miss_percent(const Trace& trace, size_t first, size_t count) {
-  double worst = 0;
-  for (size_t i = first; i < first + count; ++i) worst = std::max(worst, 100 * trace.miss_ratio(i));
-  return worst;
+// The worst of the services, which come last in `shared`, each against its own run in `alone`.
+//
+// A service that the scans slow down is also less far into its warming, which the target does not forgive.
+// The figure at equal work shows how much of the loss that is.
+Findings losses_to_scans(const Trace& alone, const Trace& shared, Duration from, Duration to,
+                         const char* when) {
+  const Trace own = alone.between(from, to);
+  const Trace beside = shared.between(from, to);
+  double misses = 0;
+  double lost = -1;
+  double lost_at_equal_work = -1;
+  double work = HUGE_VAL;
+  for (size_t i = 0, j = shared.programs() - alone.programs(); i < alone.programs(); ++i, ++j) {
+    misses = std::max(misses, own.miss_ratio(i));
+    lost = std::max(lost, beside.miss_ratio(j) - own.miss_ratio(i));
+    const double at_equal_work = alone.miss_ratio(i, beside.first(j).touches, beside.last(j).touches);
+    lost_at_equal_work = std::max(lost_at_equal_work, beside.miss_ratio(j) - at_equal_work);
+    work = std::min(work,
+                    static_cast<double>(beside.last(j).touches) / static_cast<double>(own.last(i).touches));
+  }
+  return {{fmt::format("misses without scans {}, %", when), 100 * misses},
+          {fmt::format("points lost to scans {}", when), 100 * lost, 0.5},
+          {"  work done by then, against the run without scans", work},
+          {"  points lost at equal work", 100 * lost_at_equal_work}};
 }
 
 Findings twins_of_shape(const Experiment& experiment, Shape shape, const char* label) {
@@ -45,26 +67,17 @@ Findings graphs_beside_scans(const Experiment& experiment) {
   const std::vector scans(programs.begin(), programs.end() - 2);
   const std::vector graphs(programs.end() - 2, programs.end());
 
-  struct Misses {
-    double early, late;
-  };
   const auto measure = [&](const std::vector<Program>& neighbours) {
     const auto testbed = experiment.start(neighbours);
     if (!neighbours.empty()) testbed->run_for(5s);
     testbed->start(graphs);
-    testbed->run_for(9s);
-    const Trace early(*testbed, 1s, 1s);
-    testbed->run_for(15s);
-    const Trace late(*testbed, 5s, 5s);
-    return Misses{worst_miss_percent(early, neighbours.size(), 2),
-                  worst_miss_percent(late, neighbours.size(), 2)};
+    return Trace(*testbed, 30s, 125ms);
   };
-  const Misses alone = measure({});
-  const Misses shared = measure(scans);
-  return {{"misses without scans in the 10th second, %", alone.early},
-          {"points lost to scans in the 10th second", shared.early - alone.early, 0.5},
-          {"misses without scans after 25 s, %", alone.late},
-          {"points lost to scans after 25 s", shared.late - alone.late, 0.5}};
+  const Trace alone = measure({});
+  const Trace shared = measure(scans);
+  Findings findings = losses_to_scans(alone, shared, 9s, 10s, "in the 10th second");
+  std::ranges::copy(losses_to_scans(alone, shared, 25s, 30s, "after 25 s"), std::back_inserter(findings));
+  return findings;
 }
 
 Findings graphs_beside_hog(const Experiment& experiment) {

@@ -18,10 +18,9 @@ constexpr Duration kScoreInterval = 50ms;
 
 class PatternReader final : public CheckedPages {
  public:
-  PatternReader(const Program& program, Scoreboard& board)
+  explicit PatternReader(const Program& program)
       : CheckedPages(program.pages * kPageBytes, program.seed),
         program_(program),
-        board_(board),
         batch_(std::ceil(kThinkTime.count() * program.rate / program.threads)) {
     for (uint32_t thread = 0; thread < program.threads; ++thread)
       patterns_.push_back(make_pattern(program, thread));
@@ -33,13 +32,15 @@ class PatternReader final : public CheckedPages {
       const Page page = patterns_[worker.index()](time);
       worker.expect(touch(page, worker.draw_intent(program_.writes)), &pages()[page]);
     }
-    board_.touches += batch_;
+    touches_ += batch_;
     std::this_thread::sleep_for(std::chrono::duration<double>(batch_ * program_.threads / program_.rate));
   }
 
+  [[nodiscard]] uint64_t touches() const { return touches_; }
+
  private:
   const Program& program_;
-  Scoreboard& board_;
+  std::atomic<uint64_t> touches_;
   uint32_t batch_;
   std::vector<Pattern> patterns_;
   Instant start_ = clock_now();
@@ -54,7 +55,7 @@ void play(const std::string& program_as_json) {
   Scoreboard& board = *shared.as<Scoreboard>();
   const MappedArray<Meter> meter(1, Place::local);
 
-  PatternReader reader(program, board);
+  PatternReader reader(program);
   for (uint32_t thread = 0; thread < program.threads && program.shape != Shape::idle; ++thread) {
     std::thread([&, thread] {
       for (Worker worker(meter[0], thread, program.seed);;) reader.query(worker);
@@ -62,6 +63,7 @@ void play(const std::string& program_as_json) {
   }
   farfence_statistics statistics{};
   while (meter[0].wrong_reads == 0 && farfence_get_statistics(&statistics) == FARFENCE_OK) {
+    board.touches = reader.touches();  // With the misses, so that both are of one instant.
     board.fetched = statistics.pages_read;
     board.quota_frames = statistics.quota_bytes / kPageBytes;
     board.filled = true;

@@ -2,9 +2,18 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ostream>
 
 namespace farfence::bench {
+namespace {
+
+double misses_per_touch(const Progress& from, const Progress& to) {
+  if (to.touches == from.touches) return 0;
+  return static_cast<double>(to.fetched - from.fetched) / static_cast<double>(to.touches - from.touches);
+}
+
+}  // namespace
 
 Trace::Trace(Testbed& testbed, Duration duration, Duration epoch)
     : epoch_(epoch), readings_{testbed.progress()} {
@@ -14,12 +23,16 @@ Trace::Trace(Testbed& testbed, Duration duration, Duration epoch)
   }
 }
 
-double Trace::miss_ratio(size_t program) const {
-  const Progress& first = readings_.front().at(program);
-  const Progress& last = readings_.back().at(program);
-  if (last.touches == first.touches) return 0;
-  return static_cast<double>(last.fetched - first.fetched) /
-         static_cast<double>(last.touches - first.touches);
+double Trace::miss_ratio(size_t program) const { return misses_per_touch(first(program), last(program)); }
+
+double Trace::miss_ratio(size_t program, uint64_t from_touch, uint64_t to_touch) const {
+  const auto nearest = [&](uint64_t touch) {
+    return std::ranges::min_element(readings_, {}, [&](const std::vector<Progress>& reading) {
+      return std::abs(static_cast<int64_t>(reading.at(program).touches - touch));
+    });
+  };
+  const auto from = std::min(nearest(from_touch), readings_.end() - 2);
+  return misses_per_touch(from->at(program), std::max(nearest(to_touch), from + 1)->at(program));
 }
 
 double Trace::frames_moved() const {
@@ -35,7 +48,7 @@ double Trace::frames_moved() const {
 
 unsigned Trace::most_reversals(uint64_t dead_band) const {
   unsigned most = 0;
-  for (size_t i = 0; i < readings_.front().size(); ++i) {
+  for (size_t i = 0; i < programs(); ++i) {
     unsigned reversals = 0;
     int direction = 0;
     auto extreme = static_cast<int64_t>(readings_.front()[i].quota);
@@ -51,10 +64,10 @@ unsigned Trace::most_reversals(uint64_t dead_band) const {
   return most;
 }
 
-Trace Trace::after(Duration skipped) const {
-  Trace rest = *this;
-  rest.readings_.erase(rest.readings_.begin(), rest.readings_.begin() + skipped / epoch_);
-  return rest;
+Trace Trace::between(Duration from, Duration to) const {
+  Trace part = *this;
+  part.readings_.assign(readings_.begin() + from / epoch_, readings_.begin() + to / epoch_ + 1);
+  return part;
 }
 
 void Trace::write_quotas(std::ostream& out, const std::vector<Program>& programs) const {

@@ -19,13 +19,17 @@ class Trace {
  public:
   Trace(Testbed& testbed, Duration duration, Duration epoch);
 
+  [[nodiscard]] size_t programs() const { return readings_.front().size(); }
   [[nodiscard]] double miss_ratio(size_t program) const;
+  // Between two counts of the program's touches since its start.
+  [[nodiscard]] double miss_ratio(size_t program, uint64_t from_touch, uint64_t to_touch) const;
+  [[nodiscard]] const Progress& first(size_t program) const { return readings_.front().at(program); }
+  [[nodiscard]] const Progress& last(size_t program) const { return readings_.back().at(program); }
   // The mean, over epochs, of the frames that changed hands.
   [[nodiscard]] double frames_moved() const;
   // The most times that any one quota turned round by more than `dead_band` frames.
   [[nodiscard]] unsigned most_reversals(uint64_t dead_band) const;
-  // The part after the first `skipped`.
-  [[nodiscard]] Trace after(Duration skipped) const;
+  [[nodiscard]] Trace between(Duration from, Duration to) const;
   // A line for each epoch: seconds, then each quota in MiB.
   void write_quotas(std::ostream& out, const std::vector<Program>& programs) const;
 
