@@ -27,6 +27,7 @@ class Curve {
   // Ignores a point that is not to the right of the others.
   void add(double frames, double value);
 
+  [[nodiscard]] std::span<const Point> points() const { return points_; }
   // Zero for a curve with no points.
   [[nodiscard]] double at(double frames) const;
   // The greatest convex curve below this one that never rises.
