@@ -93,6 +93,7 @@ void Steering::update_miss_time() {
   for (const SteeredRun& steered : runs_) {
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls();
+      if (account->gauge().behaviour() == Behaviour::scanning) continue;  // It waits for whole batches.
       misses += static_cast<double>(stalls.misses);
       seconds += to_seconds(stalls.time);
     }
