@@ -17,4 +17,5 @@ add_library(farfence_cache STATIC
   policy/streams.cpp)
 target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree)
 
-farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/page_queues_test.cpp LIBRARIES farfence_cache)
+farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/page_queues_test.cpp policy/partition_policy_test.cpp
+  LIBRARIES farfence_cache)

@@ -52,6 +52,8 @@ class PagePolicy {
   virtual std::optional<Page> choose_probe(Instant now) = 0;
   // A chosen page could not leave. It comes up again only after the others.
   virtual void keep(Page page) = 0;
+  // A chosen page only had to wait for a moment. That is no sign of reuse, so a scan's page stays a scan's.
+  virtual void put_back(Page page) = 0;
   // The program discarded an admitted page.
   virtual void forget(Page page) = 0;
 };

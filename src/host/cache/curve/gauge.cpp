@@ -61,7 +61,9 @@ void Gauge::classify(Instant now) {
   if (total_ != before) last_traffic_ = now;
   recent_.misses += total_.misses - before.misses;
   recent_.scanned += total_.scanned - before.scanned;
-  while (recent_.misses + recent_.scanned > kRecentPages) recent_ = {recent_.misses / 2, recent_.scanned / 2};
+  recent_.filled += total_.filled - before.filled;
+  while (recent_.misses + recent_.scanned + recent_.filled > kRecentPages)
+    recent_ = {recent_.misses / 2, recent_.scanned / 2, recent_.filled / 2};
 
   std::unique_lock lock(mutex_);
   const bool idle =

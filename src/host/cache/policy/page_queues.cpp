@@ -16,6 +16,11 @@ void PageQueues::move(Page page, Place place, uint8_t note) {
   moved.note = note;
 }
 
+void PageQueues::shuffle_newest(Place queue, Dice& dice) {
+  std::deque<Entry>& entries = lines_[index(queue)].entries;
+  std::swap(entries.back(), entries[dice.below(entries.size())]);
+}
+
 bool PageQueues::set_watched(Page page, bool watched) {
   const bool before = tag(page).watched;
   tag(page).watched = watched;

@@ -45,8 +45,10 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
     queues_.move(page, Place::main);
   } else if (const Stream* stream = streams_.expecting(page)) {
     replacement_.admit_unread(page, stream->is_scan());
+  } else if (arrival == Arrival::ahead && streams_.just_scanned(page)) {
+    replacement_.admit_spent(page);  // A page is mapped before it is admitted, so its reader can be first.
   } else {
-    replacement_.admit(page);
+    replacement_.admit(page, arrival == Arrival::demanded);
   }
   publish_sizes();
 }
@@ -81,6 +83,12 @@ std::optional<Page> PartitionPolicy::choose_probe(Instant now) {
 void PartitionPolicy::keep(Page page) {
   stop_watching(page);
   queues_.move(page, Place::main);
+}
+
+void PartitionPolicy::put_back(Page page) {
+  stop_watching(page);
+  replacement_.put_back(page);
+  publish_sizes();
 }
 
 void PartitionPolicy::forget(Page page) {

@@ -23,6 +23,7 @@ class PartitionPolicy final : public PagePolicy {
   std::optional<Page> choose_victim() override;
   std::optional<Page> choose_probe(Instant now) override;
   void keep(Page page) override;
+  void put_back(Page page) override;
   void forget(Page page) override;
 
  private:

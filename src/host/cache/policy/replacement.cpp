@@ -12,10 +12,11 @@ constexpr int kMostPassesPerVictim = 64;
 constexpr uint64_t kLongestLoop = 4;  // In multiples of the resident pages.
 constexpr int64_t kCreditPerEviction = 4;
 constexpr int64_t kDebitPerMiss = 64;
+constexpr uint8_t kWasSpent = 1;  // The note on a page that is away.
 
 }  // namespace
 
-void Replacement::admit(Page page) {
+void Replacement::admit(Page page, bool missed) {
   notice_scout(page);
   loop_credit_ = std::max(loop_credit_ - kDebitPerMiss, -64 * kDebitPerMiss);
   const Place from = queues_.place_of(page);
@@ -26,13 +27,24 @@ void Replacement::admit(Page page) {
   } else if (ghosts_.probation_is_futile() ? dice_.below(8) != 0 : dice_.below(kTrickle) == 0) {
     queues_.move(page, Place::main);
   } else {
-    put_on_probation(page);
+    put_on_probation(page, missed);
   }
 }
 
 void Replacement::admit_unread(Page page, bool for_scan) {
   notice_scout(page);
   queues_.move(page, Place::unread, for_scan ? 1 : 0);
+}
+
+void Replacement::admit_spent(Page page) {
+  notice_scout(page);
+  queues_.move(page, Place::spent);
+}
+
+void Replacement::put_back(Page page) {
+  if (scout_ && scout_->page == page) scout_.reset();
+  const bool spent = queues_.place_of(page) == Place::away && queues_.note_on(page) == kWasSpent;
+  queues_.move(page, spent ? Place::spent : Place::main);
 }
 
 bool Replacement::mark_spent(Page page) {
@@ -47,7 +59,7 @@ void Replacement::limit_unread(uint64_t most) {
     if (queues_.note_on(page) != 0) {
       mark_spent(page);
     } else {
-      put_on_probation(page);
+      put_on_probation(page, false);
     }
   }
 }
@@ -59,7 +71,7 @@ std::optional<Replacement::Victim> Replacement::choose_victim() {
   if (kept() > 0) return Victim{evict_kept(), false};
   if (queues_.size(Place::unread) == 0) return std::nullopt;
   const Page page = queues_.oldest(Place::unread);
-  queues_.move(page, Place::away);
+  queues_.move(page, Place::away, kWasSpent);
   return Victim{page, true};
 }
 
@@ -78,7 +90,7 @@ std::optional<Page> Replacement::choose_at_random(bool including_spent) {
 std::optional<Page> Replacement::choose_oldest_spent() {
   if (queues_.size(Place::spent) == 0) return std::nullopt;
   const Page page = queues_.oldest(Place::spent);
-  queues_.move(page, Place::away);
+  queues_.move(page, Place::away, kWasSpent);
   return page;
 }
 
@@ -90,11 +102,13 @@ uint64_t Replacement::probation_length() const { return 16 + kept() / 40; }
 
 uint64_t Replacement::kept() const { return queues_.size(Place::probation) + queues_.size(Place::main); }
 
-void Replacement::put_on_probation(Page page) {
+void Replacement::put_on_probation(Page page, bool missed) {
   queues_.move(page, Place::probation);
   // It can be this long only when nothing is being evicted from it, and then there is room for all.
   if (queues_.size(Place::probation) > probation_length() + eviction_slack(resident()) * 3 / 2) {
     queues_.move(queues_.oldest(Place::probation), Place::main);
+    // The hottest pages miss first, so in that order they would all leave and miss again in one burst.
+    if (missed) queues_.shuffle_newest(Place::main, dice_);
   }
 }
 
@@ -113,7 +127,7 @@ Page Replacement::evict_spent() {
   if (looping_) loop_credit_ = std::min(loop_credit_ + 1, kDebitPerMiss);
   const Page page = looping_ && scout_ ? queues_.newest(Place::spent) : queues_.oldest(Place::spent);
   if (!scout_) scout_ = {page, kLongestLoop * resident()};
-  queues_.move(page, Place::away);
+  queues_.move(page, Place::away, kWasSpent);
   return page;
 }
 

@@ -16,8 +16,12 @@ class Replacement {
  public:
   Replacement(PageQueues& queues, Dice& dice) : queues_(queues), dice_(dice), ghosts_(queues) {}
 
-  void admit(Page page);
+  // `missed` if a thread waited for it from a donor.
+  void admit(Page page, bool missed);
   void admit_unread(Page page, bool for_scan);
+  void admit_spent(Page page);
+  // A page that was chosen stays after all, and is spent if it was before.
+  void put_back(Page page);
   // False if the page was not waiting for its reader.
   bool mark_spent(Page page);
   // The oldest unread pages beyond `most` have been abandoned by their streams.
@@ -43,7 +47,7 @@ class Replacement {
 
   [[nodiscard]] uint64_t probation_length() const;
   [[nodiscard]] uint64_t kept() const;
-  void put_on_probation(Page page);
+  void put_on_probation(Page page, bool missed);
   void notice_scout(Page page);
   Page evict_spent();
   Page evict_kept();

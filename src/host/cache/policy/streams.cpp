@@ -65,10 +65,10 @@ class Distances {
 
 }  // namespace
 
-std::optional<int64_t> Stream::position_of(Page page, int64_t end) const {
+std::optional<int64_t> Stream::position_of(Page page, int64_t first, int64_t end) const {
   const int64_t distance = (page - origin) * (stride > 0 ? 1 : -1);
   const int64_t step = std::abs(stride);
-  if (distance < passed * step || distance >= end * step || distance % step != 0) return std::nullopt;
+  if (distance < first * step || distance >= end * step || distance % step != 0) return std::nullopt;
   return distance / step;
 }
 
@@ -135,6 +135,13 @@ const Stream* Streams::expecting(Page page) const {
   const auto found = std::ranges::find_if(
       streams_, [&](const Stream& stream) { return stream.position_of(page, stream.frontier).has_value(); });
   return found == streams_.end() ? nullptr : &*found;
+}
+
+bool Streams::just_scanned(Page page) const {
+  return std::ranges::any_of(streams_, [&](const Stream& stream) {
+    return stream.is_scan() &&
+           stream.position_of(page, std::max<int64_t>(stream.passed - kWidestWindow, 0), stream.passed);
+  });
 }
 
 // Streams advance at different speeds, so this errs on the high side.

@@ -30,8 +30,11 @@ struct Stream {
   // A shorter stream is more likely one large object.
   [[nodiscard]] bool is_scan() const { return reader >= 64; }
   [[nodiscard]] int64_t page_at(int64_t position) const { return origin + position * stride; }
-  // The page's position, if that is from `passed` up to but not including `end`.
-  [[nodiscard]] std::optional<int64_t> position_of(Page page, int64_t end) const;
+  // The page's position, if that is from `first` up to but not including `end`.
+  [[nodiscard]] std::optional<int64_t> position_of(Page page, int64_t first, int64_t end) const;
+  [[nodiscard]] std::optional<int64_t> position_of(Page page, int64_t end) const {
+    return position_of(page, passed, end);
+  }
 };
 
 // Finds the streams among one partition's faults, and reads ahead of them.
@@ -48,6 +51,7 @@ class Streams {
   void note_write(Page page);
 
   [[nodiscard]] const Stream* expecting(Page page) const;
+  [[nodiscard]] bool just_scanned(Page page) const;
   [[nodiscard]] uint64_t most_unread() const;
   [[nodiscard]] uint64_t total_window() const;
   [[nodiscard]] uint64_t widest_window() const;

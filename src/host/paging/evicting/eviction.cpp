@@ -1,6 +1,7 @@
 #include "host/paging/evicting/eviction.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace farfence::host {
 namespace {
@@ -113,12 +114,13 @@ void Eviction::follow_quota() {
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
   if (now >= retry_pinned_at_) {
-    readmit(pinned_);
+    readmit(pinned_, &PagePolicy::keep);
     retry_pinned_at_ = kNever;
   }
-  if (now >= retry_unwritable_at_ || (awaiting_outbox_ && !outbox_.stalled(now))) {
-    awaiting_outbox_ = false;
-    readmit(unwritable_);
+  if (awaiting_outbox_ && outbox_.stalled(now)) {
+    retry_unwritable_at_ = now + kRetryUnwritable;  // They would only be set aside again.
+  } else if (awaiting_outbox_ || now >= retry_unwritable_at_) {
+    readmit(unwritable_, std::exchange(awaiting_outbox_, false) ? &PagePolicy::put_back : &PagePolicy::keep);
     retry_unwritable_at_ = kNever;
   }
   if (!busy_) order_probes(now);
@@ -272,12 +274,12 @@ void Eviction::set_aside(Page page, bool dirty, std::vector<Page>& list) {
   list.push_back(page);
 }
 
-void Eviction::readmit(std::vector<Page>& list) {
+void Eviction::readmit(std::vector<Page>& list, void (PagePolicy::*requeue)(Page)) {
   for (const Page page : list) {
     const PageState state = context_.table.state(page);
     if (state != PageState::stuck_clean && state != PageState::stuck_dirty) continue;
     context_.table.set_state(page, state == PageState::stuck_dirty ? PageState::dirty : PageState::clean);
-    context_.policy.keep(page);
+    (context_.policy.*requeue)(page);
   }
   list.clear();
 }

@@ -59,7 +59,7 @@ class Eviction {
   void issue_victims();
   void issue();
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
-  void readmit(std::vector<Page>& list);
+  void readmit(std::vector<Page>& list, void (PagePolicy::*requeue)(Page));
 
   Context& context_;
   Outbox& outbox_;
