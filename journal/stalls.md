@@ -52,3 +52,10 @@ In 6,000 further seeds it was 1 of 486.
 
 nftables would need a namespace and another package, and a switch in the donor would be shipped code that only breaks things. The
 benchmark borrows the donor's sockets and puts a filter on them. That cuts one direction only, which to a host looks like both.
+
+## A fork refused on a timeout
+
+A fork waited for repair, and gave up when no extent had become safe for 4 s. On busy cores a donor takes up to 1.6 s to restart,
+so two holders that took turns at being away failed forks in a fleet that was a quarter full: 2 runs of the restart test in 16. It was
+the second such flake, and the first fix had only restarted the clock more often. Time alone is now no reason to refuse. The fork waits, as an
+access to those pages would, unless repair has had nowhere to copy to for 4 s.

@@ -6,6 +6,7 @@
 #include <new>
 
 #include "base/fd.h"
+#include "base/geometry.h"
 
 namespace farfence {
 
@@ -35,6 +36,11 @@ Result<Mapping> Mapping::file(const std::filesystem::path& path, size_t size) {
     return fail_errno("cannot grow {}", path.string());
   }
   return shared(fd.get(), size);
+}
+
+bool back_memory(std::span<std::byte> range) {
+  const size_t into_page = reinterpret_cast<uintptr_t>(range.data()) % kPageBytes;
+  return madvise(range.data() - into_page, range.size() + into_page, MADV_POPULATE_WRITE) == 0;
 }
 
 }  // namespace farfence

@@ -37,4 +37,8 @@ class Mapping {
   std::span<std::byte> bytes_;
 };
 
+// Gives memory to every page that the range touches. Unlike a touch, this reports a full file system instead
+// of raising SIGBUS.
+[[nodiscard]] bool back_memory(std::span<std::byte> range);
+
 }  // namespace farfence

@@ -24,7 +24,8 @@ add_library(farfence_pager STATIC
   replicas/fleet_watch.cpp
   replicas/grants.cpp
   replicas/placement.cpp
-  replicas/repair.cpp)
+  replicas/repair.cpp
+  state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)

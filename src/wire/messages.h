@@ -31,7 +31,7 @@ enum class Status : uint8_t {
   ok = 0,
   malformed,
   not_joined,    // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
-  no_room,       // grant: over the ceiling, or draining.
+  no_room,       // grant: over the ceiling, or draining. write: the store's tmpfs is full.
   no_such_copy,  // Also for another host's copy.
   no_such_page,  // read: the copy has no intact page of that version or later.
   bad_checksum,  // write

@@ -116,11 +116,10 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
       new TmpfsMedium(std::move(file), std::move(*mapping), std::move(*ledger), account));
 }
 
-// Unlike a touch, this reports a full file system instead of raising SIGBUS.
 bool TmpfsMedium::back(std::span<std::byte> range) {
-  const auto populate = [&] { return madvise(range.data(), range.size(), MADV_POPULATE_WRITE) == 0; };
   // The first try also fails if the range was cut off the file.
-  return populate() || (ftruncate(file_.get(), static_cast<off_t>(bytes().size())) == 0 && populate());
+  return back_memory(range) ||
+         (ftruncate(file_.get(), static_cast<off_t>(bytes().size())) == 0 && back_memory(range));
 }
 
 void TmpfsMedium::survive_truncation() const {

@@ -49,8 +49,12 @@ auto survey(const Processes& processes, Cache& cache) {
   return reports;
 }
 
-Json why_blocked(const PartitionReport& report) {
+Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors) {
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
+  if (report.donor_out_of_memory) {
+    return fmt::format("something else has filled the tmpfs of donor {}, so writes to some pages wait",
+                       donors[*report.donor_out_of_memory].name);
+  }
   if (report.shortage == Refusal::none) return nullptr;
   return report.shortage == Refusal::capacity
              ? "no donor in another failure domain has room for a second copy, so writes to some pages wait"
@@ -102,6 +106,7 @@ Json Commands::status() const {
     total.committed_extents += report.committed_extents;
     total.single_copy_extents += report.single_copy_extents;
     total.reads_blocked |= report.reads_blocked;
+    if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
     total.lost_pages += report.lost_pages;
     if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
     std::ranges::transform(total.refusals, report.refusals, total.refusals.begin(), std::plus());
@@ -110,13 +115,14 @@ Json Commands::status() const {
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
-  status["blocked_reason"] = why_blocked(total);
+  const std::vector<DonorReport> donors = fleet_.report();
+  status["blocked_reason"] = why_blocked(total, donors);
   const auto refused = [&](Refusal refusal) { return total.refusals[static_cast<size_t>(refusal)]; };
   status["refusals"] = {{"capacity", refused(Refusal::capacity)},
                         {"replicas", refused(Refusal::replicas)},
-                        {"limit", refused(Refusal::limit)}};
+                        {"limit", refused(Refusal::limit)},
+                        {"host", refused(Refusal::host)}};
 
-  const std::vector<DonorReport> donors = fleet_.report();
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;
     status["donors"].push_back(describe(donors[index], total.sole_copies[static_cast<DonorIndex>(index)]));

@@ -5,7 +5,7 @@
 namespace farfence::host {
 
 PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
-    : record_(replicas.record), channel_(channel) {
+    : record_(replicas.record), map_(replicas.map), channel_(channel) {
   for (const Extent extent : replicas.map.open_extents()) {
     if (!written(extent)) continue;
     for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {

@@ -43,7 +43,9 @@ class PageTable {
   }
   void set_version(Page page, wire::Version version);
 
-  [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
+  [[nodiscard]] bool written(Extent extent) const {
+    return map_.committed(extent) && record_.extents[extent].written;
+  }
   // False if every page of the extent is absent.
   [[nodiscard]] bool holds_any(Extent extent) const { return held_by_extent_.as<uint16_t>()[extent] != 0; }
 
@@ -64,6 +66,7 @@ class PageTable {
 
  private:
   PartitionRecord& record_;
+  const ExtentMap& map_;
   channel::Channel& channel_;
   Mapping states_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));

@@ -22,6 +22,7 @@ struct PartitionReport {
   Duration stall{};
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;
+  std::optional<DonorIndex> donor_out_of_memory;
   RefusalCounts refusals{};
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
@@ -78,8 +79,8 @@ class Partition final : private StoredPages {
   Eviction eviction_{context_, outbox_};
   Prefetch prefetch_{context_, loader_, eviction_};
   Faults faults_{context_, loader_, outbox_, eviction_, prefetch_};
-  Calls calls_{context_, loader_, outbox_, eviction_};
   Repair repair_;
+  Calls calls_{context_, loader_, outbox_, eviction_, repair_};
   std::atomic<Instant> demand_due_{};
   std::atomic<bool> giving_way_ = false;
   bool bulk_lane_woken_ = false;

@@ -26,7 +26,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
   if (std::erase_if(moving_, [&](Extent extent) { return map_.settled(extent); }) != 0) progress_at_ = now;
   const bool patient = now - progress_at_ < Commitment::kPatience;
   if (stage_ == Stage::moving) {
-    if (!patient) return Refusal::replicas;
+    if (!patient) return Refusal::none;  // A failure has overtaken the plan.
     start_moves();
     if (moving_.empty()) enter(Stage::freeing, now);
     return std::nullopt;

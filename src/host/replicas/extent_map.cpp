@@ -13,7 +13,8 @@ bool same_but_for_load(DonorView one, const DonorView& other) {
 }  // namespace
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
-  for (Extent extent = 0; extent < record.extent_limit; ++extent) {
+  for (Extent extent = 0; extent < kArenaExtents; ++extent) {
+    if (!record.groups_used[extent / kGroupExtents]) continue;
     ExtentRecord& stored = record.extents[extent];
     if (!stored.committed) {
       for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
@@ -62,7 +63,7 @@ bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
 }
 
 void ExtentMap::open(Extent extent) {
-  if (record_.extent_limit <= extent) record_.extent_limit = extent + 1;
+  record_.groups_used[extent / kGroupExtents] = true;
   open_.insert(extent);
 }
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "channel/attach.h"
 #include "crypto/page_seal.h"
@@ -15,7 +16,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 3;
+inline constexpr uint64_t kStateFormat = 4;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
@@ -49,7 +50,7 @@ inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;
 struct ExtentRecord {
   std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
   std::atomic<bool> committed;
-  std::atomic<bool> written;  // Until then its versions are all zero, and reading them would cost memory.
+  std::atomic<bool> written;  // Until then its versions are all zero.
 };
 
 // The version of a page that no donor has any more.
@@ -67,14 +68,21 @@ struct ClientRecord {
   channel::Ready ready;
 };
 
+inline constexpr size_t kGroupExtents = 64;
+
+// Its file is sparse, and may lie on a full tmpfs. So an extent's entry and versions are touched, even to
+// read them, only after back_extents.
 struct PartitionRecord {
   ClientRecord client;
-  Key key;                           // Children of fork inherit the key and the ticket.
-  uint64_t ticket;                   // See wire::Grant.
-  std::atomic<Extent> extent_limit;  // No extent from here on was ever used.
+  Key key;          // Children of fork inherit the key and the ticket.
+  uint64_t ticket;  // See wire::Grant.
+  std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 };
+
+// False if the file system is full.
+[[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
 
 }  // namespace farfence::host

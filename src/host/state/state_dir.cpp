@@ -23,9 +23,15 @@ Result<Fd> open_directory(const fs::path& path) {
   return directory;
 }
 
+Result<Mapping> map_backed_file(const fs::path& path, size_t size) {
+  auto mapping = Mapping::file(path, size);
+  if (mapping && !back_memory(mapping->bytes())) return fail("no room for {}", path.string());
+  return mapping;
+}
+
 // On disk before any donor hears of it, so that no incarnation is ever used twice.
 Result<uint64_t> next_incarnation(const fs::path& path, int directory) {
-  return Mapping::file(path, sizeof(uint64_t)).and_then([&](const Mapping& counter) -> Result<uint64_t> {
+  return map_backed_file(path, sizeof(uint64_t)).and_then([&](const Mapping& counter) -> Result<uint64_t> {
     const uint64_t incarnation = ++*counter.as<uint64_t>();
     if (msync(counter.bytes().data(), sizeof incarnation, MS_SYNC) != 0 || fsync(directory) != 0) {
       return fail_errno("cannot save {}", path.string());
@@ -52,7 +58,7 @@ Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& st
     return fail("{} must be on tmpfs, such as under /run or /dev/shm", state_dir.string());
   }
 
-  auto host = Mapping::file(state_dir / "host", sizeof(HostRecord));
+  auto host = map_backed_file(state_dir / "host", sizeof(HostRecord));
   FARFENCE_TRY(host);
   state.host_ = std::move(*host);
   HostRecord& record = state.host();
@@ -86,7 +92,8 @@ Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& st
 
 Result<StateDir::Unnamed> StateDir::new_record() const {
   Fd file(::open(dir_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0) {
+  if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 ||
+      fallocate(file.get(), 0, 0, offsetof(PartitionRecord, extents)) != 0) {
     return fail_errno("cannot make a page table in {}", dir_.string());
   }
   return Mapping::shared(file.get(), sizeof(PartitionRecord)).map([&](Mapping&& mapping) {

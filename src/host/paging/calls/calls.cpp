@@ -9,8 +9,17 @@ namespace farfence::host {
 using channel::Refusal;
 using Kind = channel::Call;
 
-Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction)
-    : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction) {
+namespace {
+
+Refusal refuse_for_state() {
+  spdlog::error("refusing memory: the file system of state-dir has no room for its page table");
+  return Refusal::host;
+}
+
+}  // namespace
+
+Calls::Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair)
+    : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), repair_(repair) {
   charge_run(context.map.open_extents().size());
 }
 
@@ -98,6 +107,7 @@ Calls::Verdict Calls::commit(Call& call, Instant now) {
     // Charged before the check, so that two processes cannot both take the last of a limit.
     charge_run(charged_ + missing.size());
     if (!missing.empty() && !within_limits(0)) return Refusal::limit;
+    if (!back_extents(context_.replicas.record, missing)) return refuse_for_state();
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
                         now);
   }
@@ -201,7 +211,13 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
       spdlog::error("cannot prepare a fork: {}", child.error());
       return Refusal::host;
     }
-    snapshot_.emplace(context_, loader_, eviction_, std::move(*child), claim(), now);
+    const auto& open = context_.map.open_extents();
+    const bool backed = back_extents(child->replicas->record, std::vector(open.begin(), open.end()));
+    snapshot_.emplace(context_, loader_, eviction_, repair_, std::move(*child), claim(), now);
+    if (!backed) {
+      snapshot_.reset();  // It tells the surroundings that no child will come.
+      return refuse_for_state();
+    }
   }
   const Verdict verdict = snapshot_->step(outgoing, now);
   if (verdict && verdict != Refusal::none) snapshot_.reset();

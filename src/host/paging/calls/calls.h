@@ -13,7 +13,7 @@ using RefusalCounts = std::array<uint64_t, static_cast<size_t>(channel::Refusal:
 // Carries out what the process asks through its mailbox. Every call can be repeated from the start.
 class Calls {
  public:
-  Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction);
+  Calls(Context& context, Loader& loader, Outbox& outbox, Eviction& eviction, const Repair& repair);
   Calls(const Calls&) = delete;
   ~Calls();
 
@@ -55,6 +55,7 @@ class Calls {
   Loader& loader_;
   Outbox& outbox_;
   Eviction& eviction_;
+  const Repair& repair_;
   std::optional<Call> call_;
   std::optional<Commitment> commitment_;
   std::optional<Snapshot> snapshot_;

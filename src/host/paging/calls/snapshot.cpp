@@ -8,14 +8,15 @@ namespace farfence::host {
 
 using channel::Refusal;
 
-Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRecord child, Claim claim,
-                   Instant now)
+Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, const Repair& repair,
+                   ChildRecord child, Claim claim, Instant now)
     : context_(context),
       loader_(loader),
       eviction_(eviction),
+      repair_(repair),
       child_(std::move(child)),
       claim_(claim),
-      last_progress_(now) {
+      hopeful_at_(now) {
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
 }
@@ -34,10 +35,11 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     if (room_) {
       if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
       room_.reset();
-      last_progress_ = now;
+      hopeful_at_ = now;
     }
-    if (!hasten_repair(now)) {
-      return now - last_progress_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
+    if (!hasten_repair()) {
+      if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
+      return now - hopeful_at_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
     }
     stage_ = Stage::draining;
   }
@@ -72,9 +74,8 @@ bool Snapshot::all_safe() const {
   return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
 }
 
-// Puts a few extents at a time ahead of other repairs, and returns whether all are safe. A further failure
-// sets repair back, but only repair that stands still is a reason to refuse.
-bool Snapshot::hasten_repair(Instant now) {
+// Puts a few extents at a time ahead of other repairs, and returns whether all are safe.
+bool Snapshot::hasten_repair() {
   constexpr size_t kHastenedAtOnce = 16;
   ExtentMap& map = context_.map;
   const auto safe = [&](Extent extent) { return map.safe(extent); };
@@ -82,10 +83,8 @@ bool Snapshot::hasten_repair(Instant now) {
     return std::ranges::subrange(unsafe_.begin(),
                                  unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
   };
-  if (const auto done = std::ranges::remove_if(hastened(), safe); !done.empty()) {
-    unsafe_.erase(done.begin(), done.end());
-    last_progress_ = now;
-  }
+  const auto done = std::ranges::remove_if(hastened(), safe);
+  unsafe_.erase(done.begin(), done.end());
   if (unsafe_.empty()) std::ranges::remove_copy_if(map.open_extents(), std::back_inserter(unsafe_), safe);
   for (const Extent extent : hastened()) map.note_waiter(extent, ExtentMap::Waiter::read);
   return unsafe_.empty();
@@ -118,7 +117,7 @@ void Snapshot::start_cloning() {
 }
 
 void Snapshot::start_again(Instant now) {
-  last_progress_ = now;
+  hopeful_at_ = now;
   child_.replicas->release_all();
   context_.cloning = context_.frozen = false;
   stage_ = Stage::repairing;

@@ -19,7 +19,8 @@ struct Inheritance {
 // copy for the child, and freezes the partition. The kernel gives the child the mapped pages.
 class Snapshot {
  public:
-  Snapshot(Context& context, Loader& loader, Eviction& eviction, ChildRecord child, Claim claim, Instant now);
+  Snapshot(Context& context, Loader& loader, Eviction& eviction, const Repair& repair, ChildRecord child,
+           Claim claim, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -38,7 +39,7 @@ class Snapshot {
   enum class Stage : uint8_t { repairing, draining, cloning, freezing, ready, handed_over };
 
   [[nodiscard]] bool all_safe() const;
-  [[nodiscard]] bool hasten_repair(Instant now);
+  [[nodiscard]] bool hasten_repair();
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
   void start_again(Instant now);
@@ -46,11 +47,12 @@ class Snapshot {
   Context& context_;
   Loader& loader_;
   Eviction& eviction_;
+  const Repair& repair_;
   ChildRecord child_;
   Claim claim_;
   Stage stage_ = Stage::repairing;
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
-  Instant last_progress_;
+  Instant hopeful_at_;         // When repair last had somewhere to copy to.
   uint64_t revision_at_cloning_ = 0;
   unsigned refusals_ = 0;
   std::optional<CloneRoom> room_;  // Being made, after a refusal.

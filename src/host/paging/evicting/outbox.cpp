@@ -91,6 +91,13 @@ bool Outbox::stalled(Instant now) const {
   return !acknowledged_ && now - waiting_since_ >= kStalledAfter + 2 * round_trip_;
 }
 
+std::optional<DonorIndex> Outbox::donor_out_of_memory() const {
+  for (const auto& [page, slot] : slot_of_) {
+    if (slots_[slot].refused_by) return slots_[slot].refused_by;
+  }
+  return std::nullopt;
+}
+
 Copies Outbox::settle(uint32_t index) {
   const Slot& slot = slots_[index];
   const Extent extent = extent_of(slot.page);
@@ -232,6 +239,8 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
 
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
+    } else if (item.status == wire::Status::no_room) {
+      slot.refused_by = copy->donor();
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       settle(item.tag);

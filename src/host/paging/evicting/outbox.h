@@ -64,6 +64,8 @@ class Outbox {
   // Nothing has been acknowledged for a while, or nothing can be.
   [[nodiscard]] bool stalled(Instant now) const;
   [[nodiscard]] bool short_of_replicas() const { return !blocked_.empty(); }
+  // A donor that has no memory for a waiting page, though it had promised room.
+  [[nodiscard]] std::optional<DonorIndex> donor_out_of_memory() const;
 
  private:
   struct Acknowledgement {
@@ -75,6 +77,7 @@ class Outbox {
     uint8_t readers = 0;  // Lanes that are sealing it. It is not reused until they have finished.
     bool sent_before = false;
     bool shown = false;
+    std::optional<DonorIndex> refused_by;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     uint64_t posting = 0;       // Tells its current place in a queue from earlier ones.

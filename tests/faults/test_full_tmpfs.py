@@ -1,0 +1,89 @@
+"""Another program fills the tmpfs that holds a donor's store, or a host's state."""
+
+import contextlib
+import sys
+
+import pytest
+
+from local_cluster import execute, wait_until
+from record import PATIENCE
+
+# Waits for a line between taking its memory and using it. Then it asks for more.
+LATE_WRITER = """
+import mmap
+def mapped(mib):
+    return mmap.mmap(-1, mib << 20, flags=mmap.MAP_PRIVATE)
+def use(memory):
+    pages = range(0, len(memory), 1 << 16)
+    for page in pages:
+        memory[page:page + 8] = (page + 1).to_bytes(8)
+    assert all(memory[page:page + 8] == (page + 1).to_bytes(8) for page in pages)
+memory = mapped(128)
+print("ready", flush=True)
+input()
+use(memory)
+try:
+    use(mapped(64))
+except OSError as error:
+    assert error.strerror == "Cannot allocate memory"
+"""
+
+
+@pytest.fixture
+def tmpfs(tmp_path):
+    """Gives a directory, which the test mounts."""
+    yield tmp_path
+    execute(["umount", "--lazy", tmp_path])
+
+
+def move_to(rig, node, tmpfs, mib, option):
+    execute(["mount", "-t", "tmpfs", "-o", f"size={mib}M", "none", tmpfs])
+    rig.kill(node)
+    rig.configure(node, **{option: tmpfs / option})
+    rig.start_node(node)
+    rig.await_health()
+
+
+def start_writer(rig):
+    writer = rig.start([sys.executable, "-c", LATE_WRITER], limit="4M")
+    assert writer.stdout.readline() == "ready\n"
+    return writer
+
+
+@contextlib.contextmanager
+def filled(tmpfs):
+    with open(tmpfs / "filler", "wb", buffering=0) as filler, pytest.raises(OSError, match="No space"):
+        while True:
+            filler.write(bytes(1 << 16))
+    yield
+    (tmpfs / "filler").unlink()
+
+
+def test_writes_to_a_donor_without_memory_go_elsewhere_or_status_says_that_they_wait(rig, tmpfs):
+    move_to(rig, "donor0", tmpfs, 540, "store")
+    rig.load()
+    writer = start_writer(rig)
+    with filled(tmpfs):
+        print(file=writer.stdin, flush=True)
+        wait_until(lambda: writer.poll() is not None or "HOST_BLOCKED" in rig.cli("status", check=False).stdout,
+                   PATIENCE, what="the writer to end, or status to say why it does not")
+    assert writer.wait(PATIENCE) == 0
+    rig.await_health()
+    rig.restart("donor1", empty=True)
+    rig.verify()
+
+
+def test_a_host_without_room_for_its_state_refuses_what_is_new_and_serves_the_rest(rig, tmpfs):
+    move_to(rig, "host0", tmpfs, 32, "state_dir")
+    rig.load()
+    writer = start_writer(rig)
+    with filled(tmpfs):
+        print(file=writer.stdin, flush=True)
+        wait_until(lambda: rig.pid("host0") and writer.poll() is not None, PATIENCE, what="the writer to end")
+        assert writer.returncode == 0
+        newcomer = rig.run(["true"], check=False, timeout=PATIENCE)
+        assert newcomer.returncode == 0 or "farfence" in newcomer.stderr
+        rig.restart("host0")
+        rig.await_progress()
+    rig.run(["true"])
+    rig.verify()
