@@ -55,11 +55,11 @@ class PageRemoverTest : public testing::Test {
   }
 
   Fd userfaultfd_{static_cast<int>(sys(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
+  PageRemover remover_;
 
  private:
   Mapping arena_ = Mapping::zeroed(kPages * kPageBytes);
   Mapping channel_ = Mapping::zeroed(sizeof(channel::Channel));
-  PageRemover remover_;
 };
 
 TEST_F(PageRemoverTest, DropsAndMovesInOneOrder) {
@@ -77,6 +77,15 @@ TEST_F(PageRemoverTest, MovesAroundLockedAndReadOnlyPages) {
   lock(2);
   ASSERT_EQ(mprotect(page(5), kPageBytes, PROT_READ), 0);
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=de=gh");
+  EXPECT_EQ(contents(), "..c..f..");
+}
+
+TEST_F(PageRemoverTest, DropsInaccessiblePagesOnlyWhileTheyAreMarkedBlank) {
+  ASSERT_EQ(mprotect(page(2), 4 * kPageBytes, PROT_NONE), 0);
+  ASSERT_TRUE(remover_.blank_pages().mark({2, 3}));
+  remover_.blank_pages().unmark({2, 1});
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=..=gh");
+  ASSERT_EQ(mprotect(page(2), 4 * kPageBytes, PROT_READ), 0);
   EXPECT_EQ(contents(), "..c..f..");
 }
 
