@@ -1,5 +1,6 @@
 #include "client/fork.h"
 
+#include <sched.h>
 #include <sys/wait.h>
 
 #include <mutex>
@@ -87,7 +88,9 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
-  if ((arguments[0] & kDeclinedCloneFlags) != 0) return std::nullopt;
+  if ((arguments[0] & CLONE_VM) != 0) return std::nullopt;  // Threads and vfork need nothing.
+  // Such a child could not be awaited, or could not run this code.
+  if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);

@@ -9,17 +9,14 @@
 // If the daemon dies between 2 and 3 the descriptor closes, and the child's absent pages read as zeros. All
 // this happens inside the system call as libc sees it, so such a child has run none of the program's code: it
 // exits, and the parent forks again once a daemon is back.
+//
+// A fork that is not served has no far memory, unless it falls in another's step 2: then its absent pages
+// read as zeros too. So a fork that cannot be served is refused.
 #pragma once
-
-#include <sched.h>
 
 #include "client/attachment.h"
 
 namespace farfence::client {
-
-// Threads and vfork share the address space, and need nothing. With the other flags the child could not be
-// awaited, or could not run this code: it gets no far memory, and touching that raises SIGSEGV.
-inline constexpr uint64_t kDeclinedCloneFlags = CLONE_VM | CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS;
 
 // For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);

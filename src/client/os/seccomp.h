@@ -93,7 +93,7 @@ class SeccompProgram {
     code_[size_++] = instruction;
   }
 
-  std::array<sock_filter, 640> code_{};
+  std::array<sock_filter, 768> code_{};
   uint16_t size_ = 0;
 };
 

@@ -1,12 +1,15 @@
 #include "client/traps/call_filter.h"
 
 #include <link.h>
+#include <sched.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
+#include <cstring>
+#include <span>
+
 #include "base/geometry.h"
 #include "base/linux.h"
-#include "client/fork.h"
 #include "client/memory/window.h"
 #include "client/os/seccomp.h"
 
@@ -77,12 +80,22 @@ ProgramFilter::Code code_of(const dl_phdr_info& object) {
 }
 
 // The filter compares halves of addresses, so this takes a rule for each upper half.
-void trap_calls_from(SeccompProgram& filter, ProgramFilter::Code code, int number, Test test = {}) {
+void add_for_calls_from(SeccompProgram& filter, ProgramFilter::Code code, int number, uint32_t action,
+                        Test test = {}, Test other = {}) {
   for (uintptr_t first = code.first; first != 0 && first <= code.last; first = (first | UINT32_MAX) + 1) {
     const uintptr_t last = std::min(code.last, first | UINT32_MAX);
-    filter.add(number, kTrap,
-               {equals(kCaller + 4, upper(first)), at_least(kCaller, first), at_most(kCaller, last), test});
+    filter.add(
+        number, action,
+        {equals(kCaller + 4, upper(first)), at_least(kCaller, first), at_most(kCaller, last), test, other});
   }
+}
+
+// `add` takes a call, an action and up to two tests.
+template <typename Add>
+void guard_forks(Add add) {
+  add(SYS_fork, kTrap, unmarked());
+  add(SYS_clone, kTrap, equals(lower_half(0), 0, CLONE_VM), unmarked());
+  add(SYS_clone3, failing_with(ENOSYS));  // Its flags are out of sight. Callers fall back on clone.
 }
 
 MaybeFailure install_for_process(SeccompProgram& filter) {
@@ -98,9 +111,9 @@ MaybeFailure install_for_process(SeccompProgram& filter) {
 MaybeFailure filter_run() {
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_window(filter);
-  for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
+  for (const int number : {SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
-  filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, kDeclinedCloneFlags), unmarked()});
+  guard_forks([&](int number, uint32_t action, auto... tests) { filter.add(number, action, {tests...}); });
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   single_out_sigsys_changes(filter);
   filter.add(SYS_rt_sigaction, kTrap, {});
@@ -111,11 +124,11 @@ MaybeFailure filter_run() {
 ProgramFilter::ProgramFilter() {
   constexpr size_t kSyscallBytes = 32;
   const auto entry = reinterpret_cast<uintptr_t>(&syscall);
-  own_code_[0] = {entry, entry + kSyscallBytes};
+  libc_syscall_ = {entry, entry + kSyscallBytes};
   const auto look_at = [](dl_phdr_info* object, size_t, void* self) {
-    auto& code = static_cast<ProgramFilter*>(self)->own_code_;
-    if (object->dlpi_name[0] == '\0' && object->dlpi_addr != 0) code[1] = code_of(*object);
-    if (std::strstr(object->dlpi_name, "/liburing") != nullptr) code[2] = code_of(*object);
+    auto& filter = *static_cast<ProgramFilter*>(self);
+    if (object->dlpi_name[0] == '\0' && object->dlpi_addr != 0) filter.executable_ = code_of(*object);
+    if (std::strstr(object->dlpi_name, "/liburing") != nullptr) filter.liburing_ = code_of(*object);
     return 0;
   };
   dl_iterate_phdr(look_at, this);
@@ -126,10 +139,13 @@ MaybeFailure ProgramFilter::install() const {
   guard_window(filter);
   single_out_sigsys_changes(filter);
   filter.add(SYS_io_uring_enter, SECCOMP_RET_ALLOW, {equals(lower_half(1), 0)});  // It submits nothing.
-  for (const Code code : own_code_) {
-    trap_calls_from(filter, code, SYS_io_uring_setup, unmarked());
-    trap_calls_from(filter, code, SYS_io_uring_enter, unmarked(3));
-    trap_calls_from(filter, code, SYS_rt_sigaction);
+  for (const Code code : {libc_syscall_, executable_, liburing_}) {
+    add_for_calls_from(filter, code, SYS_io_uring_setup, kTrap, unmarked());
+    add_for_calls_from(filter, code, SYS_io_uring_enter, kTrap, unmarked(3));
+  }
+  for (const Code code : {libc_syscall_, executable_}) {
+    add_for_calls_from(filter, code, SYS_rt_sigaction, kTrap);
+    guard_forks([&](auto... rule) { add_for_calls_from(filter, code, rule...); });
   }
   // As where io_uring is switched off.
   filter.add(SYS_io_uring_setup, failing_with(EPERM), {unmarked()});

@@ -30,7 +30,9 @@ class ProgramFilter {
   [[nodiscard]] MaybeFailure install() const;
 
  private:
-  std::array<Code, 3> own_code_{};  // libc's syscall(), the executable, and liburing.
+  Code libc_syscall_;
+  Code executable_;
+  Code liburing_;
   uintptr_t after_libc_sigaction_ = 0;
 };
 

@@ -1,4 +1,5 @@
 // Mapping calls that go round libc's wrappers.
+#include <linux/sched.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -240,13 +241,43 @@ void check_fork(pid_t (*fork_call)(), Bytes block) {
 
 TEST_P(Syscall, ForksWithoutHandlers) { check_fork(_Fork, placed_block(1)); }
 
-TEST_P(Syscall, ClonesInARun) {
+TEST_P(Syscall, Clones) {
   check_fork([] { return static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0)); }, placed_block(1));
 }
 
-TEST_P(InlineCall, ForksInARun) {
+TEST_P(InlineCall, Forks) {
   check_fork([] { return static_cast<pid_t>(inline_instruction(SYS_fork, nullptr, 0, 0, 0, 0)); },
              placed_block(1));
+}
+
+// A fork that is not served must not slip in while another lets children inherit far memory.
+void check_fork_beside_others(long (*fork_call)()) {
+  const Bytes block = map_filled(kBytes, 1);
+  evict(block);
+  const std::jthread others([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT_TRUE(succeeds(start_child([] {})));
+  });
+  for (int round = 0; round < 100; ++round) {
+    const long child = fork_call();
+    if (child == 0) inline_call(SYS_exit_group, std::ranges::count(block, std::byte{0}) == kBytes);
+    if (child == -ENOSYS || child == -EINVAL) return;
+    ASSERT_TRUE(succeeds(static_cast<pid_t>(must(child))));
+  }
+}
+
+TEST(UnusualFork, ByAnInlineCallHasItsSnapshot) {
+  check_fork_beside_others([] { return inline_call(SYS_fork); });
+}
+
+TEST(UnusualFork, ByClone3HasItsSnapshotOrFails) {
+  check_fork_beside_others([] {
+    const clone_args arguments{.exit_signal = SIGCHLD};
+    return inline_call(SYS_clone3, &arguments, sizeof arguments);
+  });
+}
+
+TEST(UnusualFork, ThatSuspendsItsParentHasItsSnapshotOrFails) {
+  check_fork_beside_others([] { return inline_call(SYS_clone, CLONE_VFORK | SIGCHLD); });
 }
 
 }  // namespace
