@@ -16,6 +16,8 @@ from record import CLIENTS, PATIENCE, Recorder, await_ok, sample_status
 
 # A host waits this long for a silent donor before it copies that donor's pages elsewhere.
 GRACE = 3
+# A reader that goes on where a writing scan stopped, within this long, has its pages fetched dirty.
+SCAN_MEMORY = 1
 
 
 class Rig(Cluster):
@@ -185,6 +187,7 @@ class Rig(Cluster):
             return self.counter("pages_written") == before
 
         wait_until(writes_nothing, PATIENCE)
+        time.sleep(SCAN_MEMORY + 0.1)
         return recorder
 
     def load(self, **terms):
