@@ -19,7 +19,7 @@ FLEETS = {
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
     "unequal_donors": {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")},
-    "nearly_full": {"room_mib": 56},
+    "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
 }
@@ -63,7 +63,7 @@ def disturb(rig, dice, working):
 @pytest.mark.parametrize("fleet", FLEETS)
 @pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
 def test_soak(make_rig, seed, fleet):
-    options = {"donors": 4, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
+    options = {"donors": 4, "donor_mib": 2048, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
     execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
     room_mib = options.pop("room_mib", None)
     rig = make_rig(**options)
