@@ -12,7 +12,7 @@ a snapshot.
 |---|---|---|---|---|
 | `pthread_atfork` handlers | No | No | libc's clean-up, which reads the heap, and earlier handlers | `_Fork`, `clone` |
 | A replacement for `fork` | Yes | Only by running the program's handlers twice | The same | Those, `daemon` and `forkpty` |
-| **A detour at libc's `clone` instruction** | Yes | Yes, unseen | Only our code | `clone3` |
+| **A detour at libc's `clone` instruction** | Yes | Yes, unseen | Only our code | `clone3`, which is refused |
 
 Only the last was built: each of the others gives a wrong or dead child in some case, so no timing could have saved it. The
 protocol is in `src/client/fork.h`. A test forks without pause while the daemon is killed five times.

@@ -24,6 +24,19 @@ A larger fixed `M_TOP_PAD` would commit it in every small process, and `mallopt`
 library maps beyond the break. The first version took a quarter of the heap's *size*, and stress-ng's `malloc`, which trims constantly,
 then spent its time freeing pages that had just been filled. It now takes a quarter of the growth since the break last fell.
 
+Open pages beyond a heap's end let an overrun pass unnoticed, where Linux raises `SIGSEGV`. They are now filled but inaccessible. The kernel will not move
+such pages, so they are marked as blank and the evictor drops them. Guard regions were no use: a guard takes the place of the page, so nothing can be filled.
+
+| A million blocks of 240 bytes for each thread, ms, four runs | Main heap | One thread | Four threads |
+|---|--:|--:|--:|
+| Native | 156-164 | 228-247 | 297-523 |
+| Open ahead | 49-59 | 107-119 | 285-343 |
+| Filled but closed | 74-92 | 285-358 | 1,634-1,772 |
+| **The same, and spinning 30 µs for the mutex** | 70-92 | 295-326 | 909-1,043 |
+
+A thread's heap now needs a real `mprotect` for each page. SQLite went from 0.90x to 0.93-0.94x. Filling nothing ahead would be simpler, but cost a thread
+2,232 ms when it was last measured ([interposition.md](interposition.md)).
+
 ## `mremap`
 
 No renumbering was needed. The process moves the pages with `UFFDIO_MOVE`, lists the source as dropped, and tells the daemon that the
@@ -52,3 +65,5 @@ slot when the channel's bits said clean, and those lag until the daemon's next t
 - **`farfence run`** starts in 10 ms. We blamed IPSec_MB, but it is 0.6 ms: about 6 ms are spread over 33 shared libraries. `run` shares
   its parser and settings with the daemons, so shedding them means a second executable or a plug-in. We left that, for a cost paid once a run.
 - **Huge pages** were not tried. Evicting part of one frees no frame until the kernel splits it, and one pin holds all of it.
+- **The JVM at 25%** once measured 47x, against 32x earlier. That was noise. With a limit of 125 MiB, in turn on eight CPUs of a shared machine, the
+  earlier code (3ec3aa4) took 17.7-23.5 s and the later 17.7-20.5 s, four runs each. Eight runs of the whole row gave 31-39x.

@@ -33,15 +33,50 @@ So the filter stays, and each route is brought under it. A miss makes no further
   So libc's `rt_sigprocmask` is diverted, and `SIGSYS` only seems blocked. `pthread_create` has a `lea` between the call's number and
   its instruction, which took a third pattern of detour.
 - **Inline `execve`.** Go's children reset every handler with all signals blocked, and then exec. Trapping the reset would kill them.
-  The filter instead answers an inline change of `SIGSYS`'s action with success, and does nothing. This was tested with an imitation of that sequence, not with Go.
+  The filter instead answers that change of `SIGSYS`'s action with success, and does nothing. The tests imitate the sequence; Go 1.19 was tried by hand.
 - **Holes** get `MADV_GUARD_INSTALL`, which raises `SIGSEGV` without a mapping of its own.
 
 ## Found on the way
 
 - The mark on our own calls could stay in `%r9` after a library function returned, where a program's next three-argument call would
   have borne it. It now exists only between two instructions. We saw this in the code; no test had hit it.
-- A raw call that starts below the window and reaches into it was not trapped. Arenas now keep 256 GiB from the window's bottom, so a
-  test of the length is enough. Library programs lack that rule, since a sanitizer in one of their children makes such calls.
+- A raw call that starts below the window and reaches into it was not trapped. See below.
 - `mremap` copied registered buffers, so what the ring read afterwards went to the old pages. It now fails. Our first guard read
   `VmPin`, which stayed zero for a ring of root's.
 - The host now takes one page through fault, protection, move and drop before it starts. The tests fake a kernel whose calls return success and do nothing.
+
+## The routes that were left
+
+A second round began with 17 new cases that failed.
+
+**Rings that we did not make.** The docs said that one could come over a socket. It cannot: `scm_fp_copy` has refused rings since Linux 6.7,
+and a test now holds the kernel to that. The real routes were `pidfd_getfd`, and rings without a descriptor from before attaching.
+
+| Option | Verdict |
+|---|---|
+| The remove event on a second userfaultfd | A mapping has only one. Nor does the event report advice such as `MADV_WIPEONFORK` |
+| Trap every submission, and check the ring | Complete, but a submission takes 3.6 µs in place of 0.4. **Kept for library programs**, whose other threads may hold rings that nothing shows |
+| Guard the ways in | Free. **Kept for runs**: `exec` leaves one thread and no registered ring, inherited rings are refused, and `pidfd_getfd` is trapped |
+
+Our rings are known by their restrictions, so no table has to follow `dup`, `fork` and `exec`. A ring that the kernel polls needs no call,
+but its thread shows in `/proc`.
+
+**Long ranges.** The filter now adds the upper halves of address and length, which spares the address sanitizer in a library program's
+children. The thread and memory sanitizers do map across the window, so `mmap` cannot be trapped there. A sealed page below the arena makes the kernel
+refuse it in our process alone. That also stopped `mremap` onto such a range, which runs had missed too. Children with each of the three sanitizers were tried by hand.
+
+**The action of `SIGSYS`.** Inline changes are now served, except in Go's form, which is known by an action in the heap. So a program that resets it
+from an ordinary stack with all signals blocked, which used to work, is now killed; we preferred that to ignoring every inline handler.
+A library program's children must keep their handlers, and only the instruction's offset in its page tells their libc from our other code.
+
+| Instead | Why not |
+|---|---|
+| Fail the call in all children | libuv's spawn checks its result, and Go's start does |
+| Kill on inline memory calls, and need no handler | Loses those calls, and rings |
+| A supervisor that is notified | It must outlive every descendant |
+
+**Forks that are not served** were said to get `SIGSEGV`. But children inherit the arena during another thread's `fork`, and the daemon takes the
+first that the kernel reports for the one it expects. A test of the two at once hung in all five forms. Such forks are now served or refused
+wherever the filter can tell that they are ours. What is left would need the daemon to poison the pages of each child that nobody adopts.
+
+Attaching also left `SIGSYS` seeming blocked, since the mask was read under a mutex that blocks everything.
