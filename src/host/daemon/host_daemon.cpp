@@ -50,7 +50,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .seeds = options.seeds,
                              .random_seed = random_value<uint64_t>(),
                              .wake = [&] { fleet_bell.ring(); }});
-  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
+  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0, usable_cores());
   Runs runs(
       cache, controller_bell,
       {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},

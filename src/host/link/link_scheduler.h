@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <vector>
 
 #include "base/time.h"
@@ -18,7 +19,7 @@ enum class Direction : uint8_t { in, out };
 class LinkScheduler {
  public:
   // A rate of zero schedules nothing.
-  explicit LinkScheduler(uint64_t bits_per_second);
+  explicit LinkScheduler(uint64_t bits_per_second, unsigned cores = UINT_MAX);
 
   // Returns when the flow may send its next message, which is for this donor again or for `next`.
   [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
@@ -34,6 +35,9 @@ class LinkScheduler {
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
   [[nodiscard]] size_t pages_per_message(Instant now) const;
+  // How many lanes a busy scan may use. Beside urgent reads, all of them divide half of the cores.
+  // `counted_in` is the scan's own, so that it is counted once.
+  [[nodiscard]] unsigned lanes_for_scan(int64_t& counted_in, Instant now);
   // How late a turn may be taken, before the link's time is lost.
   [[nodiscard]] Duration leeway(Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.
@@ -63,9 +67,13 @@ class LinkScheduler {
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
 
   double bytes_per_second_;
+  unsigned cores_;
   std::atomic<double> framing_ = 1;
   std::array<Side, 2> sides_;
   std::atomic<Instant> last_urgent_read_{};
+  std::atomic<int64_t> period_ = 0;
+  std::atomic<unsigned> scans_in_period_ = 0;
+  std::atomic<unsigned> scans_in_last_period_ = 0;
 };
 
 }  // namespace farfence::host

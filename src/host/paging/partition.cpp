@@ -115,7 +115,8 @@ Instant Partition::maintain(Lane& lane, Instant now) {
   loader_.claim_fresh(delivery);
   due = std::min({due, loader_.expire_read_ahead(now), outbox_.review(now)});
   Shipment shipment;
-  due = std::min(due, take_turns(lane, shipment, now));
+  const unsigned lanes = lanes_allowed(now);
+  if (lane.rank < lanes) due = std::min(due, take_turns(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
   const bool backlog = has_backlog(now);
@@ -129,7 +130,7 @@ Instant Partition::maintain(Lane& lane, Instant now) {
   if (answered) context_.surroundings.wake_caller();
   if (unblocked) context_.surroundings.wake_demand_lane();
   lane.outgoing.flush(lane.sender);
-  if (backlog) context_.surroundings.call_in_bulk_lane();
+  if (backlog) context_.surroundings.call_in_bulk_lane(lanes);
   if (shipment.items.empty() && delivery.items.empty()) return due;
   loader_.deliver(delivery);
   outbox_.send(shipment, lane);
@@ -137,6 +138,14 @@ Instant Partition::maintain(Lane& lane, Instant now) {
   outbox_.finish(shipment);
   finish(delivery, now);
   return now;
+}
+
+// A host short of cores is always behind its link, so each scan would call in every lane and crowd out
+// services.
+unsigned Partition::lanes_allowed(Instant now) {
+  const bool batch_scan = !context_.run.latency_class && context_.policy.headroom() != 0;
+  if (!batch_scan || context_.giving_way()) return kMostBulkLanes;
+  return std::min<unsigned>(kMostBulkLanes, context_.link.lanes_for_scan(counted_as_scan_in_, now));
 }
 
 // Lanes that work side by side slow each other, so each leaves a turn for a while to those of lower rank.

@@ -63,6 +63,7 @@ class Partition final : private StoredPages {
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
   void take_over();
+  unsigned lanes_allowed(Instant now);
   Instant take_turns(Lane& lane, Shipment& shipment, Instant now);
   [[nodiscard]] bool has_backlog(Instant now) const;
   void receive(Lane& lane, Instant now);
@@ -84,6 +85,7 @@ class Partition final : private StoredPages {
   std::atomic<Instant> demand_due_{};
   std::atomic<bool> giving_way_ = false;
   bool bulk_lane_woken_ = false;
+  int64_t counted_as_scan_in_ = 0;
 };
 
 }  // namespace farfence::host

@@ -64,9 +64,10 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
 
-  virtual void wake_demand_lane() = 0;   // To call serve.
-  virtual void wake_bulk_lane() = 0;     // To call maintain.
-  virtual void call_in_bulk_lane() = 0;  // There is more work than those that are awake can take.
+  virtual void wake_demand_lane() = 0;  // To call serve.
+  virtual void wake_bulk_lane() = 0;    // To call maintain.
+  // There is more work than those that are awake can take. Only the first `lanes` may help.
+  virtual void call_in_bulk_lane(unsigned lanes) = 0;
   virtual void ring_evictor() = 0;
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;

@@ -77,7 +77,7 @@ class Service final : private host::AddressSpace, private host::Surroundings {
   ~Service() override;
 
   void wake_bulk_lane() override { bulk_.actor.wake(); }
-  void call_in_bulk_lane() override { helper_.actor.wake(); }
+  void call_in_bulk_lane(unsigned /*lanes*/) override { helper_.actor.wake(); }
   void release_copies();
 
   [[nodiscard]] Process& process() const { return process_; }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 namespace farfence::host {
 namespace {
 
@@ -35,13 +37,13 @@ void BulkLanes::stop() {
   }
 }
 
-void BulkLanes::call_in() {
-  for (Seat& seat : lanes_) {
+void BulkLanes::call_in(unsigned lanes) {
+  for (Seat& seat : std::span(lanes_).first(lanes)) {
     if (seat.idle && seat.idle.exchange(false)) return seat.thread->bell.ring();
   }
-  if (started_ == kMostBulkLanes) return;
+  if (started_ >= lanes) return;
   const std::lock_guard lock(starting_);
-  if (started_ == kMostBulkLanes) return;
+  if (started_ >= lanes) return;
   if (const auto started = start_lane(started_++); !started)
     spdlog::warn("a partition makes do with fewer threads: {}", started.error());
 }

@@ -17,8 +17,8 @@ class BulkLanes {
   void stop();
   // May be called before start and after stop.
   void wake() { lanes_[0].thread->bell.ring(); }
-  // For a lane. Wakes the first that is idle, or else starts another.
-  void call_in();
+  // For a lane. Wakes the first that is idle, or else starts another, among the first `lanes`.
+  void call_in(unsigned lanes);
 
  private:
   struct Seat {

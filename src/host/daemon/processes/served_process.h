@@ -69,7 +69,7 @@ class ServedProcess final : private Surroundings {
 
   void wake_demand_lane() override { demand_.wake(); }
   void wake_bulk_lane() override { bulk_.wake(); }
-  void call_in_bulk_lane() override { bulk_.call_in(); }
+  void call_in_bulk_lane(unsigned lanes) override { bulk_.call_in(lanes); }
   void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
