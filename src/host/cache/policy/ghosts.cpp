@@ -16,6 +16,10 @@ constexpr uint8_t kMostLives = 7;
 
 }  // namespace
 
+uint8_t lives_for(double times_sooner) {
+  return static_cast<uint8_t>(std::clamp<double>(2 * std::log2(times_sooner), 0, kMostLives));
+}
+
 void Ghosts::add(Page victim, bool from_main, uint64_t resident) {
   queues_.move(victim, Place::ghost, static_cast<unsigned>(era_) | (from_main ? kFromMain : 0));
   era_ += std::min(1.0, kErasPerSpan / (span_ * static_cast<double>(resident)));
@@ -32,8 +36,7 @@ void Ghosts::add(Page victim, bool from_main, uint64_t resident) {
 uint8_t Ghosts::on_return(Page page, uint64_t resident) {
   learn(page, true, resident);
   if ((queues_.note_on(page) & kFromMain) == 0) return 0;
-  const double lives = 2 * std::log2(kErasPerSpan / (age_of(page) + 1.0));
-  return static_cast<uint8_t>(std::clamp<double>(lives, 0, kMostLives));
+  return lives_for(kErasPerSpan / (age_of(page) + 1.0));
 }
 
 bool Ghosts::probation_is_futile() const { return probation_returns_ > 0.4; }

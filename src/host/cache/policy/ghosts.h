@@ -4,6 +4,9 @@
 
 namespace farfence::host {
 
+// The passes of the main queue that a page sits out, for missing this many times sooner than it had to.
+uint8_t lives_for(double times_sooner);
+
 // The pages evicted lately, and how late "lately" is.
 //
 // The span adjusts itself until half of the main queue's victims come back within it. So a page that comes

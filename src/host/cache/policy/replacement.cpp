@@ -24,7 +24,7 @@ void Replacement::admit(Page page, bool missed) {
     queues_.move(page, Place::main, ghosts_.on_return(page, resident()));
   } else if (from == Place::probed) {
     queues_.move(page, Place::main, queues_.note_on(page));
-  } else if (ghosts_.probation_is_futile() ? dice_.below(8) != 0 : dice_.below(kTrickle) == 0) {
+  } else if (skips_probation() ? dice_.below(8) != 0 : dice_.below(kTrickle) == 0) {
     queues_.move(page, Place::main);
   } else {
     put_on_probation(page, missed);
@@ -100,16 +100,22 @@ uint64_t Replacement::resident() const {
 
 uint64_t Replacement::probation_length() const { return 16 + kept() / 40; }
 
+// While spent pages leave first, probation costs nothing, and what is known of its victims grows stale.
+bool Replacement::skips_probation() const {
+  return ghosts_.probation_is_futile() && queues_.size(Place::spent) == 0;
+}
+
 uint64_t Replacement::kept() const { return queues_.size(Place::probation) + queues_.size(Place::main); }
 
 void Replacement::put_on_probation(Page page, bool missed) {
   queues_.move(page, Place::probation);
   // It can be this long only when nothing is being evicted from it, and then there is room for all.
-  if (queues_.size(Place::probation) > probation_length() + eviction_slack(resident()) * 3 / 2) {
-    queues_.move(queues_.oldest(Place::probation), Place::main);
-    // The hottest pages miss first, so in that order they would all leave and miss again in one burst.
-    if (missed) queues_.shuffle_newest(Place::main, dice_);
-  }
+  if (queues_.size(Place::probation) <= probation_length() + eviction_slack(resident()) * 3 / 2) return;
+  const Page oldest = queues_.oldest(Place::probation);
+  if (!missed) return queues_.move(oldest, Place::main);
+  // The hottest pages miss first. In that order they would also leave first, and miss again in one burst.
+  queues_.move(oldest, Place::main, lives_for(static_cast<double>(resident()) / static_cast<double>(kept())));
+  queues_.shuffle_newest(Place::main, dice_);
 }
 
 void Replacement::notice_scout(Page page) {

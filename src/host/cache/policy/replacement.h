@@ -46,6 +46,7 @@ class Replacement {
   };
 
   [[nodiscard]] uint64_t probation_length() const;
+  [[nodiscard]] bool skips_probation() const;
   [[nodiscard]] uint64_t kept() const;
   void put_on_probation(Page page, bool missed);
   void notice_scout(Page page);

@@ -132,7 +132,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
     if (!victims_.empty()) {
       issue_victims();
-    } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || outbox_.stalled(now))) {
+    } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
     }
   }
@@ -141,14 +141,14 @@ Instant Eviction::evict(bool pressed, Instant now) {
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
-  const bool stalled = outbox_.stalled(now);
+  const bool clean_only = seeks_clean_pages(now);
   const bool by_block = leaves_by_block();
   const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
     if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
-    if (!outbox_.has_room() && !stalled) return;
+    if (!outbox_.has_room() && !clean_only) return;
     const auto page =
         context_.table.queued() > kWorkingPages ? context_.policy.choose_victim() : std::nullopt;
     if (!page) {
@@ -157,7 +157,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     }
     const bool dirty = context_.table.state(*page) == PageState::dirty;
     const bool no_replicas = dirty && context_.map.write_targets(extent_of(*page)).empty();
-    if (no_replicas || (dirty && (stalled || !outbox_.has_room()))) {
+    if (no_replicas || (dirty && (clean_only || !outbox_.has_room()))) {
       if (no_replicas) context_.map.note_waiter(extent_of(*page), ExtentMap::Waiter::write);
       set_aside(*page, true, unwritable_);
       awaiting_outbox_ |= !no_replicas && !outbox_.short_of_replicas();
@@ -173,6 +173,13 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     steps += added;
     cost += added * (dirty ? kCostOfMove : kCostOfDrop);
   }
+}
+
+// Passing over the dirty pages can cost a process its best clean ones, so a short stall is left to the slack.
+bool Eviction::seeks_clean_pages(Instant now) const {
+  const uint64_t target = context_.frames.target();
+  return outbox_.stalled(now) && (short_of_replicas() || context_.table.held() > target ||
+                                  context_.free_frames() <= eviction_slack(target) / 2);
 }
 
 // Speed matters more than which pages go first if a reservation waits, or if most are about to go.
