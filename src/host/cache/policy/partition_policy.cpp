@@ -16,7 +16,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
   now_ = now;
   Stream* stream = streams_.follow(page, absence, now);
   if (stream != nullptr) {
-    stream->writes |= write;
+    if (write) stream->note_write();
     drop_behind(*stream, absence);
     // A third each for the windows, for pages on their way out, and for the next windows' free frames.
     streams_.extend(*stream, account_.target() / 3, ahead);

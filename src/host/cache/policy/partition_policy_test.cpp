@@ -19,19 +19,28 @@ class PartitionPolicyTest : public testing::Test {
     policy_.admit(page, Arrival::demanded);
   }
 
-  // Reads pages in order. The `late` one is mapped with the others, but not admitted.
-  void scan(Page end, std::optional<Page> late = {}) {
-    std::set<Page> mapped;
-    for (Page page = 0; page < end; ++page) {
-      if (mapped.contains(page)) continue;
-      miss(page);
-      for (const PageRange range : ahead_.ranges) {
-        for (Page next = range.first; next < range.end(); ++next) {
-          mapped.insert(next);
-          if (next != late) policy_.admit(next, Arrival::ahead);
-        }
+  void read(Page page) {
+    if (!mapped_.insert(page).second) return;
+    miss(page);
+    for (const PageRange range : ahead_.ranges) {
+      for (Page next = range.first; next < range.end(); ++next) {
+        mapped_.insert(next);
+        if (ahead_.for_write) dirty_.insert(next);
+        if (next != late_) policy_.admit(next, Arrival::ahead);
       }
     }
+  }
+
+  // Reads pages in order, and then writes to those before `written`. Returns the faults that the writes took.
+  int scan(Page end, Page written = 0) {
+    int write_faults = 0;
+    for (Page page = 0; page < end; ++page) {
+      read(page);
+      if (page >= written || !dirty_.insert(page).second) continue;
+      policy_.on_first_write(page);
+      ++write_faults;
+    }
+    return write_faults;
   }
 
   bool leaves_before_hot_page(Page page) {
@@ -47,6 +56,9 @@ class PartitionPolicyTest : public testing::Test {
   Membership member_ = run_->join(0, 0, [] {}, now_);
   PagePolicy& policy_ = *member_.policy;
   ReadAhead ahead_;
+  std::set<Page> mapped_;
+  std::set<Page> dirty_;
+  std::optional<Page> late_;  // Mapped with its batch, but not admitted.
 };
 
 TEST_F(PartitionPolicyTest, AScansPageGainsNothingByWaitingToLeave) {
@@ -60,9 +72,19 @@ TEST_F(PartitionPolicyTest, AScansPageGainsNothingByWaitingToLeave) {
 TEST_F(PartitionPolicyTest, AScansPageGainsNothingByBeingAdmittedAfterItsUse) {
   constexpr Page kLate = 500;
   miss(kHot);
-  scan(2000, kLate);
+  late_ = kLate;
+  scan(2000);
   policy_.admit(kLate, Arrival::ahead);
   EXPECT_TRUE(leaves_before_hot_page(kLate));
+}
+
+TEST_F(PartitionPolicyTest, AScanThatRewritesIsSparedMostWriteFaults) {
+  EXPECT_LT(scan(50'000, 50'000), 200);
+}
+
+TEST_F(PartitionPolicyTest, AScanThatStopsWritingStopsComingInDirty) {
+  scan(50'000, 100);
+  EXPECT_LT(dirty_.size(), 1000);
 }
 
 TEST_F(PartitionPolicyTest, ThePagesThatMissedFirstDoNotAllLeaveTogether) {

@@ -122,12 +122,13 @@ void Streams::extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const {
   append_ranges(stream, stream.frontier, stream.marker, ahead.ranges);
   append_ranges(stream, stream.marker + 1, end, ahead.ranges);
   stream.frontier = end;
-  ahead.for_write = stream.writes;
+  ahead.for_write = stream.batches_to_write > 0;
+  if (ahead.for_write) --stream.batches_to_write;
 }
 
 void Streams::note_write(Page page) {
   for (Stream& stream : streams_) {
-    if (stream.position_of(page, stream.frontier)) stream.writes = true;
+    if (stream.position_of(page, stream.frontier)) stream.note_write();
   }
 }
 

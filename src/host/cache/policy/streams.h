@@ -16,17 +16,18 @@ inline constexpr uint32_t kFilledBlock = 16;
 struct Stream {
   int64_t origin = 0;
   int64_t stride = 0;
-  int64_t passed = 0;    // The reader is done with everything before this.
-  int64_t reader = 0;    // Where it last faulted.
-  int64_t marker = 0;    // Left unfetched, so that a fault shows when to fetch more.
-  int64_t frontier = 1;  // The first position that has not been asked for.
-  int64_t window = 0;    // How far the frontier may run ahead of the reader.
-  bool writes = false;
-  bool fresh = false;  // Its pages are new, not fetched.
+  int64_t passed = 0;        // The reader is done with everything before this.
+  int64_t reader = 0;        // Where it last faulted.
+  int64_t marker = 0;        // Left unfetched, so that a fault shows when to fetch more.
+  int64_t frontier = 1;      // The first position that has not been asked for.
+  int64_t window = 0;        // How far the frontier may run ahead of the reader.
+  int batches_to_write = 0;  // A marker comes in clean, so a reader that rewrites keeps renewing this.
+  bool fresh = false;        // Its pages are new, not fetched.
   Instant last_fault;
   Instant last_extended;
   uint64_t strays_before = 0;  // The partition's count of stray faults at `last_fault`.
 
+  void note_write() { batches_to_write = 2; }
   // A shorter stream is more likely one large object.
   [[nodiscard]] bool is_scan() const { return reader >= 64; }
   [[nodiscard]] int64_t page_at(int64_t position) const { return origin + position * stride; }

@@ -15,7 +15,7 @@ void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant 
   // More than all streams' windows together: these have been overtaken.
   if (waiting_.size() > context_.frames.target() / 2) waiting_.clear();
   loader_.await(marker.page, marker.write, now);
-  const bool write = ahead.for_write && !eviction_.short_of_replicas();
+  const bool write = marker.write && !eviction_.short_of_replicas();
   if (const auto last = std::find_if(waiting_.rbegin(), waiting_.rend(),
                                      [&](const Wish& wish) { return wish.page == *ahead.batch_end; });
       last != waiting_.rend()) {
