@@ -14,6 +14,9 @@ inline unsigned usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
+// None on a machine of under four cores, where whatever a spinner waits for needs its core.
+inline unsigned cores_to_spin_on() { return usable_cores() / 4; }
+
 // A thread's nice value, relative to its process's.
 enum class Precedence : int8_t { ordinary = 0, serves_waiters_soon = -10, serves_waiters = -15 };
 

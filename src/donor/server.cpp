@@ -86,13 +86,14 @@ void Server::serve_urgent() {
   pthread_setname_np(pthread_self(), "donor-urgent");
   set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::urgent);
+  const Duration spin_for = cores_to_spin_on() != 0 ? kSpinFor : Duration();
   Spinner spinner;
   LatestRead latest;
   while (!stopping_) {
     if (const auto request = port->receive()) {
       const Instant now = clock_now();
       if (dispatch(*port, *request, Traffic::urgent, now) != wire::Kind::read) continue;
-      spinner.spin_for(kSpinFor, now);
+      spinner.spin_for(spin_for, now);
       latest.remember(*request);
     } else if (!spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.get()}, port->next_due());

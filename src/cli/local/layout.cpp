@@ -1,8 +1,8 @@
 #include "cli/local/layout.h"
 
 #include <algorithm>
-#include <thread>
 
+#include "base/scheduling.h"
 #include "cli/settings/daemon_settings.h"
 #include "crypto/page_seal.h"
 
@@ -72,8 +72,10 @@ Result<std::vector<std::string>> host_flags(const Settings& up) {
   NodeFlags flags(up, host_options());
   for (const char* name : {"cache", "reservations", "no-fence", "no-damping"}) FARFENCE_TRY(flags.copy(name));
   // The hosts share one machine, and so one budget of spinning cores.
-  const uint64_t cores = std::thread::hardware_concurrency() / 4 / up.get<uint64_t>("hosts");
-  FARFENCE_TRY(flags.set("polling-cores", fmt::to_string(std::max<uint64_t>(cores, 1)), "hosts"));
+  if (const uint64_t cores = cores_to_spin_on(); cores != 0) {
+    const uint64_t each = std::max<uint64_t>(cores / up.get<uint64_t>("hosts"), 1);
+    FARFENCE_TRY(flags.set("polling-cores", fmt::to_string(each), "hosts"));
+  }
   return flags.finish("host-option", host_from);
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/geometry.h"
+#include "base/scheduling.h"
 #include "base/units.h"
 #include "net/address.h"
 
@@ -142,7 +143,7 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");
   host->user_reserve_limit_bytes = settings.get_or<uint64_t>("user-reserve-limit", UINT64_MAX);
   host->user_commit_limit_bytes = settings.get_or<uint64_t>("user-commit-limit", UINT64_MAX);
-  host->polling_cores = settings.get_or<uint64_t>("polling-cores", 0);
+  host->polling_cores = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on());
   return host;
 }
 

@@ -5,7 +5,6 @@
 #include <sys/resource.h>
 
 #include "admin/server.h"
-#include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "host/daemon/arena/kernel_trial.h"
@@ -55,8 +54,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       cache, controller_bell,
       {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},
       options.cache.standing);
-  Processes processes(state, runs, fleet, link, caller,
-                      options.polling_cores != 0 ? options.polling_cores : std::max(1U, usable_cores() / 4));
+  Processes processes(state, runs, fleet, link, caller, options.polling_cores);
   FARFENCE_TRY(processes.restore());
 
   const auto operators =

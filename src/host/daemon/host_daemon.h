@@ -25,7 +25,7 @@ struct HostOptions {
   uint64_t process_commit_limit_bytes = uint64_t{128} << 30;
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.
   uint64_t user_commit_limit_bytes = UINT64_MAX;   // Likewise.
-  unsigned polling_cores = 0;                      // Zero picks a quarter of the machine's.
+  unsigned polling_cores = 0;
 };
 
 // Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.
