@@ -34,3 +34,23 @@ A real-time policy would beat both, and was not tried: a client could then keep 
 
 Programs keep their own priorities. A reservation buys frames, and an operator who wants a service to have the CPU first has
 `nice` and cgroups for that.
+
+## Spinning on two cores
+
+With the weights in place, the service alone on two cores was slower than at the baseline. Four spinners, the host's and three donors',
+passed the cores among themselves every 8 µs, so none ever saw the long wait that makes a spinner give up. We switched off each
+suspect in turn: rehearsals, the weights, keepers, the early wake-up and spinning. Only the last shortened the tail in every run. A spinner that
+gave up after eight short losses of its core in a row hardly ever did so. So a machine of under four cores does not spin.
+
+| Two cores, three alternate runs | Spinning | Not |
+|---|---|---|
+| Unmodified: access p99, µs | 164-174 | 154-164 |
+| Its query p99, ms | 1.3-1.8 | 0.8-1.0 |
+| Hinted: query p99, ms | 23-122 | 0.9-1.2 |
+| Daemons' cores | 1.4-1.7 | 0.3-0.4 |
+| Beside two scans: access p99, µs | 188-227 | 143-152 |
+| Miss p99, ms | 0.8-1.8 | 1.7-1.9 |
+| Query p99, ms | 3-11 | 4-17 |
+| The scans, GiB/s | 0.06-0.15 | 0.22-0.24 |
+
+The far tail beside scans is the price. A donor with two cores to itself would probably gain by spinning; we did not measure one.
