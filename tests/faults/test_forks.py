@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from local_cluster import MiB
+from record import PATIENCE
 
 # Each line of input is a command. A child checks its pages, and ends, when its parent is told to check.
 FAMILY = """
@@ -83,3 +84,13 @@ def test_a_fork_that_the_fleet_has_no_room_for_is_refused(rig):
     parent = start_parent(rig, 320)
     assert next_step(parent) == "Cannot allocate memory"
     assert rig.node("host0")["refusals"]["capacity"] == 1
+
+
+def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_rig):
+    rig = make_rig(donors=2)
+    parent = start_parent(rig, 64)
+    rig.kill("donor0")
+    rig.await_problem("SINGLE_COPY")
+    print(file=parent.stdin, flush=True)
+    assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
+    assert rig.node("host0")["refusals"]["replicas"] == 1
