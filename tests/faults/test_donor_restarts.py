@@ -43,7 +43,9 @@ def test_every_donor_stays_dead_for_a_while(rig):
     rig.verify()
 
 
-def test_donors_restart_at_random_moments(rig):
+def test_donors_restart_at_random_moments(make_rig):
+    """Nothing may be refused. On a slow machine two restarts can outlast the grace, so any two donors have room."""
+    rig = make_rig(donors=4, donor_mib=768)
     rig.load(roles="rwsaf")
     dice = random.Random(1)
     for _ in range(30):
