@@ -53,7 +53,8 @@ def finish(programs):
     for program in programs:
         program.process.terminate()
     statuses = [program.process.wait(PATIENCE) for program in programs]
-    record = {"processes": len(programs), "failed": len(statuses) - statuses.count(0), "accesses": 0, "wrong_reads": 0,
+    bad = [status for status in statuses if status != 0]
+    record = {"processes": len(programs), "failed": len(bad), "bad_statuses": bad, "accesses": 0, "wrong_reads": 0,
               "seconds": {}}
     for program in programs:
         for line in program.lines():
@@ -81,7 +82,8 @@ def main():
                          rate=args.pace) for index in range(11)]
     endings = [signal.SIGINT, signal.SIGTERM]
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    await_warm(programs)
+    # One that has died is reported at the end, with the rest.
+    wait_until(lambda: all(program.process.poll() is not None or program.is_warm() for program in programs), PATIENCE)
     print("All are warm.", file=sys.stderr, flush=True)
     signal.sigwait(endings)
     record = finish(programs)

@@ -4,31 +4,19 @@
 import argparse
 import contextlib
 import json
-import os
-import re
 import statistics
 import sys
 import time
-from pathlib import Path
 
 from crowd import Program, await_warm, finish
 from local_cluster import BUILD, Cluster, GiB, MiB
-
-
-def cpu_seconds(pids):
-    ticks = sum(int(field) for pid in pids
-                for field in Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
-    return ticks / os.sysconf("SC_CLK_TCK")
+from usage import cpu_seconds, kernel_bytes
 
 
 def cores(pids, seconds):
     before = cpu_seconds(pids)
     time.sleep(seconds)
     return round((cpu_seconds(pids) - before) / seconds, 2)
-
-
-def kernel_bytes(pid, field):
-    return 1024 * int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def fullest(status):
