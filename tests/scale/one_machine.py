@@ -129,10 +129,14 @@ def throughput(hosts=4, donors=4, link="200Mbit", seconds=8):
         scans = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "scan", size="32M"))
                  for host in range(hosts)]
         await_warm(scans)
+
+        def sample():
+            return sum(partition["pages_read"] for partition in cluster.partitions()), time.monotonic()
+
+        first, began = sample()
         time.sleep(seconds)
-        recent = [scan.lines()[1 - seconds:] for scan in scans]
-        pages = sum(statistics.mean(line["accesses"] / line["seconds"] for line in lines) for lines in recent)
-        return {"gbit": round(pages * 4096 * 8e-9, 3), "failed": finish(scans)["failed"]}
+        last, ended = sample()
+        return {"gbit": round((last - first) * 4096 * 8e-9 / (ended - began), 3), "failed": finish(scans)["failed"]}
 
 
 class Spread:
@@ -190,10 +194,26 @@ def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10
                           "scan_metadata_percent_of_written": round(100 * (metadata - before) / scan_mib / MiB, 3)}
 
 
+def metadata(small_mib=2 << 10, large_mib=8 << 10, cached=1 / 90):
+    """What each further byte costs in memory that is all written, and of which the given part is in the cache."""
+    def measure(mib):
+        cache = int(mib * cached) * MiB
+        with Cluster(donors=4, cache=2 * cache + 64 * MiB, donor_size=f"{mib + 256}M") as cluster:
+            program = Spread(cluster, mib * MiB, mib * MiB, cache)
+            program.answer()
+            program.ask("scan")
+            program.ask("miss")
+            return metadata_bytes(cluster.pid("host0"), [program])
+
+    small, large = measure(small_mib), measure(large_mib)
+    return {"small_mib": round(small / MiB, 1), "large_mib": round(large / MiB, 1),
+            "percent_of_growth": round(100 * (large - small) / (large_mib - small_mib) / MiB, 3)}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, saturated, repair, throughput, host:
+    for scenario in fleet, saturated, repair, throughput, host, metadata:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):
