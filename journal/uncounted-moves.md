@@ -12,6 +12,10 @@ mailing list describes the same fault.
 **Fix.** After `EEXIST` we ask `mincore` whether the source is still there, and count the page as moved if not. `EEXIST` alone would
 nearly do, since the staging area is empty; but a debugger that reads it maps zeros there, and those must not pass for the page.
 
-**What we do not know.** We could not make the kernel do it. On 6.18.44, 330,000 moves raced against page ageing and 470,000
-against forced compaction were all counted, as were 50,000 and 18,000 raced in other ways on 7.3. The unit test therefore acts the
-kernel's part. The symptom matches, and we have found no other way to it, but the cause is inferred.
+**Reproducing it.** We first could not make the kernel do it. On 6.18.44, 330,000 moves raced against page ageing and 470,000
+against forced compaction were all counted, so the unit test acts the kernel's part. A later attempt on 6.18.44 left 786 of
+151,000 moves uncounted, and none on 7.3.
+
+`tests/scale/test_ageing.py` ages a writing program's pages from another process for 5 s. On 6.18.44 it failed without the fix and
+passed with it. It is no sure detector: with the guard taken out it passed on a one-core machine with 6.18.44, and on 7.3 it has
+nothing to find. The unit test is what holds the guard in place on every kernel.
