@@ -194,20 +194,21 @@ def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10
                           "scan_metadata_percent_of_written": round(100 * (metadata - before) / scan_mib / MiB, 3)}
 
 
-def metadata(small_mib=2 << 10, large_mib=8 << 10, cached=1 / 90):
-    """What each further byte costs in memory that is all written, and of which the given part is in the cache."""
-    def measure(mib):
-        cache = int(mib * cached) * MiB
-        with Cluster(donors=4, cache=2 * cache + 64 * MiB, donor_size=f"{mib + 256}M") as cluster:
-            program = Spread(cluster, mib * MiB, mib * MiB, cache)
+def metadata(small_mib=2 << 10, large_mib=8 << 10):
+    """What each further byte costs in memory that is all written, and what each further byte of cache costs."""
+    def measure(mib, cache_mib):
+        with Cluster(donors=4, cache=f"{2 * cache_mib}M", donor_size=f"{mib + 256}M") as cluster:
+            program = Spread(cluster, mib * MiB, mib * MiB, cache_mib * MiB)
             program.answer()
             program.ask("scan")
             program.ask("miss")
-            return metadata_bytes(cluster.pid("host0"), [program])
+            return metadata_bytes(cluster.pid("host0"), [program]) / MiB
 
-    small, large = measure(small_mib), measure(large_mib)
-    return {"small_mib": round(small / MiB, 1), "large_mib": round(large / MiB, 1),
-            "percent_of_growth": round(100 * (large - small) / (large_mib - small_mib) / MiB, 3)}
+    few, many = small_mib // 8, large_mib // 2
+    small, large, cached = measure(small_mib, few), measure(large_mib, few), measure(large_mib, many)
+    return {"small_mib": round(small, 1),
+            "percent_of_memory": round(100 * (large - small) / (large_mib - small_mib), 3),
+            "percent_of_cache": round(100 * (cached - large) / (many - few), 3)}
 
 
 def main():
