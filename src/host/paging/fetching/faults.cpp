@@ -78,6 +78,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       return serve_absent(fault, now);
     case PageState::loading:
       if (context_.table.version(page) == 0) {
+        if (!eviction_.short_of_replicas()) loader_.fill_after(page, now);
         loader_.cancel(page);  // Zeros are quicker made here than waited for.
         return serve_absent(fault, now);
       }

@@ -60,6 +60,8 @@ class Loader {
   // Takes the lane's replies. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);
+  // Fills the fresh pages that are queued behind this one, for a thread that has overtaken the bulk lanes.
+  void fill_after(Page page, Instant now);
   void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);
 

@@ -112,6 +112,16 @@ void Loader::claim_fresh(Delivery& delivery) {
   }
 }
 
+void Loader::fill_after(Page page, Instant now) {
+  constexpr size_t kMostPages = 15;  // The lock is held meanwhile.
+  Delivery delivery;
+  for (Page next = page + 1;
+       next <= page + kMostPages && is_loading(next) && context_.table.version(next) == 0; ++next)
+    claim_page({next, true}, zeros() + delivery.items.size() * kPageBytes, delivery);
+  deliver(delivery);
+  finish(delivery, now);
+}
+
 void Loader::claim_page(AheadPage page, const std::byte* contents, Delivery& delivery) {
   const Load* const load = load_of(page.page);
   const bool certain = load != nullptr && load->write && !load->speculative;
