@@ -65,7 +65,6 @@ The first design, max-min shares over 10 ms periods, passed its fluid test and f
 
 ## Known limits
 
-- One thread receives all pulled pages, and a profile shows it mostly in the kernel, allocating tmpfs pages. Its
-  0.46-0.76 GiB/s is 4.0-6.5 Gbit/s: ample for the promised 10 minutes, but only about the 5.6 Gbit/s that a 60 s
-  repair of 1.5 TiB needs. More threads there would be the next step.
+- Taking in pulled pages is mostly the kernel allocating tmpfs pages. One thread managed 4.0-6.5 Gbit/s, only about the
+  5.6 Gbit/s that a 60 s repair of 1.5 TiB needs, so several threads now share it.
 - The first write to a clone copies the whole body, even if the other side is about to exit.

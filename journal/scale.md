@@ -14,16 +14,29 @@ It was worth it: the credit had passed a fluid test.
 | All hosts crowded the same donors, on the same stale loads | The model: p99 tripled with more data, and nothing else changed | Fixed; [rebalancing.md](rebalancing.md) |
 | Repair too slow for 60 s, and bursts in front of faults | The model | Fixed; [credit.md](credit.md) |
 | All hosts' sync requests came at one moment | The model, on slow links | Spread over 250 ms. It helped little there: 1,262 to 1,163 µs |
-| A few scans collide on one donor while others idle: 47% of linear at 8 on 8 | A real run | Open. Read-ahead could use whichever copy's credit is free first |
-| Repairs wait behind moves at the emptiest donors | The model, with 400 donors | Open. A sync could say that it is only a move |
-| One thread takes in all pulled pages, more slowly than the model assumes | The donor's benchmark | Open |
+| A few scans collide on one donor while others idle: 47% of linear at 8 on 8 | A real run | Read-ahead uses whichever copy has credit. That gives 66%, which is 84% of what the donors can send |
+| Repairs wait behind moves at the emptiest donors | The model, with 400 donors | A sync says whether it is only a move. That repair still takes 5.6 s, as it did before |
+| One thread takes in all pulled pages, more slowly than the model assumes | The donor's benchmark | Several do. The model's 7.6 Gbit/s is still unproven on real processes |
+| Demand reads wait behind repair's long messages | The model's small fleet | Pulls take eight pages at a time |
+| Two of 14,400 processes lost a page | 300 separate hosts | Fixed; [uncounted-moves.md](uncounted-moves.md) |
+| Writes waited 2.3 s behind the audits that follow a donor's restart | 300 hosts | Audits run on other threads than writes |
 | An access waited 0.76 s on separate one-core machines | A real run | Cause not isolated |
 
-Nothing failed for the sheer number of nodes: 300 real hosts and 40 donors ran on one machine at the first attempt.
-Hedging and timeouts needed no change for a 2 ms round trip.
+The records of that first run on 300 separate hosts were lost before its figures had been written down.
 
-## A test that I loosened
+## A test that I loosened, and tightened again
 
 The model's quick test first held the worst second of a repair to 1.5 times the steady p99. Its fleet has 8 donors at
-2 Gbit/s, where one death takes an eighth of the links, and it gave 1.8. It now holds the p99 of the whole repair to that
-limit. The worst second is checked only by the full run.
+2 Gbit/s, where one death takes an eighth of the links, and it gave 1.8. I blamed the small fleet, and held only the whole
+repair's p99 to the limit. The cause was in the product: with shorter pulls the worst second is 1.1-1.2 times the steady
+one, and the test has its first limit again.
+
+## Two measurements that misled
+
+Throughput was first counted in the scans themselves, which gave a host 233 Mbit/s on a link of 200: a fifth of a small scan's
+pages were cache hits. It is now counted in pages read from donors.
+
+Metadata seemed to grow by 0.52-0.54% of memory. The larger process of each pair had a larger cache too, and so used more of its
+outbox, a cost that ends at 8 MiB. With equal caches the growth is 0.49-0.50%. Of its 20 bytes a page, 16 are the version and the
+kernel's entry. Giving back the state bytes of extents that hold no frame would save one more, but would put `madvise` on the path
+of sparse random faults, and was not built.

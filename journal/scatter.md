@@ -30,5 +30,5 @@ two deaths at one instant, narrow scatter makes a loss rarer and as much larger;
 The price: with 40 donors, two simultaneous deaths in different domains take some pages from nearly every large
 process, where narrow scatter would usually have cost nothing. A fleet that cannot accept this needs a third copy.
 
-The 8 s in the last row is arithmetic alone. The one model run with 400 donors held 96 GiB on each, and its repair had
-to share the emptiest donors with rebalancing; see [scale.md](../docs/scale.md).
+The 8 s in the last row is arithmetic alone. The one model run with 400 donors held 96 GiB on each, and its repair ran
+at a tenth of that rate, beside rebalancing; see [scale.md](../docs/scale.md).
