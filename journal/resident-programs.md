@@ -34,7 +34,7 @@ such pages, so they are marked as blank and the evictor drops them. Guard region
 | Filled but closed | 74-92 | 285-358 | 1,634-1,772 |
 | **The same, and spinning 30 µs for the mutex** | 70-92 | 295-326 | 909-1,043 |
 
-A thread's heap now needs a real `mprotect` for each page. SQLite went from 0.90x to 0.93-0.94x. Filling nothing ahead would be simpler, but cost a thread
+A thread's heap now needs a real `mprotect` for each page. SQLite took 0.90-1.01x before and 0.93-1.13x after, on a busy machine. Filling nothing ahead would be simpler, but cost a thread
 2,232 ms when it was last measured ([interposition.md](interposition.md)).
 
 ## `mremap`
@@ -59,8 +59,9 @@ slot when the channel's bits said clean, and those lag until the daemon's next t
 - **A touch after a discard** is a trip to the daemon: about 21,000 in the `malloc` stressor, most of its extra second.
 - **Redis's saving child** takes 0.2-0.35 s longer. Blocking signals around each of its 65,000 discards is about a third of the extra time in
   its profile. A handler that ran during the process's turn could wait for the daemon, which waits for that turn, so the blocking stays.
-- **fio.** The old 1.8x did not repeat. One slow run had 22,000 context switches and the others 2,000; we did not catch it again. Sixteen
-  threads that each touch 16 MiB take 130-150 ms against 75-100 natively, which is about fio's remaining gap.
+- **fio.** Its slow runs have 10,000-22,000 context switches in place of 2,000. A thread that overtook the filling lanes faulted on every page, so
+  such a fault now fills 16. Sixteen threads that each touch 16 MiB on eight CPUs took 76-786 ms before and take 107-205 (20 runs each; 33-54 natively).
+  fio went from 1.08-1.61x to 1.05-1.19x in five runs each. The best runs got slower, probably because the lock is held for the filling.
 - **`fork`** is a hundred small system calls in the daemon, two threads and two sockets among them. None stands out.
 - **`farfence run`** starts in 10 ms. We blamed IPSec_MB, but it is 0.6 ms: about 6 ms are spread over 33 shared libraries. `run` shares
   its parser and settings with the daemons, so shedding them means a second executable or a plug-in. We left that, for a cost paid once a run.
