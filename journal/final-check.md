@@ -1,105 +1,92 @@
 # The final check
 
-Made at commit `3cf0d5f` by a model that had written none of the product or its tests. It then wrote two small fixes and the
-new tests, which that commit includes. No run of the unaltered product gave a wrong read or a `SIGBUS`. Both open findings were then
-fixed, and [the check was repeated](#the-recheck) at `3ec3aa4`. Each fix brought a new defect, and one of those is open.
+Each check was made by a model that had written none of the product. The latest ran from `15b0781` to `7d8134a`, and others
+wrote its fixes. No run of the unaltered product gave a wrong read, a `SIGBUS` or a sample below a reservation.
 
-## What is promised, and what was unchecked
+## What was promised, and what no test checked
 
-The five promises and their lesser parts are in [guarantees.md](../docs/guarantees.md) and [fault-check.md](fault-check.md).
-The latest speed work could break them in ways that no fault test reached.
+The promises are in [guarantees.md](../docs/guarantees.md) and [fault-check.md](fault-check.md).
 
-| Promise | Mechanism | Gap | Now |
-|---|---|---|---|
-| Latest write; a discarded page reads zeros | A process unmaps resident pages by itself | Not simulated. The recorder discarded only 12 MiB blocks, and never forked among small discards | Two new roles, in `test_shortcuts.py` and the mixed faults |
-| A process stays within its limit | `mprotect` skips its flush by the channel's bits | No test | One, which failed |
-| Latest write | Assistants, early wake-ups, write hints | The rig gave a host one polling core, which left none for an assistant | Four cores, in the latency class; assistants were seen to start |
-| A child's snapshot | Scans read in batches | No test set the batch class beside `fork` | One does |
-| Two copies | Rebalancing | Tested only with programs at rest and no fault in mid-move | Under writes, with the host daemon killed and either end destroyed |
-
-Three bugs were planted in `drops.cpp` to try the new tests. Keeping a dropped page's version, and a new daemon ignoring
-the list, both showed as old writes. With the daemon ignoring the process's turn, the tests had not ended after 60 s.
+| Gap | Now |
+|---|---|
+| Overlapping faults ran on one fleet only: equal, roomy donors and a fast link | `soak.py` has seven: also slow links, 1,500-byte packets, unequal donors and domains, two nearly full, and small caches |
+| A read's reply is no longer covered by the transport's tag, yet no real packet was ever altered | The soak garbles datagrams. It also drains donors, stops programs, and leaves a donor dead until repair ends |
+| A full tmpfs, under a donor or under the host's state | `test_full_tmpfs.py`. Both tests failed at first |
+| A fork with one donor left must fail, not hang | A test in `test_forks.py` |
+| A fork or a repair of gigabytes; keepers' threads under signals | Run by hand, below |
 
 ## What was run
 
-On one machine of 32 cores, at a load of up to 96.
+On eight cores of a busy machine, mostly with three suites at once, at a load of up to 250.
 
 | Run | Result |
 |---|---|
-| `tests/faults` | 129 of 129 pass |
-| `test_mixed_faults.py`, 12 fresh seeds | All pass |
-| The same faults for 170 s, under four recorders, on seeds 839952759 and 344187401 | 8.9 million accesses, 2,122 forks, none of 44,344 samples below the reservation. **The second failed:** five forks were refused |
-| That seed again for 100 s, four times, to find the cause | 11.9 million accesses. **One failed** in the same way |
-| Simulator, 3,000 seeds from 449312818 | None broke a promise. One needed a donor replaced |
-| `plant_bugs.py` | All five caught, by 338, 63, 25, 15 and 494 of 500 seeds |
+| The soak, 62 runs of 40 or 100 s on nine fresh seeds | 348 million accesses, 25,956 forks, 506,495 samples of reservations. Two copies within 18 s. Three early runs had forks refused; the last 35 all pass |
+| `scripts/test faults`, 12 times | Two failures of one test, besides the new ones before their fixes; see below |
+| `scripts/test system`, four times | All pass |
+| Simulator: 20,000 seeds from 779341620 at the first commit, 10,000 from 265975228 at `4d6aa55`, 10,000 from 565082816 at the last | **One failed,** see below. Nine needed a dead donor replaced, as the guarantees allow |
+| `plant_bugs.py` | All eight caught, by 339, 67, 23, 18, 494, 100, 39 and 6 of 500 seeds |
+| Bugs planted for the fault tests: a short preview, `mremap` not telling the daemon, a page read from the outbox taken for clean | All caught, as wrong reads |
+| A forking program of 3 GiB; a donor killed, the host daemon restarted, another donor emptied | 35 forks, the longest 7.1 s. Two copies of 3 GiB after 5.4 s |
+| Three threads with keepers on the same pages, one under constant signals, with and without host restarts | No lost wake-up in 80 s. The longest access took 37 ms |
 
 ## What was found
 
 | Found | Cause | State |
 |---|---|---|
-| 4.3 MiB resident under a limit of 1 MiB, in a program that makes each page read-only as soon as it is written | The daemon woke the writer before it set the page's bit. `mprotect` then skipped the flush, and the dirty page could never leave | Fixed in `4daa59f` |
-| The evictor confined itself only after the program had gone on, and ignored a failure to | Found by reading | Fixed in `e4f09d1` |
-| `fork` gave `ENOMEM` with the fleet a third full | In the run that was examined, outages had left the donors with 308, 312, 28 and 8 MiB, and batch work may fill one to 307. A snapshot must lie on its parent's donors | `4ef847b` fixed it at the cost of promise 5 (see the recheck), and was reverted. Open, and stated in the guarantees |
-| One copy for as long as a donor stayed dead (seed 449315348; donors of 12, 12 and 4 extents) | A host daemon started after the death, kept no room back for a donor that it had not heard, and granted the last extents | Fixed in `214723b`, for a donor that the host has heard before |
+| The host daemon died of `SIGBUS` when its `state-dir` was full | Page tables were sparse files, first touched after the commitment had been granted | Fixed in `3f8f598`, and tried again with forks, rubbish in channels and restarts |
+| Writes waited on a donor's full tmpfs, while status said `OK` | The donor still answered heartbeats | `3f8f598` shows `HOST_BLOCKED`. The writes still wait, even if other donors have room |
+| `fork` failed with two healthy donors and room to spare: 3 of 18 runs of `test_donors_restart_at_random_moments`, and probably one soak | It gave up when repair stood still for 4 s, as it does while an extent's donors take turns restarting | Fixed in `3f8f598`: none of 48 under the same load |
+| That test failed once more, and so did two soaks | The tests. Two donors were down at once, or one drained, and the rest rightly lacked room. Inferred from the logs, and staged for the test: 3 of 3 with donors of 512 MiB, none of 6 with 768 | Their donors are larger. Neither admits a refused fork |
+| One write in a reading scan had all the rest written back: 61,787 pages, not 14 | A stream never stopped counting as a writer | Fixed in `a806e3c`: 1,298 pages |
+| `test_a_bad_copy_that_a_read_finds_is_mended` failed 3 of 96 runs | The same. Its sweep took up the fill's stream, and dirty pages need no mending | A clean recorder now outwaits that stream: none of 160 |
+| Seed 565086534 ends with one extent short of a copy, even after the dead donor is replaced | All three donors, of 5, 7 and 6 extents, had been destroyed, and another host then took the room. One move would make a place, but rebalancing ignores a gap of three extents | **Open.** Promise 5 leaves out a lack of room after several losses, but the simulator does not excuse this case |
 
-By reading, the first fix leaves narrow races: a write hint served during `mprotect`, and a page's two bits being set
-one after the other. Each would keep one page resident until it is writable again, and lose nothing.
+## Edits to tests that already existed
 
-## Tests that their authors changed after a failure
+Every edit since `3ec3aa4` was read. Those not listed only add cases, or follow a change of name or signature.
 
-| Change | Verdict |
+| Edit | Verdict |
 |---|---|
-| Simulator: a holder needs the right version too | Stricter |
-| Simulator: reserved frames need not be in the allowance | Sound. Each eviction is still checked against the reservation, and a run that has filled its frames must get the rest in 100 ms |
-| Simulator: a second's wait before the last commitment | Sound. The promise allows an explicit refusal, and grants must still resume |
-| Simulator: a dead donor is forgotten once a page is lost | Sound. Every `SIGBUS` is still held against the stores |
-| Simulator: a dead donor is replaced if repair has no room | **Too lenient.** It hides the last finding above, and perhaps others among the 54 such runs in 100,000. Left: such runs still occur |
-| Two short readings in a row | Meets the promise of 100 ms, but is weaker than "no sample below". The kernel offers no atomic count, and the simulator checks each eviction exactly. The guarantees now say so |
-| A kill for pinned pages is loud if the log gives the reason | Acceptable: it needs `SIGKILL`, a new line in the log and no wrong byte. The user still sees only "Killed" |
-| The evictor may stay root if confined | The test only counts filters. The filter does allow just six calls, on a descriptor table of the thread's own, but with any arguments. The manual now says so |
-| The fence test runs unpaced for 3 s | As strict: the seed and the bound of half a point stayed. It does not check p99 |
-| The modelled repair bounds the whole p99, not the worst second, at 1.5x | **Loosened,** in a commit about something else. The worst second is 1.65x, so it would fail. It is bounded again, at the target of 2x for a repair's worst second. Other seeds have reached 3.2x |
-| stress-ng `vm` does a tenth of the operations | Still verifies: memory corrupted from outside was caught at this count, and missed at a third of it |
-| Mending is judged by the store; programs at rest are made clean first | Sound |
-| Grants after a donor is added wait for copies to move | Weaker, and stated in the guarantees |
-| A Python fetch no longer has to spare later misses | The library's `AHintBringsThePageIn` checks that |
-| `check.py` takes a null `lost_bytes` as no loss shown (`37f8883`) | Sound. Status gives null only where it gave an unproven zero. A null `single_copy_bytes` counts as not repaired, which is stricter |
-| The failure benchmark accepts null totals (`37f8883`) | Sound. Null ends neither the wait for single copies nor the wait for repair, and every page is still reread |
+| The fork test's second donor restarts empty, where it had stayed dead (`685a0f0`) | **Loosened,** though with reason: two donors cannot hold 552 MiB twice. The old form passed 24 of 24 here. The donor stays dead again, and another is added |
+| The modelled repair bounds its worst second at 1.5x, and no longer the whole p99 (`61c0859`) | Stricter. The first bound implies the second |
+| `Cluster.close` spares a reaped program's number if another process has it (`13daca2`) | Sound. It changes no check |
+| The hint test looks for a page that has left (`339db94`) | As strict. It still fails if it finds none |
+| The cache's simulator stops at the shipped eviction floor (`520fcf5`) | Sound |
+| Simulator: a repair without room is excused only if a host granted memory without knowing every donor (`16c69e0`) | Stricter. It closes an earlier objection |
+| Simulator: small discards, protections and reads from the outbox (`16c69e0`, `66b61d6`) | New cases. They change what each seed does, and the planted bugs are still caught |
+| Inline calls must work, where they might have stopped loudly (`0107c54`) | Stricter. The ring cases moved, and none was lost |
+| `placement_test.cpp` is gone (`3a5da0d`) | Sound. So is the code that it tested |
+| `test_donors_restart_at_random_moments` has larger donors, and clean recorders wait a second | The checker's own, for the findings above. The first no longer forks near a donor's ceiling; `test_forks.py` and the soak do |
+| The inline `exec` keeps its signal action in the heap (`b08e096`) | **Narrowed.** The old form now dies of `SIGSYS`. Accepted: that is loud where an ignored handler was silent, and the manual lists it |
 
-No test is skipped except for lack of privilege. Changes made before a test's first commit could be judged only from the journal.
+## From earlier checks
 
-## The recheck
-
-Made at `3ec3aa4` by another model that had written none of the product. The suites ran side by side, once each.
-
-| Run | Result |
+| Finding | Why it still matters |
 |---|---|
-| `tests/faults` | 129 of 129 pass |
-| The mixed faults for 100 s on seed 344187401, four times | All pass: 13.9 million accesses, 5,843 forks, no refusal, wrong read or `SIGBUS`. The script was written anew, so its fourth recorder may differ, and it sampled no reservation |
-| Simulator, the 3,000 seeds from 449312818 | None broke a promise, and none needed a donor replaced. Seed 449315348 still needs one on the older build |
-| Simulator, 18,000 fresh seeds from 950760019 | None broke a promise. Five needed a donor replaced, none of them in the first 3,000 |
-| A fork of 236 MiB that lies on two of four donors of 512 MiB | Refused by the older build, granted now |
-
-Four passes prove little about a failure that came in two runs of six. The last row is the better evidence.
-
-Three of the five seeds were looked at: 950763411, 950764576 and 950765845. Each needs the replacement on the older build
-too. In two, another donor also restarted empty. The first has one death and some drains, and its cause was not traced.
-
-| Found | Cause | State |
-|---|---|---|
-| **After a fork, one donor's death left 32 MiB with one copy** until the program ended, in two runs of two. Status said `SINGLE_COPY`, and nothing was lost | `4ef847b` lets a fork use the room kept for repair. Four donors of 512 MiB held 252, 252, 64 and 64, and after the fork 504, 504, 64 and 64. The third died before copies had moved. Its pages' other copies were on the fourth, so only the two full donors could take them | Closed by reverting `4ef847b`: an explicit refusal is safer than a late repair |
-| **A program hung when its host daemon was upgraded** from `3cf0d5f`, with no error, for the 30 s that it was watched. Restarting the older daemon instead passed | `214723b` made `DonorRecord` larger and left `kStateFormat` at 1, so the older record is misread instead of refused. Only state from a build before that commit is affected | Fixed in `700d705`. The new daemon refuses and names both formats, and the older one can then take over again |
-
-Both were found by reading the fixes and then staged by hand. The suite has no test for either, and none for the
-remembered size of a donor.
-
-`8ba7a8e` then took up the two `mprotect` races named above ([overheads.md](overheads.md#a-late-report-of-a-write)). There,
-`tests/faults` passed 129 of 129, and none of 1,000 fresh seeds from 830985815 broke a promise or needed a donor replaced.
-The long runs were not repeated on it, nor was its own measurement.
+| Letting a fork use the room kept for repair (`4ef847b`) left 32 MiB with one copy after one death | It was reverted. An explicit refusal is safer than a late repair, so a fork now moves copies instead |
+| A record grew and `kStateFormat` did not, so an upgraded daemon hung its programs | Nothing checks that the number rises with the layout |
+| Two of the fixes for the first check's findings each brought a defect | Fixes are checked too |
+| A reservation counts as short only after two short readings in a row | The kernel has no atomic count. The simulator checks each eviction exactly |
+| The fence test bounds the hit rate, not p99; a kill for pinned pages shows its reason only in the log | Both were accepted, and are still so |
 
 ## Still unchecked
 
-- The simulator has no model of drops or assistants, so only real processes, by chance, reach their races.
-- Stall and speed targets. With faults overlapping, the longest read here took 1.5 s, which may include a host daemon's absence.
-- Repair at full size, separate machines and real power loss: see [scale.md](../docs/scale.md) for what was run elsewhere.
-- A full tmpfs under load, and `fork` of a process of many GiB.
+- The simulator has no keepers, previews, assistants, `mremap` or limit on a scan's lanes. Only real processes reach their races.
+- By reading, a thread may wait for a starved keeper if a signal first wakes another thread on the same page. And a host daemon
+  killed in mid-preview loses that slot for good. Both would cost only time, and neither was seen.
+- Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
+- Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
+- Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).
+
+## Repeating it
+
+As root, on eight cores. The first line takes 40 s, the second 5 minutes, and the third about 8.
+
+```sh
+first=$((RANDOM << 15 | RANDOM)); seq $first 500 $((first + 9999)) | xargs -P8 -I@ build/tests/simulator @ 500 | grep -E '^seed|broke'
+SOAK_SEEDS=$first /usr/bin/python3 -m pytest -n 4 tests/faults/soak.py
+tests/sim/plant_bugs.py
+```
+
+To look for flaky tests, run `scripts/test faults` and `scripts/test system` beside the soak, on the same cores.
