@@ -20,9 +20,11 @@ It was worth it: the credit had passed a fluid test.
 | Demand reads wait behind repair's long messages | The model's small fleet | Pulls take eight pages at a time |
 | Two of 14,400 processes lost a page | 300 separate hosts | Fixed; [uncounted-moves.md](uncounted-moves.md) |
 | Writes waited 2.3 s behind the audits that follow a donor's restart | 300 hosts | Audits run on other threads than writes |
+| Writes still wait up to 1.5 s while donors restart 2 s apart | 300 hosts | Open. Donors were silent for up to 1.1 s, their audits overlapped, and 1% of the datagrams sent to them in the run overflowed a socket. Which of these matters is not known |
 | An access waited 0.76 s on separate one-core machines | A real run | Cause not isolated |
 
-The records of that first run on 300 separate hosts were lost before its figures had been written down.
+The records of the first run on 300 separate hosts were lost before its figures had been written down. [The figures](../docs/scale.md)
+are from a second, for which only 206 hosts' machines could be had.
 
 ## A test that I loosened, and tightened again
 
@@ -37,6 +39,6 @@ Throughput was first counted in the scans themselves, which gave a host 233 Mbit
 pages were cache hits. It is now counted in pages read from donors.
 
 Metadata seemed to grow by 0.52-0.54% of memory. The larger process of each pair had a larger cache too, and so used more of its
-outbox, a cost that ends at 8 MiB. With equal caches the growth is 0.49-0.50%. Of its 20 bytes a page, 16 are the version and the
+outbox, a cost that ends at 8 MiB. With equal caches the growth is 0.49-0.50%, and a whole process of 100 GiB costs 0.51%. Of its 20 bytes a page, 16 are the version and the
 kernel's entry. Giving back the state bytes of extents that hold no frame would save one more, but would put `madvise` on the path
 of sparse random faults, and was not built.

@@ -16,6 +16,8 @@ nearly do, since the staging area is empty; but a debugger that reads it maps ze
 against forced compaction were all counted, so the unit test acts the kernel's part. A later attempt on 6.18.44 left 786 of
 151,000 moves uncounted, and none on 7.3.
 
-`tests/scale/test_ageing.py` ages a writing program's pages from another process for 5 s. On 6.18.44 it failed without the fix and
-passed with it. It is no sure detector: with the guard taken out it passed on a one-core machine with 6.18.44, and on 7.3 it has
-nothing to find. The unit test is what holds the guard in place on every kernel.
+`tests/scale/test_ageing.py` ages a writing program's pages from another process for 5 s. On 6.18.44 it failed on the build before the
+fix, and passed on the fixed one. We could not repeat that failure: on today's build with only the guard taken out, it passed 24 runs
+on one core and 2 on three, all on 6.18.44. So it is no sure detector, and the unit test is what holds the guard in place.
+
+A second run of 300 hosts lost no page, but only 7 of them had 6.18.44, so that says little.

@@ -43,6 +43,8 @@ def main():
         with subprocess.Popen([FARFENCE, *sys.argv[1:]], stdout=sys.stderr) as daemon:
             try:
                 received = follow(daemon)
+            except ProcessLookupError:
+                received = None
             finally:
                 daemon.terminate()
         if received != signal.SIGHUP:

@@ -19,7 +19,9 @@ def machine_cpu_seconds():
 
 
 def kernel_bytes(pid, field):
-    return 1024 * int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+    if not (found := re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())):
+        raise ProcessLookupError(f"process {pid} has no {field}, so it is ending")
+    return 1024 * int(found[1])
 
 
 def sockets(pid):
