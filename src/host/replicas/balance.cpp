@@ -49,7 +49,9 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     // With two domains, every extent has a copy in each.
     const Pool& pool = domains.size() > 2 ? all : domains[donor.domain];
     const double mean = pool.committed / pool.capacity;
-    const double gap = std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
+    // A repair may be waiting for a place on a donor that has none, so there any move is worth it.
+    const double gap =
+        donor.fill() >= 1 ? 0 : std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
     const auto ceiling =
         static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
     if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
