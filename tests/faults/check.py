@@ -44,13 +44,15 @@ class Verdict:
     """`broken` has a line for each broken promise; `figures` says how much the record shows.
 
     `loss` admits SIGBUS and lost pages, `refusals` admits refused allocations that name their cause, and `full`
-    admits forks that fail with ENOMEM too. Nothing admits a wrong read.
+    admits forks that fail with ENOMEM too. `scribbler` names programs that write over their own channel, and so may
+    lose their own pages. Nothing admits a wrong read.
     """
 
-    def __init__(self, record, loss=False, refusals=False, full=False):
+    def __init__(self, record, loss=False, refusals=False, full=False, scribbler=None):
         self.broken = []
         self.figures = collections.Counter()
         self._loss = loss
+        self._scribbler = scribbler
         self._admitted = set(history.REFUSALS.values()) if refusals or full else set()
         if full:
             self._admitted.add(history.fork_refusal(errno.ENOMEM))
@@ -131,9 +133,14 @@ class Verdict:
                         [sample["reserved_bytes"] - sample["resident_bytes"] for sample in samples])
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
 
+    def _lost_by_others(self, sample):
+        own = sum(partition["lost_bytes"] for host in sample.get("hosts", []) for partition in host.get("partitions", [])
+                  if partition["name"] == self._scribbler)
+        return (sample["lost_bytes"] or 0) - own
+
     def _check_status(self, samples):
         self.figures["status_samples"] += len(samples)
-        lost = max((sample["lost_bytes"] or 0 for sample in samples), default=0)
+        lost = max(map(self._lost_by_others, samples), default=0)
         self._require(self._loss or not lost, "no loss", f"status showed {lost} bytes lost")
         hidden = [sample["time"] for sample in samples
                   if sample["health"] == "ok" and (sample["lost_bytes"] or sample["single_copy_bytes"])]

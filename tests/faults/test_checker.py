@@ -33,6 +33,11 @@ def read(page, stamp):
     return Kind.read, page, stamp, stamp
 
 
+def losing(**lost_bytes):
+    partitions = [{"name": name, "lost_bytes": lost} for name, lost in lost_bytes.items()]
+    return {**HEALTHY, "health": "error", "lost_bytes": sum(lost_bytes.values()), "hosts": [{"partitions": partitions}]}
+
+
 FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
 
 
@@ -55,6 +60,8 @@ FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
     ({"status": [(0, REPAIRING), (601, HEALTHY)]}, ["repair"]),
     ({"status": [(0, HEALTHY), (1, REPAIRING)]}, ["repair"]),
     ({"status": [(0, {**HEALTHY, "lost_bytes": 1})]}, ["no loss", "status"]),
+    ({"status": [(0, losing(scribbler=1))], "scribbler": "scribbler"}, []),
+    ({"status": [(0, losing(scribbler=1, other=1))], "scribbler": "scribbler"}, ["no loss"]),
 ])
 def test_verdict(tmp_path, record, promises):
     assert broken(tmp_path, **record) == set(promises)

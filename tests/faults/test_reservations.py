@@ -22,9 +22,9 @@ def crowded(rig):
     return rig
 
 
-def verify(rig):
+def verify(rig, **allowances):
     rig.recorders[-1].await_progress(5000)
-    figures = rig.verify()
+    figures = rig.verify(**allowances)
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
 
 
@@ -69,7 +69,7 @@ def test_against_rubbish_in_a_neighbours_channel(crowded, habit):
         for neighbour in neighbours:
             neighbour.kill()
     wait_until(lambda: len(crowded.partitions()) == 2)
-    verify(crowded)
+    verify(crowded, scribbler="garbage")
 
 
 def test_against_a_thousand_neighbours_killed_in_mid_fault(crowded):
