@@ -80,3 +80,9 @@ first that the kernel reports for the one it expects. A test of the two at once 
 wherever the filter can tell that they are ours. What is left would need the daemon to poison the pages of each child that nobody adopts.
 
 Attaching also left `SIGSYS` seeming blocked, since the mask was read under a mutex that blocks everything.
+
+## A child that nobody expected
+
+An inline fork from a library program's other code can fall in the moment for which another thread's `fork` has made far memory heritable.
+The daemon used to close such a child's userfaultfd, which turns its absent pages into zeros. It now holds the descriptor until the address
+space ends, so the child waits instead. The kernel's report names no process, so the daemon cannot kill it, and a restart still lets go of it.

@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/os/kernel.h"
 #include "farfence.hpp"
 
 namespace farfence {
@@ -262,6 +263,20 @@ TEST_F(Library, AForkThatCannotBeBackedFails) {
   EXPECT_EQ(start_child([] { return true; }), -1);
   EXPECT_EQ(errno, ENOMEM);
   for (void* block : ballast) farfence_free(block, kBeyondLimit);
+  EXPECT_TRUE(holds(words(region), 1));
+}
+
+// As when an inline fork falls in the moment for which another thread's fork has made far memory heritable.
+TEST_F(Library, AChildThatTheDaemonDidNotExpectWaitsRatherThanReadZeros) {
+  const Region region = filled_region(1);
+  ASSERT_EQ(client::sys(SYS_madvise, region.data(), region.size(), MADV_DOFORK), 0);
+  const auto child = static_cast<pid_t>(client::sys(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+  if (child == 0) {
+    ualarm(500'000, 0);
+    _exit(holds(words(region), 1) ? 0 : 1);
+  }
+  const int status = status_of(child);
+  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGALRM) << status;
   EXPECT_TRUE(holds(words(region), 1));
 }
 

@@ -31,10 +31,17 @@ void Processes::on_birth(Birth birth) {
   eventfd_write(children_changed_.get(), 1);
 }
 
+void Processes::on_stray(std::shared_ptr<Userfault> arena) {
+  const std::lock_guard lock(mutex_);
+  strays_.push_back(std::move(arena));
+  eventfd_write(children_changed_.get(), 1);
+}
+
 // One at a time, so that ended processes are torn down in between.
 void Processes::tend_next_child() {
   Child child;
   std::unique_lock lock(mutex_);
+  std::ranges::move(std::exchange(strays_, {}), std::back_inserter(lingering_));
   const auto next = std::ranges::find_if(
       children_, [](const auto& entry) { return entry.second.birth || entry.second.abandoned; });
   if (next == children_.end()) return;
@@ -48,6 +55,7 @@ void Processes::tend_next_child() {
     next->second.abandoned |= !process;
   } else {
     child = std::move(children_.extract(next).mapped());
+    if (child.process) lingering_.push_back(child.process->origin().arena);
   }
   child_started_.notify_all();
   eventfd_write(children_changed_.get(), 1);

@@ -23,6 +23,8 @@ class Nursery {
     std::shared_ptr<Run> run;
   };
   virtual void on_birth(Birth birth) = 0;
+  // A child that nobody expected.
+  virtual void on_stray(std::shared_ptr<Userfault> arena) = 0;
 };
 
 // What every process on the host is served with.
