@@ -37,14 +37,30 @@ needs more than 8 frames.
 We kept probes. Their cost is chosen rather than suffered, they need no kernel interface, and a probe that never
 returns has merely evicted a cold page. They also show which processes are idle.
 
+## From LRU's curve to ours
+
+Probes describe LRU, which our policy beats on Zipf. Those curves were 6-9 points too high below the quota, and the mean
+error on real processes was 3.3-3.5. Simulated, on the same four seeds:
+
+| Below the quota | Zipf 0.8 | Uniform | Mean of all, both sides |
+|---|--:|--:|--:|
+| LRU's curve | 4.7-6.8 | 0.6-7.7 | 1.8-2.8 |
+| Less the policy's lead | 2.2-2.9 | 0.7-7.7 | 1.5-2.3 |
+| **And never under the line that the victims give** | 2.2-2.9 | 0.6-0.8 | 1.1-1.3 |
+
+The lead is known only at the present size. Carried down as a number of misses, it flatters a loop: an earlier attempt
+did that, and left the mean where it was. Carried down as a multiple of the size, it would flatter a hot set that just
+fits, whose flat curve makes any multiple plausible. No workload of ours fools both, so we take the lesser.
+
+The error on uniform touches was noise, made into a bias by the hull, which follows the lowest point. But a resident page
+is worth no less than a victim, and thousands of victims are watched for each hundred probes. So the slope just above the
+quota bounds the curve below it. What remains is mostly the corner of a hot set, which bands of doubling age round off.
+
 ## What went wrong
 
 - The first bands of age hold one or two returns. A band with none gave a miss rate of zero at a tiny size, and
   the hull carried that across the whole curve: 17.6 points of error on uniform touches. A true footprint is
   concave, and taking its concave hull first brought that to 1.0.
-- Below the quota we estimate LRU, which our policy beats on Zipf, so those curves are 4-6 points too high.
-  Fading the known difference at the quota in towards size zero helped Zipf, hurt loops, and left the mean where it
-  was (2.0 points either way, two seeds). It was dropped.
 - Probes cannot tell a scan that fits from a service that fits: both bring single pages back. So once frames are
   contested, one run of 512 pages that were written in order is evicted. A scan reads them back as a stream.
 - A fixed probe rate would turn the p99 of a slow, all-hit service into a miss. The rate is held to 0.2% of the

@@ -33,3 +33,10 @@ then looked like valuable memory. A fresh fault just off the edge of a filled bl
 
 **"The detector is cheap."** It sorted the near faults and searched them pairwise, which was 83% of one
 simulation's time on small working sets. A bit set of distances replaced it.
+
+## Reading ahead for writing
+
+A scan that rewrites gets its pages writable, or each would fault twice. That hides its writes, so the flag was once set
+for good, and one write made the rest of a 256 MiB scan dirty: 61,787 pages written back. Now a batch's marker comes in
+clean, and a write counts for two batches. The same scan writes 1,559 pages, and one that rewrites pays a fault for each batch
+(1.13 and 1.20 GiB/s on 8 cores, against 1.18 and 1.21).

@@ -41,8 +41,41 @@ Three additions, each measured:
 - **Skipping probation** while more than 40% of its victims come back. It cut the drifting set's misses from
   15.3% to 9.0%, and raised the jumping set's from 8.5% to 9.5%. A threshold of 25% began to hurt Zipf.
 
-Moving hot sets remain the weakness, at 1.6 times exact LRU's misses. A longer span, a faster gain and fewer lives
-each moved that by under a point.
+## Moving hot sets
+
+They remain the weakness, at 1.6-1.8 times exact LRU's misses, and for a drifting set most of that is the price of seeing
+no hits. Under LRU 2.8% of touches miss in the tail, and 2.8% bring in a new hot page. At its first miss nothing tells the
+two apart. If both enter the main queue it turns over before a hot page has cooled, and if neither does, the hot page
+misses in probation. Either way it misses twice, which makes 8.4%. The best mixture comes to about 7.5% by arithmetic.
+
+Simulated at 2,048 frames, one seed, misses in percent. These were switches in one build, and were not committed.
+
+| Variant | Drifting | Jumping | Zipf 0.99 |
+|---|--:|--:|--:|
+| Exact LRU | 5.6 | 5.8 | 33.0 |
+| **Shipped** | 8.9 | 9.7 | 28.5 |
+| At most three lives | 8.8 | 8.8 | 28.8 |
+| No lives | 11.3 | 9.1 | 30.3 |
+| Lives revoked while probation is skipped | 11.4 | 8.7 | 28.5 |
+| Fewer lives while most victims are dead (six settings) | 10.9-11.2 | 8.9-11.4 | 28.7-29.0 |
+| Half of the new pages skip probation, not seven in eight | 9.9 | 11.1 | 28.5 |
+| Probation judged by returns as they come, not when ghosts expire (seven settings) | 8.9-14.6 | 10.3-11.0 | 28.5 |
+
+Only three lives gained on both, and it costs every steady service 1-2% more misses. Steady services are what the cache is for.
+
+## Warming
+
+A service that has loaded its data holds spent pages, and each miss replaces one. The hottest pages miss first, so they
+stood at the head of the main queue. When the spent pages ran out they all left together, returned at once, and pushed out
+the next. The graph service's misses, by second, simulated at 128 MiB:
+
+| Pages that enter a queue with room | 3rd | 4th | 5th | 7th | 10th | 30th |
+|---|--:|--:|--:|--:|--:|--:|
+| In order of arrival | 3.4 | 4.4 | 4.1 | 3.3 | 3.0 | |
+| Shuffled | 3.4 | 3.4 | 3.6 | 3.4 | 3.1 | 2.5 |
+| **Shuffled, with lives for missing early** | 3.4 | 3.2 | 3.0 | 3.0 | 2.9 | 2.5 |
+
+Twice as many lives brought the burst back, later. Newly written pages are not shuffled, since they leave cheaply only in runs.
 
 ## Loops in order
 
