@@ -134,8 +134,8 @@ class Verdict:
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
 
     def _lost_by_others(self, sample):
-        own = sum(partition["lost_bytes"] for host in sample.get("hosts", []) for partition in host.get("partitions", [])
-                  if partition["name"] == self._scribbler)
+        partitions = [partition for host in sample.get("hosts", []) for partition in host.get("partitions", [])]
+        own = sum(partition["lost_bytes"] for partition in partitions if partition["name"] == self._scribbler)
         return (sample["lost_bytes"] or 0) - own
 
     def _check_status(self, samples):
