@@ -1,7 +1,8 @@
 # The final check
 
-Each check was made by a model that had written none of the product. The latest ran from `15b0781` to `7d8134a`, and others
-wrote its fixes. No run of the unaltered product gave a wrong read, a `SIGBUS` or a sample below a reservation.
+Each check was made by a model that had written none of the product. The main one ran from `15b0781` to `7d8134a`, and others
+wrote its fixes. It was [repeated on `3e830a0`](#the-repeat-on-3e830a0), which left two defects open.
+No run of the unaltered product gave a wrong read, a `SIGBUS` or a sample below a reservation.
 
 ## What was promised, and what no test checked
 
@@ -40,7 +41,7 @@ On eight cores of a busy machine, mostly with three suites at once, at a load of
 | That test failed once more, and so did two soaks | The tests. Two donors were down at once, or one drained, and the rest rightly lacked room. Inferred from the logs, and staged for the test: 3 of 3 with donors of 512 MiB, none of 6 with 768 | Their donors are larger. Neither admits a refused fork |
 | One write in a reading scan had all the rest written back: 61,787 pages, not 14 | A stream never stopped counting as a writer | Fixed in `a806e3c`: 1,298 pages |
 | `test_a_bad_copy_that_a_read_finds_is_mended` failed 3 of 96 runs | The same. Its sweep took up the fill's stream, and dirty pages need no mending | A clean recorder now outwaits that stream: none of 160 |
-| Seed 565086534 ends with one extent short of a copy, even after the dead donor is replaced | All three donors, of 5, 7 and 6 extents, had been destroyed, and another host then took the room. One move would make a place, but rebalancing ignores a gap of three extents | **Open.** Promise 5 leaves out a lack of room after several losses, but the simulator does not excuse this case |
+| Seed 565086534 ends with one extent short of a copy, even after the dead donor is replaced | All three donors, of 5, 7 and 6 extents, had been destroyed, and another host then took the room. One move would make a place, but rebalancing ignores a gap of three extents | Fixed in `51579b0`. The seed passes with it, and fails without |
 
 ## Edits to tests that already existed
 
@@ -59,6 +60,29 @@ Every edit since `3ec3aa4` was read. Those not listed only add cases, or follow 
 | `placement_test.cpp` is gone (`3a5da0d`) | Sound. So is the code that it tested |
 | `test_donors_restart_at_random_moments` has larger donors, and clean recorders wait a second | The checker's own, for the findings above. The first no longer forks near a donor's ceiling; `test_forks.py` and the soak do |
 | The inline `exec` keeps its signal action in the heap (`b08e096`) | **Narrowed.** The old form now dies of `SIGSYS`. Accepted: that is loud where an ignored handler was silent, and the manual lists it |
+
+## The repeat on 3e830a0
+
+At a load of up to 400, on cores shared between the suites.
+
+| Run | Result |
+|---|---|
+| The soak: seeds 688045431, 685699452 and 31058623 on all seven fleets, 100 s each | All 21 pass |
+| `scripts/test faults`, four times, mostly beside the soak | All pass |
+| Simulator: 20,000 seeds from 300784987, and 20,000 from 475243130 | **Three failed,** see below |
+| `plant_bugs.py` | All eight caught, by 354, 74, 20, 12, 495, 107, 33 and 9 of 500 seeds |
+
+| Found | Cause | State |
+|---|---|---|
+| One donor's death leaves pages with one copy for good: seeds 300802522 and 300803229. Also real donors of 1,024 and 1,024 MiB in one domain, and 256 and 256 in another: fill them, drain a small one, cancel, fill again 2 s later, and kill it. 36 MiB stayed single, and status said so | Room for repair is kept by a ceiling on each donor, but a drain or a repair takes donors past it. When the emptied donor returns, grants fill it to the ceiling too, and nothing checks the sum. With 20 s for rebalancing before the second fill, repair finished | **Open.** It breaks promise 5. The seeds fail without `51579b0` too |
+| `fork` hangs if the thread's stack is far and the host daemon restarts meanwhile: 9 of 20 runs of 25 to 100 restarts | Such a child is unexpected too, and may fault before it can find that out and exit. Since `3e830a0` that fault is never answered, and the parent waits for the child. With only that hold taken out: none of 12 | **Open** |
+| Seed 300801130 never uses the donor that replaces a forgotten one | The simulator's `forget` tells only hosts, so the donors' listing never changes. The seed passes once it tells donors too, as the command does. Real daemons found the replacement 3 times of 3 | **Open,** in the simulator alone |
+
+| Edit to a test | Verdict |
+|---|---|
+| Clean recorders wait a second (`c636ca8`) | As strict, but it hid a defect of the product, and `a806e3c` has made it needless there. Without the wait, the mending test fails 7 of 200 runs with that fix undone, and none of 200 with it. The wait stays, since two batches can still come in dirty |
+| Larger donors for random restarts (`4d6aa55`) | Sound. With two donors of 512 MiB down, one of two runs had refusals, and showed a survivor at its ceiling of 304 MiB; with 768, neither. No assertion changed |
+| A scribbler may lose its own pages (`8d15228`) | Sound: promise 2 leaves them out. The loss came back in 2 of 60 runs on two cores, and in 3 of 3 with write-backs cut off before the restart. Both that a status sample caught were the scribbler's, and other habits lost nothing in 6 such runs. Any other partition's loss still fails the test |
 
 ## From earlier checks
 
