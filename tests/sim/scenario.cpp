@@ -96,9 +96,10 @@ class Scenario {
 
   // Until an operator says so, pages that it alone might hold are waited for.
   void forget_dead_donor() {
-    for (const HostNode& host : world_.hosts) {
-      if (const DonorNode* dead = mischief_.dead_donor()) host.daemon()->fleet.forget(dead->name());
-    }
+    const DonorNode* dead = mischief_.dead_donor();
+    if (dead == nullptr) return;
+    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget(dead->name());
+    for (DonorNode& donor : world_.donors) donor.forget(*dead);
   }
 
   void read_everything() {

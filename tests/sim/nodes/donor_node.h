@@ -28,6 +28,9 @@ class DonorNode final : private donor::Responder {
 
   void start();
   void kill() { running_.reset(); }
+  void forget(const DonorNode& dead) {
+    if (running_) running_->donor.forget_donor(address_of(dead.plan().id));
+  }
   Instant paused_until{};
 
   // Damage. All but the last are for a donor that is down.
