@@ -47,5 +47,6 @@ add_library(farfence_host STATIC
   daemon/processes/processes_children.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
+  daemon/processes/strays.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

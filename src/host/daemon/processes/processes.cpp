@@ -163,11 +163,10 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
 void Processes::tend(int stop) {
   constexpr int kLingerPollMs = 20;
   add_to_epoll(events_.get(), stop);
-  for (;;) {
+  for (bool polling = false;;) {
     // Ends come before births, or a process that forks in a loop would fill the donors with dead children.
     std::array<epoll_event, 64> ready{};
-    const int count =
-        epoll_wait(events_.get(), ready.data(), ready.size(), lingering_.empty() ? -1 : kLingerPollMs);
+    const int count = epoll_wait(events_.get(), ready.data(), ready.size(), polling ? kLingerPollMs : -1);
     for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
       if (event.data.fd == stop) return;
       if (event.data.fd == children_changed_.get()) continue;
@@ -177,6 +176,7 @@ void Processes::tend(int stop) {
     }
     if (drain_eventfd(children_changed_.get())) tend_next_child();
     std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
+    polling = strays_.refuse_faults() || !lingering_.empty();
   }
 }
 

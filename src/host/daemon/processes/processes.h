@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/daemon/processes/served_process.h"
+#include "host/daemon/processes/strays.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -56,7 +57,7 @@ class Processes final : private Nursery {
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   void on_birth(Birth birth) override;
-  void on_stray(std::shared_ptr<Userfault> arena) override;
+  void on_stray(Fd userfaultfd, uint64_t arena_address) override;
 
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
@@ -72,13 +73,13 @@ class Processes final : private Nursery {
   Fd children_changed_;
   // Of the tending thread. Closing one would show zeros to whatever still runs in its address space.
   std::vector<std::shared_ptr<Userfault>> lingering_;
+  Strays strays_;
   std::atomic<bool> ending_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable child_started_;
-  std::map<uint64_t, Child> children_;              // By ticket.
-  std::vector<std::shared_ptr<Userfault>> strays_;  // On their way to lingering_.
-  std::map<int, Watched> watched_;                  // By descriptor.
+  std::map<uint64_t, Child> children_;  // By ticket.
+  std::map<int, Watched> watched_;      // By descriptor.
   RefusalCounts past_refusals_{};
 };
 

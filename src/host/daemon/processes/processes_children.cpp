@@ -1,5 +1,6 @@
 // A child of fork is expected by its parent's partition, born when the kernel reports it, started by the
 // tending thread, and claimed by its own handshake. It is served from its start, since it faults before then.
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -31,9 +32,8 @@ void Processes::on_birth(Birth birth) {
   eventfd_write(children_changed_.get(), 1);
 }
 
-void Processes::on_stray(std::shared_ptr<Userfault> arena) {
-  const std::lock_guard lock(mutex_);
-  strays_.push_back(std::move(arena));
+void Processes::on_stray(Fd userfaultfd, uint64_t arena_address) {
+  strays_.add(std::move(userfaultfd), arena_address);
   eventfd_write(children_changed_.get(), 1);
 }
 
@@ -41,7 +41,6 @@ void Processes::on_stray(std::shared_ptr<Userfault> arena) {
 void Processes::tend_next_child() {
   Child child;
   std::unique_lock lock(mutex_);
-  std::ranges::move(std::exchange(strays_, {}), std::back_inserter(lingering_));
   const auto next = std::ranges::find_if(
       children_, [](const auto& entry) { return entry.second.birth || entry.second.abandoned; });
   if (next == children_.end()) return;
@@ -55,7 +54,10 @@ void Processes::tend_next_child() {
     next->second.abandoned |= !process;
   } else {
     child = std::move(children_.extract(next).mapped());
-    if (child.process) lingering_.push_back(child.process->origin().arena);
+    if (child.process) {
+      const ServedProcess::Origin& origin = child.process->origin();
+      strays_.add(Fd(fcntl(origin.arena->fd(), F_DUPFD_CLOEXEC, 0)), origin.arena_address);
+    }
   }
   child_started_.notify_all();
   eventfd_write(children_changed_.get(), 1);

@@ -69,8 +69,7 @@ void ServedProcess::stop_expecting_child(uint64_t ticket) {
 void ServedProcess::on_fork(Fd child) {
   auto inheritance = partition_->on_fork();
   // Such a child cannot adopt a partition, so its parent ends it and tries again.
-  if (!inheritance)
-    return host_.nursery.on_stray(std::make_shared<Userfault>(std::move(child), origin_.arena_address));
+  if (!inheritance) return host_.nursery.on_stray(std::move(child), origin_.arena_address);
   host_.nursery.on_birth({.inheritance = std::move(*inheritance),
                           .userfaultfd = std::move(child),
                           .arena_address = origin_.arena_address,

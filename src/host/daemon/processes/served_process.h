@@ -24,7 +24,7 @@ class Nursery {
   };
   virtual void on_birth(Birth birth) = 0;
   // A child that nobody expected.
-  virtual void on_stray(std::shared_ptr<Userfault> arena) = 0;
+  virtual void on_stray(Fd userfaultfd, uint64_t arena_address) = 0;
 };
 
 // What every process on the host is served with.
