@@ -137,3 +137,15 @@ def test_state_of_another_format_is_refused_and_left_alone(rig, file, message):
     rig.start_node("host0")
     rig.await_progress()
     rig.verify()
+
+
+def test_a_fork_returns_though_its_child_faults_before_it_joins_the_next_daemon(rig):
+    def faults():
+        return {partition["pid"]: partition["faults"] for partition in rig.partitions()}
+
+    parents = [rig.neighbour("early", 1).pid for _ in range(4)]
+    for _ in range(15):
+        rig.restart("host0")
+        rig.await_health()
+        before = faults()
+        wait_until(lambda: all(faults()[pid] > before[pid] + 1 for pid in parents), what="every parent to fork again")

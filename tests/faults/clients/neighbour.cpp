@@ -4,6 +4,7 @@
 // until it is killed. It is meant for `farfence run`.
 #include <liburing.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -67,6 +68,16 @@ void fork_once(Memory memory, Dice& dice) {
   touch_some(memory, dice);
   if (child == 0) _exit(0);
   waitpid(child, nullptr, 0);
+}
+
+// The kernel stores the child's id before the child runs, so it faults at once, as it may on a far stack.
+void fork_into_fault(Memory memory, Dice& dice) {
+  madvise(memory.data(), kPageBytes, MADV_DONTNEED);
+  const long child = syscall(SYS_clone, SIGCHLD | CLONE_CHILD_SETTID, nullptr, nullptr, memory.data(), 0);
+  if (child == 0) _exit(0);
+  FARFENCE_CHECK(child > 0);
+  waitpid(static_cast<pid_t>(child), nullptr, 0);
+  static_cast<volatile char&>(memory[0]) = static_cast<char>(dice.next());
 }
 
 void protect_once(Memory memory, Dice& dice) {
@@ -141,7 +152,7 @@ void meddle(Memory memory, Dice& dice) {
       {"lock", lock_all},    {"pin", pin_all},
       {"fork", fork_once},   {"mprotect", protect_once},
       {"garbage", scribble}, {"calls", make_calls},
-      {"meddle", meddle}};
+      {"meddle", meddle},    {"early", fork_into_fault}};
   const auto habit = habits.at(name);
   void* address = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   FARFENCE_CHECK(address != MAP_FAILED);
