@@ -34,3 +34,10 @@ its link. 86.4 GiB were copied, which is what it then held: nothing moved twice.
 
 I built no rival. Balancing by a donor, which knows its own load exactly, would need a message from donor to host that
 the protocol does not have, and the ceiling gives the same exactness.
+
+## A ceiling on each donor does not bound the sum
+
+Room for repair was kept only by a ceiling that each donor enforces. A drain or a repair takes the others past it, and a donor that came back
+empty was then filled to the ceiling too, so one death could leave pages single for good (2 simulator seeds in 40,000, then real daemons).
+A check of the sum in the host would race with other hosts, and would also stop moves, which use the same placement. We lower the ceiling
+instead, to the level at which the sum fits, so donors still enforce it. It is unchanged while no donor is over.

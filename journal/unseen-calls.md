@@ -84,5 +84,7 @@ Attaching also left `SIGSYS` seeming blocked, since the mask was read under a mu
 ## A child that nobody expected
 
 An inline fork from a library program's other code can fall in the moment for which another thread's `fork` has made far memory heritable.
-The daemon used to close such a child's userfaultfd, which turns its absent pages into zeros. It now holds the descriptor until the address
-space ends, so the child waits instead. The kernel's report names no process, so the daemon cannot kill it, and a restart still lets go of it.
+The daemon used to close such a child's userfaultfd, which turns its absent pages into zeros. We first just held the descriptor, so that
+the child waited (`3e830a0`). We had forgotten that an ordinary child is unexpected too when the daemon restarts in mid-fork. On a far stack it
+faults before it can exit, and its parent then waited for it for ever. Such faults now get `SIGBUS`. The kernel's report names no process, so
+the daemon cannot kill the child, and a restart still lets go of it.

@@ -60,6 +60,17 @@ def test_a_drain_that_is_cancelled_leaves_room_for_repair(make_rig):
     rig.verify(refusals=True)
 
 
+def test_a_drained_donor_that_returns_is_not_filled_while_its_copies_take_the_room_for_repair(make_rig):
+    rig = make_rig(donors=4, donor_mib=[512, 512, 128, 128], domains=list("aabb"))
+    grab(rig, roles="r")
+    rig.cli("drain", "donor3")
+    rig.cli("drain", "donor3", "--cancel")
+    rig.wait_for(lambda status: "draining" not in [donor["state"] for donor in status["hosts"][0]["donors"]])
+    grab(rig, roles="r")
+    rig.kill("donor3")
+    rig.verify(refusals=True)
+
+
 def test_hosts_that_race_for_the_last_room_lose_nothing(make_rig):
     rig = make_rig(donors=3, hosts=3, donor_mib=96)
     for host in range(3):

@@ -46,6 +46,34 @@ double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining)
   return fill;
 }
 
+// With every donor filled to at least `level`: whether the fleet is within `fill` as a whole, and without any
+// one domain.
+bool stays_within(const FleetView& fleet, double level, double fill) {
+  std::map<uint32_t, double> excess_by_domain;
+  double total = 0;
+  for (const DonorView& donor : fleet) {
+    if (donor.health > Health::silent || donor.draining) continue;
+    const double excess = std::max<double>(donor.committed_extents, level * donor.capacity_extents) -
+                          (fill * donor.capacity_extents);
+    excess_by_domain[donor.domain] += excess;
+    total += excess;
+  }
+  return total <= 0 &&
+         std::ranges::all_of(excess_by_domain, [&](const auto& own) { return total <= own.second; });
+}
+
+// Repairs and drains take donors past `fill`. The others must then stay that much below it.
+double level_within(const FleetView& fleet, double fill) {
+  constexpr double kPrecision = 1e-4;
+  if (stays_within(fleet, fill, fill)) return fill;
+  double fits = 0;
+  for (double too_high = fill; too_high - fits > kPrecision;) {
+    const double middle = (fits + too_high) / 2;
+    (stays_within(fleet, middle, fill) ? fits : too_high) = middle;
+  }
+  return fits;
+}
+
 }  // namespace
 
 uint32_t extents_allowed(const DonorView& donor, uint32_t ceiling) {
@@ -63,7 +91,8 @@ uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
   for (const Health worst : {Health::silent, Health::down}) {
     fill = std::min({fill, absorbable_fill(fleet, worst, false), absorbable_fill(fleet, worst, true)});
   }
-  return static_cast<uint32_t>(fill * (claim == Claim::batch ? kBatchShare : 1) * wire::kFullCeiling);
+  return static_cast<uint32_t>(level_within(fleet, fill) * (claim == Claim::batch ? kBatchShare : 1) *
+                               wire::kFullCeiling);
 }
 
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
