@@ -1,8 +1,9 @@
 # The final check
 
 Each check was made by a model that had written none of the product. The main one ran from `15b0781` to `7d8134a`, and others
-wrote its fixes. It was [repeated on `3e830a0`](#the-repeat-on-3e830a0), which left two defects open.
-No run of the unaltered product gave a wrong read, a `SIGBUS` or a sample below a reservation.
+wrote its fixes. It was [repeated on `3e830a0`](#the-repeat-on-3e830a0), which found two defects, and
+[on `c606c2a`](#the-repeat-on-c606c2a), which has their fixes. There nothing failed, and no finding is open.
+No recorded client of the unaltered product had a wrong read, an undue `SIGBUS` or a sample below a reservation.
 
 ## What was promised, and what no test checked
 
@@ -74,15 +75,40 @@ At a load of up to 400, on cores shared between the suites.
 
 | Found | Cause | State |
 |---|---|---|
-| One donor's death leaves pages with one copy for good: seeds 300802522 and 300803229. Also real donors of 1,024 and 1,024 MiB in one domain, and 256 and 256 in another: fill them, drain a small one, cancel, fill again 2 s later, and kill it. 36 MiB stayed single, and status said so | Room for repair is kept by a ceiling on each donor, but a drain or a repair takes donors past it. When the emptied donor returns, grants fill it to the ceiling too, and nothing checks the sum. With 20 s for rebalancing before the second fill, repair finished | **Open.** It breaks promise 5. The seeds fail without `51579b0` too |
-| `fork` hangs if the thread's stack is far and the host daemon restarts meanwhile: 9 of 20 runs of 25 to 100 restarts | Such a child is unexpected too, and may fault before it can find that out and exit. Since `3e830a0` that fault is never answered, and the parent waits for the child. With only that hold taken out: none of 12 | **Open** |
-| Seed 300801130 never uses the donor that replaces a forgotten one | The simulator's `forget` tells only hosts, so the donors' listing never changes. The seed passes once it tells donors too, as the command does. Real daemons found the replacement 3 times of 3 | **Open,** in the simulator alone |
+| One donor's death leaves pages with one copy for good: seeds 300802522 and 300803229. Also real donors of 1,024 and 1,024 MiB in one domain, and 256 and 256 in another: fill them, drain a small one, cancel, fill again 2 s later, and kill it. 36 MiB stayed single, and status said so | Room for repair is kept by a ceiling on each donor, but a drain or a repair takes donors past it. When the emptied donor returns, grants fill it to the ceiling too, and nothing checks the sum. With 20 s for rebalancing before the second fill, repair finished | It broke promise 5, also without `51579b0`. Fixed in `c606c2a` |
+| `fork` hangs if the thread's stack is far and the host daemon restarts meanwhile: 9 of 20 runs of 25 to 100 restarts | Such a child is unexpected too, and may fault before it can find that out and exit. Since `3e830a0` that fault is never answered, and the parent waits for the child. With only that hold taken out: none of 12 | Fixed in `3f4ca74` |
+| Seed 300801130 never uses the donor that replaces a forgotten one | The simulator's `forget` tells only hosts, so the donors' listing never changes. The seed passes once it tells donors too, as the command does. Real daemons found the replacement 3 times of 3 | In the simulator alone. Fixed in `ab4e761` |
 
 | Edit to a test | Verdict |
 |---|---|
 | Clean recorders wait a second (`c636ca8`) | As strict, but it hid a defect of the product, and `a806e3c` has made it needless there. Without the wait, the mending test fails 7 of 200 runs with that fix undone, and none of 200 with it. The wait stays, since two batches can still come in dirty |
 | Larger donors for random restarts (`4d6aa55`) | Sound. With two donors of 512 MiB down, one of two runs had refusals, and showed a survivor at its ceiling of 304 MiB; with 768, neither. No assertion changed |
 | A scribbler may lose its own pages (`8d15228`) | Sound: promise 2 leaves them out. The loss came back in 2 of 60 runs on two cores, and in 3 of 3 with write-backs cut off before the restart. Both that a status sample caught were the scribbler's, and other habits lost nothing in 6 such runs. Any other partition's loss still fails the test |
+
+## The repeat on c606c2a
+
+On 28 cores shared between the suites, at a load of about 200. No run was repeated after a failure, since none failed.
+
+| Run | Result |
+|---|---|
+| Simulator: [100,000 fresh seeds](simulator.md#100000-seeds), and the four that had failed | All pass |
+| The soak: seeds 6067737 and 390647421 on all seven fleets, 100 s each | All 14 pass |
+| `scripts/test faults`, three times, mostly beside the soak | All pass |
+| Forks from a far stack: eight runs of 60 host restarts | None hung or failed |
+| Fill, drain, cancel, fill again and kill, as above | Two copies of everything. With the old ceiling, the new test in `test_admission.py` fails |
+| Two empty donors added to two full ones; fill again, and kill an old one | Two copies of everything. With the old ceiling, 112 MiB were single 12 s later |
+
+| Question | Answer |
+|---|---|
+| Can the lower ceiling refuse what would fit? | Yes, explicitly, and only while some donor is over its share. With those two donors added, a grant and an 8 MiB `fork` were refused at once and granted 3 s later. The old ceiling gave both at once. Accepted: that ceiling broke promise 5 there |
+| Can a healthy process be taken for a stray? | Not by reading. A child becomes one only if it has no snapshot, or if its ticket is withdrawn unclaimed. It then cannot join, and its parent forks again |
+| Can a stray stall the daemon? | Not by reading. Its descriptor does not block, and each pass answers at most 32 of its faults |
+| Does the program notice a stray? | It gets a `SIGCHLD`, as for any attempt that fails. The stray's `SIGBUS` also leaves a core file, if those are on; one was seen |
+
+| Edit to a test | Verdict |
+|---|---|
+| The simulator's `forget` tells donors too (`ab4e761`) | Sound. It makes the call that the command makes, and no check changed |
+| An unexpected child must get `SIGBUS`, where it had to wait (`3f4ca74`) | As strict. Zeros or a wait still fail it, and it no longer depends on a timer |
 
 ## From earlier checks
 
@@ -99,6 +125,8 @@ At a load of up to 400, on cores shared between the suites.
 - The simulator has no keepers, previews, assistants, `mremap` or limit on a scan's lanes. Only real processes reach their races.
 - By reading, a thread may wait for a starved keeper if a signal first wakes another thread on the same page. And a host daemon
   killed in mid-preview loses that slot for good. Both would cost only time, and neither was seen.
+- By reading, `Userfault::read_reports` keeps only the last fork of a batch, so an earlier child would read zeros. That takes two
+  forks at once in one process, which the library's lock allows only if one is an unsupported inline call.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
 - Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).

@@ -46,18 +46,18 @@ showed that a host then uses the names of copies and syncs again, so the donor n
 
 ## 100,000 seeds
 
-Seeds 1 to 100,000 broke no promise, on the tree that was merged as commit 85bb5d0. Seed 95744 first crashed through
-a fault in the simulator, which let a second kill revive a dead daemon. Its batch of 500 was run again with that mended.
+The 100,000 seeds from 694470726 broke no promise at commit c606c2a. Nor had seeds 1 to 100,000 at 85bb5d0, but
+other seeds later found [three faults](final-check.md), each in about one seed of 20,000 to 40,000.
 
-| In all | |
+| In all, at c606c2a | |
 |---|--:|
-| Steps | 1.69 billion |
-| Dirty frames freed, each checked | 171 million |
-| Forks | 162,160 |
-| Stores emptied, corrupted, rolled back, rotted or gone for good | 138,215 |
-| Daemons killed, and of those in the middle of a step | 82,510; 33,963 |
-| Lone donor failures, and of those with a read over 10 ms | 7,732; 1,054 |
-| Runs in which repair had no room until a dead donor was replaced | 54 |
+| Steps | 1.89 billion |
+| Dirty frames freed, each checked | 170 million |
+| Forks | 165,139 |
+| Stores emptied, corrupted, rolled back, rotted or gone for good | 137,913 |
+| Daemons killed, and of those in the middle of a step | 82,257; 36,262 |
+| Lone donor failures, and of those with a read over 10 ms | 7,654; 1 |
+| Runs in which repair had no room until a dead donor was replaced | 17 |
 
 The last row needs a full donor, as in the fleets of 4 to 12 extents a donor. Those runs were not examined one by one, so they may hide a real shortfall in
 the room that is kept back for repair.
