@@ -40,3 +40,9 @@ A scan that rewrites gets its pages writable, or each would fault twice. That hi
 for good, and one write made the rest of a 256 MiB scan dirty: 61,787 pages written back. Now a batch's marker comes in
 clean, and a write counts for two batches. The same scan writes 1,559 pages, and one that rewrites pays a fault for each batch
 (1.13 and 1.20 GiB/s on 8 cores, against 1.18 and 1.21).
+
+## What noticing the end of writing costs
+
+Since `a806e3c` a stream must show again that it writes. A rewriting scan made 1.41-1.42 GiB/s at `15b0781`; after this and other
+changes it makes 1.23-1.26, on a busier machine. We did not isolate the cause, but this change touches its path. We keep it, since one stray write had
+a whole reading scan written back.
