@@ -94,6 +94,8 @@ On 28 cores shared between the suites, at a load of about 200. No run was repeat
 | Simulator: [100,000 fresh seeds](simulator.md#100000-seeds), and the four that had failed | All pass |
 | The soak: seeds 6067737 and 390647421 on all seven fleets, 100 s each | All 14 pass |
 | `scripts/test faults`, three times, mostly beside the soak | All pass |
+| `scripts/test system`, once | All pass |
+| `plant_bugs.py` | All eight caught, by 349, 75, 20, 12, 495, 106, 33 and 8 of 500 seeds |
 | Forks from a far stack: eight runs of 60 host restarts | None hung or failed |
 | Fill, drain, cancel, fill again and kill, as above | Two copies of everything. With the old ceiling, the new test in `test_admission.py` fails |
 | Two empty donors added to two full ones; fill again, and kill an old one | Two copies of everything. With the old ceiling, 112 MiB were single 12 s later |
