@@ -19,8 +19,9 @@ def test_a_scan_that_fits_gives_way_to_an_undeclared_service(make_cluster):
     start(cluster, "scan", "scan", "--size", "24M", "--rate", "500", "--sleep")
     wait_until(lambda: cluster.partitions("scan")[0]["resident_bytes"] >= 24 * MiB)
     start(cluster, "graph", "graph", "--size", "192M", "--sleep")
-    wait_until(lambda: explain(cluster, "scan")["quota_bytes"] < 6 * MiB, timeout=90)
-    assert explain(cluster, "scan")["behaviour"] == "scanning"
+    # A scan that fits shows what it is only once it has lost frames.
+    wait_until(lambda: (scan := explain(cluster, "scan"))["quota_bytes"] < 6 * MiB and scan["behaviour"] == "scanning",
+               timeout=90)
 
     wait_until(lambda: explain(cluster, "graph")["moves"])
     graph = explain(cluster, "graph")
