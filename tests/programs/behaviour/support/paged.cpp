@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdlib>
 #include <random>
 #include <stdexcept>
@@ -16,6 +17,8 @@ constexpr size_t kBallastPages = kBeyondQuota / 2 / kPage;
 constexpr size_t kPagesPerPush = 64;
 constexpr size_t kPushesPerSweep = kBallastPages / kPagesPerPush;
 constexpr size_t kSweepsBeforeGivingUp = 64;
+// A new child is left alone for half of this, and could make all its sweeps meanwhile.
+constexpr std::chrono::milliseconds kUncountedTime{200};
 
 const Bytes ballast = map_apart(kBallastPages * kPage);
 
@@ -39,8 +42,10 @@ size_t quota_bytes() {
 
 void evict_all_but(Bytes bytes, size_t pages_left) {
   if (!runs_far()) return;
-  for (size_t pushes = 0; resident_pages(bytes) > pages_left; ++pushes) {
-    if (pushes == kSweepsBeforeGivingUp * kPushesPerSweep) {
+  const auto count_from = std::chrono::steady_clock::now() + kUncountedTime;
+  for (size_t pushes = 0; resident_pages(bytes) > pages_left;) {
+    if (std::chrono::steady_clock::now() >= count_from &&
+        pushes++ == kSweepsBeforeGivingUp * kPushesPerSweep) {
       throw std::runtime_error(std::to_string(resident_pages(bytes)) + " pages are never evicted");
     }
     push();
