@@ -81,7 +81,7 @@ At a load of up to 400, on cores shared between the suites.
 
 | Edit to a test | Verdict |
 |---|---|
-| Clean recorders wait a second (`c636ca8`) | As strict, but it hid a defect of the product, and `a806e3c` has made it needless there. Without the wait, the mending test fails 7 of 200 runs with that fix undone, and none of 200 with it. The wait stays, since two batches can still come in dirty |
+| Clean recorders wait a second (`c636ca8`) | As strict, but it hid a defect of the product, which `a806e3c` fixed. Without the wait, the mending test fails 7 of 200 runs with that fix undone, and none of 200 with it. The wait stays, since two batches can still come in dirty: a later trial without it failed 1 run of 96, whose cause was not traced |
 | Larger donors for random restarts (`4d6aa55`) | Sound. With two donors of 512 MiB down, one of two runs had refusals, and showed a survivor at its ceiling of 304 MiB; with 768, neither. No assertion changed |
 | A scribbler may lose its own pages (`8d15228`) | Sound: promise 2 leaves them out. The loss came back in 2 of 60 runs on two cores, and in 3 of 3 with write-backs cut off before the restart. Both that a status sample caught were the scribbler's, and other habits lost nothing in 6 such runs. Any other partition's loss still fails the test |
 
