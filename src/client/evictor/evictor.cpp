@@ -25,6 +25,14 @@ MaybeFailure confine_this_thread() {
   return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
 }
 
+// The kernel moves pages only in the caller's address space. In that one it finds this range unmapped.
+bool is_for_this_process(int userfaultfd) {
+  const auto hole = static_cast<uintptr_t>(sys_mmap(0, 2 * kPageBytes, PROT_NONE, kAnonymous));
+  sys(SYS_munmap, hole, 2 * kPageBytes);
+  kernel::UffdioMove request{.dst = hole, .src = hole + kPageBytes, .len = kPageBytes};
+  return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
+}
+
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address,
@@ -83,6 +91,9 @@ MaybeFailure Evictor::join_daemon() {
         static_cast<int>(sys(SYS_ioctl, received[0], USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
     sys(SYS_close, received[0]);
     if (ready_.userfaultfd < 0) return kernel_failure("make a userfaultfd", ready_.userfaultfd);
+  } else if (!is_for_this_process(ready_.userfaultfd)) {
+    return Failure{FARFENCE_ERROR_SYSTEM,
+                   Message({"another thread forked by an inline call at the same moment"})};
   }
 
   const auto pidfd = static_cast<int>(sys(SYS_pidfd_open, sys(SYS_gettid), kernel::kPidfdThread));

@@ -41,6 +41,7 @@ class Evictor {
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
   BlankPages& blank_pages() { return remover_.blank_pages(); }
   [[nodiscard]] long process_id() const { return process_id_; }
+  [[nodiscard]] bool has_ended() const { return phase_ == ended; }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };

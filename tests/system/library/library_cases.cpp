@@ -267,13 +267,13 @@ TEST_F(Library, AForkThatCannotBeBackedFails) {
 }
 
 // As when an inline fork falls in the moment for which another thread's fork has made far memory heritable.
-TEST_F(Library, AChildThatTheDaemonDidNotExpectGetsSigbusNotZeros) {
+TEST_F(Library, AChildThatTheDaemonDidNotExpectIsKilled) {
   const Region region = filled_region(1);
   ASSERT_EQ(client::sys(SYS_madvise, region.data(), region.size(), MADV_DOFORK), 0);
   const auto child = static_cast<pid_t>(client::sys(SYS_clone, SIGCHLD, 0, 0, 0, 0));
   if (child == 0) _exit(holds(words(region), 1) ? 0 : 1);
   const int status = status_of(child);
-  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) << status;
+  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
   EXPECT_TRUE(holds(words(region), 1));
 }
 

@@ -14,9 +14,16 @@ constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
 // A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
 constexpr uint64_t kPagemapSwapType = 31;
 
+bool is_mark(uint64_t entry) {
+  return (entry & kPagemapSwapped) != 0 && (entry & kPagemapSwapType) == kPagemapSwapType;
+}
+
 bool is_mapped(uint64_t entry) {
-  return (entry & kPagemapPresent) != 0 ||
-         ((entry & kPagemapSwapped) != 0 && (entry & kPagemapSwapType) != kPagemapSwapType);
+  return (entry & (kPagemapPresent | kPagemapSwapped)) != 0 && !is_mark(entry);
+}
+
+Fd open_pagemap(int tid) {
+  return Fd(open(fmt::format("/proc/{}/pagemap", tid).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 }  // namespace
@@ -38,12 +45,13 @@ Result<> Userfault::enable(int fd) {
 
 bool Userfault::has_reports() const { return fd_.readable(); }
 
-Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
+void Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
+  const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
   std::array<uffd_msg, 32> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
   const ssize_t size = read(fd_.get(), messages.data(), std::min(most, messages.size()) * sizeof(uffd_msg));
-  Fd child;
   for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
-    if (message.event == UFFD_EVENT_FORK) child = Fd(static_cast<int>(message.arg.fork.ufd));
+    if (message.event == UFFD_EVENT_FORK)
+      on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
     const auto& fault = message.arg.pagefault;
     const uint64_t page = (fault.address - arena_) / kPageBytes;
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
@@ -52,26 +60,34 @@ Fd Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
                       .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
   }
-  return child;
 }
 
-bool Userfault::address_space_lives() const {
-  // Private memory has no page cache to continue from, so this fails either way; but only one way with ESRCH.
-  uffdio_continue probe{.range = {arena_, kPageBytes}};
-  return ioctl(fd_.get(), UFFDIO_CONTINUE, &probe) == 0 || errno != ESRCH;
+// Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and
+// with ESRCH once the address space is gone.
+int Userfault::probe() const {
+  uffdio_continue request{.range = {arena_, kPageBytes}};
+  return ioctl(fd_.get(), UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
+}
+
+bool Userfault::read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const {
+  const auto offset = static_cast<off_t>(address_of(first) / kPageBytes * sizeof(uint64_t));
+  return std::cmp_equal(pread(pagemap.get(), entries.data(), entries.size_bytes(), offset),
+                        entries.size_bytes());
+}
+
+bool Userfault::is_poisoned_in(int pid, Page page) const {
+  uint64_t entry = 0;
+  return read_pagemap(open_pagemap(pid), page, {&entry, 1}) && is_mark(entry);
 }
 
 Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_set<Extent>& extents) const {
-  const Fd pagemap(open(fmt::format("/proc/{}/pagemap", tid).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd pagemap = open_pagemap(tid);
   if (!pagemap) return fail_errno("cannot open its page map");
   std::vector<ResidentRun> runs;
   std::array<uint64_t, kExtentPages> entries{};
   for (const Extent extent : extents) {
     const Page first = first_page_of(extent);
-    const auto offset = static_cast<off_t>(address_of(first) / kPageBytes * sizeof(uint64_t));
-    if (pread(pagemap.get(), entries.data(), sizeof entries, offset) != sizeof entries) {
-      return fail_errno("cannot read its page map");
-    }
+    if (!read_pagemap(pagemap, first, entries)) return fail_errno("cannot read its page map");
     for (uint32_t index = 0; index < kExtentPages; ++index) {
       if (is_mapped(entries[index]))
         append_resident(runs, first + index, (entries[index] & kPagemapProtected) == 0);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/fd.h"
@@ -11,6 +13,9 @@ namespace farfence::host {
 // A client's arena, through its userfaultfd.
 class Userfault final : public AddressSpace {
  public:
+  // Takes a child of fork, and the ticket of the fork that was expected then, or zero.
+  using ForkHandler = std::function<void(std::shared_ptr<Userfault> child, uint64_t ticket)>;
+
   Userfault(Fd descriptor, uint64_t arena_address) : fd_(std::move(descriptor)), arena_(arena_address) {}
 
   // Whoever holds it can make a userfaultfd, whatever vm.unprivileged_userfaultfd says.
@@ -23,17 +28,23 @@ class Userfault final : public AddressSpace {
     keepers_ = &keepers;
     previews_ = &previews;
   }
+  void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
+  [[nodiscard]] uint64_t address_of(Page page) const { return arena_ + (uint64_t{page} * kPageBytes); }
+
+  // No fork that began before this call is reported with the ticket.
+  void expect_fork(uint64_t ticket) { expected_fork_ = probe() == EAGAIN ? 0 : ticket; }
 
   // Unlike a read, this takes no lock that a faulting thread needs.
   [[nodiscard]] bool has_reports() const;
-  // Appends waiting faults. If it reads the report of a fork it stops there, and returns the child's
-  // descriptor. It blocks if the client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
-  Fd read_reports(std::vector<Fault>& faults, size_t most);
+  // Appends waiting faults, and gives forks to the handler. It blocks if the client has cleared O_NONBLOCK;
+  // a descriptor made by fork refuses RWF_NOWAIT.
+  void read_reports(std::vector<Fault>& faults, size_t most);
 
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
-  [[nodiscard]] bool address_space_lives() const;
+  [[nodiscard]] bool address_space_lives() const { return probe() != ESRCH; }
+  [[nodiscard]] bool is_poisoned_in(int pid, Page page) const;
   // What the kernel has mapped in these extents.
   [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
                                                           const absl::btree_set<Extent>& extents) const;
@@ -47,10 +58,13 @@ class Userfault final : public AddressSpace {
  private:
   [[nodiscard]] channel::Keeper* keeper_for(Page page) const;
   void wake_through(channel::Keeper* keeper, Page page);
-  [[nodiscard]] uint64_t address_of(Page page) const { return arena_ + uint64_t{page} * kPageBytes; }
+  [[nodiscard]] int probe() const;
+  bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
 
   Fd fd_;
   uint64_t arena_;
+  ForkHandler on_fork_;
+  std::atomic<uint64_t> expected_fork_ = 0;
   Keepers* keepers_ = nullptr;
   channel::Previews* previews_ = nullptr;
 };

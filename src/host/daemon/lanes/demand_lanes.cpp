@@ -17,7 +17,7 @@ constexpr Duration kBetweenAssistants = 2ms;
 
 Result<> DemandLanes::start(const LaneSetting& setting, Duties duties) {
   setting_ = &setting;
-  duties_.emplace(std::move(duties));
+  duties_.emplace(duties);
   return thread_.start(setting, Traffic::urgent, "demand", [this] { run(); });
 }
 
@@ -37,11 +37,8 @@ void DemandLanes::run() {
     const Instant now = clock_now();
     const bool assisted = std::ranges::any_of(assistants_, &Assistant::on_duty);
     faults.clear();
-    if (Fd child = should_read(now) && (!assisted || setting_->arena.has_reports())
-                       ? setting_->arena.read_reports(faults, SIZE_MAX)
-                       : Fd()) {
-      duties_->on_fork(std::move(child));
-    }
+    if (should_read(now) && (!assisted || setting_->arena.has_reports()))
+      setting_->arena.read_reports(faults, SIZE_MAX);
     const bool asked = !faults.empty() || partition.has_hints();
     const bool crowd = faults.size() > 1 || (!faults.empty() && thread_.lane().reads_unanswered > 1);
     if (thread_.bell.take() || asked || now >= partition.demand_due())

@@ -14,7 +14,6 @@ class DemandLanes {
     CoreBudget& polling;
     std::atomic<uint32_t>& polling_flag;  // For the process's hints.
     Keepers& keepers;
-    std::function<void(Fd child)> on_fork;
   };
 
   Result<> start(const LaneSetting& setting, Duties duties);

@@ -22,7 +22,7 @@ Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkSchedu
                      net::Caller& caller, unsigned polling_cores)
     : state_(state),
       runs_(runs),
-      services_{fleet, link, caller, CoreBudget(polling_cores), *this},
+      services_{fleet, link, caller, CoreBudget(polling_cores), *this, strays_},
       events_(epoll_create1(EPOLL_CLOEXEC)),
       children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   add_to_epoll(events_.get(), children_changed_.get());
@@ -34,6 +34,9 @@ Processes::~Processes() {
   auto watched = std::exchange(watched_, {});
   auto children = std::exchange(children_, {});
   lock.unlock();
+  for (const auto& [ticket, child] : children) {
+    if (child.birth) strays_.add(child.birth->arena);
+  }
 }
 
 Result<> Processes::restore() {
@@ -96,7 +99,6 @@ Result<> Processes::take_over(Mapping record, Task evictor, std::shared_ptr<Run>
                                                   .arena = std::move(arena),
                                                   .link = std::move(retaken->link),
                                                   .resident = std::move(*resident),
-                                                  .arena_address = client.ready.arena_address,
                                                   .pid = client.pid,
                                                   .taking_over = true});
   if (!process) return fail("cannot take over process {}: {}", client.pid, process.error());
@@ -135,7 +137,6 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run>
                                .replicas = std::move(*replicas),
                                .arena = std::make_shared<Userfault>(std::move(userfaultfd), arena_address),
                                .link = std::move(link),
-                               .arena_address = arena_address,
                                .pid = pid});
 }
 
@@ -151,7 +152,7 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
             .run = origin.run->token,
             .run_spec = runs_.spec_of(*origin.run),
             .ready = ready};
-  client.ready.arena_address = origin.arena_address;
+  client.ready.arena_address = origin.arena->address_of(0);
   FARFENCE_TRY(state_.name_record(std::exchange(origin.replicas->unnamed_file, {}).get(), client));
   process->set_process(pid, open_pidfd(pid));
   hold_run(pid, origin.run);
@@ -161,12 +162,11 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
 }
 
 void Processes::tend(int stop) {
-  constexpr int kLingerPollMs = 20;
   add_to_epoll(events_.get(), stop);
-  for (bool polling = false;;) {
+  for (;;) {
     // Ends come before births, or a process that forks in a loop would fill the donors with dead children.
     std::array<epoll_event, 64> ready{};
-    const int count = epoll_wait(events_.get(), ready.data(), ready.size(), polling ? kLingerPollMs : -1);
+    const int count = epoll_wait(events_.get(), ready.data(), ready.size(), -1);
     for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
       if (event.data.fd == stop) return;
       if (event.data.fd == children_changed_.get()) continue;
@@ -175,8 +175,6 @@ void Processes::tend(int stop) {
       ending_ = false;
     }
     if (drain_eventfd(children_changed_.get())) tend_next_child();
-    std::erase_if(lingering_, [](const auto& arena) { return !arena->address_space_lives(); });
-    polling = strays_.refuse_faults() || !lingering_.empty();
   }
 }
 
@@ -190,7 +188,6 @@ void Processes::on_ended(int pidfd) {
   if (!ended.process) return;
   ended.process->mark_ended();
   state_.remove_record(ended.process->origin().replicas->record.client);
-  lingering_.push_back(ended.process->origin().arena);
   const RefusalCounts refusals = ended.process->report().refusals;
   lock.lock();
   std::ranges::transform(past_refusals_, refusals, past_refusals_.begin(), std::plus());

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "host/daemon/processes/served_process.h"
-#include "host/daemon/processes/strays.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -57,7 +56,6 @@ class Processes final : private Nursery {
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   void on_birth(Birth birth) override;
-  void on_stray(Fd userfaultfd, uint64_t arena_address) override;
 
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
@@ -68,12 +66,10 @@ class Processes final : private Nursery {
 
   const StateDir& state_;
   Runs& runs_;
+  Strays strays_;
   HostServices services_;
   Fd events_;
   Fd children_changed_;
-  // Of the tending thread. Closing one would show zeros to whatever still runs in its address space.
-  std::vector<std::shared_ptr<Userfault>> lingering_;
-  Strays strays_;
   std::atomic<bool> ending_ = false;
 
   mutable std::mutex mutex_;

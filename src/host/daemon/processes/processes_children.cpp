@@ -1,6 +1,5 @@
 // A child of fork is expected by its parent's partition, born when the kernel reports it, started by the
 // tending thread, and claimed by its own handshake. It is served from its start, since it faults before then.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -32,11 +31,6 @@ void Processes::on_birth(Birth birth) {
   eventfd_write(children_changed_.get(), 1);
 }
 
-void Processes::on_stray(Fd userfaultfd, uint64_t arena_address) {
-  strays_.add(std::move(userfaultfd), arena_address);
-  eventfd_write(children_changed_.get(), 1);
-}
-
 // One at a time, so that ended processes are torn down in between.
 void Processes::tend_next_child() {
   Child child;
@@ -54,10 +48,6 @@ void Processes::tend_next_child() {
     next->second.abandoned |= !process;
   } else {
     child = std::move(children_.extract(next).mapped());
-    if (child.process) {
-      const ServedProcess::Origin& origin = child.process->origin();
-      strays_.add(Fd(fcntl(origin.arena->fd(), F_DUPFD_CLOEXEC, 0)), origin.arena_address);
-    }
   }
   child_started_.notify_all();
   eventfd_write(children_changed_.get(), 1);
@@ -65,15 +55,16 @@ void Processes::tend_next_child() {
 
 Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
   auto link = ClientLink::create();
-  if (!link) birth.inheritance.record.replicas->release_all();
+  if (!link) {
+    strays_.add(birth.arena);
+    birth.inheritance.record.replicas->release_all();
+  }
   FARFENCE_TRY(link);
-  return ServedProcess::start(
-      services_, {.run = std::move(birth.run),
-                  .replicas = std::move(birth.inheritance.record.replicas),
-                  .arena = std::make_shared<Userfault>(std::move(birth.userfaultfd), birth.arena_address),
-                  .link = std::move(*link),
-                  .resident = std::move(birth.inheritance.resident),
-                  .arena_address = birth.arena_address});
+  return ServedProcess::start(services_, {.run = std::move(birth.run),
+                                          .replicas = std::move(birth.inheritance.record.replicas),
+                                          .arena = std::move(birth.arena),
+                                          .link = std::move(*link),
+                                          .resident = std::move(birth.inheritance.resident)});
 }
 
 std::shared_ptr<ServedProcess> Processes::claim_child(uint64_t ticket) {

@@ -11,6 +11,7 @@ namespace farfence::host {
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
   origin_.arena->set_waiters(keepers_, origin_.link.channel().previews);
+  origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
 Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) {
@@ -33,11 +34,9 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                            std::exchange(from.resident, {}), from.taking_over, clock_now());
   const LaneSetting& setting = self->setting_.emplace(
       LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
-  FARFENCE_TRY(
-      self->demand_.start(setting, {.polling = host.polling,
-                                    .polling_flag = from.link.channel().hints.polling,
-                                    .keepers = self->keepers_,
-                                    .on_fork = [process](Fd child) { process->on_fork(std::move(child)); }}));
+  FARFENCE_TRY(self->demand_.start(setting, {.polling = host.polling,
+                                             .polling_flag = from.link.channel().hints.polling,
+                                             .keepers = self->keepers_}));
   FARFENCE_TRY(self->bulk_.start(setting, from.link.doorbell.get()));
   return self;
 }
@@ -46,7 +45,10 @@ ServedProcess::~ServedProcess() {
   demand_.stop();
   bulk_.stop();
   partition_.reset();
-  if (ended_) origin_.replicas->release_all();
+  if (!ended_) return;
+  // With no extent, zeros are right. That spares a process that failed to attach, and may try again.
+  if (!origin_.replicas->map.open_extents().empty()) host_.strays.add(origin_.arena, pid_);
+  origin_.replicas->release_all();
 }
 
 void ServedProcess::set_process(int pid, Fd pidfd) {
@@ -58,22 +60,25 @@ void ServedProcess::set_process(int pid, Fd pidfd) {
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();
   demand_.set_forking(child.has_value());
+  if (child) origin_.arena->expect_fork(child->ticket);
   return child;
 }
 
 void ServedProcess::stop_expecting_child(uint64_t ticket) {
+  origin_.arena->expect_fork(0);
   demand_.set_forking(false);
   host_.nursery.stop_expecting_child(ticket);
 }
 
-void ServedProcess::on_fork(Fd child) {
-  auto inheritance = partition_->on_fork();
-  // Such a child cannot adopt a partition, so its parent ends it and tries again.
-  if (!inheritance) return host_.nursery.on_stray(std::move(child), origin_.arena_address);
-  host_.nursery.on_birth({.inheritance = std::move(*inheritance),
-                          .userfaultfd = std::move(child),
-                          .arena_address = origin_.arena_address,
-                          .run = origin_.run});
+// If the library made a stray, it forks again.
+void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
+  auto inheritance = ticket != 0 ? partition_->on_fork() : std::nullopt;
+  if (inheritance && inheritance->record.ticket == ticket) {
+    return host_.nursery.on_birth(
+        {.inheritance = std::move(*inheritance), .arena = std::move(child), .run = origin_.run});
+  }
+  host_.strays.add(std::move(child));
+  if (inheritance) inheritance->record.replicas->release_all();
 }
 
 void ServedProcess::ring_evictor() {

@@ -6,6 +6,7 @@
 #include "host/daemon/lanes/demand_lanes.h"
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/runs.h"
+#include "host/daemon/processes/strays.h"
 
 namespace farfence::host {
 
@@ -18,13 +19,10 @@ class Nursery {
 
   struct Birth {
     Inheritance inheritance;
-    Fd userfaultfd;
-    uint64_t arena_address = 0;
+    std::shared_ptr<Userfault> arena;
     std::shared_ptr<Run> run;
   };
   virtual void on_birth(Birth birth) = 0;
-  // A child that nobody expected.
-  virtual void on_stray(Fd userfaultfd, uint64_t arena_address) = 0;
 };
 
 // What every process on the host is served with.
@@ -34,6 +32,7 @@ struct HostServices {
   net::Caller& caller;
   CoreBudget polling;
   Nursery& nursery;
+  Strays& strays;
 };
 
 // One process's partition, and the threads that drive it. Only they ever make calls on its address space.
@@ -45,7 +44,6 @@ class ServedProcess final : private Surroundings {
     std::shared_ptr<Userfault> arena;
     ClientLink link;
     std::vector<ResidentRun> resident;
-    uint64_t arena_address = 0;
     int pid = 0;  // Zero for a child that has not yet adopted its partition.
     bool taking_over = false;
   };
@@ -67,7 +65,7 @@ class ServedProcess final : private Surroundings {
 
  private:
   ServedProcess(HostServices& host, Origin origin);
-  void on_fork(Fd child);
+  void on_fork(std::shared_ptr<Userfault> child, uint64_t ticket);
 
   void wake_demand_lane() override { demand_.wake(); }
   void wake_bulk_lane() override { bulk_.wake(); }

@@ -1,32 +1,82 @@
 #include "host/daemon/processes/strays.h"
 
-namespace farfence::host {
+#include <spdlog/spdlog.h>
 
-void Strays::add(Fd userfaultfd, uint64_t arena_address) {
+#include <algorithm>
+#include <csignal>
+
+#include "base/process.h"
+#include "crypto/page_seal.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kTimeToLeave = 1s;
+constexpr Duration kBetweenLooks = 5ms;
+constexpr int kLooksWhileStopping = 20;
+
+}  // namespace
+
+void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
+  if (!arena->address_space_lives()) return;
+  const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
-  added_.push_back({Userfault(std::move(userfaultfd), arena_address), arena_address});
+  added_.push_back({.arena = std::move(arena),
+                    .owner = owner,
+                    .since = now,
+                    .due = owner == 0 ? now : now + kTimeToLeave});
+  changed_.notify_one();
 }
 
-bool Strays::refuse_faults() {
-  std::unique_lock lock(mutex_);
-  std::vector<Stray> added = std::exchange(added_, {});
-  lock.unlock();
-  for (Stray& stray : added) {
-    stray.arena.wake({0, kArenaPages});  // Faults that were read and not answered are reported again.
-    strays_.push_back(std::move(stray));
-  }
-  std::erase_if(strays_, [](const Stray& stray) { return !stray.arena.address_space_lives(); });
+void Strays::run(const std::stop_token& stop) {
+  std::vector<Stray> strays;
+  for (int last_looks = 0; last_looks < kLooksWhileStopping; last_looks += stop.stop_requested() ? 1 : 0) {
+    std::unique_lock lock(mutex_);
+    const auto has_news = [&] { return !added_.empty(); };
+    if (!strays.empty()) {
+      changed_.wait_for(lock, kBetweenLooks, has_news);
+    } else if (!changed_.wait(lock, stop, has_news)) {
+      return;
+    }
+    std::ranges::move(std::exchange(added_, {}), std::back_inserter(strays));
+    lock.unlock();
 
-  for (auto& [arena, address] : strays_) {
-    std::vector<Fault> faults;
-    if (Fd child = arena.has_reports() ? arena.read_reports(faults, SIZE_MAX) : Fd())
-      add(std::move(child), address);
-    for (const Fault& fault : faults) {
-      if (!(fault.protection ? arena.unprotect(fault.page) : arena.poison(fault.page)))
-        arena.wake({fault.page, 1});
+    std::erase_if(strays, [](const Stray& stray) { return !stray.arena->address_space_lives(); });
+    for (Stray& stray : strays) {
+      if ((clock_now() < stray.due && !stop.stop_requested()) || !mark(stray)) continue;
+      kill_occupants(stray);
+      const Instant now = clock_now();
+      stray.due = now + (now - stray.since);  // A child shows in /proc only when its fork is over.
     }
   }
-  return !strays_.empty();
+}
+
+// The kernel does not say whose a userfaultfd is. So random pages are poisoned through it, and looked for.
+bool Strays::mark(Stray& stray) {
+  constexpr size_t kMarks = 2;
+  Userfault& arena = *stray.arena;
+  // No page can be marked while a fork waits for its report to be read.
+  arena.set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
+  if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved, SIZE_MAX);
+
+  // A child may have inherited only part of the arena.
+  for (const Page random : random_value<std::array<Page, 1024>>()) {
+    const Page page = random % kArenaPages;
+    if (stray.marks.size() < kMarks && arena.poison(page)) stray.marks.push_back(page);
+  }
+  return stray.marks.size() == kMarks;
+}
+
+void Strays::kill_occupants(const Stray& stray) {
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", unreadable)) {
+    const auto pid = static_cast<int>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    const Fd process = pid != stray.owner ? open_pidfd(pid) : Fd();
+    const auto shows = [&](Page page) { return stray.arena->is_poisoned_in(pid, page); };
+    if (process && std::ranges::all_of(stray.marks, shows) && send_signal(process, SIGKILL)) {
+      spdlog::warn("killed process {}, which had far memory but no partition", pid);
+    }
+  }
 }
 
 }  // namespace farfence::host

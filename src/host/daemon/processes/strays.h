@@ -1,30 +1,42 @@
 #pragma once
 
+#include <condition_variable>
+#include <memory>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "host/daemon/arena/userfault.h"
 
 namespace farfence::host {
 
-// Children of fork that have far memory and will never have a partition. Closing their userfaultfds would
-// show them zeros, and ignoring them would hang a parent that waits. So their absent pages raise SIGBUS.
+// Address spaces that have far memory and no partition: children of fork that were not adopted, and those of
+// ended processes, which a child of vfork may still be in. Their absent pages would read as zeros once the
+// daemon let go, so whatever runs in them is killed.
 class Strays {
  public:
-  // From any thread.
-  void add(Fd userfaultfd, uint64_t arena_address);
-  // From one thread. Returns whether any is left.
-  bool refuse_faults();
+  // From any thread, once no lane uses the arena. `owner` is zero for a child of fork, which is killed at
+  // once. Otherwise it is spared, since it may be in exec, and the others have a moment to follow it.
+  void add(std::shared_ptr<Userfault> arena, int owner = 0);
 
  private:
   struct Stray {
-    Userfault arena;
-    uint64_t arena_address;
+    std::shared_ptr<Userfault> arena;
+    int owner = 0;
+    Instant since;
+    Instant due;
+    std::vector<Page> marks;
   };
 
+  void run(const std::stop_token& stop);
+  bool mark(Stray& stray);
+  static void kill_occupants(const Stray& stray);
+
   std::mutex mutex_;
+  std::condition_variable_any changed_;
   std::vector<Stray> added_;
-  std::vector<Stray> strays_;
+  // Of its own, since reading another process's /proc can block.
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 
 }  // namespace farfence::host
