@@ -2,6 +2,8 @@
 
 #include <link.h>
 #include <sched.h>
+#include <sys/auxv.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 #include <unistd.h>
 
@@ -15,6 +17,8 @@
 
 namespace farfence::client {
 namespace {
+
+using Addresses = ProgramFilter::Addresses;
 
 constexpr uint32_t kTrap = SECCOMP_RET_TRAP | kTrapTag;
 constexpr uint32_t kCaller = offsetof(seccomp_data, instruction_pointer);  // Its lower half.
@@ -69,8 +73,8 @@ void single_out_sigsys_changes(SeccompProgram& filter) {
     filter.add(SYS_rt_sigaction, failing_with(0), {in_heap, is_null(2)});
 }
 
-ProgramFilter::Code code_of(const dl_phdr_info& object) {
-  ProgramFilter::Code code;
+Addresses code_of(const dl_phdr_info& object) {
+  Addresses code;
   for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
     if (code.first == 0) code.first = object.dlpi_addr + segment.p_vaddr;
@@ -79,14 +83,27 @@ ProgramFilter::Code code_of(const dl_phdr_info& object) {
   return code;
 }
 
-// The filter compares halves of addresses, so this takes a rule for each upper half.
-void add_for_calls_from(SeccompProgram& filter, ProgramFilter::Code code, int number, uint32_t action,
-                        Test test = {}, Test other = {}) {
-  for (uintptr_t first = code.first; first != 0 && first <= code.last; first = (first | UINT32_MAX) + 1) {
-    const uintptr_t last = std::min(code.last, first | UINT32_MAX);
+// Linux puts a program's first stack at random in the top 16 GiB, and all its other memory below the dynamic
+// linker's end.
+std::array<Addresses, 2> places_of_other_stacks() {
+  constexpr uintptr_t kTop = (uintptr_t{1} << 47) - 1;
+  const uintptr_t lowest = std::max(kTop - (uintptr_t{17} << 30), getauxval(AT_BASE) + (uintptr_t{16} << 20));
+  const uintptr_t own_top = getauxval(AT_EXECFN) + PATH_MAX;
+  rlimit size{};
+  getrlimit(RLIMIT_STACK, &size);
+  const uintptr_t own_bottom = own_top - std::min(size.rlim_cur, own_top - PATH_MAX) - PATH_MAX;
+  return {{{lowest, own_bottom}, {std::max(lowest, own_top), kTop}}};
+}
+
+// For calls whose address at `offset` is in the range. The filter compares halves of addresses, so this takes
+// a rule for each upper half.
+void add_for_range(SeccompProgram& filter, uint32_t offset, Addresses range, int number, uint32_t action,
+                   Test test = {}, Test other = {}) {
+  for (uintptr_t first = range.first; first != 0 && first <= range.last; first = (first | UINT32_MAX) + 1) {
+    const uintptr_t last = std::min(range.last, first | UINT32_MAX);
     filter.add(
         number, action,
-        {equals(kCaller + 4, upper(first)), at_least(kCaller, first), at_most(kCaller, last), test, other});
+        {equals(offset + 4, upper(first)), at_least(offset, first), at_most(offset, last), test, other});
   }
 }
 
@@ -121,7 +138,7 @@ MaybeFailure filter_run() {
 }
 
 // Only code at a random address counts, where another program will not have its own.
-ProgramFilter::ProgramFilter() {
+ProgramFilter::ProgramFilter() : other_stacks_(places_of_other_stacks()) {
   constexpr size_t kSyscallBytes = 32;
   const auto entry = reinterpret_cast<uintptr_t>(&syscall);
   libc_syscall_ = {entry, entry + kSyscallBytes};
@@ -139,22 +156,25 @@ MaybeFailure ProgramFilter::install() const {
   guard_window(filter);
   single_out_sigsys_changes(filter);
   filter.add(SYS_io_uring_enter, SECCOMP_RET_ALLOW, {equals(lower_half(1), 0)});  // It submits nothing.
-  for (const Code code : {libc_syscall_, executable_, liburing_}) {
-    add_for_calls_from(filter, code, SYS_io_uring_setup, kTrap, unmarked());
-    add_for_calls_from(filter, code, SYS_io_uring_enter, kTrap, unmarked(3));
+  for (const Addresses code : {libc_syscall_, executable_, liburing_}) {
+    add_for_range(filter, kCaller, code, SYS_io_uring_setup, kTrap, unmarked());
+    add_for_range(filter, kCaller, code, SYS_io_uring_enter, kTrap, unmarked(3));
   }
-  for (const Code code : {libc_syscall_, executable_}) {
-    add_for_calls_from(filter, code, SYS_rt_sigaction, kTrap);
-    guard_forks([&](auto... rule) { add_for_calls_from(filter, code, rule...); });
+  for (const Addresses code : {libc_syscall_, executable_}) {
+    add_for_range(filter, kCaller, code, SYS_rt_sigaction, kTrap);
+    guard_forks([&](auto... rule) { add_for_range(filter, kCaller, code, rule...); });
   }
   // As where io_uring is switched off.
   filter.add(SYS_io_uring_setup, failing_with(EPERM), {unmarked()});
   filter.add(SYS_io_uring_enter, failing_with(EPERM), {unmarked(3)});
-  // Another program's libc has its call at the same place in a page. Here a detour comes before that call.
-  filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW,
-             {equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)});
-  // Go does not start unless this succeeds. SIGSYS then kills it, as its own handler would.
-  filter.add(SYS_rt_sigaction, failing_with(0), {is_null(2)});
+  // Only what cannot be this process may change the action.
+  for (const Addresses stacks : other_stacks_)
+    add_for_range(filter, lower_half(1), stacks, SYS_rt_sigaction, SECCOMP_RET_ALLOW);
+  // Go does not start, and libuv does not spawn, unless these succeed. Another program's libc has its call at
+  // the same place in a page as ours.
+  for (const Test must_succeed :
+       {is_null(2), equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)})
+    filter.add(SYS_rt_sigaction, failing_with(0), {must_succeed});
   filter.add(SYS_rt_sigaction, failing_with(EINVAL), {});
   return install_for_process(filter);
 }

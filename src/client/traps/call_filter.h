@@ -18,7 +18,7 @@ MaybeFailure filter_run();
 // will not do.
 class ProgramFilter {
  public:
-  struct Code {
+  struct Addresses {
     uintptr_t first = 0;
     uintptr_t last = 0;
   };
@@ -30,9 +30,10 @@ class ProgramFilter {
   [[nodiscard]] MaybeFailure install() const;
 
  private:
-  Code libc_syscall_;
-  Code executable_;
-  Code liburing_;
+  Addresses libc_syscall_;
+  Addresses executable_;
+  Addresses liburing_;
+  std::array<Addresses, 2> other_stacks_;  // Where another program's first stack may be, and nothing of ours.
   uintptr_t after_libc_sigaction_ = 0;
 };
 
