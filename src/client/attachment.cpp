@@ -4,6 +4,7 @@
 #include <new>
 
 #include "client/fork.h"
+#include "client/orphans.h"
 #include "client/thread_exit.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
@@ -11,10 +12,10 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,       SYS_mprotect,
-                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,        SYS_mlock2,
-                                  SYS_munlock,       SYS_munlockall, SYS_mincore,      SYS_msync,
-                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction, SYS_rt_sigprocmask};
+constexpr std::array kServedCalls{
+    SYS_mmap,  SYS_munmap, SYS_mremap,       SYS_mprotect,       SYS_pkey_mprotect, SYS_madvise,
+    SYS_mlock, SYS_mlock2, SYS_munlock,      SYS_munlockall,     SYS_mincore,       SYS_msync,
+    SYS_clone, SYS_exit,   SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_execve,        SYS_execveat};
 
 // Never destroyed: far memory is in use until the last instruction.
 alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
@@ -122,6 +123,12 @@ std::optional<long> handle_system_call(SystemCall& call) {
     case SYS_fork:
     case SYS_clone:
       return handle_fork(*attachment, call);
+    case SYS_execve:
+    case SYS_execveat: {
+      stop_if_orphaned(*attachment, call);
+      const SigsysForExec inherited;
+      return own_system_call(call.number, arguments);
+    }
     case SYS_exit:
       prepare_thread_exit(attachment->arena);
       return std::nullopt;

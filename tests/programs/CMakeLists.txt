@@ -39,6 +39,9 @@ target_link_libraries(inline_exec PRIVATE behaviour_support)
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 
+add_executable(stray behaviour/stray.cpp)
+target_link_libraries(stray PRIVATE behaviour_support)
+
 add_executable(faking behaviour/faking.cpp)
 
 add_executable(sweeper behaviour/sweeper.cpp)

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/orphans.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
@@ -17,7 +18,7 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kExtraCalls{SYS_brk, SYS_execve, SYS_execveat};
+constexpr std::array kExtraCalls{SYS_brk};
 
 constinit ProgramBreak program_break;
 
@@ -40,10 +41,9 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat: {
-      block_traps_if_asked();
-      const long error = handle_exec(call);
-      unblock_traps();
-      return error;
+      stop_if_orphaned(*attachment, call);
+      const SigsysForExec inherited;
+      return handle_exec(call);
     }
     case SYS_pidfd_getfd:
       return take_descriptor(call.arguments);

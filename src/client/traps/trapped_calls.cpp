@@ -92,13 +92,29 @@ void stand_in_for(const SignalAction& action) {
   exchange_action(&own);
 }
 
+bool is_ours(const SignalAction& action) { return action.handler == reinterpret_cast<uintptr_t>(&on_sigsys); }
+
+// A child of vfork shares `programs_action`, and may not change it. Without a handler a trap kills it, but
+// one of its own would hide the trap.
+long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous) {
+  if (wanted != nullptr && wanted->handler > SignalAction::kIgnore) return -EINVAL;
+  SignalAction present;
+  exchange_action(nullptr, &present);
+  const bool ignored = programs_action.handler == SignalAction::kIgnore;
+  // If exec will have the same effect, the handler stays, since that call may be trapped.
+  if (wanted != nullptr && (!is_ours(present) || ignored != (wanted->handler == SignalAction::kIgnore)))
+    exchange_action(wanted);
+  if (previous != nullptr) *previous = is_ours(present) ? programs_action : present;
+  return 0;
+}
+
 }  // namespace
 
 void serve_trapped_calls(CallHandler handler) {
   trap_handler = handler;
   SignalAction present;
   exchange_action(nullptr, &present);
-  if (present.handler != reinterpret_cast<uintptr_t>(&on_sigsys)) stand_in_for(present);
+  if (!is_ours(present)) stand_in_for(present);
 }
 
 void unblock_traps() {
@@ -106,20 +122,24 @@ void unblock_traps() {
   change_signal_mask(SIG_UNBLOCK, kSigsysBit);
 }
 
-void block_traps_if_asked() {
+SigsysForExec::SigsysForExec() {
   if (seems_blocked) change_signal_mask(SIG_BLOCK, kSigsysBit);
+  if (programs_action.handler != SignalAction::kIgnore) return;
+  exchange_action(nullptr, &replaced_);
+  if (is_ours(replaced_)) exchange_action(&programs_action);
+}
+
+SigsysForExec::~SigsysForExec() {
+  if (is_ours(replaced_)) exchange_action(&replaced_);
+  unblock_traps();
 }
 
 std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call) {
   if (static_cast<int>(call.arguments[0]) != SIGSYS) return std::nullopt;
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);
-  // A child of vfork shares `programs_action`. Without a handler a trap kills it, but one would hide the
-  // trap.
-  if (sys(SYS_getpid) != attachment.host.evictor.process_id()) {
-    return wanted != nullptr && wanted->handler > SignalAction::kIgnore ? -EINVAL
-                                                                        : exchange_action(wanted, previous);
-  }
+  if (sys(SYS_getpid) != attachment.host.evictor.process_id())
+    return handle_sharers_sigaction(wanted, previous);
 
   const std::lock_guard lock(attachment.host.mutex);
   const SignalAction before = programs_action;

@@ -11,8 +11,17 @@ namespace farfence::client {
 void serve_trapped_calls(CallHandler handler);
 // For a thread that blocked the signal before libc's calls were served.
 void unblock_traps();
-// Makes the mask the one that the program sees, for a new program to inherit.
-void block_traps_if_asked();
+
+// While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.
+class SigsysForExec {
+ public:
+  SigsysForExec();
+  SigsysForExec(const SigsysForExec&) = delete;
+  ~SigsysForExec();
+
+ private:
+  SignalAction replaced_;
+};
 
 std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call);
 std::optional<long> handle_sigprocmask(const SystemCall& call);

@@ -2,6 +2,7 @@
 #include <linux/sched.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -165,25 +166,38 @@ TEST(OwnSigsysHandler, SetThroughSyscallReportsTheOldOne) {
   EXPECT_EQ(sigsys_count, 1);
 }
 
+using GeneratedCall = long (*)(long, const void*, void*, size_t);
+
+// Code of which the filter knows nothing: a function that makes the call, at each offset in a page.
+std::vector<GeneratedCall> generate_calls(uint8_t number) {
+  // mov $number, %eax; mov %rcx, %r10; syscall; ret
+  const std::array<uint8_t, 11> function{0xb8, number, 0, 0, 0, 0x49, 0x89, 0xca, 0x0f, 0x05, 0xc3};
+  const Bytes code =
+      bytes_at(reinterpret_cast<void*>(must(inline_call(SYS_mmap, nullptr, kPage * function.size(),
+                                                        kReadWrite | PROT_EXEC, kAnonymous, -1))),
+               kPage * function.size());
+  std::vector<GeneratedCall> calls;
+  for (size_t offset = 0; offset < code.size(); offset += function.size())
+    calls.push_back(
+        reinterpret_cast<GeneratedCall>(std::memcpy(&code[offset], function.data(), function.size())));
+  return calls;
+}
+
 TEST(OwnSigsysHandler, SetFromUnknownCodeStopsNoInlineCall) {
-  const Bytes block = map_filled(kBytes, 1);
-  constexpr std::array<uint8_t, 11> kCode{0xb8, SYS_rt_sigaction,
-                                          0,    0,
-                                          0,  // mov $number, %eax
-                                          0x49, 0x89,
-                                          0xca,  // mov %rcx, %r10
-                                          0x0f, 0x05,
-                                          0xc3};  // syscall; ret
-  const Bytes code = map(kPage);
-  std::memcpy(code.data(), kCode.data(), kCode.size());
-  protect(code, PROT_READ | PROT_EXEC);
-  const auto set_action = reinterpret_cast<long (*)(int, const void*, void*, size_t)>(code.data());
-  const KernelAction action = counting_action();
-  KernelAction old = action;
-  const long result = set_action(SIGSYS, &action, &old, sizeof action.mask);
-  EXPECT_TRUE(result == -EINVAL || (result == 0 && old.handler == SIG_DFL));
-  EXPECT_EQ(set_action(SIGSYS, &action, nullptr, sizeof action.mask), 0);
-  check_discard(inline_instruction, block);
+  const auto check = [](unsigned = 0) {
+    const Bytes block = map_filled(kBytes, 1);
+    const KernelAction action = counting_action();
+    for (const GeneratedCall set_action : generate_calls(SYS_rt_sigaction)) {
+      KernelAction old;
+      const long result = set_action(SIGSYS, &action, &old, sizeof action.mask);
+      ASSERT_TRUE(result == -EINVAL ||
+                  (result == 0 && (old.handler == SIG_DFL || old.handler == action.handler)));
+      ASSERT_EQ(set_action(SIGSYS, &action, nullptr, sizeof action.mask), 0);
+    }
+    check_discard(inline_instruction, block);
+  };
+  check();
+  in_threads(1, check);
 }
 
 TEST(OwnSigsysHandler, IsNotPutInPlaceByAChildThatSharesMemory) {
@@ -191,6 +205,28 @@ TEST(OwnSigsysHandler, IsNotPutInPlaceByAChildThatSharesMemory) {
   alignas(16) std::array<std::byte, 64 << 10> stack{};
   const auto child = [](void*) { return signal(SIGSYS, [](int) {}), 0; };
   ASSERT_TRUE(succeeds(clone(child, stack.end(), CLONE_VM | CLONE_VFORK | CLONE_SIGHAND | SIGCHLD, nullptr)));
+  check_discard(inline_instruction, block);
+}
+
+// As Go's children do when several start at once.
+TEST(OwnSigsysHandler, ResetByAChildThatSharesMemoryStopsNoInlineExec) {
+  map(kPage);
+  alignas(16) std::array<std::byte, 64 << 10> stack{};
+  const auto child = [](void*) {
+    signal(SIGSYS, SIG_DFL);
+    const std::array<const char*, 2> argv{"true", nullptr};
+    return static_cast<int>(inline_call(SYS_execve, "/bin/true", argv.data(), environ));
+  };
+  EXPECT_TRUE(succeeds(clone(child, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr)));
+}
+
+TEST(OwnSigsysHandler, ThatIgnoresIsInheritedAndSurvivesAFailedExec) {
+  const Bytes block = map_filled(kBytes, 1);
+  signal(SIGSYS, SIG_IGN);
+  constexpr const char* kCommand = "kill -SYS $$";
+  EXPECT_EQ(std::system(kCommand), 0);
+  EXPECT_TRUE(succeeds(start_child([] { must(execl("/bin/sh", "sh", "-c", kCommand, nullptr)); })));
+  EXPECT_FAILS(execl("/nowhere", "nowhere", nullptr), ENOENT);
   check_discard(inline_instruction, block);
 }
 
@@ -267,6 +303,23 @@ void check_fork_beside_others(long (*fork_call)()) {
 
 TEST(UnusualFork, ByAnInlineCallHasItsSnapshot) {
   check_fork_beside_others([] { return inline_call(SYS_fork); });
+}
+
+// With the library alone it is not served, and its child may be killed. The other forks must not notice.
+TEST(UnusualFork, FromUnknownCodeHasItsSnapshotOrIsKilled) {
+  const Bytes block = map_filled(kBytes, 1);
+  evict(block);
+  const GeneratedCall fork_call = generate_calls(SYS_fork).front();
+  const std::jthread others([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT_TRUE(succeeds(start_child([&] { EXPECT_HOLDS(block, 1); })));
+  });
+  for (int round = 0; round < 300; ++round) {
+    const long child = must(fork_call(0, nullptr, nullptr, 0));
+    if (child == 0) inline_call(SYS_exit_group, std::ranges::count(block, std::byte{0}) == kBytes);
+    int status = 0;
+    must(waitpid(static_cast<pid_t>(child), &status, 0));
+    ASSERT_TRUE(status == 0 || WIFSIGNALED(status));
+  }
 }
 
 TEST(UnusualFork, ByClone3HasItsSnapshotOrFails) {

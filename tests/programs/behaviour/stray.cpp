@@ -1,0 +1,61 @@
+// Leaves a child in far memory that has no partition. The child prints its pid, waits for a line, and gives
+// an evicted text to echo. The status is the signal that killed it. Usage:
+//   stray fork    a child of a fork that the daemon did not expect
+//   stray vfork   a child that shares memory
+#include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+#include <string_view>
+
+#include "client/memory/window.h"
+#include "client/os/kernel.h"
+#include "support/memory.h"
+
+namespace behaviour {
+namespace {
+
+using farfence::client::kWindowAddress;
+using farfence::client::kWindowBytes;
+using farfence::client::sys;
+
+constexpr size_t kBeyondLimit = 64 * kMiB;
+
+char* text = nullptr;
+alignas(16) std::array<std::byte, 64 << 10> stack;
+
+// Local memory only.
+void announce_and_await_line() {
+  std::array<char, 16> line{};
+  must(write(STDOUT_FILENO, line.data(), std::snprintf(line.data(), line.size(), "%d\n", getpid())));
+  must(read(STDIN_FILENO, line.data(), line.size()));
+}
+
+int echo_text(void* /*unused*/) {
+  announce_and_await_line();
+  return execl("/bin/echo", "echo", "text:", text, nullptr);
+}
+
+}  // namespace
+}  // namespace behaviour
+
+int main(int /*argc*/, char** argv) {
+  using namespace behaviour;
+  const Bytes page = map_apart(kPage);
+  text = std::strcpy(reinterpret_cast<char*>(page.data()), "far");
+  for (const Bytes other = map(kBeyondLimit); resident_pages(page) != 0;) fill(other, 1);
+
+  if (std::string_view(argv[1]) == "vfork") {
+    must(clone(echo_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
+  } else {
+    sys(SYS_madvise, kWindowAddress, kWindowBytes, MADV_DOFORK);  // As another thread's fork does.
+    if (must(sys(SYS_clone, SIGCHLD, 0, 0, 0, 0)) == 0) _exit(echo_text(nullptr));
+  }
+  int status = 0;
+  must(wait(&status));
+  return WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+}
