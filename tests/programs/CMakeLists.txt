@@ -15,6 +15,7 @@ add_executable(behaviour
   behaviour/mmap_test.cpp
   behaviour/model_test.cpp
   behaviour/mremap_test.cpp
+  behaviour/placement_test.cpp
   behaviour/process_test.cpp
   behaviour/protection_test.cpp
   behaviour/raw_call_test.cpp
@@ -23,6 +24,13 @@ add_executable(behaviour
 target_link_libraries(behaviour PRIVATE behaviour_support GTest::gtest_main uring)
 # The compiler may otherwise drop a malloc and free, or a store before free.
 target_compile_options(behaviour PRIVATE -fno-builtin)
+
+# The preload library knows a JVM by this file's name.
+add_library(jvm MODULE behaviour/support/pattern.cpp)
+target_include_directories(jvm PRIVATE behaviour)
+set_target_properties(jvm PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+target_compile_definitions(behaviour PRIVATE STAND_IN_JVM="$<TARGET_FILE:jvm>")
+add_dependencies(behaviour jvm)
 
 # The cases of calls that go round libc, in a program that only links the library.
 add_executable(linked_behaviour

@@ -12,6 +12,7 @@
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
+#include "client/preload/placement.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
@@ -49,6 +50,9 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
       return take_descriptor(call.arguments);
     case SYS_io_uring_enter:
       return std::nullopt;  // A run has no ring but its own.
+    case SYS_mmap:
+      if (const auto result = place_specially(*attachment, call.arguments)) return result;
+      return handle_system_call(call);
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_brk: {
@@ -99,6 +103,7 @@ void tune_malloc() {
   prepare_for_exec(*environment, self.dli_fname);
   attach_patiently(*invitation);
   unblock_traps();
+  divide_arena(*current_attachment());
   current_attachment()->calls.place_new_mappings_far();
   brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
   tune_malloc();

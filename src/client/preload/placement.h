@@ -1,0 +1,18 @@
+// Where a new mapping goes when the arena's own rule, the smallest hole whatever the hint, would stop a
+// language runtime or leave its heap local.
+//
+//   | break ->     <- mappings | divider | one vast reservation, or more mappings |  the reservation's rest
+//   0                          64 GiB                                       256 GiB
+#pragma once
+
+#include "client/attachment.h"
+
+namespace farfence::client {
+
+// Before the program maps anything. Mappings then fill the arena's bottom quarter first.
+void divide_arena(Attachment& attachment);
+
+// mmap. Returns nothing if the usual rule holds.
+std::optional<long> place_specially(Attachment& attachment, const Arguments& arguments);
+
+}  // namespace farfence::client
