@@ -52,6 +52,9 @@ target_link_libraries(stray PRIVATE behaviour_support)
 
 add_executable(faking behaviour/faking.cpp)
 
+add_executable(without_libc behaviour/without_libc.cpp)
+target_link_options(without_libc PRIVATE -nostdlib -pie)
+
 add_executable(sweeper behaviour/sweeper.cpp)
 target_link_libraries(sweeper PRIVATE behaviour_support)
 

@@ -40,6 +40,14 @@ bool is_glibc_loader(const char* path) {
          file.st_dev == loader.st_dev && file.st_ino == loader.st_ino;
 }
 
+bool needs_a_library(const File& file, const Elf64_Phdr& dynamic) {
+  for (uint64_t offset = 0; offset < dynamic.p_filesz; offset += sizeof(Elf64_Dyn)) {
+    const auto tag = file.read<Elf64_Dyn>(dynamic.p_offset + offset).d_tag;
+    if (tag == DT_NEEDED || tag == DT_NULL) return tag == DT_NEEDED;
+  }
+  return false;
+}
+
 const char* elf_problem(const char* path, const File& file, const struct stat& status) {
   const auto header = file.read<Elf64_Ehdr>(0);
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
@@ -47,15 +55,20 @@ const char* elf_problem(const char* path, const File& file, const struct stat& s
   if ((status.st_mode & S_ISUID) != 0) return "is set-uid";
   if ((status.st_mode & S_ISGID) != 0 && (status.st_mode & S_IXGRP) != 0) return "is set-gid";
   if (sys(SYS_getxattr, path, "security.capability", nullptr, 0) > 0) return "has file capabilities";
-  for (unsigned i = 0; i < header.e_phnum; ++i) {
+  Elf64_Phdr interpreter{};
+  Elf64_Phdr dynamic{};
+  for (unsigned i = 0; i < header.e_phnum && (interpreter.p_type == PT_NULL || dynamic.p_type == PT_NULL);
+       ++i) {
     const auto segment = file.read<Elf64_Phdr>(header.e_phoff + (i * sizeof(Elf64_Phdr)));
-    if (segment.p_type != PT_INTERP) continue;
-    auto loader = file.read<FirstBytes>(segment.p_offset);
-    loader.back() = '\0';
-    return std::string_view(loader.data()).ends_with("/ld-linux-x86-64.so.2") ? nullptr
-                                                                              : "does not use glibc";
+    if (segment.p_type == PT_INTERP) interpreter = segment;
+    if (segment.p_type == PT_DYNAMIC) dynamic = segment;
   }
-  return is_glibc_loader(path) ? nullptr : "is statically linked";
+  if (interpreter.p_type == PT_NULL) return is_glibc_loader(path) ? nullptr : "is statically linked";
+  auto loader = file.read<FirstBytes>(interpreter.p_offset);
+  loader.back() = '\0';
+  if (!std::string_view(loader.data()).ends_with("/ld-linux-x86-64.so.2")) return "does not use glibc";
+  // Such as Go's without cgo. It would load ours, but map its heap with calls of its own.
+  return needs_a_library(file, dynamic) ? nullptr : "links no library, like a static program";
 }
 
 // Cuts the line short after the interpreter's path, and returns that.

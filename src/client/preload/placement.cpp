@@ -47,13 +47,7 @@ std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes) {
   return -ENOMEM;
 }
 
-}  // namespace
-
-void divide_arena(Attachment& attachment) {
-  const std::lock_guard lock(attachment.host.mutex);
-  attachment.arena.map({kDivider, 1}, PROT_NONE);
-}
-
+// Returns nothing if the usual rule holds.
 std::optional<long> place_specially(Attachment& attachment, const Arguments& arguments) {
   const uintptr_t address = arguments[0];
   const size_t bytes = arguments[1];
@@ -67,6 +61,41 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
     return sys_mmap(address, bytes, protection, flags, -1, arguments[5]);
   if (protection == PROT_NONE && bytes > kBytesAboveDivider) return reserve_past_arena(attachment, bytes);
   return std::nullopt;
+}
+
+// The program computes the same, but its user would think that its heap was far. Smaller pieces are the usual
+// ones for compiled code.
+void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int protection, int flags) {
+  constexpr size_t kLeastPieceBytes = 1 << 20;
+  constexpr size_t kNoticedBytes = 256 << 20;
+  constexpr int kWritableCode = PROT_WRITE | PROT_EXEC;
+  static constinit std::atomic<size_t> local_bytes = 0;
+  const bool is_code = (protection & kWritableCode) == kWritableCode;
+  const int kind = flags & (MAP_TYPE | MAP_ANONYMOUS | MAP_STACK | MAP_GROWSDOWN);
+  if (kind != (MAP_PRIVATE | MAP_ANONYMOUS) || bytes < kLeastPieceBytes) return;
+  if (!is_code && arena.page_of(address) < kArenaPages) return;
+  const size_t before = local_bytes.fetch_add(bytes);
+  if (before >= kNoticedBytes || before + bytes < kNoticedBytes) return;
+  const char* cause = is_code                      ? "is writable and executable"
+                      : (flags & MAP_HUGETLB) != 0 ? "has huge pages"
+                                                   : "must be at certain addresses";
+  complain({program_invocation_short_name, " maps much memory that ", cause, ", and so stays local"});
+}
+
+}  // namespace
+
+void divide_arena(Attachment& attachment) {
+  const std::lock_guard lock(attachment.host.mutex);
+  attachment.arena.map({kDivider, 1}, PROT_NONE);
+}
+
+std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {
+  std::optional<long> result = place_specially(attachment, call.arguments);
+  if (!result) result = handle_system_call(call);
+  const auto [address, bytes, protection, flags, fd, offset] = call.arguments;
+  if (result >= 0)
+    notice_if_local(attachment.arena, *result, bytes, static_cast<int>(protection), static_cast<int>(flags));
+  return result;
 }
 
 }  // namespace farfence::client

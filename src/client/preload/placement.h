@@ -12,7 +12,7 @@ namespace farfence::client {
 // Before the program maps anything. Mappings then fill the arena's bottom quarter first.
 void divide_arena(Attachment& attachment);
 
-// mmap. Returns nothing if the usual rule holds.
-std::optional<long> place_specially(Attachment& attachment, const Arguments& arguments);
+// mmap. Says so, once, if much private memory has had to stay local.
+std::optional<long> place_mapping(Attachment& attachment, SystemCall& call);
 
 }  // namespace farfence::client

@@ -51,8 +51,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
     case SYS_io_uring_enter:
       return std::nullopt;  // A run has no ring but its own.
     case SYS_mmap:
-      if (const auto result = place_specially(*attachment, call.arguments)) return result;
-      return handle_system_call(call);
+      return place_mapping(*attachment, call);
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_brk: {

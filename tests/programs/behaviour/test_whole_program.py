@@ -226,6 +226,27 @@ def test_a_static_program_is_refused(cluster, wrapper):
     assert_refused(cluster, [*wrapper, BUILD / "tests/programs/static_sweeper", 1], "static")
 
 
+@pytest.mark.parametrize("wrapper", [[], ["env"]], ids=["directly", "by exec"])
+def test_a_program_without_libc_is_refused(cluster, wrapper):
+    command = [*wrapper, BUILD / "tests/programs/without_libc"]
+    execute(command)
+    assert_refused(cluster, command, "links no library")
+
+
+@pytest.mark.parametrize("address, protection, flags, pieces, cause", [
+    (0, 7, 0, 300, "writable and executable"),  # As SBCL's heap is.
+    (1 << 44, 0, 0x100000, 300, "certain addresses"),  # MAP_FIXED_NOREPLACE, as MongoDB's is.
+    (0, 7, 0, 20, None),
+    (1 << 44, 0, 0, 300, None)])
+def test_much_memory_that_stays_local_is_told_of_once(cluster, address, protection, flags, pieces, cause):
+    program = f"""from ctypes import CDLL, c_long
+for i in range({pieces}):
+    address = {address} and {address} + (i << 21)
+    CDLL(None).mmap(*map(c_long, (address, 2 << 20, {protection}, 0x22 | {flags}, -1, 0)))"""
+    lines = cluster.run(["/usr/bin/python3", "-c", program]).stderr.splitlines()
+    assert [cause in line and "stays local" in line for line in lines] == ([True] if cause else [])
+
+
 def test_an_inline_exec_stays_in_the_run_and_passes_on_its_signal_mask(cluster):
     command = [INLINE_EXEC, "/bin/grep", "-hE", "^SigBlk|libfarfence-preload", "/proc/self/status", "/proc/self/maps"]
     mask, *libraries = cluster.run(command).stdout.splitlines()
