@@ -67,7 +67,7 @@ refuse it in our process alone. That also stopped `mremap` onto such a range, wh
 
 **The action of `SIGSYS`.** Inline changes are now served, except in Go's form, which is known by an action in the heap. So a program that resets it
 from an ordinary stack with all signals blocked, which used to work, is now killed; we preferred that to ignoring every inline handler.
-A library program's children must keep their handlers, and only the instruction's offset in its page tells their libc from our other code.
+A library program's children must keep their handlers; [strays.md](strays.md) says how they are told from our other code.
 
 | Instead | Why not |
 |---|---|
@@ -77,14 +77,6 @@ A library program's children must keep their handlers, and only the instruction'
 
 **Forks that are not served** were said to get `SIGSEGV`. But children inherit the arena during another thread's `fork`, and the daemon takes the
 first that the kernel reports for the one it expects. A test of the two at once hung in all five forms. Such forks are now served or refused
-wherever the filter can tell that they are ours. What is left would need the daemon to poison the pages of each child that nobody adopts.
+wherever the filter can tell that they are ours. [strays.md](strays.md) has the rest.
 
 Attaching also left `SIGSYS` seeming blocked, since the mask was read under a mutex that blocks everything.
-
-## A child that nobody expected
-
-An inline fork from a library program's other code can fall in the moment for which another thread's `fork` has made far memory heritable.
-The daemon used to close such a child's userfaultfd, which turns its absent pages into zeros. We first just held the descriptor, so that
-the child waited (`3e830a0`). We had forgotten that an ordinary child is unexpected too when the daemon restarts in mid-fork. On a far stack it
-faults before it can exit, and its parent then waited for it for ever. Such faults now get `SIGBUS`. The kernel's report names no process, so
-the daemon cannot kill the child, and a restart still lets go of it.
