@@ -27,7 +27,8 @@ farfence_loaded_code(farfence_client)
 farfence_loaded_library(farfence)
 target_include_directories(farfence PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
-farfence_loaded_library(farfence-preload preload/exec.cpp preload/heaps.cpp preload/placement.cpp preload/preload.cpp)
+farfence_loaded_library(farfence-preload preload/exec.cpp preload/heaps.cpp preload/placement.cpp preload/preload.cpp
+  preload/spared_pages.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
 add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_invitation>)

@@ -6,6 +6,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/programs)
 add_library(behaviour_support STATIC behaviour/support/memory.cpp behaviour/support/pattern.cpp)
 target_include_directories(behaviour_support PUBLIC behaviour)
 
+# The preload knows an allocator by the name of its library.
+add_library(jemalloc_stand_in SHARED behaviour/support/allocator.cpp)
+
 add_executable(behaviour
   behaviour/support/paged.cpp
   behaviour/fork_test.cpp
@@ -18,10 +21,11 @@ add_executable(behaviour
   behaviour/placement_test.cpp
   behaviour/process_test.cpp
   behaviour/protection_test.cpp
+  behaviour/purge_test.cpp
   behaviour/raw_call_test.cpp
   behaviour/ring_test.cpp
   behaviour/thread_test.cpp)
-target_link_libraries(behaviour PRIVATE behaviour_support GTest::gtest_main uring)
+target_link_libraries(behaviour PRIVATE behaviour_support jemalloc_stand_in GTest::gtest_main uring)
 # The compiler may otherwise drop a malloc and free, or a store before free.
 target_compile_options(behaviour PRIVATE -fno-builtin)
 

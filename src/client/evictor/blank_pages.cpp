@@ -2,24 +2,32 @@
 
 namespace farfence::client {
 
+channel::PageBits* make_page_bits() {
+  const long address = sys_mmap(0, sizeof(channel::PageBits), kReadWrite, kAnonymous);
+  if (address < 0) return nullptr;
+  sys(SYS_madvise, address, sizeof(channel::PageBits), MADV_NOHUGEPAGE);
+  return reinterpret_cast<channel::PageBits*>(address);
+}
+
 void set_bits(channel::PageBits& bits, PageRange pages, bool value) {
   for (Page page = pages.first; page < pages.end();) {
-    if (page % 64 == 0 && pages.end() - page >= 64) {
-      bits.words[page / 64].store(value ? ~uint64_t{0} : 0, std::memory_order_release);
-      page += 64;
+    const uint32_t count = std::min(64 - (page % 64), pages.end() - page);
+    const uint64_t mask = ~uint64_t{0} >> (64 - count) << (page % 64);
+    std::atomic<uint64_t>& word = bits.words[page / 64];
+    if (count == 64) {
+      word.store(value ? mask : 0, std::memory_order_release);
+    } else if (value) {
+      word |= mask;
     } else {
-      bits.set(page++, value);
+      word &= ~mask;
     }
+    page += count;
   }
 }
 
 bool BlankPages::mark(PageRange pages) {
-  if (marks_ == nullptr) {
-    const long address = sys_mmap(0, sizeof(channel::PageBits), kReadWrite, kAnonymous);
-    if (address < 0) return false;
-    sys(SYS_madvise, address, sizeof(channel::PageBits), MADV_NOHUGEPAGE);
-    marks_ = reinterpret_cast<channel::PageBits*>(address);
-  }
+  if (marks_ == nullptr) marks_ = make_page_bits();
+  if (marks_ == nullptr) return false;
   set_bits(*marks_, pages, true);
   return true;
 }

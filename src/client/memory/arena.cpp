@@ -88,11 +88,11 @@ farfence_error Arena::protect(PageRange pages, int protection) {
     if (may_be_dirty(host_.evictor.channel(), pages) && !brief_protections_.on_taking_writing(pages))
       host_.call(channel::Call::flush, pages);
   }
-  stop_filling(pages);
   if (on_pages(SYS_mprotect, pages, protection) < 0) {
     restore_writable(pages);
     return FARFENCE_ERROR_SYSTEM;
   }
+  stop_filling(pages);
   regions_.for_each(pages, [&](Region region) {
     region.usage.protection = protection;
     region.usage.backed |= accessible;
@@ -123,15 +123,42 @@ bool Arena::fill_ahead(PageRange pages) {
   return true;
 }
 
-bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
+void Arena::fill_ahead_as_writable(PageRange pages) {
+  if (!fill_ahead(pages)) return;
+  regions_.for_each(pages, [&](Region region) {
+    region.usage.protection = kReadWrite;
+    region.usage.blank = false;
+    regions_.assign(region.pages, region.usage);
+  });
+}
+
+bool Arena::open_filled(PageRange pages, uint32_t following) {
+  BlankPages& blank_pages = host_.evictor.blank_pages();
+  if (following > kArenaPages - pages.end() ||
+      !blank_pages.all_marked({pages.first, pages.count + following}))
+    return false;
+  if (on_pages(SYS_mprotect, pages, kReadWrite) < 0) return false;
+  blank_pages.unmark(pages);
+  return true;
+}
+
+bool Arena::is_readable(Page page) const {
+  return (regions_.at(page).usage.protection & PROT_READ) != 0 && !is_filled_ahead({page, 1});
+}
+
+std::optional<PageRange> Arena::plain_pages(uintptr_t address, size_t bytes) const {
   const uint64_t first = page_of(address);
   if (has_locked_ || address % kPageBytes != 0 || first >= kArenaPages ||
       bytes > (kArenaPages - first) * kPageBytes)
-    return false;
+    return std::nullopt;
   const PageRange pages{static_cast<Page>(first),
                         static_cast<uint32_t>((bytes + kPageBytes - 1) / kPageBytes)};
-  const channel::Channel& channel = host_.evictor.channel();
-  return channel.used.all(false, pages) && channel.writable.all(true, pages);
+  return host_.evictor.channel().writable.all(true, pages) ? std::optional(pages) : std::nullopt;
+}
+
+bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
+  const std::optional<PageRange> pages = plain_pages(address, bytes);
+  return pages && host_.evictor.channel().used.all(false, *pages);
 }
 
 PageRange Arena::next_used(PageRange pages) const {
@@ -222,10 +249,10 @@ void Arena::replace(PageRange pages, Usage usage) {
   if (held_anything) commitment_.empty(pages);
 }
 
-// Comes before any change that could let the pages hold data. Their `writable` bits are left to the caller.
+// Comes before the program is given the pages. Their `writable` bits are left to the caller.
 void Arena::stop_filling(PageRange pages) {
   regions_.for_each(pages, [&](const Region& region) {
-    if (!region.usage.blank) return;
+    if (!is_writable(region.usage) || !is_filled_ahead(region.pages)) return;
     host_.evictor.blank_pages().unmark(region.pages);
     set_flag(region.pages, &Usage::blank, false);
   });

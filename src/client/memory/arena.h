@@ -40,7 +40,17 @@ class Arena {
   void discard(PageRange pages);
   // Commits pages that are not backed, and lets the daemon fill them, though they stay inaccessible.
   bool fill_ahead(PageRange pages);
-  // Whether discarding the bytes would succeed and change nothing. It needs no mutex, and errs towards false.
+  // The same, but the regions have them as writable already, so that opening them changes no books.
+  void fill_ahead_as_writable(PageRange pages);
+  // Opens such pages if as many more follow. It needs no mutex, but no other call may be changing them.
+  bool open_filled(PageRange pages, uint32_t following);
+  [[nodiscard]] bool is_filled_ahead(PageRange pages) const {
+    return host_.evictor.blank_pages().any_marked(pages);
+  }
+  [[nodiscard]] bool is_readable(Page page) const;
+  // The pages, if they are far, writable and not locked. These two need no mutex, and err towards no.
+  [[nodiscard]] std::optional<PageRange> plain_pages(uintptr_t address, size_t bytes) const;
+  // Whether discarding the bytes would succeed and change nothing.
   [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;
   // The first run of these pages that may hold anything but zeros.
   [[nodiscard]] PageRange next_used(PageRange pages) const;

@@ -124,7 +124,8 @@ long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {
 
 long MemoryCalls::protect_far(const Region& region, int protection) {
   if ((protection & ~kAllAccess) != 0) return -EINVAL;
-  if (protection == region.usage.protection) return 0;
+  // Pages that were filled ahead as writable may still be closed.
+  if (protection == region.usage.protection && protection != kReadWrite) return 0;
   if (is_for_code(protection) && !region.usage.backed) {
     const Span span = span_of(region.pages);
     return std::min(0L, mmap(span.address, span.bytes, protection, kAnonymous | MAP_FIXED, -1, 0));

@@ -20,8 +20,8 @@ struct Usage {
 
   Kind kind = Kind::free;
   // The rest is for far pages only.
-  uint8_t protection = 0;
-  bool backed = false;  // May hold data, so its extents are committed. True of all accessible pages.
+  uint8_t protection = 0;  // But see Arena::fill_ahead_as_writable.
+  bool backed = false;     // May hold data, so its extents are committed. True of all accessible pages.
   bool locked = false;
   bool kept_from_child = false;
   bool wiped_in_child = false;

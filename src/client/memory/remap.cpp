@@ -67,7 +67,8 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   const bool mixed = arena_.regions().any_of(kept.inside, [&](const Region& region) {
     return region.usage.kind != usage.kind || region.usage.protection != usage.protection;
   });
-  if (mixed || (kept.bytes != 0 && !kept.wholly_inside())) return -EFAULT;
+  if (mixed || arena_.is_filled_ahead(kept.inside) || (kept.bytes != 0 && !kept.wholly_inside()))
+    return -EFAULT;
 
   const long result = usage.is_far() ? remap_far(kept, to, flags, usage) : remap_foreign(kept, to, flags);
   const bool moved = result >= 0 && static_cast<uintptr_t>(result) != address;

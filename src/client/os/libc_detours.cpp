@@ -190,10 +190,12 @@ extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
   }
 }
 
+uintptr_t caller_of(const SystemCall& call) {
+  return call.instruction != 0 ? *reinterpret_cast<const uintptr_t*>(call.stack) : 0;
+}
+
 bool is_for_libc_itself(const SystemCall& call) {
-  if (call.instruction == 0) return false;
-  const uintptr_t return_address = *reinterpret_cast<const uintptr_t*>(call.stack);
-  return return_address - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
+  return caller_of(call) - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
 uintptr_t address_after_call(int number) {

@@ -23,7 +23,9 @@ struct SystemCall {
 // Returns the call's result, or nothing to let libc make the call itself.
 using CallHandler = std::optional<long> (*)(SystemCall&);
 
-// Whether libc called the function that makes this call. Only for functions without a stack frame.
+// Who called the function that makes this call, or zero. These two are only for functions without a stack
+// frame.
+uintptr_t caller_of(const SystemCall& call);
 bool is_for_libc_itself(const SystemCall& call);
 
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.

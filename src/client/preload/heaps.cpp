@@ -1,5 +1,7 @@
 #include "client/preload/heaps.h"
 
+#include <mutex>
+
 namespace farfence::client {
 namespace {
 
@@ -48,6 +50,21 @@ bool grow_break(Arena& arena, Page end, Page new_end, uint32_t growth) {
   return true;
 }
 
+uint32_t thread_heap_lead(const Arena& arena, Page end) {
+  const uint32_t size = (arena.address_of(end - 1) / kPageBytes % kThreadHeapPages) + 1;
+  return std::min(std::max(lead_for(size), kLeastThreadHeapStep), kThreadHeapPages - size);
+}
+
+void fill_thread_heap_ahead(Arena& arena, Page end, uint32_t lead) {
+  if (end == kArenaPages) return;
+  const Region after = arena.regions().at(end);
+  const Page ready = after.usage.backed ? after.pages.end() : end;
+  if (ready - end >= (lead + 1) / 2 || ready == kArenaPages) return;
+  const Region next = arena.regions().at(ready);
+  if (next.usage.is_far() && !next.usage.backed)
+    arena.fill_ahead_as_writable({ready, std::min(end + lead, next.pages.end()) - ready});
+}
+
 }  // namespace
 
 long ProgramBreak::move(Arena& arena, uintptr_t address) {
@@ -64,16 +81,18 @@ long ProgramBreak::move(Arena& arena, uintptr_t address) {
   return static_cast<long>(bottom + offset_);
 }
 
-void fill_thread_heap_ahead(Arena& arena, Page end) {
-  const uint32_t size = (arena.address_of(end - 1) / kPageBytes % kThreadHeapPages) + 1;
-  const uint32_t lead = std::min(std::max(lead_for(size), kLeastThreadHeapStep), kThreadHeapPages - size);
-  if (end == kArenaPages) return;
-  const Region after = arena.regions().at(end);
-  const Page ready = after.usage.backed ? after.pages.end() : end;
-  if (ready - end >= (lead + 1) / 2 || ready == kArenaPages) return;
-  const Region next = arena.regions().at(ready);
-  if (next.usage.is_far() && !next.usage.backed)
-    arena.fill_ahead({ready, std::min(end + lead, next.pages.end()) - ready});
+// glibc holds the heap's own lock, which also keeps its fork away.
+long grow_thread_heap(Attachment& attachment, uintptr_t address, size_t bytes) {
+  Arena& arena = attachment.arena;
+  const Page end = arena.page_of(address + bytes - 1) + 1;
+  const uint32_t lead = thread_heap_lead(arena, end);
+  const std::optional<PageRange> pages = arena.plain_pages(address, bytes);
+  if (pages && arena.open_filled(*pages, (lead + 1) / 2)) return 0;
+
+  const std::lock_guard lock(attachment.host.mutex);
+  const long result = attachment.calls.mprotect(address, bytes, kReadWrite);
+  if (result == 0) fill_thread_heap_ahead(arena, end, lead);
+  return result;
 }
 
 }  // namespace farfence::client

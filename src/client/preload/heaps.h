@@ -4,7 +4,7 @@
 // has grown large, that is further than the heap's end, so its pages are filled while the program computes.
 #pragma once
 
-#include "client/memory/arena.h"
+#include "client/attachment.h"
 
 namespace farfence::client {
 
@@ -19,7 +19,7 @@ class ProgramBreak {
   Page shrunk_to_ = 0;
 };
 
-// Follows glibc's mprotect that opened a thread's heap up to this page, inside the heap's reservation.
-void fill_thread_heap_ahead(Arena& arena, Page end);
+// glibc's mprotect that opens more of a thread's heap, which is far. Most need no mutex.
+long grow_thread_heap(Attachment& attachment, uintptr_t address, size_t bytes);
 
 }  // namespace farfence::client

@@ -13,6 +13,7 @@
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
 #include "client/preload/placement.h"
+#include "client/preload/spared_pages.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
@@ -20,8 +21,11 @@ namespace farfence::client {
 namespace {
 
 constexpr std::array kExtraCalls{SYS_brk};
+constexpr size_t kTopPadBytes = 1 << 20;
 
 constinit ProgramBreak program_break;
+constinit SparedPages spared_pages;
+constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
 
 std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
   const uintptr_t address = call.arguments[0];
@@ -30,10 +34,7 @@ std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
   if (last_page >= kArenaPages || call.arguments[2] != kReadWrite || !is_for_libc_itself(call)) {
     return handle_system_call(call);
   }
-  const std::lock_guard lock(attachment.host.mutex);
-  const long result = attachment.calls.mprotect(address, bytes, kReadWrite);
-  if (result == 0) fill_thread_heap_ahead(attachment.arena, last_page + 1);
-  return result;
+  return grow_thread_heap(attachment, address, bytes);
 }
 
 std::optional<long> handle_preloaded_call(SystemCall& call) {
@@ -54,6 +55,8 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
       return place_mapping(*attachment, call);
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
+    case SYS_madvise:
+      return spared_pages.serve(*attachment, call) ? 0 : handle_system_call(call);
     case SYS_brk: {
       const std::lock_guard lock(attachment->host.mutex);
       return program_break.move(attachment->arena, call.arguments[0]);
@@ -87,7 +90,8 @@ void attach_patiently(const Invitation& invitation) {
 void tune_malloc() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_TOP_PAD, 1 << 20);
+  mallopt(M_TOP_PAD, kTopPadBytes);
+  next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
@@ -110,6 +114,12 @@ void tune_malloc() {
 
 }  // namespace
 }  // namespace farfence::client
+
+// Without its pad, the heap would have to grow and be filled again at the next allocation.
+extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
+  using namespace farfence::client;
+  return next_malloc_trim(std::max(pad, kTopPadBytes));
+}
 
 // The one call of libc's whose number is not fixed, and which so has no detour.
 extern "C" [[gnu::visibility("default")]] long syscall(long number, ...) noexcept {

@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 #include <cstring>
+#include <random>
 #include <vector>
 
 #include "support/paged.h"
@@ -135,6 +136,35 @@ TEST_P(Malloc, CallocIsZeroAfterReuse) {
       free(block.data());
     }
   }
+}
+
+TEST(Heap, TrimmingHarmsNoBlockAndLeavesCallocItsZeros) {
+  const Pressure pressure;
+  in_threads(3, [](unsigned thread) {
+    std::minstd_rand random(thread + 1);
+    std::array<Bytes, 32> blocks;
+    for (int step = 0; step < 1500; ++step) {
+      const size_t index = random() % blocks.size();
+      Bytes& block = blocks.at(index);
+      ASSERT_HOLDS(block, index + 1);
+      fill(block, blocks.size() + 1);  // So that its pages are dirty.
+      free(block.data());
+      if (step % 4 == 0) malloc_trim(0);
+      const size_t size = 8 * (1 + random() % 8192);
+      block = bytes_at(calloc(size, 1), size);
+      ASSERT_HOLDS(block, kZeros);
+      fill(block, index + 1);
+    }
+  });
+}
+
+TEST(GlibcHeap, TrimmingLowersTheBreak) {
+  std::array<void*, 256> blocks{};
+  const auto* const before = static_cast<std::byte*>(sbrk(0));
+  for (void*& block : blocks) block = malloc(16 * kPage);
+  for (void* block : blocks) free(block);
+  malloc_trim(0);
+  EXPECT_LE(static_cast<std::byte*>(sbrk(0)) - before, static_cast<ptrdiff_t>(2 * kMiB));
 }
 
 TEST(Heap, SmallBlocksPassBetweenThreads) {

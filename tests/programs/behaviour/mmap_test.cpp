@@ -227,6 +227,65 @@ TEST(ThreadHeap, ThatKeepsGrowingEndsAfterItsLastBlock) {
   });
 }
 
+// Blocks of this size, one after another, make a thread's heap grow by a page or two for each.
+constexpr size_t kSmallBlockBytes = 6000;
+
+std::vector<Bytes> grow_heap(size_t bytes, Version version) {
+  std::vector<Bytes> blocks(bytes / kSmallBlockBytes);
+  for (Bytes& block : blocks) fill(block = bytes_at(malloc(kSmallBlockBytes), kSmallBlockBytes), version);
+  return blocks;
+}
+
+void check_blocks(const std::vector<Bytes>& blocks, Version version) {
+  for (const Bytes block : blocks) ASSERT_HOLDS(block, version);
+}
+
+Bytes page_after(Bytes block, size_t gap_pages) {
+  std::byte* const end = block.data() + block.size();
+  return bytes_at(end - (reinterpret_cast<uintptr_t>(end) % kPage) + (gap_pages * kPage), kPage);
+}
+
+TEST(ThreadHeap, SeveralGrowThroughEvictionAndFork) {
+  const Pressure pressure;
+  in_threads(4, [](unsigned) {
+    const std::vector<Bytes> first = grow_heap(3 * kMiB, 1);
+    const auto grow_more = [&] {
+      const std::vector<Bytes> second = grow_heap(3 * kMiB, 2);
+      press();
+      check_blocks(first, 1);
+      check_blocks(second, 2);
+    };
+    const pid_t child = start_child(grow_more);
+    grow_more();
+    EXPECT_TRUE(succeeds(child));
+  });
+}
+
+TEST(ThreadHeap, NewPagesCanBeDiscardedAndProtected) {
+  in_threads(1, [](unsigned) {
+    const Bytes page = page_after(grow_heap(3 * kMiB, 1).back(), -3);
+    std::array<std::byte, kPage> saved{};  // It holds malloc's own books too.
+    std::ranges::copy(page, saved.begin());
+    advise(page, MADV_DONTNEED);
+    EXPECT_HOLDS(page, kZeros);
+    std::ranges::copy(saved, page.begin());
+    protect(page, PROT_NONE);
+    EXPECT_TRUE(read_faults(page));
+    protect(page, kReadWrite);
+    evict(page);
+    EXPECT_TRUE(std::ranges::equal(page, saved));
+  });
+}
+
+TEST(ThreadHeap, PagesBeyondItsEndCanBeOpenedByHand) {
+  in_threads(1, [](unsigned) {
+    const Bytes page = page_after(grow_heap(3 * kMiB, 1).back(), 64);
+    ASSERT_TRUE(read_faults(page));
+    protect(page, kReadWrite);
+    expect_paged(page, kZeros);
+  });
+}
+
 TEST_P(Mmap, ReusedAddressesAreZero) {
   unmap(placed_block(1));
   expect_paged(map(kBlockPages * kPage), kZeros);

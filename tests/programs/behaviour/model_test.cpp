@@ -3,6 +3,7 @@
 #include <random>
 #include <vector>
 
+#include "support/allocator.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -86,7 +87,7 @@ class Walker {
   }
 
   void discard() {
-    advise(bytes_, MADV_DONTNEED);
+    version_ % 2 == 0 ? advise(bytes_, MADV_DONTNEED) : void(must(purge(bytes_)));
     for (PageModel& page : model_) page.version = kZeros;
   }
 

@@ -72,6 +72,13 @@ def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
                             FARFENCE_SOCKET=str(fast_cluster.socket())))
 
 
+def test_jemalloc_that_purges_at_once(fast_cluster, tmp_path):
+    """Its calloc relies on the zeros."""
+    preload = ["sh", "-c", 'LD_PRELOAD=$LD_PRELOAD:libjemalloc.so.2 exec "$@"', "sh"]
+    assert_passed(run_cases("Heap.Trimming*", tmp_path, fast_cluster.prefix(limit=QUOTA) + preload,
+                            QUOTA_BYTES=str(QUOTA), MALLOC_CONF="dirty_decay_ms:0,tcache:false"))
+
+
 @pytest.mark.parametrize("order", ["{}:$LD_PRELOAD", "$LD_PRELOAD:{}"], ids=["before", "after"])
 @pytest.mark.parametrize("allocator", ALLOCATORS)
 def test_own_allocator(allocator, order, fast_cluster, tmp_path):

@@ -152,6 +152,18 @@ def test_discarded_pages_stay_empty_through_restarts_of_the_host_daemon(cluster)
     sweeper.finish()
 
 
+def test_an_allocators_purges_hold_through_restarts_of_the_host_daemon(cluster):
+    command = [BUILD / "tests/programs/behaviour", "--gtest_filter=Reuse.*Threads*", "--gtest_repeat=-1",
+               "--gtest_break_on_failure"]
+    program = cluster.start(command, limit="8M", env={**os.environ, "QUOTA_BYTES": str(8 * MiB)})
+    for delay in range(8):
+        assert any("PASSED" in line for line in iter(program.stdout.readline, ""))
+        time.sleep(delay / 100)
+        cluster.restart("host0")
+    for _ in range(2):
+        assert any("PASSED" in line for line in iter(program.stdout.readline, ""))
+
+
 def test_allocation_past_capacity_fails_and_harms_nothing(make_cluster):
     sweeper = Sweeper(make_cluster(cache="16M", donor_size="256M"), 64)
     assert sweeper.ask("grow 1024") == "ENOMEM ENOMEM ENOMEM ENOMEM"
