@@ -15,6 +15,16 @@ constexpr Duration kTimeToLeave = 1s;
 constexpr Duration kBetweenLooks = 5ms;
 constexpr int kLooksWhileStopping = 20;
 
+// For the owner, which is not killed. In exec the kernel walks its robust mutexes, and would wait for ever.
+void refuse_faults(Userfault& arena) {
+  std::vector<Fault> faults;
+  if (arena.has_reports()) arena.read_reports(faults, SIZE_MAX);
+  for (const Fault& fault : faults) {
+    if (!(fault.protection ? arena.unprotect(fault.page) : arena.poison(fault.page)))
+      arena.wake({fault.page, 1});
+  }
+}
+
 }  // namespace
 
 void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
@@ -43,8 +53,10 @@ void Strays::run(const std::stop_token& stop) {
 
     std::erase_if(strays, [](const Stray& stray) { return !stray.arena->address_space_lives(); });
     for (Stray& stray : strays) {
+      if (stray.owner != 0 && !stray.marks.empty()) refuse_faults(*stray.arena);
       if ((clock_now() < stray.due && !stop.stop_requested()) || !mark(stray)) continue;
       kill_occupants(stray);
+      stray.arena->wake({0, kArenaPages});  // Faults that were read and not answered are reported again.
       const Instant now = clock_now();
       stray.due = now + (now - stray.since);  // A child shows in /proc only when its fork is over.
     }
