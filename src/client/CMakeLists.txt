@@ -19,7 +19,7 @@ farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT
   attachment.cpp fork.cpp hints.cpp interface.cpp orphans.cpp thread_exit.cpp
-  evictor/blank_pages.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/page_remover.cpp
+  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/page_remover.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
   memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)

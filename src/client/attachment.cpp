@@ -3,6 +3,7 @@
 #include <mutex>
 #include <new>
 
+#include "client/evictor/desertion.h"
 #include "client/fork.h"
 #include "client/orphans.h"
 #include "client/thread_exit.h"
@@ -76,6 +77,12 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   }
 }
 
+void handle_exit(Attachment& attachment, const SystemCall& call) {
+  Evictor& evictor = attachment.host.evictor;
+  if (note_thread_exit(evictor.process_id(), exit_status_of(call))) evictor.ring();
+  prepare_thread_exit(attachment.arena);
+}
+
 MaybeFailure join(Attachment& attachment, const Invitation& invitation, const ProgramFilter* filter) {
   const std::lock_guard lock(attachment.host.mutex);
   attachment.invitation = invitation;
@@ -130,7 +137,7 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return own_system_call(call.number, arguments);
     }
     case SYS_exit:
-      prepare_thread_exit(attachment->arena);
+      handle_exit(*attachment, call);
       return std::nullopt;
     case SYS_rt_sigaction:
       return handle_sigaction(*attachment, call);

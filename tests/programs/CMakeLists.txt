@@ -11,6 +11,7 @@ add_library(jemalloc_stand_in SHARED behaviour/support/allocator.cpp)
 
 add_executable(behaviour
   behaviour/support/paged.cpp
+  behaviour/ending_test.cpp
   behaviour/fork_test.cpp
   behaviour/kernel_access_test.cpp
   behaviour/madvise_test.cpp

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "base/linux.h"
+#include "client/evictor/desertion.h"
 #include "client/os/seccomp.h"
 
 namespace farfence::client {
@@ -17,7 +18,7 @@ constexpr uint64_t kSpinMicroseconds = 50;
 MaybeFailure confine_this_thread() {
   SeccompProgram filter(failing_with(EPERM));
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
-                           SYS_getrusage, SYS_mincore})
+                           SYS_getrusage, SYS_mincore, SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});
@@ -80,6 +81,7 @@ MaybeFailure Evictor::join_daemon() {
   if (const long result = sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE); result < 0) {
     return kernel_failure("give the evictor thread a descriptor table", result);
   }
+  DesertionWatch::open();
   DaemonSocket socket;
   std::array<int, 3> received{};
   if (auto failure = socket.greet(invitation_, received)) return failure;
@@ -119,6 +121,8 @@ void Evictor::serve() {
     sys(SYS_write, ready_.doorbell, &one, sizeof one);
   };
   uint32_t announced = channel.mailbox.answered;
+  uint32_t keepers = 0;
+  DesertionWatch watch;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
@@ -134,9 +138,9 @@ void Evictor::serve() {
       errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
-    keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);
+    keepers += keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
-    if (channel.evictor_bell == bell) sleep_while(channel.evictor_bell, bell);
+    if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell, 1 + keepers);
   }
 }
 

@@ -17,15 +17,17 @@ constexpr uint64_t kRoundMicroseconds = 2;
 
 }  // namespace
 
-void Keepers::start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address) {
+uint32_t Keepers::start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address) {
+  uint32_t count = 0;
   for (; started_ < std::min(shared.wanted.load(), channel::kMostKeepers); ++started_) {
     Thread& thread = threads_[started_];
     thread.shared = &shared.each[started_];
     thread.userfaultfd = userfaultfd;
     thread.arena_address = arena_address;
     const auto entry = [](void* self) -> int { static_cast<Thread*>(self)->run(); };
-    clone(entry, thread.stack.end(), kCloneFlags, &thread, &thread.shared->tid);
+    if (clone(entry, thread.stack.end(), kCloneFlags, &thread, &thread.shared->tid) > 0) ++count;
   }
+  return count;
 }
 
 void Keepers::Thread::run() const {

@@ -13,8 +13,8 @@ class Keepers {
   static constexpr int kCloneFlags =
       CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_PARENT_SETTID;
 
-  // Starts as many as the daemon wants. One that cannot be started costs only time.
-  void start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address);
+  // Starts as many as the daemon wants. One that cannot be started costs only time. Returns how many are new.
+  uint32_t start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address);
 
  private:
   struct Thread {

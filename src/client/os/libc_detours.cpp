@@ -198,6 +198,12 @@ bool is_for_libc_itself(const SystemCall& call) {
   return caller_of(call) - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
+// libc's loop has yet to clear the argument.
+int exit_status_of(const SystemCall& call) {
+  const auto* next = reinterpret_cast<const uint8_t*>(call.instruction);
+  return next == nullptr || *next == kSyscall[0] ? static_cast<int>(call.arguments[0]) : 0;
+}
+
 uintptr_t address_after_call(int number) {
   const auto thunk =
       std::ranges::find_if(installed_thunks, [&](const Thunk& one) { return one.number == number; });

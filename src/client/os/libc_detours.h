@@ -28,6 +28,9 @@ using CallHandler = std::optional<long> (*)(SystemCall&);
 uintptr_t caller_of(const SystemCall& call);
 bool is_for_libc_itself(const SystemCall& call);
 
+// Of a call to SYS_exit.
+int exit_status_of(const SystemCall& call);
+
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler);
 

@@ -4,9 +4,8 @@
 #include <fcntl.h>
 #include <linux/io_uring.h>
 
-#include <cstdlib>
-
 #include "base/linux.h"
+#include "client/os/task_stat.h"
 
 namespace farfence::client {
 namespace {
@@ -73,16 +72,12 @@ bool is_ring(int descriptors, const char* name) {
 // Such a thread has its flag from the start, but its name only once it has run.
 bool polls_a_ring(int threads, const char* name) {
   constexpr unsigned long kIoThread = 0x10;  // PF_IO_WORKER
-  constexpr int kFieldsToFlags = 7;          // From the name.
-  std::array<char, 256> status{};
   const long file = sys(SYS_openat, threads, Message({name, "/stat"}).c_str(), O_RDONLY | O_CLOEXEC);
   if (file < 0) return false;
-  sys(SYS_read, file, status.data(), status.size() - 1);
+  const TaskStat thread(file);
   sys(SYS_close, file);
-  const char* field = std::strrchr(status.data(), ')');
-  for (int i = 0; i < kFieldsToFlags && field != nullptr; ++i) field = std::strchr(field + 1, ' ');
-  return field != nullptr && (std::strtoul(field, nullptr, 10) & kIoThread) != 0 &&
-         std::strstr(status.data(), "(iou-wrk-") == nullptr;
+  return (thread.number(TaskStat::flags) & kIoThread) != 0 &&
+         std::strstr(thread.line(), "(iou-wrk-") == nullptr;
 }
 
 }  // namespace

@@ -1,0 +1,40 @@
+// The line in a /proc/PID/stat.
+#pragma once
+
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+
+class TaskStat {
+ public:
+  // As proc(5) numbers them.
+  enum Field : uint8_t { state = 3, flags = 9, threads = 20, wait_status = 52 };
+
+  // If the file cannot be read, the line is empty.
+  explicit TaskStat(long file) { sys(SYS_pread64, file, line_.data(), line_.size() - 1, 0); }
+
+  [[nodiscard]] const char* line() const { return line_.data(); }
+  [[nodiscard]] bool is_zombie() const { return *find(state) == 'Z'; }
+  [[nodiscard]] uint64_t number(Field field) const {
+    uint64_t value = 0;
+    for (const char* digit = find(field); *digit >= '0' && *digit <= '9'; ++digit)
+      value = (value * 10) + (*digit - '0');
+    return value;
+  }
+
+ private:
+  // Without libc, whose string functions a sanitizer may have replaced.
+  [[nodiscard]] const char* find(Field field) const {
+    const char* found = "";
+    int count = 0;
+    for (const char* at = line_.data(); *at != '\0'; ++at) {
+      if (*at == ')') count = 2;  // The name may hold anything, so the last of these ends it.
+      if (*at == ' ' && ++count == field) found = at + 1;
+    }
+    return found;
+  }
+
+  std::array<char, 1280> line_{};
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,76 @@
+// The ways in which a process ends, other than exit_group.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "support/inline_call.h"
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+PAGED_SUITE(Ending);
+
+// As a shell reports it.
+int status_of(long child) {
+  int status = 0;
+  must(waitpid(static_cast<pid_t>(must(child)), &status, 0));
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+TEST(LastThread, EndsAChildOfCloneByReturning) {
+  const auto body = [](void*) {
+    press();
+    return 7;
+  };
+  const Bytes stack = map(kMiB);
+  EXPECT_EQ(status_of(clone(body, stack.data() + stack.size(), SIGCHLD, nullptr)), 7);
+}
+
+TEST(LastThread, EndsTheProcessByAnyCall) {
+  EXPECT_EQ(status_of(start_child([] { syscall(SYS_exit, 7); })), 7);
+  EXPECT_EQ(status_of(start_child([] { inline_call(SYS_exit, 8); })), 8);
+}
+
+TEST(LastThread, MayOutliveTheFirst) {
+  const auto body = [] {
+    std::thread([] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(300));
+      press();
+      syscall(SYS_exit, 5);
+    }).detach();
+    syscall(SYS_exit, 7);
+  };
+  EXPECT_EQ(status_of(start_child(body)), 5);
+}
+
+TEST(LastThread, EndsTheProcessWhenItsFilterKillsIt) {
+  const auto body = [] {
+    sock_filter kill = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_THREAD);
+    const sock_fprog program{1, &kill};
+    prctl(PR_SET_DUMPABLE, 0);
+    must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program));
+  };
+  EXPECT_EQ(status_of(start_child(body)), 128 + SIGSYS);
+}
+
+TEST_P(Ending, ByExecWithARobustMutexHeld) {
+  EXPECT_TRUE(succeeds(start_child([&] {
+    const Bytes block = map_filled(kMiB, kZeros);
+    auto* mutex = reinterpret_cast<pthread_mutex_t*>(pages(block, 200).data());
+    pthread_mutexattr_t attributes;
+    pthread_mutexattr_init(&attributes);
+    pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(mutex, &attributes);
+    pthread_mutex_lock(mutex);
+    place(block);
+    must(execl("/bin/true", "true", nullptr));
+  })));
+}
+
+}  // namespace
+}  // namespace behaviour
