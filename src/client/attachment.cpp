@@ -79,8 +79,9 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
 
 void handle_exit(Attachment& attachment, const SystemCall& call) {
   Evictor& evictor = attachment.host.evictor;
-  if (note_thread_exit(evictor.process_id(), exit_status_of(call))) evictor.ring();
-  prepare_thread_exit(attachment.arena);
+  const int status = exit_status_of(call);
+  if (note_thread_exit(evictor.process_id(), status)) evictor.ring();
+  prepare_thread_exit(attachment.arena, status);
 }
 
 MaybeFailure join(Attachment& attachment, const Invitation& invitation, const ProgramFilter* filter) {

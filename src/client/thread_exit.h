@@ -8,6 +8,6 @@
 namespace farfence::client {
 
 // Returns only if the kernel can be left to end the thread.
-void prepare_thread_exit(const Arena& arena);
+void prepare_thread_exit(const Arena& arena, int status);
 
 }  // namespace farfence::client

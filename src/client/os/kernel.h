@@ -80,6 +80,11 @@ inline uint64_t change_signal_mask(int how, uint64_t signals) {
   return before;
 }
 
+// Whether the kernel can read 8 bytes there. It copies a signal mask before it checks what to do with it.
+inline bool is_readable(const void* address) {
+  return address != nullptr && sys(SYS_rt_sigprocmask, -1, address, nullptr, sizeof(uint64_t)) != -EFAULT;
+}
+
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 

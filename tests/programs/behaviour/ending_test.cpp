@@ -1,5 +1,6 @@
-// The ways in which a process ends, other than exit_group.
+// The ways in which threads and processes end, other than exit_group.
 #include <linux/filter.h>
+#include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>
@@ -56,6 +57,25 @@ TEST(LastThread, EndsTheProcessWhenItsFilterKillsIt) {
     must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program));
   };
   EXPECT_EQ(status_of(start_child(body)), 128 + SIGSYS);
+}
+
+TEST_P(Ending, OfAChildThatSharesMemoryClearsItsWordAndKeepsItsStatus) {
+  auto* word = reinterpret_cast<pid_t*>(pages(placed_block(1), 200).data());
+  const Bytes stack = map(kMiB);
+  constexpr int kFlags = CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD;
+  const auto body = [](void*) { return 7; };
+  EXPECT_EQ(status_of(clone(body, stack.data() + stack.size(), kFlags, nullptr, nullptr, nullptr, word)), 7);
+  EXPECT_EQ(*word, 0);
+}
+
+TEST(DamagedRobustList, EndsOnlyItsThread) {
+  auto* nowhere = reinterpret_cast<robust_list*>(map(kPage, PROT_NONE).data());
+  robust_list entry{nowhere};
+  std::array<robust_list_head, 3> heads{
+      {{.list = {nullptr}}, {.list = {nowhere}}, {.list = {&entry}, .futex_offset = 1L << 50}}};
+  for (void* head : std::array<void*, 4>{nowhere, heads.data(), &heads[1], &heads[2]}) {
+    in_threads(1, [&](unsigned) { EXPECT_EQ(syscall(SYS_set_robust_list, head, sizeof heads[0]), 0); });
+  }
 }
 
 TEST_P(Ending, ByExecWithARobustMutexHeld) {
