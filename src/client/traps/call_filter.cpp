@@ -132,6 +132,10 @@ MaybeFailure filter_run() {
     filter.add(number, kTrap, {unmarked()});
   guard_forks([&](int number, uint32_t action, auto... tests) { filter.add(number, action, {tests...}); });
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
+  // It would hand the library's own calls to the program's emulator.
+  filter.add(
+      SYS_prctl, failing_with(EINVAL),
+      {equals(lower_half(0), PR_SET_SYSCALL_USER_DISPATCH), differs(lower_half(1), PR_SYS_DISPATCH_OFF)});
   single_out_sigsys_changes(filter);
   filter.add(SYS_rt_sigaction, kTrap, {});
   return install_for_process(filter);

@@ -12,14 +12,14 @@ namespace {
 
 constexpr uint8_t kMostRegisterOperations = 64;
 
-// `how` says whether `ring` is a descriptor or an index.
-long forbid_madvise(long ring, uint32_t how) {
+using Restrictions = std::array<io_uring_restriction, 256 + kMostRegisterOperations>;
+
+long forbid_madvise(long ring, uint32_t how, Restrictions& allowed) {
   io_uring_probe probe{};
   if (const long result = sys(SYS_io_uring_register, ring, how | IORING_REGISTER_PROBE, &probe, 0);
       result < 0)
     return result;
 
-  std::array<io_uring_restriction, 256 + kMostRegisterOperations> allowed{};
   size_t count = 0;
   allowed[count++] = {.opcode = IORING_RESTRICTION_SQE_FLAGS_ALLOWED, .sqe_flags = UINT8_MAX};
   for (int operation = 0; operation <= probe.last_op; ++operation) {
@@ -36,6 +36,15 @@ long forbid_madvise(long ring, uint32_t how) {
   long result = -EINVAL;
   for (; result == -EINVAL && count > without_registering; --count)
     result = sys(SYS_io_uring_register, ring, how | IORING_REGISTER_RESTRICTIONS, allowed.data(), count);
+  return result;
+}
+
+// `how` says whether `ring` is a descriptor or an index. The list is too large for a small signal stack.
+long forbid_madvise(long ring, uint32_t how) {
+  const long room = sys_mmap(0, sizeof(Restrictions), kReadWrite, kAnonymous);
+  if (room < 0) return room;
+  const long result = forbid_madvise(ring, how, *reinterpret_cast<Restrictions*>(room));
+  sys(SYS_munmap, room, sizeof(Restrictions));
   return result;
 }
 
@@ -83,7 +92,7 @@ bool polls_a_ring(int threads, const char* name) {
 }  // namespace
 
 long set_up_ring(uint32_t entries, io_uring_params* parameters) {
-  if (parameters == nullptr) return -EFAULT;
+  if (!is_readable(parameters)) return -EFAULT;
   const uint32_t added = ~parameters->flags & IORING_SETUP_R_DISABLED;
   parameters->flags |= added;
   const long ring = sys(SYS_io_uring_setup, entries, parameters);

@@ -152,6 +152,8 @@ std::optional<long> handle_sigprocmask(const SystemCall& call) {
   const auto how = static_cast<int>(call.arguments[0]);
   const auto* wanted = reinterpret_cast<const uint64_t*>(call.arguments[1]);
   auto* previous = reinterpret_cast<uint64_t*>(call.arguments[2]);
+  // libc has read its own argument already.
+  if (call.instruction == 0 && wanted != nullptr && !is_readable(wanted)) return std::nullopt;
   const bool was_blocked = seems_blocked;
   const bool named = wanted != nullptr && (*wanted & kSigsysBit) != 0;
   if (!was_blocked && !named) return std::nullopt;

@@ -1,5 +1,7 @@
 // Mapping calls that go round libc's wrappers.
+#include <linux/io_uring.h>
 #include <linux/sched.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -228,6 +230,30 @@ TEST(OwnSigsysHandler, ThatIgnoresIsInheritedAndSurvivesAFailedExec) {
   EXPECT_TRUE(succeeds(start_child([] { must(execl("/bin/sh", "sh", "-c", kCommand, nullptr)); })));
   EXPECT_FAILS(execl("/nowhere", "nowhere", nullptr), ENOENT);
   check_discard(inline_instruction, block);
+}
+
+TEST(SmallSignalStack, IsNotOverrunByInlineCalls) {
+  constexpr size_t kClassicSize = 8192;
+  const Bytes block = map_filled(4 * kClassicSize, 1);
+  const stack_t stack{.ss_sp = block.last(kClassicSize).data(), .ss_size = kClassicSize};
+  must(sigaltstack(&stack, nullptr));
+  io_uring_params parameters{};
+  EXPECT_GE(inline_call(SYS_io_uring_setup, 8, &parameters), 0);
+  EXPECT_EQ(inline_call(SYS_execve, "/etc/passwd", environ, environ), -EACCES);
+  check_remap(inline_instruction, map_filled(kBytes, 1));
+  EXPECT_HOLDS(block.first(3 * kClassicSize), 1);
+}
+
+TEST(BadPointer, FailsTheCall) {
+  const void* nowhere = map(kPage, PROT_NONE).data();
+  EXPECT_FAILS(syscall(SYS_rt_sigprocmask, SIG_BLOCK, nowhere, nullptr, 8), EFAULT);
+  EXPECT_FAILS(syscall(SYS_io_uring_setup, 8, nowhere), EFAULT);
+}
+
+TEST(UserDispatch, IsRefused) {
+  static const char selector = SYSCALL_DISPATCH_FILTER_ALLOW;
+  EXPECT_FAILS(prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, 0, 0, &selector),
+               runs_far() ? EINVAL : 0);
 }
 
 // Natively a range of this length would hold the program itself.
