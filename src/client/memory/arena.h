@@ -42,7 +42,7 @@ class Arena {
   bool fill_ahead(PageRange pages);
   // The same, but the regions have them as writable already, so that opening them changes no books.
   void fill_ahead_as_writable(PageRange pages);
-  // Opens such pages if as many more follow. It needs no mutex, but no other call may be changing them.
+  // Opens such pages if `following` more come after. It needs no mutex, but no other call may change them.
   bool open_filled(PageRange pages, uint32_t following);
   [[nodiscard]] bool is_filled_ahead(PageRange pages) const {
     return host_.evictor.blank_pages().any_marked(pages);

@@ -9,7 +9,8 @@
 namespace farfence::client {
 namespace {
 
-constexpr uint32_t kMostPagesInOneCall = 256;
+constexpr uint32_t kMostPagesInOneCall = 256;  // The daemon fills longer runs ahead of their use.
+// A zeroed page that is never wanted again keeps its frame until it is evicted.
 constexpr uint32_t kLeastAllowance = 64;
 constexpr uint32_t kShareOfResident = 8;
 
@@ -65,6 +66,7 @@ bool SparedPages::admit(Attachment& attachment, PageRange pages, uint32_t newcom
   const std::lock_guard lock(attachment.host.mutex);
   if (counted_ == nullptr) counted_ = make_page_bits();
   if (counted_ == nullptr) return false;
+  // An idle page is read to its end, so few are looked at.
   for (uint32_t idle = 0; idle <= newcomers && count_ != 0 && count_ + newcomers > allowance;)
     idle += review_oldest(attachment) ? 1 : 0;
   if (count_ + newcomers > allowance) return false;
