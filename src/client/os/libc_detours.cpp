@@ -194,8 +194,10 @@ uintptr_t caller_of(const SystemCall& call) {
   return call.instruction != 0 ? *reinterpret_cast<const uintptr_t*>(call.stack) : 0;
 }
 
-bool is_for_libc_itself(const SystemCall& call) {
-  return caller_of(call) - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
+bool is_for_libc_itself(const SystemCall& call) { return is_in_libc(caller_of(call)); }
+
+bool is_in_libc(uintptr_t instruction) {
+  return instruction - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
 // libc's loop has yet to clear the argument.

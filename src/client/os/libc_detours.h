@@ -27,6 +27,7 @@ using CallHandler = std::optional<long> (*)(SystemCall&);
 // frame.
 uintptr_t caller_of(const SystemCall& call);
 bool is_for_libc_itself(const SystemCall& call);
+bool is_in_libc(uintptr_t instruction);
 
 // Of a call to SYS_exit.
 int exit_status_of(const SystemCall& call);

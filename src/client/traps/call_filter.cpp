@@ -3,6 +3,7 @@
 #include <link.h>
 #include <sched.h>
 #include <sys/auxv.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 #include <unistd.h>
@@ -131,6 +132,7 @@ MaybeFailure filter_run() {
   for (const int number : {SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   guard_forks([&](int number, uint32_t action, auto... tests) { filter.add(number, action, {tests...}); });
+  filter.add(SYS_ptrace, kTrap, {equals(lower_half(0), PTRACE_TRACEME), unmarked()});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   // It would hand the library's own calls to the program's emulator.
   filter.add(

@@ -1,9 +1,11 @@
 #include "client/traps/trapped_calls.h"
 
+#include <sys/ptrace.h>
 #include <ucontext.h>
 
 #include <csignal>
 #include <mutex>
+#include <utility>
 
 #include "client/traps/call_filter.h"
 
@@ -29,6 +31,8 @@ constinit CallHandler trap_handler = nullptr;
 constinit SignalAction programs_action;
 // Whether the program holds the signal to be blocked. Only the program's threads come here.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
+// A child of vfork, which borrows this thread's variables, that is to be traced from its exec on.
+[[gnu::tls_model("initial-exec")]] constinit thread_local long traced_from_exec = 0;
 
 long exchange_action(const SignalAction* action, SignalAction* previous = nullptr) {
   return sys(SYS_rt_sigaction, SIGSYS, action, previous, sizeof action->mask);
@@ -36,9 +40,24 @@ long exchange_action(const SignalAction* action, SignalAction* previous = nullpt
 
 uint64_t& mask_of(ucontext_t& context) { return context.uc_sigmask.__val[0]; }
 
+// An inline PTRACE_TRACEME, as in Go's children, comes just before an inline exec. That call's trap would
+// stop the child for a tracer that is still waiting in vfork.
+bool put_off_tracing(uintptr_t caller) {
+  const Attachment* attachment = current_attachment();
+  const long self = sys(SYS_getpid);
+  if (is_in_libc(caller) || attachment == nullptr || self == attachment->host.evictor.process_id())
+    return false;
+  traced_from_exec = self;
+  return true;
+}
+
 void serve(int number, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
   const auto value = [&](int name) { return static_cast<uint64_t>(registers[name]); };
+  if (number == SYS_ptrace && put_off_tracing(value(REG_RIP))) {
+    registers[REG_RAX] = 0;
+    return;
+  }
   SystemCall call{.number = number,
                   .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
                                 value(REG_R9)},
@@ -123,6 +142,10 @@ void unblock_traps() {
 }
 
 SigsysForExec::SigsysForExec() {
+  if (const long child = std::exchange(traced_from_exec, 0); child != 0 && child == sys(SYS_getpid)) {
+    if (const long result = sys(SYS_ptrace, PTRACE_TRACEME); result < 0)
+      stop_program({"cannot have the new program traced: ", cause_of(result)});
+  }
   if (seems_blocked) change_signal_mask(SIG_BLOCK, kSigsysBit);
   if (programs_action.handler != SignalAction::kIgnore) return;
   exchange_action(nullptr, &replaced_);

@@ -13,6 +13,7 @@ void serve_trapped_calls(CallHandler handler);
 void unblock_traps();
 
 // While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.
+// It also begins any tracing that was put off for fear of the signal.
 class SigsysForExec {
  public:
   SigsysForExec();

@@ -2,6 +2,7 @@
 #include <linux/io_uring.h>
 #include <linux/sched.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -230,6 +231,25 @@ TEST(OwnSigsysHandler, ThatIgnoresIsInheritedAndSurvivesAFailedExec) {
   EXPECT_TRUE(succeeds(start_child([] { must(execl("/bin/sh", "sh", "-c", kCommand, nullptr)); })));
   EXPECT_FAILS(execl("/nowhere", "nowhere", nullptr), ENOENT);
   check_discard(inline_instruction, block);
+}
+
+TEST(TracedChild, OfVforkFirstStopsAtItsExec) {
+  const std::array<int (*)(void*), 2> bodies{
+      [](void*) {
+        const std::array<const char*, 2> argv{"true", nullptr};
+        inline_call(SYS_ptrace, PTRACE_TRACEME);
+        return static_cast<int>(inline_call(SYS_execve, "/bin/true", argv.data(), environ));
+      },
+      [](void*) { return ptrace(PTRACE_TRACEME, 0, 0, 0) < 0 ? 1 : execl("/bin/true", "true", nullptr); }};
+  alignas(16) std::array<std::byte, 64 << 10> stack{};
+  for (const auto body : bodies) {
+    const pid_t child = clone(body, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr);
+    int status = 0;
+    must(waitpid(child, &status, 0));
+    ASSERT_EQ(status, W_STOPCODE(SIGTRAP));
+    must(ptrace(PTRACE_DETACH, child, 0, 0));
+    EXPECT_TRUE(succeeds(child));
+  }
 }
 
 TEST(SmallSignalStack, IsNotOverrunByInlineCalls) {
