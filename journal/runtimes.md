@@ -12,6 +12,7 @@ resident size with a native run's. None read a wrong byte. What went wrong was w
 | Go 1.19 and 1.26, position-independent without cgo | 395 MiB resident with a limit of 32 | Its `mmap` is inline and names no far address | Refused, as static programs are |
 | SBCL, Racket | The whole heap local | The first maps it writable and executable, the second with `MAP_32BIT` | A message |
 | MongoDB 8 | The same | Its allocator demands addresses that carry a tag | A message |
+| QEMU with `-sandbox on,spawn=deny` | Killed by `SIGSYS` once it faulted often | Its filter covers our threads, and allows `clone` only with glibc's flags | Keepers start with those |
 
 ## Choices
 

@@ -25,6 +25,7 @@ add_executable(behaviour
   behaviour/purge_test.cpp
   behaviour/raw_call_test.cpp
   behaviour/ring_test.cpp
+  behaviour/sandbox_test.cpp
   behaviour/thread_test.cpp)
 target_link_libraries(behaviour PRIVATE behaviour_support jemalloc_stand_in GTest::gtest_main uring)
 # The compiler may otherwise drop a malloc and free, or a store before free.

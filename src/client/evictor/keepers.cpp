@@ -25,7 +25,8 @@ uint32_t Keepers::start_wanted(channel::Keepers& shared, int userfaultfd, uintpt
     thread.userfaultfd = userfaultfd;
     thread.arena_address = arena_address;
     const auto entry = [](void* self) -> int { static_cast<Thread*>(self)->run(); };
-    if (clone(entry, thread.stack.end(), kCloneFlags, &thread, &thread.shared->tid) > 0) ++count;
+    if (clone(entry, thread.stack.end(), kCloneFlags, &thread, &thread.shared->tid, nullptr, nullptr) > 0)
+      ++count;
   }
   return count;
 }

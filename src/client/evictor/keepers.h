@@ -10,8 +10,10 @@ namespace farfence::client {
 
 class Keepers {
  public:
-  static constexpr int kCloneFlags =
-      CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_PARENT_SETTID;
+  // glibc's, since by now the program may have a filter that allows no others.
+  static constexpr int kCloneFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                                     CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID |
+                                     CLONE_CHILD_CLEARTID;
 
   // Starts as many as the daemon wants. One that cannot be started costs only time. Returns how many are new.
   uint32_t start_wanted(channel::Keepers& shared, int userfaultfd, uintptr_t arena_address);
