@@ -13,7 +13,8 @@ namespace {
 using channel::Refusal;
 
 constexpr size_t kMostDescriptors = 3;
-constexpr long kHandshakesPerUser = 512;
+constexpr size_t kHandshakesPerUser = 512;
+constexpr unsigned kMostIdlePorters = 4;
 constexpr timeval kPatience{.tv_sec = 30, .tv_usec = 0};
 
 tl::unexpected<Refused> refuse(Refusal refusal, std::string reason) {
@@ -71,6 +72,11 @@ class Door::Connection {
     sendmsg(socket_.get(), &envelope.header, MSG_NOSIGNAL | MSG_DONTWAIT);
   }
 
+  void conclude(const Outcome& outcome) const {
+    using Reason = decltype(channel::Answer::reason);
+    answer(outcome ? channel::Answer{} : channel::Answer{outcome.error().refusal, Reason::from(outcome.error().reason)});
+  }
+
   struct Readiness {
     channel::Ready ready;
     Fd userfaultfd;
@@ -117,23 +123,35 @@ Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs
       listen(listening.get(), SOMAXCONN) != 0) {
     return fail_errno("cannot listen at {}", path.string());
   }
-  return std::unique_ptr<Door>(new Door(std::move(listening), std::move(*device), runs, processes));
+  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), runs, processes));
+  if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
+  return door;
 }
 
 Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes)
-    : socket_(std::move(socket)),
-      device_(std::move(device)),
-      runs_(runs),
-      processes_(processes),
-      thread_([this] { accept_all(); }) {}
+    : socket_(std::move(socket)), device_(std::move(device)), runs_(runs), processes_(processes) {}
 
 // The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
 Door::~Door() {
   shutdown(socket_.get(), SHUT_RDWR);
-  thread_.join();
+  std::unique_lock lock(mutex_);
+  closed_ = true;
+  const auto porters = std::move(porters_);
+  lock.unlock();
 }
 
-void Door::accept_all() {
+bool Door::add_porter() try {
+  if (closed_) return false;
+  porters_.remove_if([](const auto& porter) { return porter.wait_for(0s) == std::future_status::ready; });
+  porters_.push_back(std::async(std::launch::async, [this] { attend(); }));
+  ++idle_porters_;
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+void Door::attend() {
+  pthread_setname_np(pthread_self(), "door");
   for (;;) {
     Fd accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!accepted && errno == EINVAL) return;
@@ -141,25 +159,27 @@ void Door::accept_all() {
       std::this_thread::sleep_for(10ms);  // Out of descriptors, until some process ends.
       continue;
     }
-    handshakes_.remove_if(
-        [](const Handshake& old) { return old.done.wait_for(0s) == std::future_status::ready; });
-    const auto connection = std::make_shared<Connection>(std::move(accepted));
-    const auto conclude = [connection](const Outcome& outcome) {
-      channel::Answer answer;
-      if (!outcome) answer = {outcome.error().refusal, decltype(answer.reason)::from(outcome.error().reason)};
-      connection->answer(answer);
-    };
-    if (std::ranges::count(handshakes_, connection->user(), &Handshake::user) >= kHandshakesPerUser) {
-      conclude(refuse(Refusal::limit, "too many of your processes are attaching at once"));
+    const Connection connection(std::move(accepted));
+    if (const Outcome begun = begin_handshake(connection.user()); !begun) {
+      connection.conclude(begun);
       continue;
     }
-    try {
-      handshakes_.push_back(
-          {connection->user(), std::async(std::launch::async, [=, this] { conclude(greet(*connection)); })});
-    } catch (const std::system_error&) {
-      conclude(refuse(Refusal::host, "the host daemon is out of threads"));
-    }
+    connection.conclude(greet(connection));
+    const std::lock_guard lock(mutex_);
+    users_.erase(users_.find(connection.user()));
+    if (idle_porters_ == kMostIdlePorters) return;
+    ++idle_porters_;
   }
+}
+
+Door::Outcome Door::begin_handshake(uint32_t user) {
+  const std::lock_guard lock(mutex_);
+  if (users_.count(user) >= kHandshakesPerUser)
+    return refuse(Refusal::limit, "too many of your processes are attaching at once");
+  if (idle_porters_ == 1 && !add_porter()) return refuse(Refusal::host, "the host daemon is out of threads");
+  --idle_porters_;
+  users_.insert(user);
+  return {};
 }
 
 Door::Outcome Door::greet(const Connection& connection) {

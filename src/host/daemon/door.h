@@ -2,6 +2,7 @@
 
 #include <future>
 #include <list>
+#include <set>
 
 #include "host/daemon/processes/processes.h"
 
@@ -17,14 +18,12 @@ class Door {
 
  private:
   class Connection;
-  struct Handshake {
-    uint32_t user;
-    std::future<void> done;
-  };
   using Outcome = tl::expected<void, Refused>;
 
   Door(Fd socket, Fd device, Runs& runs, Processes& processes);
-  void accept_all();
+  [[nodiscard]] bool add_porter();  // Under the lock.
+  void attend();
+  Outcome begin_handshake(uint32_t user);
   Outcome greet(const Connection& connection);
   tl::expected<std::shared_ptr<Run>, Refused> join_run(const channel::Hello& hello, uint32_t user);
   Outcome attach(const Connection& connection, std::shared_ptr<Run> run);
@@ -34,8 +33,13 @@ class Door {
   Fd device_;  // /dev/userfaultfd, which lets an ordinary user's faults inside system calls be served.
   Runs& runs_;
   Processes& processes_;
-  std::list<Handshake> handshakes_;
-  std::thread thread_;
+
+  // A porter is a thread that accepts a connection and carries out its handshake. One at least is idle.
+  std::mutex mutex_;
+  std::list<std::future<void>> porters_;
+  unsigned idle_porters_ = 0;
+  std::multiset<uint32_t> users_;  // One for each handshake under way.
+  bool closed_ = false;
 };
 
 }  // namespace farfence::host

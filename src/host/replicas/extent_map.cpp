@@ -14,7 +14,10 @@ bool same_but_for_load(DonorView one, const DonorView& other) {
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
-    if (!record.groups_used[extent / kGroupExtents]) continue;
+    if (!record.groups_used[extent / kGroupExtents]) {
+      extent += kGroupExtents - 1;
+      continue;
+    }
     ExtentRecord& stored = record.extents[extent];
     if (!stored.committed) {
       for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
