@@ -29,6 +29,7 @@ add_library(farfence_pager STATIC
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(fetching_test SOURCES paging/fetching/faults_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC

@@ -67,7 +67,8 @@ void Partition::take_over() {
 
 Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   Lock lock(mutex_);
-  const Instant retry_faults = faults_.serve(faults, now);
+  Delivery zeros;
+  const Instant retry_faults = faults_.serve(faults, zeros, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
   const Instant due = std::min(retry_faults, retry_reads);
   demand_due_.store(due, std::memory_order_relaxed);
@@ -79,7 +80,10 @@ Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now)
   lane.outgoing.flush(lane.sender);
   for (const Page page : early) context_.space.wake_early(page);
   if (wake) context_.surroundings.wake_bulk_lane();
+  loader_.deliver(zeros);
   lock.lock();
+  finish(zeros, now);
+  if (!zeros.items.empty() && calls_.in_progress()) context_.surroundings.wake_bulk_lane();
   publish();
   return due;
 }

@@ -117,7 +117,7 @@ class Service final : private host::AddressSpace, private host::Surroundings {
   Thread bulk_{*this, Traffic::bulk};
   Thread helper_{*this, Traffic::bulk};
   Instant serve_at_{};
-  bool serving_faults_ = false;  // Then the partition installs pages under its lock.
+  bool serving_faults_ = false;  // Then the partition may install a page under its lock.
   std::unique_ptr<host::Replicas> replicas_;
   host::Membership membership_;
   std::unique_ptr<host::Partition> partition_;

@@ -80,11 +80,12 @@ void Service::report_fork() {
 }
 
 Service::Installed Service::install(PageRange pages, const std::byte* contents, bool writable) {
-  daemon_.checkpoint(serving_faults_);
+  const bool lock_held = serving_faults_ && pages.count == 1;
+  daemon_.checkpoint(lock_held);
   const Installed installed = process_.memory.install(pages, contents, writable);
   for (uint32_t index = 0; writable && index < installed.pages; ++index)
     process_.in_outbox.erase(pages.first + index);
-  daemon_.checkpoint(serving_faults_);
+  daemon_.checkpoint(lock_held);
   return installed;
 }
 

@@ -19,7 +19,8 @@ constexpr Duration kStopAfter = 2s;
 
 }  // namespace
 
-Instant Faults::serve(std::span<const Fault> faults, Instant now) {
+Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant now) {
+  zeros_ = &zeros;
   context_.faults += faults.size();
   starved_ = false;
   context_.drops.catch_up();
@@ -77,13 +78,15 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::absent:
       return serve_absent(fault, now);
     case PageState::loading:
-      if (context_.table.version(page) == 0) {
-        if (!eviction_.short_of_replicas()) loader_.fill_after(page, now);
-        loader_.cancel(page);  // Zeros are quicker made here than waited for.
+      if (context_.table.version(page) != 0) {
+        loader_.expedite(page, fault.write, now);
+        if (early_wakes_.came_too_soon(page)) return true;
+      } else if (eviction_.short_of_replicas()) {
+        loader_.cancel(page);  // It may have to stay clean.
         return serve_absent(fault, now);
+      } else {
+        loader_.claim_overtaken(page, *zeros_);  // Zeros are quicker made here than waited for.
       }
-      loader_.expedite(page, fault.write, now);
-      if (early_wakes_.came_too_soon(page)) return true;
       consult_policy(fault, Absence::arriving, now);
       prefetch_.start(ahead_);
       return true;
@@ -93,6 +96,8 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       // The evictor itself writes to a page that a fork has shared, to make it movable.
       return fault.protection && context_.space.unprotect(page);
     case PageState::installing:
+      // Zeros wake their waiters, whether or not they can be mapped.
+      return !fault.protection && context_.table.version(page) == 0;
     case PageState::dropping:
       return false;
     default:

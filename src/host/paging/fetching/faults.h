@@ -16,7 +16,8 @@ class Faults {
       : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), prefetch_(prefetch) {}
 
   // Serves these, the hints, and the faults that were waiting. Returns when to call again.
-  Instant serve(std::span<const Fault> faults, Instant now);
+  // `zeros` gets fresh pages that threads wait for, which the caller must deliver.
+  Instant serve(std::span<const Fault> faults, Delivery& zeros, Instant now);
   // Without the lock.
   [[nodiscard]] bool has_hints() const {
     return context_.channel.hints.claimed.load(std::memory_order_acquire) != hints_read_;
@@ -51,6 +52,7 @@ class Faults {
   std::vector<Fault> waiting_;
   Doubts doubts_;
   EarlyWakes early_wakes_;
+  Delivery* zeros_ = nullptr;  // During serve.
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
   bool starved_ = false;

@@ -60,8 +60,8 @@ class Loader {
   // Takes the lane's replies. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);
-  // Fills the fresh pages that are queued behind this one, for a thread that has overtaken the bulk lanes.
-  void fill_after(Page page, Instant now);
+  // For a thread that has overtaken the bulk lanes: this fresh page, and the next few that are queued.
+  void claim_overtaken(Page first, Delivery& delivery);
   void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);
 
@@ -81,6 +81,11 @@ class Loader {
     Instant wanted_at{};
     Instant due{};
   };
+  // Read-ahead of zeros.
+  struct FreshRun {
+    PageRange pages;
+    bool write = false;
+  };
   struct Asked {
     DonorIndex donor;
     wire::PageItem item;
@@ -94,6 +99,9 @@ class Loader {
   void send_asked(Lane& lane, uint32_t flight = 0);
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
+  }
+  [[nodiscard]] bool is_fresh(Page page) const {
+    return is_loading(page) && context_.table.version(page) == 0;
   }
   [[nodiscard]] Load* load_of(Page page);
 
@@ -112,7 +120,7 @@ class Loader {
   // These four may name pages whose loads have ended.
   std::vector<Page> wanted_;
   std::deque<AheadPage> ahead_;
-  std::deque<AheadPage> fresh_;  // Read-ahead of zeros.
+  std::deque<FreshRun> fresh_;
   Flights flights_;
   std::vector<Asked> asked_;
   Instant next_turn_{};

@@ -15,7 +15,10 @@ constexpr size_t kLeastWindow = 60;
 
 void Loader::read_ahead(Page page, bool write) {
   context_.table.set_state(page, PageState::loading);
-  (context_.table.version(page) == 0 ? fresh_ : ahead_).push_back({page, write});
+  if (context_.table.version(page) != 0) return ahead_.push_back({page, write});
+  if (fresh_.empty() || fresh_.back().pages.end() != page || fresh_.back().write != write)
+    fresh_.push_back({{page, 0}, write});
+  ++fresh_.back().pages.count;
 }
 
 void Loader::queue_after(Page last, AheadPage page) {
@@ -24,7 +27,9 @@ void Loader::queue_after(Page last, AheadPage page) {
 
 void Loader::cancel_read_ahead() {
   for (const AheadPage ahead : std::exchange(ahead_, {})) abandon(ahead.page);
-  for (const AheadPage ahead : std::exchange(fresh_, {})) abandon(ahead.page);
+  for (const FreshRun run : std::exchange(fresh_, {})) {
+    for (Page page = run.pages.first; page != run.pages.end(); ++page) abandon(page);
+  }
   while (const auto flight = flights_.remove_oldest()) {
     for (const AheadPage ahead : flight->pages) abandon(ahead.page);
   }

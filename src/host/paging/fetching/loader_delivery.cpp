@@ -104,22 +104,22 @@ void Loader::on_forgery(Page page) {
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
 }
 
+// Runs take turns. So no thread waits behind another's whole window, and lanes that work side by side are
+// seldom in the same page table, whose lock they would fight over for every page.
 void Loader::claim_fresh(Delivery& delivery) {
   for (size_t claimed = 0; !fresh_.empty() && claimed < kFreshPagesAtOnce; fresh_.pop_front()) {
-    const Page page = fresh_.front().page;
-    if (is_loading(page) && context_.table.version(page) == 0)
-      claim_page(fresh_.front(), zeros() + claimed++ * kPageBytes, delivery);
+    auto [pages, write] = fresh_.front();
+    for (; pages.count != 0 && claimed < kFreshPagesAtOnce; ++pages.first, --pages.count) {
+      if (is_fresh(pages.first)) claim_page({pages.first, write}, zeros() + claimed++ * kPageBytes, delivery);
+    }
+    if (pages.count != 0) fresh_.push_back({pages, write});
   }
 }
 
-void Loader::fill_after(Page page, Instant now) {
-  constexpr size_t kMostPages = 15;  // The lock is held meanwhile.
-  Delivery delivery;
-  for (Page next = page + 1;
-       next <= page + kMostPages && is_loading(next) && context_.table.version(next) == 0; ++next)
-    claim_page({next, true}, zeros() + delivery.items.size() * kPageBytes, delivery);
-  deliver(delivery);
-  finish(delivery, now);
+void Loader::claim_overtaken(Page first, Delivery& delivery) {
+  constexpr Page kMostPages = 16;  // Other faults wait meanwhile.
+  for (Page page = first; page < first + kMostPages && is_fresh(page); ++page)
+    claim_page({page, true}, zeros() + (page - first) * kPageBytes, delivery);
 }
 
 void Loader::claim_page(AheadPage page, const std::byte* contents, Delivery& delivery) {
@@ -146,6 +146,7 @@ void Loader::finish(const Delivery& delivery, Instant now) {
   for (const Delivery::Item& item : delivery.items) {
     if (item.fate == Fate::refused) {
       cancel(item.page);
+      context_.space.wake({item.page, 1});  // Zeros are waited for without a Load.
       continue;
     }
     const auto load = loads_.extract(item.page);
