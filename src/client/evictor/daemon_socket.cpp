@@ -65,22 +65,24 @@ MaybeFailure DaemonSocket::greet(const Invitation& invitation, std::span<int> re
   if (fd_ < 0) return kernel_failure("make a socket", fd_);
   const long result = sys_uninterrupted(SYS_connect, fd_, &invitation.socket, sizeof invitation.socket);
   if (result < 0) return unreachable(invitation.socket.sun_path, result);
-  return ask(std::as_bytes(std::span(&invitation.hello, 1)), {}, received);
+  say(std::as_bytes(std::span(&invitation.hello, 1)), {});
+  return await_answer(received);
 }
 
-MaybeFailure DaemonSocket::confirm(const channel::Ready& ready, std::span<const int> descriptors) {
-  return ask(std::as_bytes(std::span(&ready, 1)), descriptors, {});
+void DaemonSocket::say_ready(const channel::Ready& ready, std::span<const int> descriptors) {
+  say(std::as_bytes(std::span(&ready, 1)), descriptors);
 }
 
-MaybeFailure DaemonSocket::ask(std::span<const std::byte> question, std::span<const int> sent,
-                               std::span<int> received) {
-  Packet out(question.data(), question.size(), sent.size());
-  std::ranges::copy(sent, out.rights.descriptors.begin());
+void DaemonSocket::say(std::span<const std::byte> message, std::span<const int> descriptors) {
+  Packet out(message.data(), message.size(), descriptors.size());
+  std::ranges::copy(descriptors, out.rights.descriptors.begin());
+  sent_ = sys_uninterrupted(SYS_sendmsg, fd_, &out.header, MSG_NOSIGNAL);
+}
+
+MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
   channel::Answer answer;
   Packet in(&answer, sizeof answer, received.size());
-
-  long result = sys_uninterrupted(SYS_sendmsg, fd_, &out.header, MSG_NOSIGNAL);
-  if (result >= 0) result = sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC);
+  const long result = sent_ < 0 ? sent_ : sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC);
   if (result == 0 || result == -EPIPE || result == -ECONNRESET) {
     return Failure{FARFENCE_ERROR_UNREACHABLE, Message({"the host daemon hung up"})};
   }

@@ -29,12 +29,15 @@ class DaemonSocket {
 
   // Connects and says Hello. An answer that accepts brings exactly enough descriptors to fill `received`.
   MaybeFailure greet(const Invitation& invitation, std::span<int> received);
-  MaybeFailure confirm(const channel::Ready& ready, std::span<const int> descriptors);
+  // await_answer must follow, and reports any failure.
+  void say_ready(const channel::Ready& ready, std::span<const int> descriptors);
+  MaybeFailure await_answer(std::span<int> received = {});
 
  private:
-  MaybeFailure ask(std::span<const std::byte> question, std::span<const int> sent, std::span<int> received);
+  void say(std::span<const std::byte> message, std::span<const int> descriptors);
 
   long fd_ = -1;
+  long sent_ = 0;  // As sendmsg returned it.
 };
 
 }  // namespace farfence::client

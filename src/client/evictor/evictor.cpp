@@ -16,10 +16,13 @@ constexpr uint64_t kSpinMicroseconds = 50;
 // libc changes the identity only of the threads that it made, so this one stays root if the program drops
 // its privileges. Hence it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
+  if (sys(SYS_getuid) != 0 && sys(SYS_geteuid) != 0) return std::nullopt;
   SeccompProgram filter(failing_with(EPERM));
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_getrusage, SYS_mincore, SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  // For the end of its handshake. It cannot make another socket.
+  for (const int number : {SYS_recvmsg, SYS_close, SYS_exit}) filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});
   const long result = filter.install(failing_with(EPERM), 0);
@@ -42,6 +45,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   filter_ = filter;
   ready_.arena_address = arena_address;
   process_id_ = sys(SYS_getpid);
+  channel_ = nullptr;
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
@@ -49,6 +53,10 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);
+  if (failure_ && channel_ != nullptr) {
+    sys(SYS_munmap, channel_, sizeof *channel_);
+    remover_.unmap_staging();
+  }
   return failure_;
 }
 
@@ -68,10 +76,6 @@ void Evictor::ring() {
 int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
   failure_ = join_daemon();
-  if (!failure_ && filter_ != nullptr) failure_ = filter_->install();
-  if (failure_) return 0;
-  sys(SYS_chdir, "/");  // Keeps no file system busy.
-  if (sys(SYS_getuid) == 0 || sys(SYS_geteuid) == 0) failure_ = confine_this_thread();
   if (failure_) return 0;
   publish(phase_, serving);
   serve();
@@ -100,18 +104,30 @@ MaybeFailure Evictor::join_daemon() {
 
   const auto pidfd = static_cast<int>(sys(SYS_pidfd_open, sys(SYS_gettid), kernel::kPidfdThread));
   if (pidfd < 0) return kernel_failure("open the evictor thread's pidfd", pidfd);
-  if (auto failure = socket.confirm(ready_, std::array{ready_.userfaultfd, pidfd})) return failure;
+  socket.say_ready(ready_, std::array{ready_.userfaultfd, pidfd});
   sys(SYS_close, pidfd);
 
+  // This takes about as long as the daemon does to answer.
+  if (auto failure = map_memory()) return failure;
+  sys(SYS_chdir, "/");  // Keeps no file system busy.
+  if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
+
+  if (auto failure = socket.await_answer()) return failure;
+  if (const long result = remover_.register_staging(); result < 0)
+    return kernel_failure("register the staging area", result);
+  if (filter_ == nullptr) return std::nullopt;
+  if (auto failure = filter_->install()) return failure;
+  return confine_this_thread();
+}
+
+MaybeFailure Evictor::map_memory() {
   const long address = sys_mmap(0, sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
   if (address < 0) return kernel_failure("map the channel", address);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  if (const long result = remover_.open(ready_.arena_address, ready_.userfaultfd); result < 0) {
-    return kernel_failure("prepare to evict pages", result);
-  }
-  return std::nullopt;
+  const long result = remover_.open(ready_.arena_address, ready_.userfaultfd);
+  return result < 0 ? MaybeFailure(kernel_failure("prepare to evict pages", result)) : std::nullopt;
 }
 
 void Evictor::serve() {

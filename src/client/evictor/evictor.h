@@ -57,6 +57,7 @@ class Evictor {
   // On the thread.
   int run();
   MaybeFailure join_daemon();
+  MaybeFailure map_memory();
   [[noreturn]] void serve();
 
   channel::Channel* channel_ = nullptr;

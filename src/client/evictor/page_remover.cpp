@@ -29,6 +29,7 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
 
 long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   arena_ = arena_address;
+  staging_ = 0;
   userfaultfd_ = userfaultfd;
   blank_pages_.forget_drop();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
@@ -38,9 +39,17 @@ long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   staging_ = staging;
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
+  return 0;
+}
+
+long PageRemover::register_staging() const {
   // A move's destination must be registered. With write-protect alone, nothing here can ever wait.
   uffdio_register registration{.range = {staging_, kStagingBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
   return sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration);
+}
+
+void PageRemover::unmap_staging() const {
+  if (staging_ != 0) sys(SYS_munmap, staging_, kStagingBytes);
 }
 
 void PageRemover::carry_out(channel::Channel& channel) {

@@ -12,8 +12,11 @@ namespace farfence::client {
 // Used only by the evictor thread, whose descriptors it opens.
 class PageRemover {
  public:
-  // Returns a negative errno on failure.
+  // These two return a negative errno on failure. The second needs the userfaultfd to have been enabled.
   long open(uintptr_t arena_address, int userfaultfd);
+  [[nodiscard]] long register_staging() const;
+  // After open, if the thread has failed.
+  void unmap_staging() const;
 
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel);
