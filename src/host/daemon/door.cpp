@@ -74,7 +74,8 @@ class Door::Connection {
 
   void conclude(const Outcome& outcome) const {
     using Reason = decltype(channel::Answer::reason);
-    answer(outcome ? channel::Answer{} : channel::Answer{outcome.error().refusal, Reason::from(outcome.error().reason)});
+    answer(outcome ? channel::Answer{}
+                   : channel::Answer{outcome.error().refusal, Reason::from(outcome.error().reason)});
   }
 
   struct Readiness {
@@ -165,6 +166,7 @@ void Door::attend() {
       continue;
     }
     connection.conclude(greet(connection));
+    processes_.restock();
     const std::lock_guard lock(mutex_);
     users_.erase(users_.find(connection.user()));
     if (idle_porters_ == kMostIdlePorters) return;
@@ -215,7 +217,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Door::join_run(const channel::Hello&
 }
 
 Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> run) {
-  auto link = ClientLink::create().map_error(blame_host);
+  auto link = processes_.new_link().map_error(blame_host);
   FARFENCE_TRY(link);
   auto client = connection.exchange(device_.get(), *link).map_error(blame_client);
   FARFENCE_TRY(client);

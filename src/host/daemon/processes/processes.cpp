@@ -128,7 +128,7 @@ Result<std::unique_ptr<Replicas>> Processes::new_replicas() const {
 Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run> run, Fd userfaultfd,
                                                             ClientLink link, uint64_t arena_address,
                                                             int pid) {
-  auto replicas = new_replicas();
+  auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   (*replicas)->record.key = random_value<Key>();
   (*replicas)->record.ticket = random_value<uint64_t>() | 1;
@@ -159,6 +159,11 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
   watch({.pidfd = std::move(evictor.pidfd), .process = process});
   process->on_fleet_change();
   return {};
+}
+
+void Processes::restock() {
+  replicas_.refill();
+  links_.refill();
 }
 
 void Processes::tend(int stop) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/daemon/processes/served_process.h"
+#include "host/daemon/stock.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -29,6 +30,10 @@ class Processes final : private Nursery {
   // From here on the partition outlives the daemon, and ends with the evictor.
   Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
                  const channel::Ready& ready);
+
+  Result<ClientLink> new_link() { return links_.take(); }
+  // Makes what the next processes will need. For a thread that nobody waits for.
+  void restock();
 
   // Starts children and ends partitions, until `stop` is readable.
   void tend(int stop);
@@ -68,6 +73,8 @@ class Processes final : private Nursery {
   Runs& runs_;
   Strays strays_;
   HostServices services_;
+  Stock<ClientLink> links_{ClientLink::create};
+  Stock<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
   Fd events_;
   Fd children_changed_;
   std::atomic<bool> ending_ = false;

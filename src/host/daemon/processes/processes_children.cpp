@@ -9,7 +9,7 @@
 namespace farfence::host {
 
 Result<ChildRecord> Processes::expect_child() {
-  auto replicas = new_replicas();
+  auto replicas = replicas_.take();
   FARFENCE_TRY(replicas);
   const uint64_t ticket = random_value<uint64_t>() | 1;
   const std::lock_guard lock(mutex_);
@@ -54,7 +54,7 @@ void Processes::tend_next_child() {
 }
 
 Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
-  auto link = ClientLink::create();
+  auto link = new_link();
   if (!link) {
     strays_.add(birth.arena);
     birth.inheritance.record.replicas->release_all();
