@@ -5,6 +5,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
+#include <array>
 #include <cstdint>
 
 namespace farfence::kernel {
@@ -32,6 +33,15 @@ struct UffdioPoison {
   int64_t updated;
 };
 
+struct PidfdInfo {    // 6.13
+  uint64_t mask = 1;  // PIDFD_INFO_PID
+  uint64_t cgroupid = 0;
+  int32_t pid = 0;
+  int32_t tgid = 0;
+  std::array<uint32_t, 10> rest{};
+};
+
+inline constexpr unsigned long kPidfdGetInfo = _IOWR(0xff, 11, PidfdInfo);
 inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 0x05, UffdioMove);
 inline constexpr unsigned long kUffdioPoison = _IOWR(UFFDIO, 0x08, UffdioPoison);
 

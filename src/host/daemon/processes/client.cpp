@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/linux.h"
 #include "base/process.h"
@@ -58,17 +57,12 @@ Result<> check_userfaultfd(int fd) { return check_kind(fd, "userfaultfd"); }
 
 Result<Task> Task::thread_of(int pid, Fd pidfd) {
   FARFENCE_TRY(check_kind(pidfd.get(), "pidfd"));
-  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", pidfd.get()));
-  std::string word;
-  while (facts >> word && word != "Pid:") {
-  }
-  int tid = 0;
-  facts >> tid;
-  if (access(fmt::format("/proc/{}/task/{}", pid, tid).c_str(), F_OK) != 0) {
+  kernel::PidfdInfo info;
+  if (ioctl(pidfd.get(), kernel::kPidfdGetInfo, &info) != 0 || info.tgid != pid) {
     return fail("the evictor is not a thread of the process that attaches");
   }
   const uint64_t inode = status_of(pidfd.get()).st_ino;
-  return Task{.pidfd = std::move(pidfd), .tid = tid, .inode = inode};
+  return Task{.pidfd = std::move(pidfd), .tid = info.pid, .inode = inode};
 }
 
 Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
