@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <optional>
 #include <thread>
 
@@ -8,17 +9,27 @@
 #include "host/daemon/arena/userfault.h"
 #include "host/daemon/bell.h"
 #include "host/daemon/lanes/polling.h"
+#include "host/daemon/stock.h"
 #include "host/paging/partition.h"
 #include "net/caller.h"
 
 namespace farfence::host {
+
+// A socket, and a thread that waits to be told what to do.
+struct SpareLane {
+  static Result<SpareLane> create(net::Caller& caller);
+
+  std::unique_ptr<net::CallerPort> port;
+  std::jthread thread;
+  std::promise<std::function<void()>> job;  // Last, since breaking it ends the thread.
+};
 
 // What the threads of one partition work on.
 struct LaneSetting {
   Partition& partition;
   Userfault& arena;
   const RunTerms& run;
-  net::Caller& caller;
+  Stock<SpareLane>& spare_lanes;
   uint64_t incarnation;
 };
 
@@ -54,7 +65,7 @@ class LaneThread {
   std::optional<Lane> lane_;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> finished_ = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace farfence::host

@@ -29,7 +29,7 @@ class Nursery {
 struct HostServices {
   Fleet& fleet;
   LinkScheduler& link;
-  net::Caller& caller;
+  Stock<SpareLane> spare_lanes;
   CoreBudget polling;
   Nursery& nursery;
   Strays& strays;
