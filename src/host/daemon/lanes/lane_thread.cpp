@@ -6,36 +6,22 @@
 
 namespace farfence::host {
 
-Result<SpareLane> SpareLane::create(net::Caller& caller) try {
-  auto port = caller.open_port();
-  FARFENCE_TRY(port);
-  SpareLane spare{.port = std::move(*port)};
-  spare.thread = std::jthread([job = spare.job.get_future()]() mutable {
-    try {
-      job.get()();
-    } catch (const std::future_error&) {  // NOLINT(bugprone-empty-catch): it was never needed.
-    }
-  });
-  return spare;
-} catch (const std::system_error& error) {
-  return fail("cannot start a thread: {}", error.what());
-}
-
 Result<> LaneThread::start(const LaneSetting& setting, Traffic traffic, const char* name,
-                           std::function<void()> body) {
+                           std::function<void()> body) try {
   if (!bell.usable()) return fail("the daemon is out of file descriptors");
-  auto spare = setting.spare_lanes.take();
-  FARFENCE_TRY(spare);
+  auto port = setting.caller.open_port();
+  FARFENCE_TRY(port);
   run_ = &setting.run;
-  port_ = std::move(spare->port);
+  port_ = std::move(*port);
   lane_.emplace(*port_, traffic, setting.incarnation);
-  thread_ = std::move(spare->thread);
-  spare->job.set_value([this, name, body = std::move(body)] {
+  thread_ = std::thread([this, name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     body();
     finished_ = true;
   });
   return {};
+} catch (const std::system_error& error) {
+  return fail("cannot start a thread: {}", error.what());
 }
 
 void LaneThread::stop() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <optional>
 #include <thread>
 
@@ -9,27 +8,17 @@
 #include "host/daemon/arena/userfault.h"
 #include "host/daemon/bell.h"
 #include "host/daemon/lanes/polling.h"
-#include "host/daemon/stock.h"
 #include "host/paging/partition.h"
 #include "net/caller.h"
 
 namespace farfence::host {
-
-// A socket, and a thread that waits to be told what to do.
-struct SpareLane {
-  static Result<SpareLane> create(net::Caller& caller);
-
-  std::unique_ptr<net::CallerPort> port;
-  std::jthread thread;
-  std::promise<std::function<void()>> job;  // Last, since breaking it ends the thread.
-};
 
 // What the threads of one partition work on.
 struct LaneSetting {
   Partition& partition;
   Userfault& arena;
   const RunTerms& run;
-  Stock<SpareLane>& spare_lanes;
+  net::Caller& caller;
   uint64_t incarnation;
 };
 
@@ -65,7 +54,7 @@ class LaneThread {
   std::optional<Lane> lane_;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> finished_ = false;
-  std::jthread thread_;
+  std::thread thread_;
 };
 
 }  // namespace farfence::host

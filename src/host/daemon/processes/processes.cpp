@@ -22,12 +22,7 @@ Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkSchedu
                      net::Caller& caller, unsigned polling_cores)
     : state_(state),
       runs_(runs),
-      services_{fleet,
-                link,
-                Stock<SpareLane>([&caller] { return SpareLane::create(caller); }),
-                CoreBudget(polling_cores),
-                *this,
-                strays_},
+      services_{fleet, link, caller, CoreBudget(polling_cores), *this, strays_},
       events_(epoll_create1(EPOLL_CLOEXEC)),
       children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   add_to_epoll(events_.get(), children_changed_.get());
@@ -169,7 +164,6 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
 void Processes::restock() {
   replicas_.refill();
   links_.refill();
-  services_.spare_lanes.refill();
 }
 
 void Processes::tend(int stop) {

@@ -32,8 +32,8 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                                           .frames = *self->membership_.frames,
                                           .policy = *self->membership_.policy},
                            std::exchange(from.resident, {}), from.taking_over, clock_now());
-  const LaneSetting& setting = self->setting_.emplace(LaneSetting{
-      *self->partition_, *from.arena, from.run->terms, host.spare_lanes, host.fleet.incarnation()});
+  const LaneSetting& setting = self->setting_.emplace(
+      LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
   FARFENCE_TRY(self->demand_.start(setting, {.polling = host.polling,
                                              .polling_flag = from.link.channel().hints.polling,
                                              .keepers = self->keepers_}));

@@ -29,7 +29,7 @@ class Nursery {
 struct HostServices {
   Fleet& fleet;
   LinkScheduler& link;
-  Stock<SpareLane> spare_lanes;
+  net::Caller& caller;
   CoreBudget polling;
   Nursery& nursery;
   Strays& strays;
