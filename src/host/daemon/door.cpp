@@ -84,8 +84,8 @@ class Door::Connection {
     Task evictor;
   };
 
-  [[nodiscard]] Result<Readiness> exchange(int first, const Fd& channel, const Fd& doorbell) const {
-    answer({}, {first, channel.get(), doorbell.get()});
+  [[nodiscard]] Result<Readiness> exchange(int first, const ClientLink& link) const {
+    answer({}, {first, link.memory.get(), link.doorbell.get()});
     channel::Ready ready;
     std::vector<Fd> descriptors;
     if (!receive(ready, descriptors) || descriptors.size() != 2) return fail("the handshake broke off");
@@ -219,7 +219,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Door::join_run(const channel::Hello&
 Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> run) {
   auto link = processes_.new_link().map_error(blame_host);
   FARFENCE_TRY(link);
-  auto client = connection.exchange(device_.get(), link->memory, link->doorbell).map_error(blame_client);
+  auto client = connection.exchange(device_.get(), *link).map_error(blame_client);
   FARFENCE_TRY(client);
   FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
   return processes_
@@ -232,13 +232,11 @@ Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> ru
 }
 
 Door::Outcome Door::adopt(const Connection& connection, uint64_t ticket) {
-  const auto descriptors = processes_.meet_child(ticket);
-  if (!descriptors) return refuse(Refusal::invalid, "this daemon did not see that fork");
-  const auto& [userfaultfd, channel, doorbell] = *descriptors;
-  auto client = connection.exchange(userfaultfd.get(), channel, doorbell).map_error(blame_client);
-  FARFENCE_TRY(client);
   const auto process = processes_.claim_child(ticket);
-  if (!process) return refuse(Refusal::host, "the child's partition could not be started");
+  if (!process) return refuse(Refusal::invalid, "this daemon did not see that fork");
+  auto client =
+      connection.exchange(process->origin().arena->fd(), process->origin().link).map_error(blame_client);
+  FARFENCE_TRY(client);
   return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready)
       .map_error(blame_host);
 }

@@ -25,10 +25,7 @@ class Processes final : private Nursery {
   void hold_run(int pid, std::shared_ptr<Run> run);
   Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
                                                    uint64_t arena_address, int pid);
-  // Waits a little for the fork to be reported. Gives the child's userfaultfd, channel and doorbell, once.
-  using Descriptors = std::array<Fd, 3>;
-  std::optional<Descriptors> meet_child(uint64_t ticket);
-  // Waits for its partition, which starts meanwhile. Null if there is no such child.
+  // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
   std::shared_ptr<ServedProcess> claim_child(uint64_t ticket);
   // From here on the partition outlives the daemon, and ends with the evictor.
   Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
@@ -51,7 +48,6 @@ class Processes final : private Nursery {
  private:
   struct Child {
     std::optional<Birth> birth;
-    std::optional<Descriptors> descriptors;
     std::shared_ptr<ServedProcess> process;
     bool abandoned = false;
   };
@@ -71,7 +67,7 @@ class Processes final : private Nursery {
   void watch(Watched watched);
   void on_ended(int pidfd);
   void tend_next_child();
-  Result<std::shared_ptr<ServedProcess>> start_child(Birth birth, Child& entry);
+  Result<std::shared_ptr<ServedProcess>> start_child(Birth birth);
 
   const StateDir& state_;
   Runs& runs_;

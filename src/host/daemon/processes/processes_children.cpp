@@ -1,6 +1,5 @@
 // A child of fork is expected by its parent's partition, born when the kernel reports it, started by the
 // tending thread, and claimed by its own handshake. It is served from its start, since it faults before then.
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -42,7 +41,7 @@ void Processes::tend_next_child() {
   if (next->second.birth) {
     Birth birth = *std::exchange(next->second.birth, std::nullopt);
     lock.unlock();
-    auto process = start_child(std::move(birth), next->second);
+    auto process = start_child(std::move(birth));
     if (!process) spdlog::error("cannot serve a forked child: {}", process.error());
     lock.lock();
     next->second.process = process.value_or(nullptr);
@@ -54,30 +53,18 @@ void Processes::tend_next_child() {
   eventfd_write(children_changed_.get(), 1);
 }
 
-Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth, Child& entry) {
+Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
   auto link = new_link();
   if (!link) {
     strays_.add(birth.arena);
     birth.inheritance.record.replicas->release_all();
   }
   FARFENCE_TRY(link);
-  const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
-  std::unique_lock lock(mutex_);
-  entry.descriptors = {copy(birth.arena->fd()), copy(link->memory.get()), copy(link->doorbell.get())};
-  lock.unlock();
-  child_started_.notify_all();
   return ServedProcess::start(services_, {.run = std::move(birth.run),
                                           .replicas = std::move(birth.inheritance.record.replicas),
                                           .arena = std::move(birth.arena),
                                           .link = std::move(*link),
                                           .resident = std::move(birth.inheritance.resident)});
-}
-
-std::optional<Processes::Descriptors> Processes::meet_child(uint64_t ticket) {
-  std::unique_lock lock(mutex_);
-  const auto settled = [&] { return !children_.contains(ticket) || children_.at(ticket).descriptors; };
-  if (!child_started_.wait_for(lock, 10s, settled) || !children_.contains(ticket)) return std::nullopt;
-  return std::exchange(children_.at(ticket).descriptors, std::nullopt);
 }
 
 std::shared_ptr<ServedProcess> Processes::claim_child(uint64_t ticket) {
