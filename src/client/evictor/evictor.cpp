@@ -85,7 +85,6 @@ MaybeFailure Evictor::join_daemon() {
   if (const long result = sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE); result < 0) {
     return kernel_failure("give the evictor thread a descriptor table", result);
   }
-  DesertionWatch::open();
   DaemonSocket socket;
   std::array<int, 3> received{};
   if (auto failure = socket.greet(invitation_, received)) return failure;
@@ -110,6 +109,7 @@ MaybeFailure Evictor::join_daemon() {
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
+  DesertionWatch::open();
   if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;
