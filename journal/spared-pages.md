@@ -25,9 +25,9 @@ discard too seldom for any of this to matter: their churn was already faster tha
 | Zero any small discard in place | Wrong. After `vmsplice` or `MSG_ZEROCOPY` the kernel still reads the old page, and nothing tells us so |
 | **Zero them in place if an allocator asks** | Kept. It may hand freed memory out again at any time, so nobody can rely on the old page |
 
-The caller's return address decides: libc, or a library named like jemalloc, mimalloc or tcmalloc. An allocator that is linked into
-the executable gains nothing. A callback of libc's that ends in a tail call to `madvise` passes for libc. It still gets its zeros, but a pipe
-that held the page would see them too.
+The caller decides: libc, or a library named like jemalloc, mimalloc or tcmalloc. An allocator that is linked into the executable
+gains nothing. The first version went by the return address alone, so a thread's start routine that ended in a jump to `madvise` passed for libc.
+Now the instruction before that address must be a direct call of `madvise`, or of its stub.
 
 Zeroing is a write by the program, so eviction, fork and restart need no new rule. What is new is that frames stay. They are bounded by an eighth of the
 process's frames and 16 MiB. Nobody reports that a page is in use again, so the oldest are read when room is needed, and one that is no
@@ -54,7 +54,7 @@ profile. Only fewer calls would help, and that means open pages beyond the heap'
 ## Planted bugs
 
 Each of these made a case in `tests/programs/behaviour` fail: zeroing nothing, only the first run, or all but the last page; sparing any
-caller's pages, or locked or unwritable ones; no allowance; never retiring a page; reading a closed page; leaving marks on either path;
+caller's pages, a callback's, or locked or unwritable ones; no allowance; never retiring a page; reading a closed page; leaving marks on either path;
 taking an `mprotect` of closed pages for done; a trim that does nothing. jemalloc's case passed when nothing was zeroed, probably because
 jemalloc tries the call on one page as it starts. The simulator has no allocator, and to the daemon these are ordinary writes.
 

@@ -194,7 +194,41 @@ uintptr_t caller_of(const SystemCall& call) {
   return call.instruction != 0 ? *reinterpret_cast<const uintptr_t*>(call.stack) : 0;
 }
 
-bool is_for_libc_itself(const SystemCall& call) { return is_in_libc(caller_of(call)); }
+// A callback that ends in a jump to the function leaves the same return address, but was called indirectly.
+bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object) {
+  constexpr uint8_t kCall = 0xe8;
+  constexpr std::array<uint8_t, 4> kEndbr{0xf3, 0x0f, 0x1e, 0xfa};
+  constexpr uint8_t kBnd = 0xf2;
+  constexpr std::array<uint8_t, 2> kJumpThroughSlot{0xff, 0x25};
+  constexpr size_t kStubBytes = 16;
+  const auto holds = [&](const uint8_t* at, size_t bytes) {
+    return at >= object.data() && at + bytes <= object.data() + object.size();
+  };
+  const auto starts_function = [&](const uint8_t* at) {
+    return call.instruction - reinterpret_cast<uintptr_t>(at) <= kEndbr.size() + sizeof(Instruction);
+  };
+  // Of the instruction that ends here.
+  const auto target_of = [](const uint8_t* end) {
+    return end + (reinterpret_cast<const Instruction*>(end) - 1)->operand;
+  };
+
+  if (call.instruction == 0) return false;
+  const auto* after = reinterpret_cast<const uint8_t*>(caller_of(call));
+  if (!holds(after - sizeof(Instruction), sizeof(Instruction)) || *(after - sizeof(Instruction)) != kCall)
+    return false;
+  const uint8_t* target = target_of(after);
+  if (starts_function(target)) return true;
+
+  // Or else it is a stub in the procedure linkage table.
+  if (!holds(target, kStubBytes)) return false;
+  if (std::equal(kEndbr.begin(), kEndbr.end(), target)) target += kEndbr.size();
+  if (*target == kBnd) ++target;
+  if (!std::equal(kJumpThroughSlot.begin(), kJumpThroughSlot.end(), target)) return false;
+  const uint8_t* slot = target_of(target + kJumpThroughSlot.size() + sizeof(int32_t));
+  return holds(slot, sizeof target) && starts_function(*reinterpret_cast<const uint8_t* const*>(slot));
+}
+
+bool is_for_libc_itself(const SystemCall& call) { return is_called_by_name(call, detoured_code); }
 
 bool is_in_libc(uintptr_t instruction) {
   return instruction - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();

@@ -23,9 +23,11 @@ struct SystemCall {
 // Returns the call's result, or nothing to let libc make the call itself.
 using CallHandler = std::optional<long> (*)(SystemCall&);
 
-// Who called the function that makes this call, or zero. These two are only for functions without a stack
+// Who called the function that makes this call, or zero. These three are only for functions without a stack
 // frame.
 uintptr_t caller_of(const SystemCall& call);
+// Whether an instruction of this loaded object named that function. These two err towards false.
+bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object);
 bool is_for_libc_itself(const SystemCall& call);
 bool is_in_libc(uintptr_t instruction);
 

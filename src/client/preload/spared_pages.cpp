@@ -21,8 +21,10 @@ bool is_from_allocator(const SystemCall& call) {
   if (_dl_find_object(reinterpret_cast<void*>(caller_of(call)), &object) != 0) return false;
   const char* slash = std::strrchr(object.dlfo_link_map->l_name, '/');
   const std::string_view name = slash != nullptr ? slash + 1 : "";
-  return name.starts_with("libjemalloc") || name.starts_with("libmimalloc") ||
-         name.starts_with("libtcmalloc");
+  return (name.starts_with("libjemalloc") || name.starts_with("libmimalloc") ||
+          name.starts_with("libtcmalloc")) &&
+         is_called_by_name(call, {static_cast<uint8_t*>(object.dlfo_map_start),
+                                  static_cast<uint8_t*>(object.dlfo_map_end)});
 }
 
 // A new owner may be writing to it.

@@ -1,4 +1,8 @@
 // Discards that come from an allocator. A few of their pages are zeroed where they are.
+#include <fcntl.h>
+#include <malloc.h>
+#include <pthread.h>
+
 #include <array>
 #include <chrono>
 #include <random>
@@ -72,6 +76,52 @@ TEST_P(Purge, WorksOnUnwritablePagesAndFailsOnLockedOnes) {
   must(mlock(chunk.data(), chunk.size()));
   EXPECT_EQ(purge(chunk), -EINVAL);
   EXPECT_HOLDS(chunk, 3);
+}
+
+static_assert(kPage == 4096 && MADV_DONTNEED == 4);
+// Ends in a jump, as a compiler may arrange, so madvise returns straight to whoever called this.
+[[gnu::naked]] void* discard_page(void* /*page*/) {
+  asm("mov $4096, %esi; mov $4, %edx; jmp madvise@PLT");
+}
+
+void expect_pipe_keeps_page(const std::function<void(void*)>& discard) {
+  const Bytes page = settled(map_filled(kPage, 1));
+  std::array<int, 2> ends{};
+  must(pipe(ends.data()));
+  const iovec gift{page.data(), kPage};
+  must(vmsplice(ends[1], &gift, 1, 0));
+  discard(page.data());
+  EXPECT_HOLDS(page, kZeros);
+  const Bytes received = map(kPage);
+  must(read(ends[0], received.data(), kPage));
+  EXPECT_HOLDS(received, 1, page.data());
+}
+
+TEST(Callback, OfLibcThatDiscardsLeavesAPipeItsSplicedPage) {
+  expect_pipe_keeps_page([](void* page) {
+    pthread_t thread{};
+    ASSERT_EQ(pthread_create(&thread, nullptr, discard_page, page), 0);
+    pthread_join(thread, nullptr);
+  });
+}
+
+TEST(Callback, OfAnAllocatorThatDiscardsLeavesAPipeItsSplicedPage) {
+  expect_pipe_keeps_page([](void* page) { EXPECT_TRUE(call_hook(discard_page, page)); });
+}
+
+TEST(Reuse, OfTrimmedBlocksFindsTheirPagesStillThere) {
+  size_t rounds_spared = 0;
+  for (int round = 0; round < 4; ++round) {
+    const Bytes block = bytes_at(aligned_alloc(kPage, kChunkPages * kPage), kChunkPages * kPage);
+    void* const guard = malloc(block.size());  // Keeps it from the top of the heap.
+    fill(block, 1);
+    settled(block);
+    free(block.data());
+    malloc_trim(0);
+    rounds_spared += resident_pages(pages(block, kChunkPages / 2));
+    free(guard);
+  }
+  EXPECT_EQ(rounds_spared != 0, runs_far());
 }
 
 TEST(Reuse, FindsItsPagesStillThereWhileMostFramesGoBack) {

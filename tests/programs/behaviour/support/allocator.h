@@ -9,5 +9,7 @@ namespace behaviour {
 
 // madvise. Returns a negative errno on failure.
 [[gnu::visibility("default")]] int purge(Bytes bytes, int advice = MADV_DONTNEED);
+// As an allocator calls a hook that the program has given it.
+[[gnu::visibility("default")]] bool call_hook(void* (*hook)(void*), void* argument);
 
 }  // namespace behaviour
