@@ -132,7 +132,11 @@ MaybeFailure filter_run() {
   for (const int number : {SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   guard_forks([&](int number, uint32_t action, auto... tests) { filter.add(number, action, {tests...}); });
-  filter.add(SYS_ptrace, kTrap, {equals(lower_half(0), PTRACE_TRACEME), unmarked()});
+  // A tracer would see the trap, so the usual place of libc is spared. Executables lie below it.
+  constexpr uintptr_t kBelowLibraries = uintptr_t{0x68} << 40;
+  filter.add(
+      SYS_ptrace, kTrap,
+      {equals(lower_half(0), PTRACE_TRACEME), at_most(kCaller + 4, upper(kBelowLibraries)), unmarked()});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   // It would hand the library's own calls to the program's emulator.
   filter.add(

@@ -252,6 +252,13 @@ TEST(TracedChild, OfVforkFirstStopsAtItsExec) {
   }
 }
 
+TEST(TracedChild, MayAskAgainWithoutStopping) {
+  EXPECT_TRUE(succeeds(start_child([] {
+    must(ptrace(PTRACE_TRACEME, 0, 0, 0));
+    EXPECT_FAILS(ptrace(PTRACE_TRACEME, 0, 0, 0), EPERM);
+  })));
+}
+
 TEST(SmallSignalStack, IsNotOverrunByInlineCalls) {
   constexpr size_t kClassicSize = 8192;
   const Bytes block = map_filled(4 * kClassicSize, 1);
