@@ -56,6 +56,9 @@ target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 add_executable(stray behaviour/stray.cpp)
 target_link_libraries(stray PRIVATE behaviour_support)
 
+add_executable(fuse_server behaviour/fuse_server.cpp)
+target_link_libraries(fuse_server PRIVATE behaviour_support)
+
 add_executable(faking behaviour/faking.cpp)
 
 add_executable(without_libc behaviour/without_libc.cpp)

@@ -21,6 +21,8 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_getrusage, SYS_mincore, SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held_pages.h
+    filter.add(number, SECCOMP_RET_ALLOW, {});
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_exit}) filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});

@@ -1,6 +1,6 @@
 #include "client/evictor/page_remover.h"
 
-#include "client/os/move_pages.h"
+#include <numeric>
 
 namespace farfence::client {
 namespace {
@@ -32,6 +32,7 @@ long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   staging_ = 0;
   userfaultfd_ = userfaultfd;
   blank_pages_.forget_drop();
+  held_pages_.open();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return own_pidfd_;
   const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
@@ -55,7 +56,7 @@ void PageRemover::unmap_staging() const {
 void PageRemover::carry_out(channel::Channel& channel) {
   channel::Order& order = channel.order;
   size_t drop_count = 0;
-  size_t staged_bytes = 0;
+  size_t staged_count = 0;
   Pages remaining = order.pages;
   for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
     const uintptr_t address = address_of(step.pages.first);
@@ -69,13 +70,50 @@ void PageRemover::carry_out(channel::Channel& channel) {
       drop_outcomes_[drop_count++] = pages.data();
       continue;
     }
-    move(step.pages.first, staging_ + staged_bytes, pages);
-    for (const channel::OrderedPage& page : pages) {
-      if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staging_ + staged_bytes);
-      staged_bytes += kPageBytes;
+    move(step.pages.first, staged_at(staged_count), pages);
+    for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count++] = {step.pages.first + i, &pages[i]};
+  }
+  // Nothing new can take hold of a page that has moved. The first test is of the whole area, which thereby
+  // stays one mapping.
+  if (staged_count != 0 && held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes))
+    return_held(0, staged_count);
+  for (size_t i = 0; i < staged_count; ++i) {
+    const channel::OrderedPage& page = *staged_[i].ordered;
+    if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
+  }
+  drop(drop_count, staged_count * kPageBytes);
+}
+
+// Puts back those of the staged pages that the kernel holds, and a few of their neighbours.
+void PageRemover::return_held(size_t first, size_t end) {
+  constexpr size_t kMostUntested = 8;
+  const auto any_held = [&](size_t from, size_t to) {
+    return HeldPages::any_among(staged_at(from), (to - from) * kPageBytes);
+  };
+  if (end - first > kMostUntested) {
+    const size_t middle = std::midpoint(first, end);
+    if (any_held(first, middle)) return_held(first, middle);
+    if (any_held(middle, end)) return_held(middle, end);
+    return;
+  }
+  for (size_t i = first; i < end; ++i) {
+    // One whose place has changed its protection can only be waited for. A blank one is not there at all.
+    for (Outcome& outcome = staged_[i].ordered->outcome; outcome == Outcome::gone;) {
+      if (move_run(address_of(staged_[i].page), staged_at(i), 1).pages == 1) {
+        outcome = Outcome::stayed;
+      } else if (any_held(i, i + 1)) {
+        sleep_while(Word(), 0, &kPatience);
+      } else {
+        break;
+      }
     }
   }
-  drop(drop_count, staged_bytes);
+}
+
+Moved PageRemover::move_run(uintptr_t to, uintptr_t from, size_t pages) const {
+  return move_pages(to, from, pages, [&](kernel::UffdioMove& request) {
+    return sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
+  });
 }
 
 // One call, and so one TLB flush, for all the ranges and the staging area. It stops at a range that holds a
@@ -117,10 +155,7 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
       continue;
     }
     const size_t count = std::min(stride, pages.size() - next);
-    const auto [moved, result] =
-        move_pages(staged + offset, source + offset, count, [&](kernel::UffdioMove& request) {
-          return sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
-        });
+    const auto [moved, result] = move_run(staged + offset, source + offset, count);
     if (moved != 0) {
       report(pages.subspan(next, moved), Outcome::gone);
       next += moved;

@@ -5,6 +5,8 @@
 #include <span>
 
 #include "client/evictor/blank_pages.h"
+#include "client/evictor/held_pages.h"
+#include "client/os/move_pages.h"
 
 namespace farfence::client {
 
@@ -23,19 +25,30 @@ class PageRemover {
 
   // For the process's other threads too.
   BlankPages& blank_pages() { return blank_pages_; }
+  HeldPages& held_pages() { return held_pages_; }
 
  private:
   using Pages = std::span<channel::OrderedPage>;
 
+  struct Staged {
+    Page page;
+    channel::OrderedPage* ordered;
+  };
+
+  [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + (size_t{page} * kPageBytes); }
   void drop(size_t range_count, size_t staged_bytes);
   void move(Page first, uintptr_t staged, Pages pages);
+  [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
+  void return_held(size_t first, size_t end);
 
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
   BlankPages blank_pages_;
+  HeldPages held_pages_;
+  std::array<Staged, channel::kOrderPages> staged_;  // By place in the staging area.
   // The order's drop steps, and where each one's outcomes go.
   std::array<iovec, channel::kOrderSteps + 1> drops_;
   std::array<channel::OrderedPage*, channel::kOrderSteps> drop_outcomes_;

@@ -1,6 +1,7 @@
 // On the real kernel. No daemon is needed: the source of a move need not be registered.
 #include "client/evictor/page_remover.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -95,6 +96,26 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
   if (child == 0) _exit(0);
   ASSERT_EQ(waitpid(child, nullptr, 0), child);
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "abcdefgh");
+}
+
+// A pipe stands for the readers in held_pages.h. A process that cannot be looked at may have any of them.
+TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
+  remover_.held_pages().open("/nowhere");
+  uffdio_register registration{.range = {reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes},
+                               .mode = UFFDIO_REGISTER_MODE_WP};
+  ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd reader(ends[0]);
+  const Fd writer(ends[1]);
+  const iovec range{page(2), 1};
+  ASSERT_EQ(vmsplice(writer.get(), &range, 1, 0), 1);
+  EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "==");
+  *page(2) = 'x';
+  char seen = 0;
+  ASSERT_EQ(read(reader.get(), &seen, 1), 1);
+  EXPECT_EQ(seen, 'x');
+  EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "cd");
 }
 
 class MovePagesTest : public PageRemoverTest {

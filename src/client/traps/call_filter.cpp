@@ -1,11 +1,13 @@
 #include "client/traps/call_filter.h"
 
 #include <link.h>
+#include <linux/tls.h>
 #include <sched.h>
 #include <sys/auxv.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -56,6 +58,9 @@ void guard_window(SeccompProgram& filter) {
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
   filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});
+  // The kernel would decrypt into pages that it has not pinned. TLS libraries then do it themselves.
+  filter.add(SYS_setsockopt, failing_with(ENOPROTOOPT),
+             {equals(lower_half(1), SOL_TLS), equals(lower_half(2), TLS_RX)});
   // Its ranges are out of the filter's sight. The advice that is let through changes no contents.
   const uint32_t advice = lower_half(3);
   filter.add(SYS_process_madvise, failing_with(EINVAL),

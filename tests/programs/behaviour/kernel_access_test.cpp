@@ -1,5 +1,6 @@
 // The kernel reads, writes and pins far memory on the program's behalf.
 #include <fcntl.h>
+#include <linux/tls.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -59,6 +60,11 @@ TEST_P(KernelAccess, Socket) {
   const std::jthread sender([&] { EXPECT_EQ(send(ends[0], source.data(), kMiB, 0), kMiB); });
   ASSERT_EQ(recv(ends[1], target.data(), kMiB, MSG_WAITALL), kMiB);
   expect_paged(target, 1, source.data());
+}
+
+TEST(KernelTls, IsNotUsedForReceiving) {
+  const int unconnected = static_cast<int>(must(socket(AF_UNIX, SOCK_STREAM, 0)));
+  EXPECT_FAILS(setsockopt(unconnected, SOL_TLS, TLS_RX, nullptr, 0), runs_far() ? ENOPROTOOPT : EOPNOTSUPP);
 }
 
 TEST_P(KernelAccess, SplicedPagesOutlastEviction) {

@@ -227,6 +227,12 @@ def test_an_ordinary_user_needs_no_privilege(cluster):
     assert process.returncode == 0
 
 
+@needs_root
+def test_pages_that_the_kernel_holds_without_a_pin_stay(cluster, tmp_path):
+    server = ["unshare", "--mount", *cluster.prefix(), BUILD / "tests/programs/fuse_server", tmp_path]
+    assert execute(server).stdout == ""
+
+
 def assert_refused(cluster, argv, reason):
     result = cluster.run(argv, check=False, input="")
     assert result.returncode != 0 and result.stdout == ""

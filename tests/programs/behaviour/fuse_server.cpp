@@ -1,0 +1,34 @@
+// Mounts FUSE on the folder that it is given, in a mount namespace that is already its own, and so may have
+// pages that the kernel holds without pinning them. A pipe holds some for longer than FUSE does. They must
+// stay the program's pages while the rest of its memory comes and goes. Prints what was wrong.
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <iostream>
+
+#include "support/memory.h"
+
+int main(int /*argc*/, char** argv) {
+  using namespace behaviour;
+  const Bytes others = map_filled(64 * kMiB, 1);  // The mount comes after the first evictions.
+  const std::string options =
+      "rootmode=40000,user_id=0,group_id=0,fd=" + std::to_string(must(open("/dev/fuse", O_RDWR)));
+  must(mount("server", argv[1], "fuse", 0, options.c_str()));
+
+  const Bytes held = pages(others, 1000, 4);
+  fill(held, 2);
+  std::array<int, 2> ends{};
+  must(pipe(ends.data()));
+  const iovec range{held.data(), held.size()};
+  must(vmsplice(ends[1], &range, 1, 0));
+  for (Version version = 3; version < 6; ++version) fill(others, version);
+
+  const Bytes seen = map(held.size());
+  must(read(ends[0], seen.data(), seen.size()));
+  std::cout << mismatch(seen, 5, held.data()) << mismatch(others, 5);
+  while (resident_pages(held) != 0) fill(pages(others, 2000, 8000), 6);
+  std::cout << mismatch(held, 5);
+}
