@@ -25,7 +25,7 @@ from local_cluster import BUILD, FARFENCE, MiB, farfence, flags, wait_until  # n
 
 CLIENTS = BUILD / "tests" / "faults"
 PATIENCE = 60
-ROLES = "rwsafpxvh"
+ROLES = "rwsafpxvhjke"
 MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
@@ -79,11 +79,11 @@ class Recorder:
     """A recording client, which is at rest once it has filled its memory. clients/worker.h explains `roles`.
 
     It uses libfarfence, or with plain=True is an unmodified program under `farfence run`. With `piece`, it allocates
-    that much at a time until it has `size` or is refused.
+    that much at a time until it has `size` or is refused. `wrapper` starts a plain one inside the run.
     """
 
     def __init__(self, record, socket, name, seed, *, spawn=subprocess.Popen, plain=False, roles="rws", size=32 * MiB,
-                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None):
+                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=()):
         self.name, self.piece = name, piece or size
         self.dir = Path(record) / f"{name}-{seed}"
         self.dir.mkdir(parents=True)
@@ -93,13 +93,13 @@ class Recorder:
         if plain:
             terms = flags(socket=socket, name=name, reserve=reserve, limit=limit or None,
                           commit_limit=commit_limit or None, **{"class": run_class})
-            argv = [FARFENCE, "run", *terms, "--", CLIENTS / "recorder_plain", *work]
+            argv = [FARFENCE, "run", *terms, "--", *wrapper, CLIENTS / "recorder_plain", *work]
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,
                     [None, "latency", "batch"].index(run_class)]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if reserve and not set("fpxv") & set(roles):  # Children divide a reservation, and discards empty it.
+        if reserve and not set("fpxvjke") & set(roles):  # Children divide a reservation, and discards empty it.
             self.watch_reservation(reserve)
 
     def _note_terms(self, **terms):
@@ -187,7 +187,7 @@ def main():
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
                  Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
-                          **{**terms, "roles": re.sub("[fpxv]", "w", args.roles)})]
+                          **{**terms, "roles": re.sub("[fpxvjke]", "w", args.roles)})]
     sampler = None if status_words is None else sample_status(args.record,
                                                               lambda *words: farfence(*words, *status_words))
     for recorder in recorders:

@@ -44,6 +44,7 @@ class History {
       : name_(std::move(name)),
         file_(open((name_ + ".history").c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644)) {}
 
+  [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] History of_child(uint32_t number) const {
     return History(fmt::format("{}.{}", name_, number));
   }

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "memory.h"
+#include "support/allocator.h"
 
 namespace farfence::faults {
 namespace {
@@ -44,7 +45,8 @@ Worker::Worker(const Region& region, Role role, size_t index, size_t workers, ui
       salt_(Dice(seed, index).next()),
       dice_(salt_),
       history_(std::move(history)) {
-  if (role != Role::purger && role != Role::splitter && role != Role::mover) return;
+  if (role == Role::starter) write_command();
+  if (role != Role::purger && role != Role::splitter && role != Role::mover && role != Role::trimmer) return;
   void* address = nullptr;
   FARFENCE_CHECK(allocate(kPatchPages * kPageBytes, &address) == FARFENCE_OK);
   patch_ = static_cast<std::byte*>(address);
@@ -56,6 +58,8 @@ std::byte* Worker::address_of(uint32_t page) const {
   }
   const uint32_t beyond = page - region_.pages();
   if (patch_ != nullptr) return patch_ + beyond * kPageBytes;
+  if (role_ == Role::heaper)
+    return &heap_.at(beyond / kMostHeapBlockPages)[beyond % kMostHeapBlockPages * kPageBytes];
   return blocks_.at(beyond / kBlockPages) + beyond % kBlockPages * kBlockStride;
 }
 
@@ -110,6 +114,7 @@ void Worker::fill() {
 void Worker::sweep() {
   for (uint32_t page = 0; page < region_.pages(); ++page) access(page, false);
   for (uint32_t block = 0; block < kBlocks; ++block) access_block(block, false);
+  for (uint32_t block = 0; block < heap_blocks_; ++block) access_heap_block(block, false);
   for (uint32_t page = 0; patch_ != nullptr && page < kPatchPages; ++page)
     access(region_.pages() + page, false);
 }
@@ -130,6 +135,7 @@ void Worker::seal() {
 void Worker::step() {
   const uint32_t pages = region_.pages();
   if (patch_ != nullptr) return purge();
+  if (role_ == Role::heaper) return change_heap();
   if (role_ == Role::hinter) return access_prefetched();
   if (role_ == Role::scanner) return access(steps_++ % pages, true);
   access(dice_.below(dice_.chance(0.5) ? pages : pages / 16), role_ != Role::reader && dice_.chance(0.5));
@@ -141,7 +147,10 @@ void Worker::work(const std::stop_token& stop) {
     if (role_ == Role::allocator) change_a_block();
     if (role_ == Role::mover) move_patch();
     reap_child(WNOHANG);
-    if ((role_ == Role::forker || role_ == Role::splitter) && !child_) fork_child();
+    const bool forks =
+        role_ == Role::forker || role_ == Role::splitter || role_ == Role::trimmer || role_ == Role::heaper;
+    if (forks && !child_) fork_child();
+    if (role_ == Role::starter && !child_) start_program();
     std::this_thread::sleep_for(kRest);
   }
   reap_child(0);
@@ -184,7 +193,12 @@ void Worker::protect(PageRange pages, int protection) const {
 }
 
 void Worker::empty(PageRange pages) const {
-  discard(address_of(pages.first), pages.count * kPageBytes);
+  const std::span bytes(address_of(pages.first), pages.count * kPageBytes);
+  if (role_ == Role::trimmer) {
+    FARFENCE_CHECK(behaviour::purge(bytes) == 0);
+  } else {
+    discard(bytes.data(), bytes.size());
+  }
   for (uint32_t page = pages.first; page < pages.end(); ++page)
     history_.add({.kind = Kind::zeroed, .page = page});
 }

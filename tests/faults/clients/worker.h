@@ -22,6 +22,9 @@ enum class Role : char {
   splitter = 'x',   // A purger that also forks. So does its child purge.
   mover = 'v',      // A purger that also moves its patch with mremap.
   hinter = 'h',     // A writer that prefetches its next few pages.
+  trimmer = 'j',    // A splitter whose discards come from what looks like an allocator's library.
+  heaper = 'k',     // Keeps its pages in blocks from malloc, trims the heap, and forks. So does its child.
+  starter = 'e',    // A writer that also starts programs, which are small recorders.
 };
 
 // The memory that all workers use, in equal pieces.
@@ -55,6 +58,9 @@ class Worker {
   static constexpr size_t kBlockBytes = kBlockPages * kBlockStride;
   // A purger has no blocks, so its patch takes their numbers.
   static constexpr uint32_t kPatchPages = 1024;
+  // So do a heaper's.
+  static constexpr uint32_t kHeapBlocks = 256;
+  static constexpr uint32_t kMostHeapBlockPages = 8;
 
   [[nodiscard]] std::byte* address_of(uint32_t page) const;
   [[nodiscard]] std::span<uint64_t> cell(uint32_t page) const;
@@ -74,6 +80,11 @@ class Worker {
   void move_patch();
   void access_prefetched();
 
+  void access_heap_block(uint32_t block, bool write);
+  void change_heap();
+
+  void write_command();
+  void start_program();
   void fork_child();
   void reap_child(int options);
 
@@ -88,6 +99,10 @@ class Worker {
   uint32_t steps_ = 0;
   std::array<std::byte*, kBlocks> blocks_{};
   std::byte* patch_ = nullptr;
+  std::array<std::span<std::byte>, kHeapBlocks> heap_{};
+  uint32_t heap_blocks_ = 0;
+  std::array<void*, 2> ballast_{};
+  std::vector<char*> command_;  // A starter's next arguments, which have a page to themselves.
   std::array<uint32_t, 8> prefetched_{};
   uint32_t forks_ = 0;
   std::optional<pid_t> child_;
