@@ -24,9 +24,9 @@ class Userfault final : public AddressSpace {
   static Result<> enable(int fd);
 
   // While no lane runs.
-  void set_waiters(Keepers& keepers, channel::Previews& previews) {
-    keepers_ = &keepers;
-    previews_ = &previews;
+  void set_waiters(Keepers* keepers, channel::Previews* previews) {
+    keepers_ = keepers;
+    previews_ = previews;
   }
   void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 

@@ -34,9 +34,6 @@ Processes::~Processes() {
   auto watched = std::exchange(watched_, {});
   auto children = std::exchange(children_, {});
   lock.unlock();
-  for (const auto& [ticket, child] : children) {
-    if (child.birth) strays_.add(child.birth->arena);
-  }
 }
 
 Result<> Processes::restore() {

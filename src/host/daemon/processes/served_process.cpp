@@ -10,7 +10,7 @@ namespace farfence::host {
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
-  origin_.arena->set_waiters(keepers_, origin_.link.channel().previews);
+  origin_.arena->set_waiters(&keepers_, &origin_.link.channel().previews);
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kTimeToLeave = 1s;
 constexpr Duration kBetweenLooks = 5ms;
-constexpr int kLooksWhileStopping = 20;
 
 // For the owner, which is not killed. In exec the kernel walks its robust mutexes, and would wait for ever.
 void refuse_faults(Userfault& arena) {
@@ -29,6 +28,8 @@ void refuse_faults(Userfault& arena) {
 
 void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
   if (!arena->address_space_lives()) return;
+  arena->set_waiters(nullptr, nullptr);  // They have gone with the partition.
+  arena->set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
   added_.push_back({.arena = std::move(arena),
@@ -40,13 +41,13 @@ void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
 
 void Strays::run(const std::stop_token& stop) {
   std::vector<Stray> strays;
-  for (int last_looks = 0; last_looks < kLooksWhileStopping; last_looks += stop.stop_requested() ? 1 : 0) {
+  while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     const auto has_news = [&] { return !added_.empty(); };
-    if (!strays.empty()) {
+    if (strays.empty()) {
+      changed_.wait(lock, stop, has_news);
+    } else {
       changed_.wait_for(lock, kBetweenLooks, has_news);
-    } else if (!changed_.wait(lock, stop, has_news)) {
-      return;
     }
     std::ranges::move(std::exchange(added_, {}), std::back_inserter(strays));
     lock.unlock();
@@ -54,7 +55,7 @@ void Strays::run(const std::stop_token& stop) {
     std::erase_if(strays, [](const Stray& stray) { return !stray.arena->address_space_lives(); });
     for (Stray& stray : strays) {
       if (stray.owner != 0 && !stray.marks.empty()) refuse_faults(*stray.arena);
-      if ((clock_now() < stray.due && !stop.stop_requested()) || !mark(stray)) continue;
+      if (clock_now() < stray.due || !mark(stray)) continue;
       kill_occupants(stray);
       stray.arena->wake({0, kArenaPages});  // Faults that were read and not answered are reported again.
       const Instant now = clock_now();
@@ -68,7 +69,6 @@ bool Strays::mark(Stray& stray) {
   constexpr size_t kMarks = 2;
   Userfault& arena = *stray.arena;
   // No page can be marked while a fork waits for its report to be read.
-  arena.set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
   if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved, SIZE_MAX);
 
   // A child may have inherited only part of the arena.
