@@ -16,8 +16,15 @@ class File {
  public:
   explicit File(const char* path) : fd_(sys(SYS_open, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {}
   File(const File&) = delete;
+  // Closing, now or at exec, would drop the process's record locks on the file. So a locked one stays open.
   ~File() {
-    if (fd_ >= 0) sys(SYS_close, fd_);
+    if (fd_ < 0) return;
+    struct flock lock{.l_type = F_WRLCK};
+    if (sys(SYS_fcntl, fd_, F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+      sys(SYS_fcntl, fd_, F_SETFD, 0);
+    } else {
+      sys(SYS_close, fd_);
+    }
   }
 
   [[nodiscard]] long error() const { return std::min(fd_, 0L); }

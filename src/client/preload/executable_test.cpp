@@ -1,11 +1,14 @@
 #include "client/preload/executable.h"
 
 #include <elf.h>
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
+
+#include "base/fd.h"
 
 namespace farfence::client {
 namespace {
@@ -40,6 +43,17 @@ TEST_F(ExecutableTest, AcceptsDynamicProgramsTheirScriptsAndTheLoader) {
   EXPECT_FALSE(why_not_preloadable("/bin/sh"));
   EXPECT_FALSE(why_not_preloadable("/lib64/ld-linux-x86-64.so.2"));
   EXPECT_FALSE(why_not_preloadable(write("script", "#! /bin/sh -e\n").c_str()));
+}
+
+TEST_F(ExecutableTest, LeavesTheCallersLockOnTheFile) {
+  const std::string script = write("script", "#!/bin/sh\n");
+  const Fd file(open(script.c_str(), O_RDONLY));
+  struct flock lock{.l_type = F_RDLCK};
+  ASSERT_EQ(fcntl(file.get(), F_SETLK, &lock), 0);
+  EXPECT_FALSE(why_not_preloadable(script.c_str()));
+  lock.l_type = F_WRLCK;
+  ASSERT_EQ(fcntl(file.get(), F_OFD_GETLK, &lock), 0);
+  EXPECT_EQ(lock.l_pid, getpid());
 }
 
 TEST_F(ExecutableTest, NamesTheCause) {
