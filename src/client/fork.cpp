@@ -88,7 +88,9 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
-  if ((arguments[0] & CLONE_VM) != 0) return std::nullopt;  // Threads and vfork need nothing.
+  // Threads and vfork need nothing. Any other child that shared memory could outlive the userfaultfd.
+  if ((arguments[0] & CLONE_VM) != 0)
+    return (arguments[0] & (CLONE_THREAD | CLONE_VFORK)) != 0 ? std::nullopt : std::optional<long>(-EINVAL);
   // Such a child could not be awaited, or could not run this code.
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);

@@ -142,6 +142,8 @@ MaybeFailure filter_run() {
   filter.add(
       SYS_ptrace, kTrap,
       {equals(lower_half(0), PTRACE_TRACEME), at_most(kCaller + 4, upper(kBelowLibraries)), unmarked()});
+  filter.add(SYS_clone, failing_with(EINVAL),  // See handle_fork.
+             {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK)});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   // It would hand the library's own calls to the program's emulator.
   filter.add(

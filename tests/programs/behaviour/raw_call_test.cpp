@@ -375,6 +375,13 @@ TEST(UnusualFork, FromUnknownCodeHasItsSnapshotOrIsKilled) {
   }
 }
 
+TEST(UnusualFork, ThatSharesMemoryAndCouldOutliveItsParentFails) {
+  map(kPage);
+  alignas(16) std::array<std::byte, 64 << 10> stack{};
+  const pid_t child = clone([](void*) { return 0; }, stack.end(), CLONE_VM | SIGCHLD, nullptr);
+  EXPECT_TRUE(runs_far() ? child == -1 && errno == EINVAL : bool(succeeds(child)));
+}
+
 TEST(UnusualFork, ByClone3HasItsSnapshotOrFails) {
   check_fork_beside_others([] {
     const clone_args arguments{.exit_signal = SIGCHLD};
