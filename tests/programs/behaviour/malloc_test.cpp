@@ -139,6 +139,7 @@ TEST_P(Malloc, CallocIsZeroAfterReuse) {
 }
 
 TEST(Heap, TrimmingHarmsNoBlockAndLeavesCallocItsZeros) {
+  malloc_trim(0);  // Beside another allocator this starts glibc's, which two threads must not do at once.
   const Pressure pressure;
   in_threads(3, [](unsigned thread) {
     std::minstd_rand random(thread + 1);
