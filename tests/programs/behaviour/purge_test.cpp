@@ -80,9 +80,7 @@ TEST_P(Purge, WorksOnUnwritablePagesAndFailsOnLockedOnes) {
 
 static_assert(kPage == 4096 && MADV_DONTNEED == 4);
 // Ends in a jump, as a compiler may arrange, so madvise returns straight to whoever called this.
-[[gnu::naked]] void* discard_page(void* /*page*/) {
-  asm("mov $4096, %esi; mov $4, %edx; jmp madvise@PLT");
-}
+[[gnu::naked]] void* discard_page(void* /*page*/) { asm("mov $4096, %esi; mov $4, %edx; jmp madvise@PLT"); }
 
 void expect_pipe_keeps_page(const std::function<void(void*)>& discard) {
   const Bytes page = settled(map_filled(kPage, 1));
