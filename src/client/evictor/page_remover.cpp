@@ -73,15 +73,21 @@ void PageRemover::carry_out(channel::Channel& channel) {
     move(step.pages.first, staged_at(staged_count), pages);
     for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count++] = {step.pages.first + i, &pages[i]};
   }
-  // Nothing new can take hold of a page that has moved. The first test is of the whole area, which thereby
-  // stays one mapping.
-  if (staged_count != 0 && held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes))
-    return_held(0, staged_count);
+  if (staged_count != 0) settle(staged_count);
   for (size_t i = 0; i < staged_count; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
     if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
   }
   drop(drop_count, staged_count * kPageBytes);
+}
+
+// Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
+void PageRemover::settle(size_t staged_count) {
+  // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
+  sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
+  // The first test is of the whole area, which thereby stays one mapping.
+  if (held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes))
+    return_held(0, staged_count);
 }
 
 // Puts back those of the staged pages that the kernel holds, and a few of their neighbours.

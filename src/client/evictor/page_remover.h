@@ -40,6 +40,7 @@ class PageRemover {
   void drop(size_t range_count, size_t staged_bytes);
   void move(Page first, uintptr_t staged, Pages pages);
   [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
+  void settle(size_t staged_count);
   void return_held(size_t first, size_t end);
 
   uintptr_t arena_ = 0;

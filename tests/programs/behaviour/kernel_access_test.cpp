@@ -103,5 +103,22 @@ TEST_P(KernelAccess, ProcMemIsRightOrFails) {
   EXPECT_HOLDS(page, written ? 2 : 1, written ? copy.data() : page.data());
 }
 
+// The kernel copies through a mere reference, which does not keep the page from being moved.
+TEST(ProcMem, WritesSurviveConstantEviction) {
+  const int memory = static_cast<int>(must(open("/proc/self/mem", O_RDWR)));
+  const Bytes sources = map_filled(2 * kPage, 1);
+  const Bytes targets = map(kBlockPages * kPage);
+  const Pressure pressure;
+  in_threads(16, [&](unsigned thread) {
+    const Bytes target = pages(targets, thread);
+    for (size_t round = 0; round < 20000; ++round) {
+      const Bytes source = pages(sources, round % 2);
+      while (pwrite(memory, source.data(), kPage, reinterpret_cast<off_t>(target.data())) != kPage)
+        fill(target, 2);
+      ASSERT_HOLDS(target, 1, source.data()) << "round " << round;
+    }
+  });
+}
+
 }  // namespace
 }  // namespace behaviour
