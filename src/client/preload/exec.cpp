@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "base/geometry.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
 
@@ -16,6 +17,34 @@ constexpr size_t kMaxBytesOnStack = 16 << 10;
 
 constinit Message own_run_entry;
 constinit const char* own_library = nullptr;
+
+// Asks the kernel about a page before reading from it.
+class CarefulReader {
+ public:
+  bool reads_text(const char* text) {
+    while (reaches(text) && *text != '\0') ++text;
+    return reaches(text);
+  }
+
+  bool reads_list(const char* const* list) {
+    if (list == nullptr) return true;
+    for (CarefulReader texts;; ++list) {
+      if (!reaches(list) || !reaches(reinterpret_cast<const char*>(list + 1) - 1)) return false;
+      if (*list == nullptr) return true;
+      if (!texts.reads_text(*list)) return false;
+    }
+  }
+
+ private:
+  bool reaches(const void* address) {
+    const uintptr_t page = reinterpret_cast<uintptr_t>(address) / kPageBytes * kPageBytes;
+    if (page != readable_page_ && !is_readable(reinterpret_cast<const void*>(page))) return false;
+    readable_page_ = page;
+    return true;
+  }
+
+  uintptr_t readable_page_ = 1;  // None yet.
+};
 
 struct Environment {
   explicit Environment(const char* const* list) {
@@ -59,7 +88,6 @@ struct Environment {
 };
 
 std::optional<Message> why_not_run(int directory, const char* path) {
-  if (path == nullptr) return std::nullopt;
   if (const long result = sys(SYS_access, own_library, R_OK); result < 0) {
     return Message({path, " could not load ", own_library, ": ", cause_of(result)});
   }
@@ -78,6 +106,14 @@ std::optional<Message> why_not_run(int directory, const char* path) {
 void prepare_for_exec(std::string_view run_entry, const char* library) {
   own_run_entry = Message({run_entry});
   own_library = library;
+}
+
+bool is_exec_readable(const SystemCall& call) {
+  const auto arguments = std::span(call.arguments).subspan(call.number == SYS_execveat ? 1 : 0);
+  CarefulReader reader;
+  return reader.reads_text(reinterpret_cast<const char*>(arguments[0])) &&
+         reader.reads_list(reinterpret_cast<const char* const*>(arguments[1])) &&
+         reader.reads_list(reinterpret_cast<const char* const*>(arguments[2]));
 }
 
 long handle_exec(const SystemCall& call) {

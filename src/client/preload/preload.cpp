@@ -43,6 +43,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   switch (call.number) {
     case SYS_execve:
     case SYS_execveat: {
+      if (!is_exec_readable(call)) return -EFAULT;
       stop_if_orphaned(*attachment, call);
       const SigsysForExec inherited;
       return handle_exec(call);

@@ -1,4 +1,5 @@
 // What daemons do to their own process: descriptors, signals, privileges and exec.
+#include <fcntl.h>
 #include <grp.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -10,6 +11,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
@@ -172,6 +174,40 @@ void exec_heap_check(char** environment) {
 TEST(Exec, StaysFarWithAnotherEnvironment) {
   std::string quota = "QUOTA_BYTES=" + std::to_string(quota_bytes());
   exec_heap_check(std::array<char*, 2>{quota.data(), nullptr}.data());
+}
+
+void expect_exec_to_fault(const char* bad) {
+  const std::array<const char*, 2> good{"false", nullptr};
+  const std::array<const char*, 3> with_bad{"A=1", bad, nullptr};
+  const int root = static_cast<int>(must(open("/", O_PATH)));
+  EXPECT_FAILS(syscall(SYS_execveat, root, bad, good.data(), good.data(), 0), EFAULT);
+  for (const void* list : std::array<const void*, 2>{bad, with_bad.data()}) {
+    EXPECT_FAILS(syscall(SYS_execve, "/bin/false", list, good.data()), EFAULT);
+    EXPECT_FAILS(syscall(SYS_execve, "/bin/false", good.data(), list), EFAULT);
+  }
+}
+
+TEST(Exec, FailsOnPointersThatLeadNowhere) {
+  const Bytes block = map(2 * kPage);
+  std::ranges::fill(block, std::byte{'x'});
+  protect(pages(block, 1), PROT_NONE);
+  const auto* edge = reinterpret_cast<const char*>(pages(block, 1).data());
+  expect_exec_to_fault(edge);
+  expect_exec_to_fault(edge - 3);
+}
+
+TEST_P(Process, ExecReadsUpToTheEndOfAMapping) {
+  EXPECT_TRUE(succeeds(start_child([&] {
+    const Bytes block = map(4 * kPage);
+    auto* entry = reinterpret_cast<char*>(pages(block, 1).data()) - sizeof "A=1";
+    auto* list = reinterpret_cast<char**>(pages(block, 3).data()) - 2;
+    list[0] = strcpy(entry, "A=1");
+    protect(pages(block, 1), PROT_NONE);
+    protect(pages(block, 3), PROT_NONE);
+    place(pages(block, 0));
+    place(pages(block, 2));
+    must(execle("/bin/sh", "sh", "-c", "test $A = 1", nullptr, list));
+  })));
 }
 
 // Container runtimes refuse this call by default.
