@@ -161,6 +161,13 @@ std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& c
   if (static_cast<int>(call.arguments[0]) != SIGSYS) return std::nullopt;
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);
+  SignalAction copy;  // The two may be one, and the kernel tries `previous` by writing there.
+  if (wanted != nullptr) {
+    if (!is_readable(wanted) || !is_readable(&wanted->mask)) return -EFAULT;
+    wanted = &(copy = *wanted);
+  }
+  if (const long result = sys(SYS_rt_sigaction, SIGSYS, nullptr, previous, call.arguments[3]); result < 0)
+    return result;
   if (sys(SYS_getpid) != attachment.host.evictor.process_id())
     return handle_sharers_sigaction(wanted, previous);
 

@@ -169,6 +169,20 @@ TEST(OwnSigsysHandler, SetThroughSyscallReportsTheOldOne) {
   EXPECT_EQ(sigsys_count, 1);
 }
 
+TEST(OwnSigsysHandler, IsNotSetThroughBadArguments) {
+  const Bytes nowhere = map(kPage, PROT_NONE);
+  KernelAction action = counting_action();
+  constexpr size_t kMaskBytes = sizeof action.mask;
+  EXPECT_FAILS(syscall(SYS_rt_sigaction, SIGSYS, nowhere.data(), &action, kMaskBytes), EFAULT);
+  EXPECT_FAILS(syscall(SYS_rt_sigaction, SIGSYS, &action, nullptr, 1), EINVAL);
+  EXPECT_FAILS(syscall(SYS_rt_sigaction, SIGSYS, &action, &action, 1), EINVAL);
+  ASSERT_EQ(syscall(SYS_rt_sigaction, SIGSYS, &action, &action, kMaskBytes), 0);
+  EXPECT_EQ(action.handler, SIG_DFL);
+  raise(SIGSYS);
+  EXPECT_EQ(sigsys_count, 1);
+  EXPECT_FAILS(syscall(SYS_rt_sigaction, SIGSYS, &action, nowhere.data(), kMaskBytes), EFAULT);
+}
+
 using GeneratedCall = long (*)(long, const void*, void*, size_t);
 
 // Code of which the filter knows nothing: a function that makes the call, at each offset in a page.
