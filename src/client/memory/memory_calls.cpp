@@ -123,6 +123,8 @@ long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {
 }
 
 long MemoryCalls::protect_far(const Region& region, int protection) {
+  constexpr int kForAtomics = 0x8;  // PROT_SEM, which glibc does not define and x86 ignores.
+  protection &= ~kForAtomics;
   if ((protection & ~kAllAccess) != 0) return -EINVAL;
   // Pages that were filled ahead as writable may still be closed.
   if (protection == region.usage.protection && protection != kReadWrite) return 0;

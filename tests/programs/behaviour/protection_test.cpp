@@ -35,6 +35,15 @@ TEST_P(Mprotect, WritesAreSeenOnceAccessReturns) {
   EXPECT_HOLDS(block, 2);
 }
 
+TEST_P(Mprotect, FlagForAtomicsChangesNothing) {
+  constexpr int kProtSem = 0x8;
+  const Bytes block = placed_block(1);
+  protect(block, PROT_READ | kProtSem);
+  EXPECT_TRUE(write_faults(block));
+  protect(block, kReadWrite | kProtSem);
+  expect_paged(block, 1);
+}
+
 TEST_P(Mprotect, GeneratedCodeRuns) {
   const Bytes block = placed_block(1);
   protect(block, kReadWrite | PROT_EXEC);
