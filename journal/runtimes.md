@@ -29,3 +29,40 @@ rejected our answer, since Go and the JVM reject several before they accept any.
 
 **Left as they are.** Node reserves 10 GiB for each WebAssembly memory, so it gets 25 and then an exception. ZGC's heap is a shared mapping,
 which is never far.
+
+## Differences from Linux that the suites showed
+
+Each was reproduced by a small program, natively and with a limit of 8 MiB. Three were fixed: `exec`, and a raw `rt_sigaction` for `SIGSYS`,
+crashed on a bad pointer, and `mprotect` refused `PROT_SEM`. The rest are in the manual's list of what is not supported.
+
+**A shared robust mutex can stay locked.** The kernel walks a dying thread's list from the mutex locked last, and stops at the first
+page that it cannot read. We release a thread's mutexes ourselves only when that thread alone ends. With the page evicted:
+
+| The thread holds, in the order of locking | `exit` | `exec` | `SIGKILL`, `abort` | Another thread's `exit` |
+|---|---|---|---|---|
+| A shared one alone, or a far one and then a shared one | Released | Released | Released | Released |
+| A shared one and then a far one | Locked | Locked | Locked | Locked |
+| A shared one, on a thread whose stack is far | Not tried | Not tried | Not tried | Locked |
+
+None of these remedies was built:
+
+| Remedy | Why not |
+|---|---|
+| Unlink far entries before `exit` and `exec` | It serves the calling thread only, and no crash, which is what such mutexes are for |
+| Move far entries to the end of the list after each lock | It wraps every lock of every program, and misses libc's own in `pthread_cond_wait` |
+| Keep resident each page on which `pthread_mutex_init` makes a robust mutex | Nothing says when `free` ends such a mutex, and pages that cannot leave get a process killed |
+
+**A filter for all threads** meets ours. As root, the evictor's own filter makes the kernel refuse it. Otherwise it binds the evictor and
+keepers: Firefox's traps their `ioctl`, and they block every signal, so its content processes died of `SIGSYS`. Sparing our threads would leave a
+hole in the program's sandbox. A filter on the calling thread alone, which failed one of 13 calls that we make, gave errors but no wrong byte.
+
+| Program or call | Cause |
+|---|---|
+| Go with `CLONE_NEWUSER` | Only then does it fork without `CLONE_VM`, and it has blocked all signals inline. The parent dies, not the child |
+| `process_vm_readv` on a stopped process | Its evictor is stopped too, so no frame comes free. 541 pages were read, and the other 15,843 after `SIGCONT` |
+| `PR_SET_TSC` | Our spins read the counter, with signals blocked |
+| `MAP_GROWSDOWN` at a fixed far address | The free pages below it are a mapping to the kernel |
+| ZGC in OpenJDK 17 | It hints, and rejects any other address. Taking the hint would only run it with a local heap, as in 25 |
+| Clang's thread sanitizer | Our constructor runs before its own |
+| The leak sanitizer | Its tracer shares memory and does not suspend its parent |
+| `qemu-user` | It passes `LD_PRELOAD` on to its guest |
