@@ -108,10 +108,10 @@ MaybeFailure Evictor::join_daemon() {
   socket.say_ready(ready_, std::array{ready_.userfaultfd, pidfd});
   sys(SYS_close, pidfd);
 
+  DesertionWatch::open();  // Before the descriptors that the thread can do without.
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
-  DesertionWatch::open();
   if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;

@@ -4,6 +4,7 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -34,6 +35,14 @@ TEST(LastThread, EndsAChildOfCloneByReturning) {
 TEST(LastThread, EndsTheProcessByAnyCall) {
   EXPECT_EQ(status_of(start_child([] { syscall(SYS_exit, 7); })), 7);
   EXPECT_EQ(status_of(start_child([] { inline_call(SYS_exit, 8); })), 8);
+}
+
+TEST(LastThread, EndsAProcessThatMayHaveFewDescriptors) {
+  for (rlim_t most = 12; most >= 6; --most) {
+    const rlimit limit{most, most};
+    must(setrlimit(RLIMIT_NOFILE, &limit));
+    EXPECT_EQ(status_of(start_child([] { syscall(SYS_exit, 7); })), 7) << most;
+  }
 }
 
 TEST(LastThread, MayOutliveTheFirst) {
