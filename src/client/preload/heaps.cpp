@@ -68,10 +68,10 @@ void fill_thread_heap_ahead(Arena& arena, Page end, uint32_t lead) {
 }  // namespace
 
 long ProgramBreak::move(Arena& arena, uintptr_t address) {
-  const uintptr_t bottom = arena.address_of(0);
-  if (address - bottom <= kArenaBytes) {
-    const Page end = pages_for(offset_);
-    const Page new_end = pages_for(address - bottom);
+  const uintptr_t bottom = arena.address_of(kFirstPage);
+  if (address >= bottom && address <= arena.address_of(kArenaPages)) {
+    const Page end = kFirstPage + pages_for(offset_);
+    const Page new_end = kFirstPage + pages_for(address - bottom);
     if (new_end < end) {
       arena.unmap({new_end, end_of_lead(arena, end) - new_end});
       shrunk_to_ = new_end;

@@ -11,12 +11,14 @@ namespace farfence::client {
 // Used under the host link's mutex.
 class ProgramBreak {
  public:
-  // brk. The break starts at the bottom of the arena.
+  static constexpr Page kFirstPage = kArenaPages / 32;  // See placement.h.
+
+  // brk.
   long move(Arena& arena, uintptr_t address);
 
  private:
-  size_t offset_ = 0;
-  Page shrunk_to_ = 0;
+  size_t offset_ = 0;  // From the first page.
+  Page shrunk_to_ = kFirstPage;
 };
 
 // glibc's mprotect that opens more of a thread's heap, which is far. Most need no mutex.

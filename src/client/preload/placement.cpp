@@ -6,12 +6,13 @@
 #include <cstring>
 #include <mutex>
 
+#include "client/preload/heaps.h"
+
 namespace farfence::client {
 namespace {
 
-constexpr Page kDivider = (kArenaPages / 4) - 1;
-constexpr PageRange kAboveDivider{kDivider + 1, kArenaPages - kDivider - 1};
-constexpr size_t kBytesAboveDivider = size_t{kAboveDivider.count} * kPageBytes;
+constexpr size_t kVastBytes = size_t{240} << 30;  // More would leave no room for the rest of the program.
+constexpr PageRange kVastPlace{kArenaPages / 4, kArenaPages / 4 * 3};
 
 // A compiler such as LuaJIT's must reach its own code with 32-bit jumps, and asks until it gets such a place.
 bool is_for_code_nearby(uintptr_t hint, size_t bytes) {
@@ -37,12 +38,12 @@ bool is_for_low_java_heap(uintptr_t address, int protection, int flags) {
 std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes) {
   const std::lock_guard lock(attachment.host.mutex);
   Arena& arena = attachment.arena;
-  if (!arena.regions().all_free(kAboveDivider)) return std::nullopt;
-  const size_t rest_bytes = bytes - kBytesAboveDivider;
+  if (!arena.regions().all_free(kVastPlace)) return std::nullopt;
+  const size_t rest_bytes = bytes - (size_t{kVastPlace.count} * kPageBytes);
   const long rest =
       sys_mmap(arena.address_of(kArenaPages), rest_bytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   if (rest < 0) return -ENOMEM;
-  if (arena.map(kAboveDivider, PROT_NONE) == FARFENCE_OK) return arena.address_of(kAboveDivider.first);
+  if (arena.map(kVastPlace, PROT_NONE) == FARFENCE_OK) return arena.address_of(kVastPlace.first);
   sys(SYS_munmap, rest, rest_bytes);
   return -ENOMEM;
 }
@@ -59,7 +60,7 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
     return std::nullopt;
   if (is_for_code_nearby(address, bytes))
     return sys_mmap(address, bytes, protection, flags, -1, arguments[5]);
-  if (protection == PROT_NONE && bytes > kBytesAboveDivider) return reserve_past_arena(attachment, bytes);
+  if (protection == PROT_NONE && bytes > kVastBytes) return reserve_past_arena(attachment, bytes);
   return std::nullopt;
 }
 
@@ -86,7 +87,7 @@ void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int pr
 
 void divide_arena(Attachment& attachment) {
   const std::lock_guard lock(attachment.host.mutex);
-  attachment.arena.map({kDivider, 1}, PROT_NONE);
+  attachment.arena.map({ProgramBreak::kFirstPage - 1, 1}, PROT_NONE);
 }
 
 std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {

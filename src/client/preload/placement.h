@@ -1,15 +1,17 @@
 // Where a new mapping goes when the arena's own rule, the smallest hole whatever the hint, would stop a
 // language runtime or leave its heap local.
 //
-//   | break ->     <- mappings | divider | one vast reservation, or more mappings |  the reservation's rest
-//   0                          64 GiB                                       256 GiB
+//   | <- first mappings | divider | break ->                    <- later mappings |
+//   |                                         | or one vast reservation           |  and its rest
+//   0                           8 GiB       64 GiB                             256 GiB
 #pragma once
 
 #include "client/attachment.h"
 
 namespace farfence::client {
 
-// Before the program maps anything. Mappings then fill the arena's bottom quarter first.
+// Before the program maps anything. Mappings then fill the hole below the break first, and leave the top
+// free.
 void divide_arena(Attachment& attachment);
 
 // mmap. Says so, once, if much private memory has had to stay local.

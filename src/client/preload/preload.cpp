@@ -109,7 +109,8 @@ void tune_malloc() {
   unblock_traps();
   divide_arena(*current_attachment());
   current_attachment()->calls.place_new_mappings_far();
-  brk(reinterpret_cast<void*>(current_attachment()->arena.address_of(0)));  // libc remembers the break.
+  const uintptr_t first_break = current_attachment()->arena.address_of(ProgramBreak::kFirstPage);
+  brk(reinterpret_cast<void*>(first_break));  // libc remembers the break.
   tune_malloc();
 }
 

@@ -65,6 +65,20 @@ TEST(Placement, VastReservationIsFarAtItsBottom) {
   EXPECT_HOLDS(earlier, 1);
 }
 
+TEST(Placement, TwoReservationsOfTheLargestProcessFit) {
+  map_filled(kMiB, 1);
+  for (const Bytes reserved : {map(120 * kGiB, PROT_NONE), map(120 * kGiB, PROT_NONE)}) {
+    map_over(reserved.last(kMiB));
+    fill(reserved.last(kMiB), 2);
+    expect_paged(reserved.last(kMiB), 2);
+  }
+}
+
+TEST(Placement, BreakGrowsBesideALargeReservation) {
+  map(63 * kGiB, PROT_NONE);
+  EXPECT_EQ(brk(static_cast<std::byte*>(sbrk(0)) + kGiB + (128 * kMiB)), 0);
+}
+
 TEST(Placement, MallocGoesOnWhereTheBreakCannot) {
   constexpr size_t kBlockBytes = 16 * kPage;
   void* wall = at((reinterpret_cast<uintptr_t>(sbrk(0)) + (2 * kMiB)) / kPage * kPage);
