@@ -111,6 +111,12 @@ MaybeFailure Evictor::join_daemon() {
   DesertionWatch::open();  // Before the descriptors that the thread can do without.
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory()) return failure;
+  if (invitation_.hello.purpose == channel::Purpose::attach && remover_.held_pages().cannot_be_found()) {
+    return Failure{
+        FARFENCE_ERROR_SYSTEM,
+        Message({"mbind is forbidden, but paging needs it beside direct reads from NFS, beside Ceph or "
+                 "Lustre, and without /proc"})};
+  }
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
 

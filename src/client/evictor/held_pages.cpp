@@ -79,6 +79,8 @@ bool HeldPages::are_possible() {
   return possible_;
 }
 
+bool HeldPages::cannot_be_found() { return are_possible() && any_among(0, 0); }
+
 // Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.
 bool HeldPages::any_among(uintptr_t address, size_t bytes) {
   return raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT}) < 0;
@@ -88,7 +90,7 @@ void HeldPages::survey_mounts() {
   const auto is_mounted = [&](const char* type) { return Text(mounts_).skip_past(type); };
   surveyed_ = true;
   has_nfs_ = is_mounted(" nfs ") || is_mounted(" nfs4 ");
-  has_fuse_ = is_mounted(" fuse");
+  has_fuse_ = is_mounted(" fuse ") || is_mounted(" fuse.") || is_mounted(" fuseblk");
   next_look_for_fuse_ = 0;
   possible_ |= mounts_ < 0 || is_mounted(" ceph ") || is_mounted(" lustre ");
 }

@@ -16,6 +16,8 @@ class HeldPages {
 
   // Whether such a read may have begun by now. It is cheap, and errs towards yes.
   bool are_possible();
+  // Whether they are possible, and the test for them is forbidden. Then no dirty page could ever leave.
+  bool cannot_be_found();
   // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
   static bool any_among(uintptr_t address, size_t bytes);
 

@@ -11,7 +11,7 @@ from local_cluster import BUILD, FARFENCE, execute, farfence
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SWEEPER = BUILD / "tests/programs/sweeper"
-IOCTL, USERFAULTFD, PIDFD_GETFD, PROCESS_MADVISE = 16, 323, 438, 440
+IOCTL, MBIND, USERFAULTFD, PIDFD_GETFD, PROCESS_MADVISE = 16, 237, 323, 438, 440
 UFFDIO_COPY, UFFDIO_MOVE, UFFDIO_WRITEPROTECT = 0xC028AA03, 0xC028AA05, 0xC018AA06
 
 
@@ -63,3 +63,14 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
     without_capabilities = ["setpriv", "--bounding-set=-all"]
     command = [*machine, *without_capabilities, FARFENCE, "run", "--dir", directory, "--", SWEEPER, 32]
     assert execute(command, input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
+
+
+def test_mbind_is_needed_only_where_pages_may_be_held(make_cluster, tmp_path):
+    cluster = make_cluster(cache="16M", donor_size="1G")
+    without_mbind = faking(MBIND, error=errno.EPERM)
+    assert cluster.run([*without_mbind, SWEEPER, 32], input="sweep\n").stdout.split() == ["ready", "ok"]
+    (tmp_path / "mounts").write_text("server:/ /data ceph rw 0 0\n")
+    with_ceph = after(f"mount --bind {tmp_path}/mounts /proc/$$/mounts")
+    result = execute([*with_ceph, *without_mbind, BUILD / "examples/squares"],
+                     check=False, env={**os.environ, "FARFENCE_SOCKET": str(cluster.socket())})
+    assert result.returncode != 0 and "mbind is forbidden" in result.stderr
