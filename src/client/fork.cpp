@@ -84,13 +84,21 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   return -ENOMEM;
 }
 
+// Threads and vfork need nothing. Any other child may go on after this process, and must not read zeros then.
+std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
+  if ((flags & (CLONE_THREAD | CLONE_VFORK)) != 0) return std::nullopt;
+  const std::lock_guard lock(host.mutex);
+  if (const long result = host.evictor.tie_userfaultfd_to_memory(); result < 0) return result;
+  flags =
+      static_cast<uint32_t>(flags) | (uint64_t{kOwnCallMark} << 32);  // The kernel reads only the lower half.
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
-  // Threads and vfork need nothing. Any other child that shared memory could outlive the userfaultfd.
-  if ((arguments[0] & CLONE_VM) != 0)
-    return (arguments[0] & (CLONE_THREAD | CLONE_VFORK)) != 0 ? std::nullopt : std::optional<long>(-EINVAL);
+  if ((arguments[0] & CLONE_VM) != 0) return prepare_to_share_memory(attachment.host, call.arguments[0]);
   // Such a child could not be awaited, or could not run this code.
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);

@@ -1,5 +1,6 @@
 #include "client/evictor/evictor.h"
 
+#include <linux/aio_abi.h>
 #include <linux/close_range.h>
 #include <sched.h>
 
@@ -23,6 +24,7 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held_pages.h
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number : {SYS_io_setup, SYS_io_submit}) filter.add(number, SECCOMP_RET_ALLOW, {});
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_exit}) filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
@@ -39,6 +41,15 @@ bool is_for_this_process(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
 }
 
+// The address space owns this request, which waits for no event, and the request holds the file.
+long tie_to_memory(int file) {
+  aio_context_t context = 0;
+  if (const long result = sys(SYS_io_setup, 1, &context); result < 0) return result;
+  const iocb request{.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = static_cast<uint32_t>(file)};
+  const iocb* const requests = &request;
+  return sys(SYS_io_submit, context, 1, &requests);
+}
+
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address,
@@ -48,6 +59,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   ready_.arena_address = arena_address;
   process_id_ = sys(SYS_getpid);
   channel_ = nullptr;
+  tied_ = false;
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
@@ -60,6 +72,12 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
     remover_.unmap_staging();
   }
   return failure_;
+}
+
+long Evictor::tie_userfaultfd_to_memory() {
+  const long result = tied_ ? 0 : run_errand(Errand::kTie);
+  tied_ = result >= 0;
+  return result;
 }
 
 long Evictor::run_errand(unsigned long request) {
@@ -159,7 +177,9 @@ void Evictor::serve() {
       ring_doorbell();
     }
     if (phase_ == on_errand) {
-      errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
+      errand_.result = errand_.request == Errand::kTie
+                           ? tie_to_memory(ready_.userfaultfd)
+                           : sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
     keepers += keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);

@@ -33,6 +33,9 @@ class Evictor {
     return result;
   }
 
+  // Keeps the userfaultfd open for as long as any process has this memory. It slows the last one's exit.
+  long tie_userfaultfd_to_memory();
+
   // Makes the thread look at the mailbox.
   void ring();
 
@@ -47,6 +50,8 @@ class Evictor {
   enum Phase : uint32_t { ended, joining, serving, on_errand };
 
   struct Errand {
+    static constexpr unsigned long kTie = 0;  // In place of an ioctl's request.
+
     unsigned long request = 0;
     alignas(uint64_t) std::array<std::byte, 40> argument{};
     long result = 0;
@@ -68,6 +73,7 @@ class Evictor {
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;
+  bool tied_ = false;
   PageRemover remover_;
   Keepers keepers_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;

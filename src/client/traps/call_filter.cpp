@@ -97,7 +97,8 @@ std::array<Addresses, 2> places_of_other_stacks() {
   const uintptr_t own_top = getauxval(AT_EXECFN) + PATH_MAX;
   rlimit size{};
   getrlimit(RLIMIT_STACK, &size);
-  const uintptr_t own_bottom = own_top - std::min(size.rlim_cur, own_top - PATH_MAX) - PATH_MAX;
+  constexpr rlim_t kMostOwnBytes = 256 << 20;  // Or a stack without a limit would cover half the others.
+  const uintptr_t own_bottom = own_top - std::min(size.rlim_cur, kMostOwnBytes) - PATH_MAX;
   return {{{lowest, own_bottom}, {std::max(lowest, own_top), kTop}}};
 }
 
@@ -142,8 +143,10 @@ MaybeFailure filter_run() {
   filter.add(
       SYS_ptrace, kTrap,
       {equals(lower_half(0), PTRACE_TRACEME), at_most(kCaller + 4, upper(kBelowLibraries)), unmarked()});
-  filter.add(SYS_clone, failing_with(EINVAL),  // See handle_fork.
-             {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK)});
+  // Unless handle_fork has made it safe. The leak sanitizer's child, which is untraced, dies with its parent.
+  filter.add(
+      SYS_clone, failing_with(EINVAL),
+      {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK | CLONE_UNTRACED), unmarked(0)});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   // It would hand the library's own calls to the program's emulator.
   filter.add(

@@ -71,7 +71,7 @@ TEST(LastThread, EndsTheProcessWhenItsFilterKillsIt) {
 TEST_P(Ending, OfAChildThatSharesMemoryClearsItsWordAndKeepsItsStatus) {
   auto* word = reinterpret_cast<pid_t*>(pages(placed_block(1), 200).data());
   const Bytes stack = map(kMiB);
-  constexpr int kFlags = CLONE_VM | CLONE_VFORK | CLONE_CHILD_CLEARTID | SIGCHLD;
+  constexpr int kFlags = CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD;
   const auto body = [](void*) { return 7; };
   EXPECT_EQ(status_of(clone(body, stack.data() + stack.size(), kFlags, nullptr, nullptr, nullptr, word)), 7);
   EXPECT_EQ(*word, 0);

@@ -389,11 +389,16 @@ TEST(UnusualFork, FromUnknownCodeHasItsSnapshotOrIsKilled) {
   }
 }
 
-TEST(UnusualFork, ThatSharesMemoryAndCouldOutliveItsParentFails) {
-  map(kPage);
+TEST(UnusualFork, ThatSharesMemoryIsPaged) {
+  Bytes block = map_filled(kMiB, 1);
+  evict(block);
   alignas(16) std::array<std::byte, 64 << 10> stack{};
-  const pid_t child = clone([](void*) { return 0; }, stack.end(), CLONE_VM | SIGCHLD, nullptr);
-  EXPECT_TRUE(runs_far() ? child == -1 && errno == EINVAL : bool(succeeds(child)));
+  const auto refill = [](void* bytes) {
+    fill(*static_cast<Bytes*>(bytes), 2);
+    return 0;
+  };
+  EXPECT_TRUE(succeeds(clone(refill, stack.end(), CLONE_VM | SIGCHLD, &block)));
+  expect_paged(block, 2);
 }
 
 TEST(UnusualFork, ByClone3HasItsSnapshotOrFails) {

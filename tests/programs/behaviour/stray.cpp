@@ -2,6 +2,7 @@
 // an evicted text to echo. The status is the signal that killed it. Usage:
 //   stray fork    a child of a fork that the daemon did not expect
 //   stray vfork   a child that shares memory
+//   stray clone   the same, but its parent is not suspended, and it prints the text itself
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -40,6 +41,12 @@ int echo_text(void* /*unused*/) {
   return execl("/bin/echo", "echo", "text:", text, nullptr);
 }
 
+int print_text(void* /*unused*/) {
+  announce_and_await_line();
+  const char first = *text;
+  return write(STDOUT_FILENO, &first, 1) == 1 ? 0 : 1;
+}
+
 }  // namespace
 }  // namespace behaviour
 
@@ -51,6 +58,8 @@ int main(int /*argc*/, char** argv) {
 
   if (std::string_view(argv[1]) == "vfork") {
     must(clone(echo_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
+  } else if (std::string_view(argv[1]) == "clone") {
+    must(clone(print_text, stack.end(), CLONE_VM | SIGCHLD, nullptr));
   } else {
     sys(SYS_madvise, kWindowAddress, kWindowBytes, MADV_DOFORK);  // As another thread's fork does.
     if (must(sys(SYS_clone, SIGCHLD, 0, 0, 0, 0)) == 0) _exit(echo_text(nullptr));

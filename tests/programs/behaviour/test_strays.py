@@ -1,7 +1,9 @@
-"""A child that has far memory but no partition is stopped. It never reads zeros, and never waits for ever."""
+"""A child that has far memory but no partition is stopped. It never reads zeros."""
 
+import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -46,4 +48,23 @@ def test_a_child_of_vfork_runs_nothing_once_parent_and_host_daemon_are_gone(clus
     print(file=parent.stdin, flush=True)
     time.sleep(0.2)  # It now waits for the text.
     parent.kill()
+    assert parent.stdout.read() == ""
+
+
+def test_a_child_of_clone_ends_with_its_parent(cluster):
+    parent = cluster.start([STRAY, "clone"])
+    child = int(parent.stdout.readline())
+    parent.kill()
+    wait_until(lambda: process_state(child) is None)
+
+
+def test_a_child_of_clone_waits_once_parent_and_host_daemon_are_gone(cluster):
+    parent = cluster.start([STRAY, "clone"])
+    child = int(parent.stdout.readline())
+    cluster.kill("host0")
+    parent.kill()
+    parent.wait()
+    print(file=parent.stdin, flush=True)
+    wait_until(lambda: process_state(child) is None or "userfault" in Path(f"/proc/{child}/wchan").read_text())
+    os.kill(child, signal.SIGKILL)
     assert parent.stdout.read() == ""
