@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, ROOT, execute, wait_until
+from local_cluster import BUILD, ROOT, MiB, execute, wait_until
 
 LIBRARY = BUILD / "lib" / "libfarfence.so"
 CASES = re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", (ROOT / "tests/system/library/library_cases.cpp").read_text(), re.M)
@@ -89,8 +89,17 @@ def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):
 
 
 def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster):
-    script = "os.system('trap \"echo caught\" SYS; kill -SYS $$')"
-    assert execute(python(script), env=cluster.env()).stdout == "caught\n"
+    """Unless the two stacks overlap, which only their addresses may show, never the outcome."""
+    stack_bytes = 8 * MiB
+    shell = 'grep -hF "[stack]" /proc/$PPID/maps /proc/$$/maps; trap "echo caught" SYS; kill -SYS $$'
+    command = ["prlimit", f"--stack={stack_bytes}:", *python(f"os.system({shell!r})")]
+    for _ in range(10):
+        lines = execute(command, env=cluster.env()).stdout.splitlines()
+        own_top, shells_top = (int(re.split("[- ]", line)[1], 16) for line in lines[:2])
+        if not -MiB < own_top - shells_top < stack_bytes + MiB:
+            assert lines[2:] == ["caught"]
+            return
+    pytest.fail("stacks are not placed at random")
 
 
 def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):
