@@ -14,11 +14,14 @@ from local_cluster import MiB, execute, wait_until
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
+# What an allocator's blocks hold. No reservation covers pages that the process itself frees.
+FREED_BYTES = 96 * 4096
 FLEETS = {
     "plain": {},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
-    "unequal_donors": {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")},
+    # With any one down and another draining, the rest can still back every fork and keep room for repair.
+    "unequal_donors": {"donors": 5, "donor_mib": [4096, 2048, 1024, 3072, 3072], "domains": list("abbcd")},
     "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
@@ -26,12 +29,15 @@ FLEETS = {
 
 
 def start_recorders(rig):
+    allocating = rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB)
+    allocating.watch_reservation(2 * MiB - FREED_BYTES)
     return [
         rig.recorder("forking", host=0, plain=True, roles="rwsf"),
         rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),
         rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
-        rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB),
+        allocating,
+        rig.recorder("steady", host=1, roles="rws", size=16 * MiB, reserve=2 * MiB),
         rig.recorder("purging", host=1, roles="ppx", size=MiB, limit=2 * MiB, run_class="latency"),
     ]
 
