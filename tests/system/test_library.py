@@ -88,18 +88,19 @@ def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):
     assert execute(python(script), env=cluster.env()).stdout.split() == ["ring", str(errno.EPERM)]
 
 
-def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster):
+@pytest.mark.parametrize("limit, stack_bytes", [(8 * MiB, 8 * MiB), ("unlimited", 256 * MiB)])
+def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster, limit, stack_bytes):
     """Unless the two stacks overlap, which only their addresses may show, never the outcome."""
-    stack_bytes = 8 * MiB
     shell = 'grep -hF "[stack]" /proc/$PPID/maps /proc/$$/maps; trap "echo caught" SYS; kill -SYS $$'
-    command = ["prlimit", f"--stack={stack_bytes}:", *python(f"os.system({shell!r})")]
+    command = ["prlimit", f"--stack={limit}:", *python(f"os.system({shell!r})")]
+    judged = 0
     for _ in range(10):
         lines = execute(command, env=cluster.env()).stdout.splitlines()
         own_top, shells_top = (int(re.split("[- ]", line)[1], 16) for line in lines[:2])
         if not -MiB < own_top - shells_top < stack_bytes + MiB:
             assert lines[2:] == ["caught"]
-            return
-    pytest.fail("stacks are not placed at random")
+            judged += 1
+    assert judged, "stacks are not placed at random"
 
 
 def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):

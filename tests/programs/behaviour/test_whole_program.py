@@ -233,6 +233,12 @@ def test_pages_that_the_kernel_holds_without_a_pin_stay(cluster, tmp_path):
     assert execute(server).stdout == ""
 
 
+def test_the_leak_sanitizer_can_start_its_tracer(cluster, tmp_path):
+    """That is a child which shares memory, made by an inline call."""
+    execute(["gcc", "-fsanitize=leak", "-xc", "-", "-o", tmp_path / "program"], input="int main(void) { return 0; }")
+    assert cluster.run([tmp_path / "program"]).stderr == ""
+
+
 def assert_refused(cluster, argv, reason):
     result = cluster.run(argv, check=False, input="")
     assert result.returncode != 0 and result.stdout == ""
