@@ -1,6 +1,8 @@
 // The kernel reads, writes and pins far memory on the program's behalf.
 #include <fcntl.h>
 #include <linux/tls.h>
+#include <linux/vhost.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -65,6 +67,11 @@ TEST_P(KernelAccess, Socket) {
 TEST(KernelTls, IsNotUsedForReceiving) {
   const int unconnected = static_cast<int>(must(socket(AF_UNIX, SOCK_STREAM, 0)));
   EXPECT_FAILS(setsockopt(unconnected, SOL_TLS, TLS_RX, nullptr, 0), runs_far() ? ENOPROTOOPT : EOPNOTSUPP);
+}
+
+TEST(VhostScsi, IsRefused) {
+  const int null = static_cast<int>(must(open("/dev/null", O_RDWR)));
+  EXPECT_FAILS(ioctl(null, VHOST_SCSI_SET_ENDPOINT, nullptr), runs_far() ? EOPNOTSUPP : ENOTTY);
 }
 
 TEST_P(KernelAccess, SplicedPagesOutlastEviction) {
