@@ -21,9 +21,10 @@ rejected our answer, since Go and the JVM reject several before they accept any.
 
 **`MAP_FIXED_NOREPLACE`** cannot be refused to all: it is also how a program says that no other address will do. So the rule names the JVM.
 
-**Vast reservations** must be contiguous, so the arena's top has to be free, and mappings used to begin there. They now begin at
-64 GiB. The price is that the break stops there at the latest, after which `malloc` goes on with `mmap`, and that one mapping has at most
-192 GiB of far memory. A process commits 128 GiB at most by default. The arena cannot grow without a new channel format.
+**Vast reservations** must be contiguous, so the arena's top has to be free, and mappings used to begin there. Our first
+answer began them at 64 GiB (`ea08895`). That cut the arena in two for good, and the independent check found that two reservations of 100 GiB no
+longer fitted. Now the first 8 GiB of mappings lie below the break, and the other 248 GiB are in one piece. The price is that a vast reservation must come
+before the ninth GiB of mappings; MariaDB's and .NET's do. The arena cannot grow without a new channel format.
 
 **Go without cgo** was not tried with a trap on `mmap`: the filter cannot tell its calls from the dynamic loader's, which come before our handler.
 
@@ -64,5 +65,4 @@ hole in the program's sandbox. A filter on the calling thread alone, which faile
 | `MAP_GROWSDOWN` at a fixed far address | The free pages below it are a mapping to the kernel |
 | ZGC in OpenJDK 17 | It hints, and rejects any other address. Taking the hint would only run it with a local heap, as in 25 |
 | Clang's thread sanitizer | Our constructor runs before its own |
-| The leak sanitizer | Its tracer shares memory and does not suspend its parent |
 | `qemu-user` | It passes `LD_PRELOAD` on to its guest |
