@@ -15,8 +15,9 @@ inline constexpr uint64_t kUffdFeatureMove = 1 << 16;    // 6.8
 inline constexpr unsigned kPidfdThread = O_EXCL;         // 6.9
 inline constexpr int kMadvGuardInstall = 102;            // 6.13
 inline constexpr int kMadvGuardRemove = 103;
-inline constexpr int kSysMseal = 462;                        // 6.10
-inline constexpr uint32_t kRingRegisteredFdOnly = 1U << 15;  // 6.5
+inline constexpr int kSysMseal = 462;                          // 6.10
+inline constexpr uint32_t kVhostScsiSetEndpoint = 0x40e8af40;  // Its header is not valid C++.
+inline constexpr uint32_t kRingRegisteredFdOnly = 1U << 15;    // 6.5
 inline constexpr uint32_t kRingUseRegisteredRing = 1U << 31;
 
 struct UffdioMove {

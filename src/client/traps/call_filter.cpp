@@ -2,7 +2,6 @@
 
 #include <link.h>
 #include <linux/tls.h>
-#include <linux/vhost.h>
 #include <sched.h>
 #include <sys/auxv.h>
 #include <sys/ptrace.h>
@@ -63,7 +62,7 @@ void guard_window(SeccompProgram& filter) {
   filter.add(SYS_setsockopt, failing_with(ENOPROTOOPT),
              {equals(lower_half(1), SOL_TLS), equals(lower_half(2), TLS_RX)});
   // So would this device's reads, into a guest's memory.
-  filter.add(SYS_ioctl, failing_with(EOPNOTSUPP), {equals(lower_half(1), VHOST_SCSI_SET_ENDPOINT)});
+  filter.add(SYS_ioctl, failing_with(EOPNOTSUPP), {equals(lower_half(1), kernel::kVhostScsiSetEndpoint)});
   // Its ranges are out of the filter's sight. The advice that is let through changes no contents.
   const uint32_t advice = lower_half(3);
   filter.add(SYS_process_madvise, failing_with(EINVAL),

@@ -1,7 +1,6 @@
 // The kernel reads, writes and pins far memory on the program's behalf.
 #include <fcntl.h>
 #include <linux/tls.h>
-#include <linux/vhost.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -9,6 +8,7 @@
 
 #include <array>
 
+#include "base/linux.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -71,7 +71,8 @@ TEST(KernelTls, IsNotUsedForReceiving) {
 
 TEST(VhostScsi, IsRefused) {
   const int null = static_cast<int>(must(open("/dev/null", O_RDWR)));
-  EXPECT_FAILS(ioctl(null, VHOST_SCSI_SET_ENDPOINT, nullptr), runs_far() ? EOPNOTSUPP : ENOTTY);
+  EXPECT_FAILS(ioctl(null, farfence::kernel::kVhostScsiSetEndpoint, nullptr),
+               runs_far() ? EOPNOTSUPP : ENOTTY);
 }
 
 TEST_P(KernelAccess, SplicedPagesOutlastEviction) {
