@@ -204,13 +204,19 @@ TEST(OwnSigsysHandler, SetFromUnknownCodeStopsNoInlineCall) {
   const auto check = [](unsigned = 0) {
     const Bytes block = map_filled(kBytes, 1);
     const KernelAction action = counting_action();
+    int unanswered = 0;
     for (const GeneratedCall set_action : generate_calls(SYS_rt_sigaction)) {
-      KernelAction old;
+      KernelAction old{.handler = SIG_ERR};
       const long result = set_action(SIGSYS, &action, &old, sizeof action.mask);
-      ASSERT_TRUE(result == -EINVAL ||
-                  (result == 0 && (old.handler == SIG_DFL || old.handler == action.handler)));
+      if (result == 0 && old.handler == SIG_ERR) {
+        ++unanswered;
+      } else {
+        ASSERT_TRUE(result == -EINVAL ||
+                    (result == 0 && (old.handler == SIG_DFL || old.handler == action.handler)));
+      }
       ASSERT_EQ(set_action(SIGSYS, &action, nullptr, sizeof action.mask), 0);
     }
+    EXPECT_LE(unanswered, 1);  // With the library alone, the one at the offset of libc's.
     check_discard(inline_instruction, block);
   };
   check();
