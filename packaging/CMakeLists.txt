@@ -5,7 +5,7 @@ install(DIRECTORY ../include/ DESTINATION include)
 install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(farfence-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(farfence-config-version.cmake COMPATIBILITY SameMajorVersion)
 configure_file(farfence.pc.in farfence.pc @ONLY)
 install(FILES farfence-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farfence-config-version.cmake
         DESTINATION lib/cmake/farfence)
