@@ -4,26 +4,32 @@ namespace farfence::client {
 
 RegionMap::RegionMap()
     : regions_(decltype(regions_)::allocator_type(pool_)), holes_(decltype(holes_)::allocator_type(pool_)) {
-  insert({{0, kArenaPages}, {}});
+  recent_ = insert(regions_.end(), {{0, kArenaPages}, {}});
 }
 
-Region RegionMap::at(Page page) const { return std::prev(regions_.upper_bound(page))->second; }
+RegionMap::Place RegionMap::holding(Page page) const {
+  if (!recent_->second.pages.contains(page)) recent_ = std::prev(regions_.upper_bound(page));
+  return recent_;
+}
 
 void RegionMap::assign(PageRange pages, Usage usage) {
   if (pages.count == 0) return;
-  // Takes in the neighbours too: each is either joined, or put back without its part in `pages`.
-  const Region before = at(std::max(pages.first, Page{1}) - 1);
-  const Region after = at(std::min(pages.end(), kArenaPages - 1));
-  for (Page page = before.pages.first; page < after.pages.end();) {
-    const Region old = regions_.find(page)->second;
-    erase(old);
-    page = old.pages.end();
-  }
+  Place next = holding(pages.first);
+  if (next->first == pages.first && pages.first != 0 && std::prev(next)->second.usage == usage) --next;
+  const Region before = next->second;
+  Region after;
+  // Takes in equal neighbours too. The first and the last region are joined, or put back without `pages`.
+  do {
+    after = next->second;
+    next = erase(next);
+  } while (next != regions_.end() &&
+           (next->first < pages.end() || (next->first == pages.end() && next->second.usage == usage)));
+
   const Page first = before.usage == usage ? before.pages.first : pages.first;
   const Page end = after.usage == usage ? after.pages.end() : pages.end();
-  insert({{before.pages.first, first - before.pages.first}, before.usage});
-  insert({{first, end - first}, usage});
-  insert({{end, after.pages.end() - end}, after.usage});
+  insert(next, {{before.pages.first, first - before.pages.first}, before.usage});
+  recent_ = insert(next, {{first, end - first}, usage});
+  insert(next, {{end, after.pages.end() - end}, after.usage});
 }
 
 std::optional<PageRange> RegionMap::find_free(uint32_t count) const {
@@ -35,15 +41,16 @@ std::optional<PageRange> RegionMap::find_free(uint32_t count) const {
   return PageRange{count % kExtentPages == 0 && aligned >= first ? aligned : top, count};
 }
 
-void RegionMap::insert(const Region& region) {
-  if (region.pages.count == 0) return;
-  regions_.emplace(region.pages.first, region);
+RegionMap::Place RegionMap::insert(Place next, const Region& region) {
+  if (region.pages.count == 0) return next;
   if (region.usage.is_free()) holes_.emplace(region.pages.count, region.pages.first);
+  return regions_.emplace_hint(next, region.pages.first, region);
 }
 
-void RegionMap::erase(const Region& region) {
-  regions_.erase(region.pages.first);
+RegionMap::Place RegionMap::erase(Place place) {
+  const Region& region = place->second;
   if (region.usage.is_free()) holes_.erase({region.pages.count, region.pages.first});
+  return regions_.erase(place);
 }
 
 }  // namespace farfence::client

@@ -39,13 +39,13 @@ struct Region {
   Usage usage;
 };
 
-// Regions cover the arena, and neighbours differ in usage.
+// Regions cover the arena, and neighbours differ in usage. For one thread at a time, even to read.
 class RegionMap {
  public:
   RegionMap();
   RegionMap(const RegionMap&) = delete;
 
-  [[nodiscard]] Region at(Page page) const;
+  [[nodiscard]] Region at(Page page) const { return holding(page)->second; }
   [[nodiscard]] size_t size() const { return regions_.size(); }
   void assign(PageRange pages, Usage usage);
 
@@ -77,12 +77,16 @@ class RegionMap {
 
  private:
   using Hole = std::pair<uint32_t, Page>;  // Length, then first page.
+  using Regions = std::map<Page, Region, std::less<>, NodeAllocator<std::pair<const Page, Region>>>;
+  using Place = Regions::const_iterator;
 
-  void insert(const Region& region);
-  void erase(const Region& region);
+  [[nodiscard]] Place holding(Page page) const;
+  Place insert(Place next, const Region& region);
+  Place erase(Place place);
 
   NodePool pool_;
-  std::map<Page, Region, std::less<>, NodeAllocator<std::pair<const Page, Region>>> regions_;
+  Regions regions_;
+  mutable Place recent_;  // One call asks about the same region several times.
   std::set<Hole, std::less<>, NodeAllocator<Hole>> holes_;
 };
 
