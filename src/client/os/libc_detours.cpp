@@ -7,12 +7,10 @@
 // `lea`.
 #include "client/os/libc_detours.h"
 
-#include <emmintrin.h>
 #include <gnu/libc-version.h>
 #include <link.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 #include "base/geometry.h"
@@ -132,28 +130,15 @@ std::optional<Site> site_for(uint8_t* instruction) {
   return std::nullopt;
 }
 
-// A bit for each of 16 places from `at` on where the bytes of `syscall` begin. Either byte alone is common.
-uint32_t syscalls_at(const uint8_t* at) {
-  const auto matches = [&](size_t index) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(at + index)),
-                          _mm_set1_epi8(static_cast<char>(kSyscall[index])));
-  };
-  return _mm_movemask_epi8(_mm_and_si128(matches(0), matches(1)));
-}
-
 std::span<Site> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site> room) {
-  constexpr size_t kBlock = sizeof(__m128i);
+  const uint8_t* end = code.data() + code.size() - 1;
   size_t count = 0;
-  const auto search = [&](uint8_t* block, uint32_t places) {
-    for (; places != 0 && count < room.size(); places &= places - 1) {
-      const std::optional<Site> site = site_for(block + std::countr_zero(places));
-      if (site && std::ranges::count(numbers, site->number) != 0) room[count++] = *site;
-    }
-  };
-  uint8_t* const last = &code.back() - kBlock;
-  uint8_t* block = code.data() + (2 * kMaxPadding);
-  for (; block < last; block += kBlock) search(block, syscalls_at(block));
-  search(block, syscalls_at(last) >> (block - last));
+  for (uint8_t* at = code.data() + (2 * kMaxPadding); count < room.size(); ++at) {
+    at = static_cast<uint8_t*>(std::memchr(at, kSyscall[1], end - at));  // The rarer byte.
+    if (at == nullptr) break;
+    const std::optional<Site> site = at[-1] == kSyscall[0] ? site_for(at - 1) : std::nullopt;
+    if (site && std::ranges::count(numbers, site->number) != 0) room[count++] = *site;
+  }
   return room.first(count);
 }
 

@@ -53,10 +53,7 @@ class SeccompProgram {
   void add(int number, uint32_t action, std::initializer_list<Test> tests) {
     size_t rest = 1;
     for (const Test& test : tests) rest += length_of(test);
-    // Linux interprets each new filter once for every system call that exists, so short rules start sooner.
-    if (!number_loaded_) emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)));
-    number_loaded_ = rest == 1;
-    compare(equals(offsetof(seccomp_data, nr), number), rest);
+    check(equals(offsetof(seccomp_data, nr), number), rest);
     for (const Test& test : tests) check(test, rest -= length_of(test));
     emit(BPF_STMT(BPF_RET | BPF_K, action));
   }
@@ -87,9 +84,6 @@ class SeccompProgram {
       emit(BPF_STMT(BPF_ALU | test.combination | BPF_X, 0));
     }
     if (test.mask != ~0U) emit(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, test.mask));
-    compare(test, skipped_on_failure);
-  }
-  void compare(const Test& test, size_t skipped_on_failure) {
     sock_filter jump = BPF_JUMP(BPF_JMP | test.comparison | BPF_K, test.value, 0, 0);
     (test.outcome ? jump.jf : jump.jt) = skipped_on_failure;
     emit(jump);
@@ -101,7 +95,6 @@ class SeccompProgram {
 
   std::array<sock_filter, 768> code_{};
   uint16_t size_ = 0;
-  bool number_loaded_ = false;  // On every path past the last rule.
 };
 
 }  // namespace farfence::client

@@ -27,16 +27,11 @@ Result<> BulkLanes::start_lane(unsigned index) {
   return seat.thread->start(*setting_, Traffic::bulk, "bulk", [this, index] { run(index); });
 }
 
-void BulkLanes::ask_to_stop() {
-  const std::lock_guard lock(starting_);
-  started_ = kMostBulkLanes;
-  for (Seat& seat : lanes_) {
-    if (seat.thread) seat.thread->ask_to_stop();
-  }
-}
-
 void BulkLanes::stop() {
-  ask_to_stop();
+  {
+    const std::lock_guard lock(starting_);
+    started_ = kMostBulkLanes;
+  }
   for (Seat& seat : lanes_) {
     if (seat.thread) seat.thread->stop();
   }

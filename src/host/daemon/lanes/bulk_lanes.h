@@ -14,7 +14,6 @@ class BulkLanes {
 
   // `doorbell` is the evictor's eventfd.
   Result<> start(const LaneSetting& setting, int doorbell);
-  void ask_to_stop();  // Does not wait.
   void stop();
   // May be called before start and after stop.
   void wake() { lanes_[0].thread->bell.ring(); }

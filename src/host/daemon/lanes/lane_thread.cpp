@@ -14,33 +14,25 @@ Result<> LaneThread::start(const LaneSetting& setting, Traffic traffic, const ch
   run_ = &setting.run;
   port_ = std::move(*port);
   lane_.emplace(*port_, traffic, setting.incarnation);
-  std::promise<void> finish;
-  finished_ = finish.get_future();
-  thread_ = std::thread([name, body = std::move(body), finish = std::move(finish)]() mutable {
+  thread_ = std::thread([this, name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     body();
-    finish.set_value();
+    finished_ = true;
   });
   return {};
 } catch (const std::system_error& error) {
   return fail("cannot start a thread: {}", error.what());
 }
 
-void LaneThread::ask_to_stop() {
-  stopping_ = true;
-  bell.ring();
-}
-
 void LaneThread::stop() {
   if (!started()) return;
-  ask_to_stop();
+  stopping_ = true;
   // A signal gets the thread out of a read that its client has made a blocking one.
-  while (finished_.wait_for(200us) != std::future_status::ready) {
-    struct sigaction ignore{};
-    ignore.sa_handler = [](int) {};
-    sigaction(SIGURG, &ignore, nullptr);
+  struct sigaction ignore{};
+  ignore.sa_handler = [](int) {};
+  sigaction(SIGURG, &ignore, nullptr);
+  for (bell.ring(); !finished_; std::this_thread::sleep_for(50us))
     pthread_kill(thread_.native_handle(), SIGURG);
-  }
   thread_.join();
 }
 

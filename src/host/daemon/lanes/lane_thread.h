@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <optional>
 #include <thread>
 
@@ -32,7 +31,6 @@ class LaneThread {
 
   // `body` must return once stopping() is true.
   Result<> start(const LaneSetting& setting, Traffic traffic, const char* name, std::function<void()> body);
-  void ask_to_stop();  // Does not wait.
   void stop();
   [[nodiscard]] bool started() const { return thread_.joinable(); }
   [[nodiscard]] bool stopping() const { return stopping_; }
@@ -55,7 +53,7 @@ class LaneThread {
   std::unique_ptr<net::CallerPort> port_;
   std::optional<Lane> lane_;
   std::atomic<bool> stopping_ = false;
-  std::future<void> finished_;
+  std::atomic<bool> finished_ = false;
   std::thread thread_;
 };
 

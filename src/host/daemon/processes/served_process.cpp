@@ -42,7 +42,6 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
 }
 
 ServedProcess::~ServedProcess() {
-  bulk_.ask_to_stop();  // The next birth may be waiting, so the lanes end side by side.
   demand_.stop();
   bulk_.stop();
   partition_.reset();
