@@ -1,4 +1,4 @@
-// First touches, in a partition whose bulk lanes never run, so that every thread overtakes them.
+// First touches. A bulk lane runs only when a test says so, and until then every thread overtakes it.
 #include <gtest/gtest.h>
 
 #include <future>
@@ -13,26 +13,29 @@ using Pages = std::vector<std::pair<Page, uint32_t>>;  // The first, and how man
 struct NotingSpace : AddressSpace {
   Installed install(PageRange pages, const std::byte* contents, bool writable) override {
     if (meanwhile) std::exchange(meanwhile, {})();
-    if (refusing) return {.stop = Stop::refused};
+    if (stop != Stop::none) return {.stop = stop};
     EXPECT_TRUE(writable);
     EXPECT_EQ(std::count(contents, contents + (pages.count * kPageBytes), std::byte{}),
               pages.count * kPageBytes);
     installed.emplace_back(pages.first, pages.count);
     return {.pages = pages.count};
   }
-  bool unprotect(Page /*page*/) override { return true; }
+  bool unprotect(Page page) override {
+    woken.push_back(page);
+    return true;
+  }
   bool poison(Page /*page*/) override { return false; }
   void wake(PageRange pages) override { woken.push_back(pages.first); }
 
   std::function<void()> meanwhile;  // During the next call of install.
-  bool refusing = false;
+  Stop stop = Stop::none;           // Of every page.
   Pages installed;
   std::vector<Page> woken;
 };
 
 struct Solitude : Surroundings, Sender {
-  void wake_demand_lane() override {}
-  void wake_bulk_lane() override {}
+  void wake_demand_lane() override { demand_lane_woken = true; }
+  void wake_bulk_lane() override { bulk_lane_woken = true; }
   void call_in_bulk_lane(unsigned /*lanes*/) override {}
   void ring_evictor() override {}
   void wake_caller() override {}
@@ -42,23 +45,15 @@ struct Solitude : Surroundings, Sender {
   void send(Address /*to*/, Traffic /*traffic*/, Bytes /*head*/, Bytes /*payload*/) override {
     ADD_FAILURE() << "zeros need no donor";
   }
+
+  bool demand_lane_woken = false;
+  bool bulk_lane_woken = false;
 };
 
-class FirstTouch : public testing::Test {
+class LoneProcess : public testing::Test {
  protected:
-  // Leaves pages 17 to 48 queued for filling.
-  FirstTouch() {
-    replicas.map.open(0);
-    replicas.map.commit(0);
+  LoneProcess() {
     for (Page page = 0; page < kExtentPages; ++page) channel.writable.set(page, true);
-    for (const Page page : {0, 1, 16}) touch(page);
-  }
-
-  // Returns what was mapped meanwhile.
-  Pages touch(Page page) {
-    Lane lane(solitude, Traffic::urgent, 1);
-    partition.serve(std::array{Fault{.page = page, .write = true}}, lane, now);
-    return std::exchange(space.installed, {});
   }
 
   const Instant now = Instant{} + 1s;
@@ -74,11 +69,29 @@ class FirstTouch : public testing::Test {
   std::unique_ptr<Cache> cache = Cache::create({.bytes = 64 << 20}).value();
   std::unique_ptr<CacheRun> run = cache->open_run({.reserve_bytes = 16 << 20}, now).value();
   Membership member = run->join(1, 0, [] {}, now);
-  Partition partition{
-      {fleet, link, terms, replicas, channel, space, solitude, *member.frames, *member.policy},
-      {},
-      false,
-      now};
+  const PartitionParts parts{fleet, link,     terms,          replicas,      channel,
+                             space, solitude, *member.frames, *member.policy};
+  Lane bulk_lane{solitude, Traffic::bulk, 1};
+};
+
+class FirstTouch : public LoneProcess {
+ protected:
+  // Leaves pages 17 to 48 queued for filling.
+  FirstTouch() {
+    replicas.map.open(0);
+    replicas.map.commit(0);
+    for (const Page page : {0, 1, 16}) touch(page);
+  }
+
+  // These return what was mapped meanwhile.
+  Pages serve(std::initializer_list<Fault> faults) {
+    Lane lane(solitude, Traffic::urgent, 1);
+    partition.serve(faults, lane, now);
+    return std::exchange(space.installed, {});
+  }
+  Pages touch(Page page) { return serve({{.page = page, .write = true}}); }
+
+  Partition partition{parts, {}, false, now};
 };
 
 TEST_F(FirstTouch, FillsSixteenQueuedPagesWithOneCall) {
@@ -104,13 +117,122 @@ TEST_F(FirstTouch, LetsOtherLanesWorkMeanwhile) {
 
 TEST_F(FirstTouch, WakesEveryWaiterIfThePagesAreRefused) {
   space.meanwhile = [&] { touch(20); };
-  space.refusing = true;
+  space.stop = AddressSpace::Stop::refused;
   touch(17);
   for (const Page page : {17, 20}) EXPECT_NE(std::ranges::count(space.woken, page), 0) << page;
   EXPECT_TRUE(channel.resident.all(false, {17, 16}));
 
-  space.refusing = false;
+  space.stop = AddressSpace::Stop::none;
   EXPECT_EQ(touch(17), (Pages{{17, 1}}));
+}
+
+TEST_F(FirstTouch, WakesEveryWaiterIfThePagesWereThere) {
+  space.meanwhile = [&] { touch(20); };
+  space.stop = AddressSpace::Stop::present;
+  touch(17);
+  for (const Page page : {17, 20}) EXPECT_NE(std::ranges::count(space.woken, page), 0) << page;
+}
+
+// Such a fault comes after the call that mapped its page, and so after that call's wake-up.
+TEST_F(FirstTouch, ServesAProtectionFaultOnceThePageIsEntered) {
+  space.meanwhile = [&] { serve({{.page = 20, .write = true, .protection = true}}); };
+  touch(17);
+  EXPECT_TRUE(solitude.demand_lane_woken);
+  serve({});
+  EXPECT_EQ(space.woken, std::vector<Page>{20});
+}
+
+TEST_F(FirstTouch, HoldsUpADiscardUntilThePagesAreEntered) {
+  space.meanwhile = [&] {
+    channel.mailbox.call = channel::Call::discard;
+    channel.mailbox.pages = {20, 2};
+    ++channel.mailbox.asked;
+    partition.maintain(bulk_lane, now);
+    EXPECT_EQ(channel.mailbox.answered, 0);
+    EXPECT_EQ(channel.order.issued, 0);
+    solitude.bulk_lane_woken = false;
+  };
+  touch(17);
+  EXPECT_TRUE(solitude.bulk_lane_woken);
+  partition.maintain(bulk_lane, now);
+  EXPECT_EQ(channel.order.issued, 1);
+  EXPECT_TRUE(channel.resident.all(false, {20, 2}));
+}
+
+// There are no donors, so the first eviction finds that out.
+TEST_F(FirstTouch, DirtiesNoPageAheadWhileReplicasAreShort) {
+  for (Page page = 17; page < 600; ++page) {
+    if (!channel.resident.test(page)) touch(page);
+  }
+  ASSERT_TRUE(run->change({.limit_bytes = 1 << 20}, now));
+  cache->tick(now);
+  partition.maintain(bulk_lane, now);
+  ASSERT_TRUE(run->change({.reserve_bytes = 16 << 20}, now));
+  cache->tick(now);
+  space.installed.clear();
+
+  const Page queued = channel.resident.find(false, 0, kExtentPages);
+  ASSERT_TRUE(channel.used.all(true, {queued, 16}));
+  EXPECT_EQ(touch(queued), (Pages{{queued, 1}}));
+}
+
+class FreshRuns : public LoneProcess, protected StoredPages {
+ protected:
+  void queue(PageRange pages, bool write = true) {
+    for (Page page = pages.first; page < pages.end(); ++page) loader.read_ahead(page, write);
+  }
+  Pages fill(Delivery& delivery) {
+    loader.deliver(delivery);
+    loader.finish(delivery, now);
+    return std::exchange(space.installed, {});
+  }
+  Pages take_turn() {
+    Delivery delivery;
+    loader.claim_fresh(delivery);
+    return fill(delivery);
+  }
+  void relied_on(Extent /*extent*/, ExtentVersions& /*versions*/) const override {}
+  void lose(Page page, wire::Version /*version*/) override { ADD_FAILURE() << "lost " << page; }
+
+  Context context{parts};
+  Loader loader{context};
+};
+
+TEST_F(FreshRuns, TakeTurnsUntilAllAreFilled) {
+  queue({0, 100});
+  queue({500, 100});
+  EXPECT_EQ(take_turn(), (Pages{{0, 64}}));
+  EXPECT_EQ(take_turn(), (Pages{{500, 64}}));
+  EXPECT_EQ(take_turn(), (Pages{{64, 36}, {564, 28}}));
+  EXPECT_EQ(take_turn(), (Pages{{592, 8}}));
+  EXPECT_FALSE(loader.has_fresh());
+}
+
+TEST_F(FreshRuns, KeepCleanPagesApartFromDirtyOnes) {
+  queue({0, 1}, true);
+  queue({1, 1}, false);
+  Delivery delivery;
+  loader.claim_fresh(delivery);
+  ASSERT_EQ(delivery.items.size(), 2);
+  EXPECT_TRUE(delivery.items[0].writable);
+  EXPECT_FALSE(delivery.items[1].writable);
+}
+
+TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
+  queue({0, 100});
+  Delivery overtaken;
+  loader.claim_overtaken(10, overtaken);
+
+  Outbox outbox(context);
+  Eviction eviction(context, outbox);
+  const Repair repair(replicas.map, replicas.grants, fleet, *this, 1);
+  auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
+  Snapshot snapshot(context, loader, eviction, repair, {std::move(child), 1}, Claim::batch, now);
+  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), std::nullopt);
+  EXPECT_EQ(context.table.count(PageState::loading), 0);
+
+  EXPECT_EQ(fill(overtaken), (Pages{{10, 16}}));
+  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), channel::Refusal::none);
 }
 
 }  // namespace
