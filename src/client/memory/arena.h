@@ -25,7 +25,7 @@ class Arena {
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + (size_t{page} * kPageBytes); }
   [[nodiscard]] uintptr_t fence() const { return base_ - kPageBytes; }
-  // kArenaPages or more for an address outside. These two need no mutex.
+  // kArenaPages or more for an address outside. It and the two above need no mutex.
   [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
 
