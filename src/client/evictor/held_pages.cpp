@@ -69,21 +69,28 @@ void HeldPages::open(const char* process_directory) {
 bool HeldPages::are_possible() {
   if (possible_) return true;
   pollfd change{.fd = static_cast<int>(mounts_), .events = POLLPRI};
-  if (sys(SYS_poll, &change, 1, 0) != 0 || !surveyed_) survey_mounts();
+  const bool changed = sys(SYS_poll, &change, 1, 0) != 0;
+  const uint64_t now = __rdtsc();
+  if (changed) mounts_changed_at_ = now;
+  if (changed || !surveyed_) survey_mounts();
   possible_ |= has_nfs_ && nfs_has_read_directly();
-  // A server has the device before it mounts, unless another process mounts and then sends it.
-  if (has_fuse_ && __rdtsc() >= next_look_for_fuse_) {
+  // A server has the device before it mounts, or gets it from fusermount just after.
+  constexpr uint64_t kSecond = 1'000'000 * kTicksPerMicrosecond;
+  if (has_fuse_ && (now - mounts_changed_at_ < 2 * kSecond || now - looked_for_fuse_at_ >= kSecond)) {
     possible_ |= serves_fuse();
-    next_look_for_fuse_ = __rdtsc() + (1'000'000 * kTicksPerMicrosecond);
+    looked_for_fuse_at_ = __rdtsc();
   }
   return possible_;
 }
 
-bool HeldPages::cannot_be_found() { return are_possible() && any_among(0, 0); }
+bool HeldPages::cannot_be_found() { return are_possible() && any_among(0, 0) == Answer::unknown; }
 
 // Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.
-bool HeldPages::any_among(uintptr_t address, size_t bytes) {
-  return raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT}) < 0;
+HeldPages::Answer HeldPages::any_among(uintptr_t address, size_t bytes) {
+  const long result =
+      raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
+  if (result == -EIO) return Answer::yes;
+  return result < 0 ? Answer::unknown : Answer::no;
 }
 
 void HeldPages::survey_mounts() {
@@ -91,7 +98,6 @@ void HeldPages::survey_mounts() {
   surveyed_ = true;
   has_nfs_ = is_mounted(" nfs ") || is_mounted(" nfs4 ");
   has_fuse_ = is_mounted(" fuse ") || is_mounted(" fuse.") || is_mounted(" fuseblk");
-  next_look_for_fuse_ = 0;
   possible_ |= mounts_ < 0 || is_mounted(" ceph ") || is_mounted(" lustre ");
 }
 

@@ -19,7 +19,8 @@ class HeldPages {
   // Whether they are possible, and the test for them is forbidden. Then no dirty page could ever leave.
   bool cannot_be_found();
   // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
-  static bool any_among(uintptr_t address, size_t bytes);
+  enum class Answer : uint8_t { no, yes, unknown };
+  static Answer any_among(uintptr_t address, size_t bytes);
 
  private:
   void survey_mounts();
@@ -33,7 +34,8 @@ class HeldPages {
   bool has_nfs_ = false;
   bool has_fuse_ = false;
   bool possible_ = false;  // For good.
-  uint64_t next_look_for_fuse_ = 0;
+  uint64_t mounts_changed_at_ = 0;
+  uint64_t looked_for_fuse_at_ = 0;
 };
 
 }  // namespace farfence::client

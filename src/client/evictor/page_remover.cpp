@@ -7,6 +7,7 @@ namespace {
 
 using channel::Action;
 using channel::Outcome;
+using Answer = HeldPages::Answer;
 
 constexpr size_t kStagingBytes = channel::kOrderPages * kPageBytes;
 
@@ -86,7 +87,7 @@ void PageRemover::settle(size_t staged_count) {
   // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   // The first test is of the whole area, which thereby stays one mapping.
-  if (held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes))
+  if (held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes) != Answer::no)
     return_held(0, staged_count);
 }
 
@@ -98,8 +99,8 @@ void PageRemover::return_held(size_t first, size_t end) {
   };
   if (end - first > kMostUntested) {
     const size_t middle = std::midpoint(first, end);
-    if (any_held(first, middle)) return_held(first, middle);
-    if (any_held(middle, end)) return_held(middle, end);
+    if (any_held(first, middle) != Answer::no) return_held(first, middle);
+    if (any_held(middle, end) != Answer::no) return_held(middle, end);
     return;
   }
   for (size_t i = first; i < end; ++i) {
@@ -107,7 +108,7 @@ void PageRemover::return_held(size_t first, size_t end) {
     for (Outcome& outcome = staged_[i].ordered->outcome; outcome == Outcome::gone;) {
       if (move_run(address_of(staged_[i].page), staged_at(i), 1).pages == 1) {
         outcome = Outcome::stayed;
-      } else if (any_held(i, i + 1)) {
+      } else if (any_held(i, i + 1) == Answer::yes) {
         sleep_while(Word(), 0, &kPatience);
       } else {
         break;
