@@ -90,11 +90,7 @@ TEST(DamagedRobustList, EndsOnlyItsThread) {
 TEST_P(Ending, ByExecWithARobustMutexHeld) {
   EXPECT_TRUE(succeeds(start_child([&] {
     const Bytes block = map_filled(kMiB, kZeros);
-    auto* mutex = reinterpret_cast<pthread_mutex_t*>(pages(block, 200).data());
-    pthread_mutexattr_t attributes;
-    pthread_mutexattr_init(&attributes);
-    pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-    pthread_mutex_init(mutex, &attributes);
+    pthread_mutex_t* mutex = robust_mutex_at(pages(block, 200));
     pthread_mutex_lock(mutex);
     place(block);
     must(execl("/bin/true", "true", nullptr));

@@ -35,11 +35,7 @@ TEST_P(Threads, FutexWaiterIsWokenAfterItsPageHasMoved) {
 
 TEST_P(Threads, RobustMutexReportsItsOwnersDeath) {
   const Bytes block = map_filled(kMiB, kZeros);
-  auto* mutex = reinterpret_cast<pthread_mutex_t*>(pages(block, 200).data());
-  pthread_mutexattr_t attributes;
-  pthread_mutexattr_init(&attributes);
-  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-  pthread_mutex_init(mutex, &attributes);
+  pthread_mutex_t* mutex = robust_mutex_at(pages(block, 200));
   in_threads(1, [&](unsigned) {
     pthread_mutex_lock(mutex);
     place(block);

@@ -78,6 +78,15 @@ void in_threads(unsigned count, const std::function<void(unsigned)>& body) {
   for (unsigned index = 0; index < count; ++index) threads[index] = std::jthread(body, index);
 }
 
+pthread_mutex_t* robust_mutex_at(Bytes place) {
+  auto* mutex = reinterpret_cast<pthread_mutex_t*>(place.data());
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(mutex, &attributes);
+  return mutex;
+}
+
 pid_t start_child(const std::function<void()>& body, pid_t (*fork_call)()) {
   const auto child = static_cast<pid_t>(must(fork_call()));
   if (child != 0) return child;

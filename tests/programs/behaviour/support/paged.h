@@ -38,6 +38,7 @@ class Pressure {
 };
 
 void in_threads(unsigned count, const std::function<void(unsigned)>& body);
+pthread_mutex_t* robust_mutex_at(Bytes place);
 
 // Runs `body` in a child of fork, whose exit status tells whether its expectations held.
 pid_t start_child(const std::function<void()>& body, pid_t (*fork_call)() = fork);
