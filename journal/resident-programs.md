@@ -61,10 +61,41 @@ slot when the channel's bits said clean, and those lag until the daemon's next t
   its profile. A handler that ran during the process's turn could wait for the daemon, which waits for that turn, so the blocking stays.
 - **fio.** Its slow runs have 10,000-22,000 context switches in place of 2,000. A thread that overtook the filling lanes faulted on every page, so
   such a fault now fills 16. Sixteen threads that each touch 16 MiB on eight CPUs took 76-786 ms before and take 107-205 (20 runs each; 33-54 natively).
-  fio went from 1.08-1.61x to 1.05-1.19x in five runs each. The best runs got slower, probably because the lock is held for the filling.
+  fio went from 1.08-1.61x to 1.05-1.19x in five runs each. The best runs got slower, probably because the lock was held for the filling, which [births.md](births.md) ended.
 - **`fork`** is a hundred small system calls in the daemon, two threads and two sockets among them. None stands out.
 - **`farfence run`** starts in 10 ms. We blamed IPSec_MB, but it is 0.6 ms: about 6 ms are spread over 33 shared libraries. `run` shares
   its parser and settings with the daemons, so shedding them means a second executable or a plug-in. We left that, for a cost paid once a run.
 - **Huge pages** were not tried. Evicting part of one frees no frame until the kernel splits it, and one pin holds all of it.
 - **The JVM at 25%** once measured 47x, against 32x earlier. That was noise. With a limit of 125 MiB, in turn on eight CPUs of a shared machine, the
   earlier code (3ec3aa4) took 17.7-23.5 s and the later 17.7-20.5 s, four runs each. Eight runs of the whole row gave 31-39x.
+
+## fio and `mmap` again
+
+Figures are from eight CPUs of a busy machine, with the variants run in turn. Three runs of `slowdown.py` gave 1.06-1.12x for fio, 2.3-2.4x for `mmap`
+and 2.0-2.1x for `fork`, whose cost is in [births.md](births.md).
+
+**fio** no longer loses its time in first touches, as we still believed, but in its exit: 39-55 ms against 4-7. Natively each thread unmaps its buffer of 16 MiB
+while the others wait for I/O. The preload raises glibc's mmap threshold, so the buffers stay, and one thread frees them all at the end. Natively with the same
+thresholds the exit takes 30-41 ms. Starting `farfence run` adds 6.
+
+| Median (range) of 9 or 11, ms | Native | **Threshold of 32 MiB** | No `mallopt` at all | Threshold of 4 MiB |
+|---|--:|--:|--:|--:|
+| fio | 771 (731-834) | 825 (762-854) | 776 (730-847) | 780 (709-812) |
+| Python writes and parses 12 MB of JSON, eight times | 357 (344-394) | 300 (285-312) | 360 (337-405) | 360 (330-410) |
+| Python makes and drops 400 blocks of 8 MiB | 55 (53-66) | 54 (50-66) | 57 (55-61) | 1,191 (1,142-1,321) |
+
+Without `mallopt` fio is within 1%, but the JSON takes a fifth longer, and the measurements in [spared-pages.md](spared-pages.md) assume the pad. The threshold stays:
+it costs fio once, at its end. The two other variants only change `tune_malloc`, and were not committed.
+
+**`mmap`** makes 650,000 calls. Natively a page's `mprotect` in a mapping with 1,000 holes takes 2.8-3.0 µs, wherever the process came from.
+
+| The same in far memory, median of nine | µs |
+|---|--:|
+| In the run's first process | 4.6 |
+| Two forks down, like the stressor | 5.3 |
+| With no second search for a region (ff39002) | 4.3 and 4.9 |
+| Blocking and unblocking signals, timed alone | 0.35 |
+
+The dependence on forks is probably the arena's `anon_vma`: it is older than any mapping in it, so each split of a mapping is entered in a tree for each ancestor.
+A new `anon_vma` for a child's new mappings would keep them from merging with their neighbours, and was not tried. The regions' change took 1%, 3% and 7% off the stressor
+in three comparisons.
