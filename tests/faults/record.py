@@ -29,6 +29,12 @@ ROLES = "rwsafpxvhjke"
 MAPPING = re.compile(rb"\nAnonymous: +(\d+) kB.*?\nVmFlags:([^\n]*)", re.DOTALL)
 
 
+def anonymous_bytes(pid):
+    """The kernel's counter, with local memory. Unlike a walk, it cannot count a frame twice as a scan moves on."""
+    counted = re.search(rb"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_bytes())
+    return 1024 * int(counted[1]) if counted else 0
+
+
 def resident_bytes(pid):
     """What the kernel has mapped in the process's ranges that are under userfaultfd.
 
@@ -38,8 +44,7 @@ def resident_bytes(pid):
     kib = {True: 0, False: 0}
     for size, vm_flags in MAPPING.findall(Path(f"/proc/{pid}/smaps").read_bytes()):
         kib[b" um " in vm_flags] += int(size)
-    counted = re.search(rb"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_bytes())
-    return 1024 * max(kib[True], int(counted[1]) - kib[False] if counted else 0)
+    return max(1024 * kib[True], anonymous_bytes(pid) - 1024 * kib[False])
 
 
 class Sampler(threading.Thread):

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from local_cluster import MiB, wait_until
-from record import resident_bytes
+from record import anonymous_bytes, resident_bytes
 
 CACHE = 64 * MiB
 RESERVED = 16 * MiB
@@ -134,7 +134,7 @@ def test_a_standing_reservation_is_there_whenever_its_service_starts(make_rig):
         service.finish()
         wait_until(lambda: not rig.partitions("graph"))
         time.sleep(0.5)
-        assert resident_bytes(hog.pid) <= CACHE - 32 * MiB
+        assert anonymous_bytes(hog.pid) <= CACHE - 32 * MiB
     assert rig.verify()["samples_below_reservation"] == 0
 
 
