@@ -142,6 +142,13 @@ class Rig(Cluster):
         for name in names:
             self.start_node(name, empty)
 
+    def restart_at_random(self, name, dice, times, longest_gap):
+        """Then waits for the recorders to make progress."""
+        for _ in range(times):
+            time.sleep(dice.uniform(0, longest_gap))
+            self.restart(name)
+        self.await_progress()
+
     # The network. Packets are dropped on arrival, so that a sender learns nothing.
 
     def cut(self, senders, receivers, both_ways=True, percent=100):

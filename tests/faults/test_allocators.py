@@ -25,10 +25,7 @@ def rig(make_rig, request):
 def test_the_host_daemon_is_killed_and_paused(rig):
     dice = random.Random(1)
     for _ in range(4):
-        for _ in range(5):
-            time.sleep(dice.uniform(0, 0.2))
-            rig.restart("host0")
-        rig.await_progress()
+        rig.restart_at_random("host0", dice, times=5, longest_gap=0.2)
         rig.pause("host0")
         time.sleep(0.1)
         rig.resume("host0")

@@ -1,7 +1,6 @@
 """Pages that mremap moves, and bytes that are prefetched or read before their page is mapped, under faults."""
 
 import random
-import time
 
 import pytest
 
@@ -22,10 +21,7 @@ def rig(make_rig, request):
 def test_the_host_daemon_is_killed_at_random_moments(rig):
     dice = random.Random(1)
     for _ in range(3):
-        for _ in range(8):
-            time.sleep(dice.uniform(0, 0.2))
-            rig.restart("host0")
-        rig.await_progress()
+        rig.restart_at_random("host0", dice, times=8, longest_gap=0.2)
     rig.verify()
 
 

@@ -3,7 +3,6 @@
 import os
 import random
 import signal
-import time
 
 import pytest
 
@@ -29,10 +28,7 @@ def test_the_host_daemon_is_killed_at_random_moments(rig):
     start_purging(rig)
     dice = random.Random(1)
     for _ in range(4):
-        for _ in range(10):
-            time.sleep(dice.uniform(0, 0.1))
-            rig.restart("host0")
-        rig.await_progress()
+        rig.restart_at_random("host0", dice, times=10, longest_gap=0.1)
     rig.verify()
 
 
