@@ -1,6 +1,7 @@
 // Mounts FUSE on the folder that it is given, in a mount namespace that is already its own, and so may have
 // pages that the kernel holds without pinning them. A pipe holds some for longer than FUSE does. They must
 // stay the program's pages while the rest of its memory comes and goes. Prints what was wrong.
+// With a second argument the device comes after the mount and an eviction, as it may from fusermount.
 #include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/uio.h>
@@ -11,12 +12,17 @@
 
 #include "support/memory.h"
 
-int main(int /*argc*/, char** argv) {
+int main(int argc, char** argv) {
   using namespace behaviour;
   const Bytes others = map_filled(64 * kMiB, 1);  // The mount comes after the first evictions.
-  const std::string options =
-      "rootmode=40000,user_id=0,group_id=0,fd=" + std::to_string(must(open("/dev/fuse", O_RDWR)));
+  const auto device = static_cast<int>(must(open("/dev/fuse", O_RDWR)));
+  const std::string options = "rootmode=40000,user_id=0,group_id=0,fd=" + std::to_string(device);
   must(mount("server", argv[1], "fuse", 0, options.c_str()));
+  if (argc > 2) {
+    close(device);
+    fill(pages(others, 2000, 512), 1);
+    must(open("/dev/fuse", O_RDWR));
+  }
 
   const Bytes held = pages(others, 1000, 4);
   fill(held, 2);
