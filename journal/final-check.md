@@ -112,6 +112,55 @@ On 28 cores shared between the suites, at a load of about 200. No run was repeat
 | The simulator's `forget` tells donors too (`ab4e761`) | Sound. It makes the call that the command makes, and no check changed |
 | An unexpected child must get `SIGBUS`, where it had to wait (`3f4ca74`) | As strict. Zeros or a wait still fail it, and it no longer depends on a timer |
 
+## The check of 0.2.0
+
+From `54fed5a`, again on `d3a0134` with the first fixes, and on `c973c00` with the rest. On 12 cores shared between the suites, at a load of about 200.
+
+| Gap | Now |
+|---|---|
+| No recorder discarded as an allocator does, grew a thread's heap or started programs under faults | `test_allocators.py`, `test_starts.py` |
+| Nothing ran a release's programs under the next one's daemons | `upgrade.py` |
+| Nothing compared ordinary programs with the release | By hand: 56 stressors, ten tools and five sanitizer builds, on `203ec19` and `54fed5a` |
+
+| Run | Result |
+|---|---|
+| The soak on `54fed5a`: seeds 281536765 and 1035863040, 100 s each, stopped after 11 runs | **Two failed,** see below |
+| The mended soak on all seven fleets: seeds 671712378, 915795113, 1008210510 and 137422974, then 657450467 on `c973c00` | All 35 pass |
+| `scripts/test faults`, eight times | **Two failures** of one test, see below |
+| `scripts/test system`, five times | All pass |
+| Simulator: 10,000 seeds from 875228241, 10,000 from 67853491, and 3,000 from 96096153 | All pass. Four needed a dead donor replaced |
+| `upgrade.py` from `203ec19`, at the first two commits | All eight pass |
+| `plant_bugs.py`, on `03aecce` | All eight caught, by 355, 80, 23, 17, 493, 118, 38 and 4 of 500 seeds |
+| `fuse_server.cpp` with the test for held pages taken out | Fails three runs of three |
+
+| Found in the product | Cause | State |
+|---|---|---|
+| Programs with the leak sanitizer failed at exit, and `stress-ng --vm-rw` did not run | `54fed5a` refused their `clone` | Fixed in `f9d0652` |
+| Two reservations of 100 GiB no longer fitted, nor did an `mremap` from 100 to 120 | The arena was divided at 64 GiB | Fixed in `09fa69b`. The large hole is 248 GiB, so 128 and 120 still fail |
+| With `mbind` forbidden a healthy program was killed for pinned pages, or hung: 5 of 40 runs | Any error meant "held", even for a blank page | Refused at attach since `56018b1`. No hang in 40 since `0e6ccac` |
+| A held page was lost if the FUSE device came after the mount | The evictor looked once a second | Fixed in `0e6ccac`. Its case fails three runs of three without |
+| With 19,000 descriptors and only `fusectl` mounted, the worst access took 73-80 ms, not 30 | That name passed for a FUSE mount | Fixed in `56018b1`. A real mount still costs that |
+| Without a stack limit, half of a library program's children could not handle `SIGSYS` | Every lower stack passed for the parent's | Fixed by `f9d0652` |
+| `/proc` stays busy; `exec` leaves a locked file open; a `sigaction` can succeed and give no old action | By design | In the manual |
+
+| Failed in a test | Cause | State |
+|---|---|---|
+| A soak had one sample two pages below a reservation | Inferred: the recorder frees 24 pages at a time, and eviction stops only 32 above. In nine more runs only that recorder fell below the floor, by 19 at most, and those that free nothing never did | It is allowed its own blocks, and a new one beside it is held to its whole reservation |
+| A soak on unequal donors had a `fork` refused | Room for repair, inferred from the seed's order of faults. Staged, it came back in 2 of 15 runs: at a ceiling of 7% while the fourth donor drained, and of 25% while the first was down. Twice the sizes still failed once | The fleet has other sizes, on which no pair of one down and one draining refuses. No refusal is admitted |
+| A neighbour seemed to hold 38 MiB of 32 | A preempted walk counts a scan's frames twice: up to 42 MiB, while the kernel's counter never passed 31 in 4,294 readings | The test reads the counter, local memory included |
+| `keep_their_own_sigsys`, one run in 2,048 by design | Overlapping stacks | It reads both addresses first, and judges every run in which they lie apart |
+
+| Edit to a test | Verdict |
+|---|---|
+| An unexpected child gets `SIGKILL`, not `SIGBUS` | As strict. Zeros or a wait still fail it |
+| An inline `sigaction` is tried at 4,096 offsets, on two threads | Stricter, but **loosened** in one clause: success without the old action passed anywhere. It now may at one offset |
+| Half of the model's discards come from an allocator | As strict. Both kinds must give zeros |
+| The preload also exports `malloc_trim` | As strict. The list is still exact |
+| The simulator may preempt a fill of several pages | Stricter. A single page that is filled outside the lock is still not preempted |
+| A child that shares memory gained `CLONE_VFORK` in `ending_test.cpp` (`54fed5a`) | **Narrowed,** and undone in `f9d0652` |
+| The trimming case first starts glibc's allocator (`55316fc`) | Sound. Natively beside jemalloc, three first calls at once crashed 142 of 500 runs, and none with that call |
+| The remover's fixture registers its staging area | Sound. It follows a split of the function |
+
 ## From earlier checks
 
 | Finding | Why it still matters |
@@ -127,8 +176,12 @@ On 28 cores shared between the suites, at a load of about 200. No run was repeat
 - The simulator has no keepers, previews, assistants, `mremap` or limit on a scan's lanes. Only real processes reach their races.
 - By reading, a thread may wait for a starved keeper if a signal first wakes another thread on the same page. And a host daemon
   killed in mid-preview loses that slot for good. Both would cost only time, and neither was seen.
-- By reading, `Userfault::read_reports` keeps only the last fork of a batch, so an earlier child would read zeros. That takes two
-  forks at once in one process, which the library's lock allows only if one is an unsupported inline call.
+- No real read from NFS, Ceph, Lustre or FUSE was caught in mid-eviction. A pipe holds the pages in every case.
+- If `mbind` is forbidden and held pages become possible only after attach, a large program is killed for "pinned" pages. That was seen
+  before `56018b1`, and by reading is still so.
+- A daemon killed between the report of an inline fork and its child's kill; see [strays.md](strays.md#what-is-left).
+- The simulator has no allocator, strays, door or stock.
+- The soak's unequal fleet now spans 4:1, not 8:1. The checker's own edits to it, and to the neighbour's bound, had no second reader.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
 - Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).
