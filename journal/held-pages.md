@@ -40,7 +40,7 @@ beside constant eviction were all kept without the fix, on a kernel that does no
 - A forbidden `mbind` counted as "held", so a healthy program was killed for pinning too much. Evicting untested would have been silent. It is now
   refused at attach, with the cause. If the first direct read comes only later, the kill remains. There it first hung 5 runs of 40, waiting for a blank page to be let go.
 - We looked for `/dev/fuse` once a second, but `fusermount` mounts first and sends the descriptor after. A held page was lost in 1 run of 3.
-  For two seconds after the mounts change, every batch now looks.
+  For two seconds after a new FUSE mount, every batch now looks. Doing so after any mount made a sweep with 10,000 descriptors 13-21x slower.
 - Any mount of a type that began with `fuse` had the evictor read all descriptors each second, and `fusectl` is on nearly every host. With 19,000
   descriptors the worst access went from 30 ms to 73-80, on a loaded machine.
 

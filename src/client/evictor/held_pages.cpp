@@ -71,12 +71,14 @@ bool HeldPages::are_possible() {
   pollfd change{.fd = static_cast<int>(mounts_), .events = POLLPRI};
   const bool changed = sys(SYS_poll, &change, 1, 0) != 0;
   const uint64_t now = __rdtsc();
-  if (changed) mounts_changed_at_ = now;
+  const uint32_t fuse_mounts_before = fuse_mounts_;
   if (changed || !surveyed_) survey_mounts();
+  if (changed && fuse_mounts_ > fuse_mounts_before) fuse_mounted_at_ = now;
   possible_ |= has_nfs_ && nfs_has_read_directly();
   // A server has the device before it mounts, or gets it from fusermount just after.
   constexpr uint64_t kSecond = 1'000'000 * kTicksPerMicrosecond;
-  if (has_fuse_ && (now - mounts_changed_at_ < 2 * kSecond || now - looked_for_fuse_at_ >= kSecond)) {
+  const bool due = changed || now - fuse_mounted_at_ < 2 * kSecond || now - looked_for_fuse_at_ >= kSecond;
+  if (fuse_mounts_ != 0 && due) {
     possible_ |= serves_fuse();
     looked_for_fuse_at_ = __rdtsc();
   }
@@ -97,7 +99,10 @@ void HeldPages::survey_mounts() {
   const auto is_mounted = [&](const char* type) { return Text(mounts_).skip_past(type); };
   surveyed_ = true;
   has_nfs_ = is_mounted(" nfs ") || is_mounted(" nfs4 ");
-  has_fuse_ = is_mounted(" fuse ") || is_mounted(" fuse.") || is_mounted(" fuseblk");
+  fuse_mounts_ = 0;
+  for (const char* type : {" fuse ", " fuse.", " fuseblk"}) {
+    for (Text mounts(mounts_); mounts.skip_past(type);) ++fuse_mounts_;
+  }
   possible_ |= mounts_ < 0 || is_mounted(" ceph ") || is_mounted(" lustre ");
 }
 

@@ -32,9 +32,9 @@ class HeldPages {
   long descriptors_ = -1;
   bool surveyed_ = false;
   bool has_nfs_ = false;
-  bool has_fuse_ = false;
+  uint32_t fuse_mounts_ = 0;
   bool possible_ = false;  // For good.
-  uint64_t mounts_changed_at_ = 0;
+  uint64_t fuse_mounted_at_ = 0;
   uint64_t looked_for_fuse_at_ = 0;
 };
 
