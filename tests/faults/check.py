@@ -31,6 +31,18 @@ def spells(samples):
         yield time - since
 
 
+def shortfalls(samples, frees):
+    """The bytes that each sample lacks. It may lack `freeable_bytes` if a free came since the last whole one."""
+    whole_at = -np.inf
+    for sample, end in zip(samples, [later["time"] for later in samples[1:]] + [np.inf]):
+        lack = sample["reserved_bytes"] - sample["resident_bytes"]
+        if lack <= 0:
+            whole_at = sample["time"]
+        elif ((frees[:, 0] <= end) & (frees[:, 1] >= whole_at)).any():
+            lack -= sample.get("freeable_bytes", 0)
+        yield lack
+
+
 def has_two_copies(status):
     """A status that found no host has nothing to count, and proves nothing."""
     return bool(status["hosts"]) and status["single_copy_bytes"] == 0
@@ -125,12 +137,15 @@ class Verdict:
 
     def _check_reservation(self, recorder, samples):
         """Samples start once the recorder has touched more than it reserved."""
-        short = [(sample["time"], sample["resident_bytes"] < sample["reserved_bytes"]) for sample in samples]
+        if not samples:
+            return
+        frees = np.concatenate([history.frees(history.load(path)) for path in history.of_threads(recorder)])
+        lacks = list(shortfalls(samples, frees))
+        short = [(sample["time"], lack > 0) for sample, lack in zip(samples, lacks)]
         longest = max(spells(short), default=0)
         self.figures["resident_samples"] += len(samples)
         self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
-        self._note_most("deepest_shortfall_bytes",
-                        [sample["reserved_bytes"] - sample["resident_bytes"] for sample in samples])
+        self._note_most("deepest_shortfall_bytes", lacks)
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
 
     def _lost_by_others(self, sample):

@@ -33,6 +33,13 @@ def of_child(path, number):
     return path.with_suffix(f".{number}.history")
 
 
+def frees(events):
+    """Rows of two times, in seconds, between which the thread freed or discarded pages."""
+    kinds = events["kind"]
+    before = np.flatnonzero((kinds[1:] == Kind.zeroed) & ~np.isin(kinds[:-1], (Kind.zeroed, Kind.allocate)))
+    return np.column_stack([events["ended"][before], events["ended"][before + 1]]) / 1e9
+
+
 def fork_refusal(code):
     return f"fork: errno {code}"
 

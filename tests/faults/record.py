@@ -113,11 +113,13 @@ class Recorder:
     def resident_bytes(self):
         return resident_bytes(self.process.pid)
 
-    def watch_reservation(self, reserved):
+    def watch_reservation(self, reserved, freeable=0):
+        """`freeable` is how far the recorder's own frees may take it below."""
         def sample():
             # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
             first = self.resident_bytes()
-            return {"reserved_bytes": reserved, "resident_bytes": first if first >= reserved else self.resident_bytes()}
+            return {"reserved_bytes": reserved, "freeable_bytes": freeable,
+                    "resident_bytes": first if first >= reserved else self.resident_bytes()}
 
         self.stop_watching()
         self._sampler = Sampler(self.dir / "resident.jsonl", 0.005, sample)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import history
-from check import Verdict
+from check import Verdict, shortfalls
 from history import Kind
 
 FINISHED = (Kind.finished, 0, 0, 0)
@@ -65,3 +65,17 @@ FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
 ])
 def test_verdict(tmp_path, record, promises):
     assert broken(tmp_path, **record) == set(promises)
+
+
+@pytest.mark.parametrize("before, freed_at, sizes, short", [
+    (Kind.read, 1.5, [10, 10, 8, 8, 10, 10], []),
+    (Kind.read, 1.5, [10, 10, 7, 8, 10, 10], [2]),
+    (Kind.read, 1.5, [10, 10, 8, 10, 9, 10], [4]),
+    (Kind.read, 3.5, [10, 10, 9, 10, 10, 10], [2]),
+    (Kind.allocate, 1.5, [10, 10, 9, 10, 10, 10], [2]),
+])
+def test_only_its_own_free_excuses_a_recorder(before, freed_at, sizes, short):
+    events = np.array([(kind, 0, 0, 0, 0, freed_at * 1e9) for kind in (before, Kind.zeroed)], history.EVENT)
+    samples = [{"time": time, "resident_bytes": size, "reserved_bytes": 10, "freeable_bytes": 2}
+               for time, size in enumerate(sizes)]
+    assert [time for time, lack in enumerate(shortfalls(samples, history.frees(events))) if lack > 0] == short
