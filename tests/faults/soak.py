@@ -20,8 +20,8 @@ FLEETS = {
     "plain": {},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
-    # With any one down and another draining, the rest can still back every fork and keep room for repair.
-    "unequal_donors": {"donors": 5, "donor_mib": [4096, 2048, 1024, 3072, 3072], "domains": list("abbcd")},
+    # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
+    "unequal_donors": {"donors": 5, "donor_mib": [32768, 16384, 16384, 8192, 4096], "domains": list("abbcd")},
     "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
