@@ -161,6 +161,32 @@ From `54fed5a`, again on `d3a0134` with the first fixes, and on `c973c00` with t
 | The trimming case first starts glibc's allocator (`55316fc`) | Sound. Natively beside jemalloc, three first calls at once crashed 142 of 500 runs, and none with that call |
 | The remover's fixture registers its staging area | Sound. It follows a split of the function |
 
+## The repeat on 3292361
+
+Again on `d52e145`, which has its one fix. On 20 cores shared between the suites, at a load of 200 to 440.
+
+| Run | Result |
+|---|---|
+| The soak on all seven fleets: seeds 426411739 and 169572681, then 328251899 and 621869282 | All 28 pass: 213 million accesses, 17,663 forks. Two copies within 12 s |
+| `scripts/test faults`, five times | All pass |
+| `scripts/test system`, three times | **One timeout,** of `test_own_allocator` with jemalloc, at a load of about 440. Inferred to be the load: its twin took 76 s in all and passed, and 13 repeats took 8-23 s |
+| Simulator: 10,000 seeds from 1036196830 | All pass |
+| `upgrade.py` from `203ec19`, at both commits | All eight pass. A first try was cut off at 400 s, with two passed and two in their last stage |
+| About 30 rows of the manual's "Not supported" and the changelog, natively and on both releases | Right, but for the last two findings |
+
+| Found in the product | Cause | State |
+|---|---|---|
+| Beside a FUSE mount, a sweep with 10,000 descriptors was 13-21x slower while other mounts came and went | For 2 s after any mount, every batch listed the descriptors | Fixed in `f648166`. The listing once a second remains: the worst access took 41 ms, not 15, and at a load of 200 up to 1.8 s, not 0.3 |
+| libc's `clone` that shares memory fails where `io_setup` is forbidden | `f9d0652` needs that call | In the manual |
+| A reservation of 241 GiB is refused beside 9 GiB of mappings | The arena's division | In the changelog |
+
+| Edit to a test | Verdict |
+|---|---|
+| The allowance for the recorder that frees (`f35d5bf`) | It hid no defect. A trial build counted mapped pages after each order, when none can be freed: none of 377,571 evictions left fewer than the floor of 544. Frees left as few as 475, and the failure came back, at 493. But one free took 69 pages, not 24, probably with those filled ahead. It was **looser** than need be, since it held at all times. It now holds only after a free, until the reservation is whole again. Its 96 pages are no proven bound |
+| The unequal fleet's new sizes (`f35d5bf`) | It hid no defect: the rules for room are as released. Staged, no fork was refused in a drain alone, and 308 were once the largest donor died too. That left 512 MiB for every second copy, of which a tenth may be granted. But it was **narrowed** to 4:1. The fleet has its old shape again, at eight times the size, where the same staging refused none. The failing seed passed twice on the old sizes, so that very refusal was not seen again |
+| The neighbour's bound (`e5ebc93`) | As strict. The counter of a stopped neighbour was always 0.3 MiB above the walk. Of a running one the walk read up to 49 MiB, and the counter 28. Without the reservation the counter reads 47 or more, which fails |
+| One loop for random restarts (`609a915`) | The same counts, delays, seed and order of draws |
+
 ## From earlier checks
 
 | Finding | Why it still matters |
@@ -181,7 +207,7 @@ From `54fed5a`, again on `d3a0134` with the first fixes, and on `c973c00` with t
   before `56018b1`, and by reading is still so.
 - A daemon killed between the report of an inline fork and its child's kill; see [strays.md](strays.md#what-is-left).
 - The simulator has no allocator, strays, door or stock.
-- The soak's unequal fleet now spans 4:1, not 8:1. The checker's own edits to it, and to the neighbour's bound, had no second reader.
+- The last two edits to the soak, `03eab02` and `d52e145`, had no second reader. Its 8:1 fleet needs 32 GiB free in `/dev/shm` to keep that shape.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
 - Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).
