@@ -228,6 +228,10 @@ class Rig(Cluster):
             self.pid(name)
         return super().status()
 
+    def status_of_all_donors(self):
+        """Totals leave out a donor that was too slow to answer."""
+        return self.wait_for(lambda status: all(donor["state"] == "up" for donor in status["donors"]))
+
     def entry(self, status, name):
         """A node's part of the status. One that has never answered has no name there."""
         return next((node for node in status["hosts"] + status["donors"] if node["address"] == self.address(name)), {})

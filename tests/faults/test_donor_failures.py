@@ -1,6 +1,7 @@
 """Donors that die, pause and flap while programs read and write."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -21,11 +22,30 @@ def test_donors_die_one_after_another(rig):
 def test_two_copies_in_status_means_that_a_second_donor_may_die(rig, fault):
     """The program is at rest, so only heartbeats can find the fault, and only repair can make the copies."""
     rig.recorder(size=64 * MiB)
-    getattr(rig, fault)("donor0")
-    assert rig.status()["single_copy_bytes"] > 0
+    first, second = sorted(rig.status_of_all_donors()["donors"], key=lambda donor: -donor["committed_bytes"])[:2]
+    getattr(rig, fault)(first["name"])
+    status = rig.status()
+    assert status["single_copy_bytes"] > 0 or status["hosts"][0]["repaired_bytes_total"] >= first["committed_bytes"]
     rig.await_two_copies()
-    rig.kill("donor1")
+    rig.kill(second["name"])
     rig.verify()
+
+
+def test_a_starved_host_does_not_vouch_for_a_paused_donor(rig):
+    """It runs too seldom to send the heartbeats that would prove the silence."""
+    rig.recorder(size=64 * MiB)
+    fullest = max(rig.status_of_all_donors()["donors"], key=lambda donor: donor["committed_bytes"])
+    rig.pause("host0")
+    rig.pause(fullest["name"])
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(rig.status)
+        while not wait([status], timeout=0.9).done:
+            rig.resume("host0")
+            time.sleep(0.003)
+            rig.pause("host0")
+    rig.resume("host0")
+    answer = status.result()
+    assert answer["single_copy_bytes"] > 0 or answer["hosts"][0]["repaired_bytes_total"] >= fullest["committed_bytes"]
 
 
 def test_a_donor_dies_under_programs_that_fork(rig):

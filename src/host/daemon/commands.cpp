@@ -68,7 +68,7 @@ Json Commands::operator()(const Json& request) const {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status();
   if (command == "forget") {
-    hear_from_donors();
+    std::ignore = hear_from_donors();
     return {{"forgotten", fleet_.forget(request.at("donor").get<std::string>())}};
   }
   if (command != "explain" && command != "set") return admin::error("a host has no command " + command);
@@ -80,15 +80,17 @@ Json Commands::operator()(const Json& request) const {
 }
 
 // So that a donor that died a moment ago is not reported as holding copies.
-void Commands::hear_from_donors() const {
+bool Commands::hear_from_donors() const {
   const Instant asked = clock_now();
-  while (!fleet_.hear_afresh(asked, Health::up, clock_now()) && clock_now() - asked < 2s) {
+  while (!fleet_.hear_afresh(asked, Health::up, clock_now())) {
+    if (clock_now() - asked >= 2s) return false;
     std::this_thread::sleep_for(500us);
   }
+  return true;
 }
 
 Json Commands::status() const {
-  hear_from_donors();
+  const bool donors_heard = hear_from_donors();
   Json status{{"name", options_.name},
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
@@ -113,7 +115,9 @@ Json Commands::status() const {
     for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
-  status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
+  // It counts whatever is not known to have two copies.
+  status["single_copy_bytes"] =
+      (donors_heard ? total.single_copy_extents : total.committed_extents) * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors);

@@ -17,7 +17,7 @@ class Commands {
  private:
   [[nodiscard]] admin::Json status() const;
   [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
-  void hear_from_donors() const;
+  [[nodiscard]] bool hear_from_donors() const;
 
   const HostOptions& options_;
   Fleet& fleet_;
