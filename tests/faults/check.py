@@ -147,6 +147,9 @@ class Verdict:
         self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
         self._note_most("deepest_shortfall_bytes", lacks)
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
+        excused = sum(lack <= 0 < sample["reserved_bytes"] - sample["resident_bytes"]
+                      for sample, lack in zip(samples, lacks))
+        self._require(2 * excused <= len(samples), "reservation", f"{recorder.name} stayed short after its frees")
 
     def _lost_by_others(self, sample):
         partitions = [partition for host in sample.get("hosts", []) for partition in host.get("partitions", [])]

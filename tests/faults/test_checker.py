@@ -15,7 +15,7 @@ HEALTHY = {"health": "ok", "lost_bytes": 0, "single_copy_bytes": 0, "hosts": [{}
 REPAIRING = {**HEALTHY, "health": "warn", "single_copy_bytes": 1}
 
 
-def broken(record, then=(FINISHED,), child=None, resident=(), status=(), **allowances):
+def broken(record, then=(FINISHED,), child=None, resident=(), status=(), freeable=0, **allowances):
     """The promises that a record breaks. It starts with WROTE_TWICE."""
     folder = record / "recorder"
     folder.mkdir()
@@ -23,7 +23,8 @@ def broken(record, then=(FINISHED,), child=None, resident=(), status=(), **allow
     for name, events in ("w0", [*WROTE_TWICE, *then]), ("w0.1", child):
         if events:
             np.array([(*event, 0, 0) for event in events], history.EVENT).tofile(folder / f"{name}.history")
-    resident = [(time, {"resident_bytes": size, "reserved_bytes": 10}) for time, size in resident]
+    resident = [(time, {"resident_bytes": size, "reserved_bytes": 10, "freeable_bytes": freeable})
+                for time, size in resident]
     for path, samples in (folder / "resident.jsonl", resident), (record / "status.jsonl", status):
         path.write_text("".join(json.dumps({**sample, "time": time}) + "\n" for time, sample in samples))
     return {line.partition(":")[0] for line in Verdict(record, **allowances).broken}
@@ -38,6 +39,7 @@ def losing(**lost_bytes):
     return {**HEALTHY, "health": "error", "lost_bytes": sum(lost_bytes.values()), "hosts": [{"partitions": partitions}]}
 
 
+FREE = [read(5, 3), (Kind.zeroed, 5, 0, 0), FINISHED]
 FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
 
 
@@ -56,6 +58,8 @@ FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
     ({"then": [(Kind.allocate, 0, 5, 0), FINISHED], "refusals": True}, ["admission"]),
     ({"resident": [(0, 10), (1, 9), (1.09, 10)]}, []),
     ({"resident": [(0, 10), (1, 9), (1.11, 10)]}, ["reservation"]),
+    ({"then": FREE, "freeable": 2, "resident": [(-1, 10), (1, 9), (2, 10)]}, []),
+    ({"then": FREE, "freeable": 2, "resident": [(-1, 10), (1, 9), (2, 9), (3, 9)]}, ["reservation"]),
     ({"status": [(0, REPAIRING), (599, HEALTHY)]}, []),
     ({"status": [(0, REPAIRING), (601, HEALTHY)]}, ["repair"]),
     ({"status": [(0, HEALTHY), (1, REPAIRING)]}, ["repair"]),

@@ -32,6 +32,6 @@ def test_false_keepers_cost_only_time(rig):
     rig.recorder().do("work")
     before = os.sched_getscheduler(os.getpid()), os.sched_getaffinity(os.getpid())
     rig.neighbour("meddle", 16, limit="2M")
-    wait_until(lambda: rig.partitions("meddle")[0]["misses"] > 5000)
+    wait_until(lambda: any(partition["misses"] > 5000 for partition in rig.partitions("meddle")))
     assert (os.sched_getscheduler(os.getpid()), os.sched_getaffinity(os.getpid())) == before
     rig.verify()

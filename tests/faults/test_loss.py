@@ -39,8 +39,10 @@ def test_two_donors_are_destroyed(make_rig):
 def test_only_pages_that_are_damaged_on_both_donors_are_lost(make_rig):
     rig = make_rig(donors=2)
     recorder = rig.clean_recorder()
+    rig.pause("host0")  # Or it may have the first donor mended before the second is damaged.
     store.tear_pages(rig.store("donor0"), every=6)
     store.tear_pages(rig.store("donor1"), every=10)
+    rig.resume("host0")
     lost = lost_pages(recorder)
     assert len(lost) and (lost % 1024 % 30 == 0).all()
     rig.verify(loss=True)

@@ -26,12 +26,13 @@ def start_storm(rig):
     rig.recorder("library", **{**STARTERS, "roles": "ee"}).do("work")
 
 
-def await_children(rig, count, patience=PATIENCE):
-    def started():
-        return sum(1 for _ in rig.record.glob("*/child*main.history"))
+def started(rig):
+    return sum(1 for _ in rig.record.glob("*/child*main.history"))
 
-    goal = started() + count
-    wait_until(lambda: started() >= goal, patience, what="programs to be started")
+
+def await_children(rig, count, patience=PATIENCE):
+    goal = started(rig) + count
+    wait_until(lambda: started(rig) >= goal, patience, what="programs to be started")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "asked to stop"])
@@ -51,8 +52,9 @@ def test_without_a_fault_no_child_is_taken_for_a_stray(rig):
     """Its parent would fork again, but a thread that waits for any child would learn of a stranger's death."""
     start_storm(rig)
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")
-    for _ in range(25):
-        await_children(rig, 20, patience=20)
+    goal = started(rig) + 500
+    while started(rig) < goal:
+        await_children(rig, 1, patience=10)
     rig.verify()
     assert "killed process" not in rig.logs()["host0"]
 
