@@ -48,6 +48,12 @@ def test_against_a_neighbour_that_would_hold_down_more_than_the_cache(crowded, h
     verify(crowded)
 
 
+def test_a_program_that_pins_more_than_a_large_cache_is_stopped(make_rig):
+    """One pass over its pages takes longer than the wait before they are tried again."""
+    rig = make_rig(donors=3, donor_mib=2048, cache="512M")
+    assert rig.neighbour("pin", 768).wait(60) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
+
+
 def test_against_neighbours_that_are_stopped_in_mid_fault(crowded):
     neighbours = [crowded.neighbour(habit, 64) for habit in ("storm", "dirty")]
     for _ in range(5):

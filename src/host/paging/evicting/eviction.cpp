@@ -50,6 +50,7 @@ void Eviction::restore() {
 bool Eviction::settle(Instant now) {
   channel::Order& order = context_.channel.order;
   if (!busy_ || order.done.load(std::memory_order_acquire) != issued_) return false;
+  const size_t pinned_before = pinned_.size();
   for (size_t index = 0; index < victims_.size(); ++index) {
     const auto [page, dirty, slot] = victims_[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
@@ -62,6 +63,9 @@ bool Eviction::settle(Instant now) {
       context_.table.set_state(page, PageState::absent);
     }
   }
+  // A retry must not restart a pass that frees nothing, or its end would never be seen.
+  if (!victims_.empty() && pinned_.size() - pinned_before == victims_.size())
+    retry_pinned_at_ = now + kRetryPinned;
   victims_.clear();
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
