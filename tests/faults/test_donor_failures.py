@@ -24,8 +24,7 @@ def test_two_copies_in_status_means_that_a_second_donor_may_die(rig, fault):
     rig.recorder(size=64 * MiB)
     first, second = sorted(rig.status_of_all_donors()["donors"], key=lambda donor: -donor["committed_bytes"])[:2]
     getattr(rig, fault)(first["name"])
-    status = rig.status()
-    assert status["single_copy_bytes"] > 0 or status["hosts"][0]["repaired_bytes_total"] >= first["committed_bytes"]
+    assert rig.status()["single_copy_bytes"] > 0
     rig.await_two_copies()
     rig.kill(second["name"])
     rig.verify()

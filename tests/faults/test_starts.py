@@ -53,8 +53,10 @@ def test_without_a_fault_no_child_is_taken_for_a_stray(rig):
     start_storm(rig)
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")
     goal = started(rig) + 500
-    while started(rig) < goal:
-        await_children(rig, 1, patience=10)
+    while (before := started(rig)) < goal:
+        deadline = time.monotonic() + 20
+        while started(rig) < before + 20:
+            await_children(rig, 1, patience=min(10, deadline - time.monotonic()))
     rig.verify()
     assert "killed process" not in rig.logs()["host0"]
 

@@ -98,7 +98,8 @@ Json Commands::status() const {
               {"partitions", Json::array()},
               {"donors", Json::array()}};
   PartitionReport total{.refusals = processes_.past_refusals()};
-  for (const auto& [process, report] : survey(processes_, cache_)) {
+  for (auto& [process, report] : survey(processes_, cache_)) {
+    if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
@@ -115,9 +116,7 @@ Json Commands::status() const {
     for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
-  // It counts whatever is not known to have two copies.
-  status["single_copy_bytes"] =
-      (donors_heard ? total.single_copy_extents : total.committed_extents) * kExtentBytes;
+  status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors);
