@@ -198,10 +198,14 @@ test brings its own load, so daemons were starved for seconds. Two failures that
 | A neighbour that pinned too much was not killed | Pinned pages came back 100 ms after the first refusal, so a longer pass never ended. With caches of 256 and 512 MiB it hung in 4 runs of 4 | Fixed: an order that frees nothing restarts the wait. The kills came in 6 and 9 s |
 | A total lacked one donor; a host had no partitions; no page was lost where some should be | The tests. A late answer, twice, and the scrub mending one donor before the other was damaged | Mended, and judged as strict |
 | 500 programs did not start in 60 s | The test held a speed target. They came steadily, with no gap over 1.8 s | It now bounds each gap at 10 s and each 20 starts at 20 s. One reader found that as strict for stalls; it is **looser** on the rate |
-| pytest's 300 s, 14 times in three heavy tests; one wait for the scrub | Probably the load. Not traced | A small machine now runs as many at once as it has cores, which is **less load** than before |
+| pytest's 300 s, 14 times in three heavy tests; one wait for the scrub | Probably the load. Not traced | A small machine now runs as many at once as it has cores, which is **less load** than before. So these are avoided, not shown to be fixed. Two at once passed twice, in 11 minutes |
 
 A checker who had written none of it then ran `scripts/test faults` twice, the soak with seed 1059369680 on all seven fleets, and 3,000 simulator
-seeds, at a load of 100 to 390. All passed. It also found the second defect, and ran the fault tests again with its fix.
+seeds, at a load of 100 to 390. All passed. It also found the second defect. Another repeated all three on `c04f5ee`, which has the fix, with seed 565960117. All passed.
+
+That fix has a price. Eight threads of 1 MiB direct reads at a limit of 8 MiB read 679-706 MiB in 6 s, not 1,177-1,225, probably because pages that are no
+longer pinned stay aside for longer. With more room there was no difference, and programs that pin within their overdraft now finish, where they timed out.
+One run with 500 of 512 MiB pinned stalled for 14.5 s under load. It was not explained, and repeats on both builds were alike.
 
 On six separate machines, two hosts ran SQLite in a forking Python with a fifth of its memory. One donor's machine was destroyed, one paused
 and one cut off, in turn. All 16 digests were those of native runs.
