@@ -89,8 +89,7 @@ std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
   if ((flags & (CLONE_THREAD | CLONE_VFORK)) != 0) return std::nullopt;
   const std::lock_guard lock(host.mutex);
   if (const long result = host.evictor.tie_userfaultfd_to_memory(); result < 0) return result;
-  flags =
-      static_cast<uint32_t>(flags) | (uint64_t{kOwnCallMark} << 32);  // The kernel reads only the lower half.
+  flags = with_mark(flags);
   return std::nullopt;
 }
 

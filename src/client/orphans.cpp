@@ -13,7 +13,7 @@ void bring_in(const Arena& arena, const volatile char* text) {
 void stop_if_orphaned(const Attachment& attachment, const SystemCall& call) {
   if (sys(SYS_getpid) == attachment.host.evictor.process_id()) return;
   // Any wait for a daemon happens here, and not in the kernel after the check.
-  const auto arguments = std::span(call.arguments).subspan(call.number == SYS_execveat ? 1 : 0);
+  const auto arguments = std::span(call.arguments).subspan(path_index_of(call));
   bring_in(attachment.arena, reinterpret_cast<const char*>(arguments[0]));
   for (const uint64_t address : arguments.subspan(1, 2)) {
     for (auto* list = reinterpret_cast<char* const*>(address); list != nullptr && *list != nullptr; ++list)

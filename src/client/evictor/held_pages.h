@@ -11,6 +11,8 @@ namespace farfence::client {
 
 class HeldPages {
  public:
+  enum class Answer : uint8_t { no, yes, unknown };
+
   // Before the thread is confined.
   void open(const char* process_directory = "/proc/self");
 
@@ -19,7 +21,6 @@ class HeldPages {
   // Whether they are possible, and the test for them is forbidden. Then no dirty page could ever leave.
   bool cannot_be_found();
   // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
-  enum class Answer : uint8_t { no, yes, unknown };
   static Answer any_among(uintptr_t address, size_t bytes);
 
  private:

@@ -47,10 +47,15 @@ long raw_system_call(long number, const Arguments& arguments) {
   return number;
 }
 
+// For an argument of which the kernel reads only the lower half.
+constexpr uint64_t with_mark(uint64_t argument) {
+  return static_cast<uint32_t>(argument) | (uint64_t{kOwnCallMark} << 32);
+}
+
 // For those two, or any call with fewer than six arguments.
 inline long own_system_call(long number, Arguments arguments) {
   if (number == SYS_io_uring_enter) {  // No call that lacks a fourth argument is told apart by this mark.
-    arguments[3] = static_cast<uint32_t>(arguments[3]) | (uint64_t{kOwnCallMark} << 32);
+    arguments[3] = with_mark(arguments[3]);
     return raw_system_call(number, arguments);
   }
   if (number != SYS_mmap) {

@@ -109,7 +109,7 @@ void prepare_for_exec(std::string_view run_entry, const char* library) {
 }
 
 bool is_exec_readable(const SystemCall& call) {
-  const auto arguments = std::span(call.arguments).subspan(call.number == SYS_execveat ? 1 : 0);
+  const auto arguments = std::span(call.arguments).subspan(path_index_of(call));
   CarefulReader reader;
   return reader.reads_text(reinterpret_cast<const char*>(arguments[0])) &&
          reader.reads_list(reinterpret_cast<const char* const*>(arguments[1])) &&
@@ -118,7 +118,7 @@ bool is_exec_readable(const SystemCall& call) {
 
 long handle_exec(const SystemCall& call) {
   Arguments arguments = call.arguments;
-  const size_t path_at = call.number == SYS_execveat ? 1 : 0;
+  const size_t path_at = path_index_of(call);
   const int directory = call.number == SYS_execveat ? static_cast<int>(arguments[0]) : AT_FDCWD;
   if (const auto reason = why_not_run(directory, reinterpret_cast<const char*>(arguments[path_at]))) {
     complain({"refusing to run a program: ", reason->view()});
