@@ -197,7 +197,7 @@ test brings its own load, so daemons were starved for seconds. Two failures that
 | Status showed two copies just after a donor was paused | The host waited 2 s for proof either way, and then reported what it had. Staged by stopping the host in slices: 9 of 9 | Fixed in `03014fd`. It now counts everything as single |
 | A neighbour that pinned too much was not killed | Pinned pages came back 100 ms after the first refusal, so a longer pass never ended. With caches of 256 and 512 MiB it hung in 4 runs of 4 | Fixed: an order that frees nothing restarts the wait. The kills came in 6 and 9 s |
 | A total lacked one donor; a host had no partitions; no page was lost where some should be | The tests. A late answer, twice, and the scrub mending one donor before the other was damaged | Mended, and judged as strict |
-| 500 programs did not start in 60 s | The test held a speed target. They came steadily, with no gap over 1.8 s | It now bounds each gap at 10 s and each 20 starts at 20 s. One reader found that as strict for stalls; it is **looser** on the rate |
+| 500 programs did not start in 60 s | The test held a speed target. They came steadily, with no gap over 1.8 s | We dropped the 60 s for bounds on each gap and each 20 starts, which a second reader found looser. It has all three now. With two tests at once it takes 15 s |
 | pytest's 300 s, 14 times in three heavy tests; one wait for the scrub | Probably the load. Not traced | A small machine now runs as many at once as it has cores, which is **less load** than before. So these are avoided, not shown to be fixed. Two at once passed twice, in 11 minutes |
 
 A checker who had written none of it then ran `scripts/test faults` twice, the soak with seed 1059369680 on all seven fleets, and 3,000 simulator

@@ -52,11 +52,12 @@ def test_without_a_fault_no_child_is_taken_for_a_stray(rig):
     """Its parent would fork again, but a thread that waits for any child would learn of a stranger's death."""
     start_storm(rig)
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")
-    goal = started(rig) + 500
+    goal, began = started(rig) + 500, time.monotonic()
     while (before := started(rig)) < goal:
         deadline = time.monotonic() + 20
         while started(rig) < before + 20:
             await_children(rig, 1, patience=min(10, deadline - time.monotonic()))
+    assert time.monotonic() - began < PATIENCE
     rig.verify()
     assert "killed process" not in rig.logs()["host0"]
 
