@@ -25,6 +25,16 @@ inline bool send_signal(const Fd& pidfd, int signal) {
   return syscall(SYS_pidfd_send_signal, pidfd.get(), signal, nullptr, 0) == 0;
 }
 
+inline std::vector<int> all_process_ids() {
+  std::vector<int> ids;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", unreadable)) {
+    if (const long id = std::strtol(entry.path().filename().c_str(), nullptr, 10))
+      ids.push_back(static_cast<int>(id));
+  }
+  return ids;
+}
+
 // For exec, which changes none of the words. It points into them.
 inline std::vector<char*> argv_of(const std::vector<std::string>& words) {
   std::vector<char*> argv(words.size() + 1);

@@ -18,9 +18,9 @@ add_library(farfence_invitation OBJECT
 farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT
-  attachment.cpp fork.cpp hints.cpp interface.cpp orphans.cpp thread_exit.cpp
-  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/held_pages.cpp evictor/keepers.cpp
-  evictor/page_remover.cpp
+  attachment.cpp fork.cpp hints.cpp interface.cpp thread_exit.cpp
+  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/memory_tie.cpp
+  evictor/page_remover.cpp evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
   memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)
@@ -37,6 +37,6 @@ target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test
-  SOURCES evictor/held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp os/libc_detours_test.cpp
-          preload/environment_test.cpp preload/executable_test.cpp
+  SOURCES evictor/held/held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp
+          os/libc_detours_test.cpp preload/environment_test.cpp preload/executable_test.cpp
   LIBRARIES farfence_base farfence_client farfence_invitation)

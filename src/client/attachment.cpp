@@ -5,7 +5,6 @@
 
 #include "client/evictor/desertion.h"
 #include "client/fork.h"
-#include "client/orphans.h"
 #include "client/thread_exit.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
@@ -123,6 +122,7 @@ std::optional<long> handle_system_call(SystemCall& call) {
   if (call.number == SYS_io_uring_enter) return enter_ring(arguments);
   if (call.number == SYS_io_uring_setup) {
     unfinished->calls.expect_pins();
+    unfinished->host.evictor.expect_unlisted_descriptors();
     return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
   }
   Attachment* attachment = current_attachment();
@@ -133,7 +133,6 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return handle_fork(*attachment, call);
     case SYS_execve:
     case SYS_execveat: {
-      stop_if_orphaned(*attachment, call);
       const SigsysForExec inherited;
       return own_system_call(call.number, arguments);
     }

@@ -84,11 +84,10 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   return -ENOMEM;
 }
 
-// Threads and vfork need nothing. Any other child may go on after this process, and must not read zeros then.
+// Threads and vfork need nothing. Any other child may read into far memory from descriptors of its own.
 std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
   if ((flags & (CLONE_THREAD | CLONE_VFORK)) != 0) return std::nullopt;
-  const std::lock_guard lock(host.mutex);
-  if (const long result = host.evictor.tie_userfaultfd_to_memory(); result < 0) return result;
+  host.evictor.expect_unlisted_descriptors();
   flags = with_mark(flags);
   return std::nullopt;
 }

@@ -44,6 +44,7 @@ add_library(farfence_host STATIC
   daemon/lanes/demand_lanes.cpp
   daemon/lanes/lane_thread.cpp
   daemon/processes/client.cpp
+  daemon/processes/orphans.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
   daemon/processes/runs.cpp

@@ -1,7 +1,7 @@
 #include "client/evictor/evictor.h"
 
-#include <linux/aio_abi.h>
 #include <linux/close_range.h>
+#include <linux/kcmp.h>
 #include <sched.h>
 
 #include "base/linux.h"
@@ -22,11 +22,14 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
                            SYS_getrusage, SYS_mincore, SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held_pages.h
+  for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held/
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number : {SYS_io_setup, SYS_io_submit}) filter.add(number, SECCOMP_RET_ALLOW, {});
+  filter.add(SYS_kcmp, SECCOMP_RET_ALLOW, {equals(lower_half(2), KCMP_FILES)});
+  for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
   // For the end of its handshake. It cannot make another socket.
-  for (const int number : {SYS_recvmsg, SYS_close, SYS_exit}) filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
   filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
   filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});
   const long result = filter.install(failing_with(EPERM), 0);
@@ -41,15 +44,6 @@ bool is_for_this_process(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
 }
 
-// The address space owns this request, which waits for no event, and the request holds the file.
-long tie_to_memory(int file) {
-  aio_context_t context = 0;
-  if (const long result = sys(SYS_io_setup, 1, &context); result < 0) return result;
-  const iocb request{.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = static_cast<uint32_t>(file)};
-  const iocb* const requests = &request;
-  return sys(SYS_io_submit, context, 1, &requests);
-}
-
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address,
@@ -59,7 +53,6 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   ready_.arena_address = arena_address;
   process_id_ = sys(SYS_getpid);
   channel_ = nullptr;
-  tied_ = false;
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
@@ -67,17 +60,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);
-  if (failure_ && channel_ != nullptr) {
-    sys(SYS_munmap, channel_, sizeof *channel_);
-    remover_.unmap_staging();
-  }
   return failure_;
-}
-
-long Evictor::tie_userfaultfd_to_memory() {
-  const long result = tied_ ? 0 : run_errand(Errand::kTie);
-  tied_ = result >= 0;
-  return result;
 }
 
 long Evictor::run_errand(unsigned long request) {
@@ -96,9 +79,15 @@ void Evictor::ring() {
 int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
   failure_ = join_daemon();
-  if (failure_) return 0;
-  publish(phase_, serving);
-  serve();
+  if (!failure_) {
+    publish(phase_, serving);
+    serve();
+  }
+  if (channel_ != nullptr) {  // A daemon takes a process with a channel and no evictor for an orphan.
+    sys(SYS_munmap, channel_, sizeof *channel_);
+    remover_.close();
+  }
+  return 0;
 }
 
 MaybeFailure Evictor::join_daemon() {
@@ -132,8 +121,8 @@ MaybeFailure Evictor::join_daemon() {
   if (invitation_.hello.purpose == channel::Purpose::attach && remover_.held_pages().cannot_be_found()) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
-        Message({"mbind is forbidden, but paging needs it beside direct reads from NFS, beside Ceph or "
-                 "Lustre, and without /proc"})};
+        Message({"mbind is forbidden, but paging needs it on a machine with network file systems, FUSE or "
+                 "kernel TLS, and without /proc or /sys"})};
   }
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
@@ -152,8 +141,7 @@ MaybeFailure Evictor::map_memory() {
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  const long result = remover_.open(ready_.arena_address, ready_.userfaultfd);
-  return result < 0 ? MaybeFailure(kernel_failure("prepare to evict pages", result)) : std::nullopt;
+  return remover_.open(ready_.arena_address, ready_.userfaultfd);
 }
 
 void Evictor::serve() {
@@ -177,9 +165,7 @@ void Evictor::serve() {
       ring_doorbell();
     }
     if (phase_ == on_errand) {
-      errand_.result = errand_.request == Errand::kTie
-                           ? tie_to_memory(ready_.userfaultfd)
-                           : sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
+      errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
     keepers += keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);

@@ -33,8 +33,8 @@ class Evictor {
     return result;
   }
 
-  // Keeps the userfaultfd open for as long as any process has this memory. It slows the last one's exit.
-  long tie_userfaultfd_to_memory();
+  // Before the process gets a ring, or a child that shares its memory.
+  void expect_unlisted_descriptors() { remover_.held_pages().fuse_servers().expect_unlisted_descriptors(); }
 
   // Makes the thread look at the mailbox.
   void ring();
@@ -44,14 +44,11 @@ class Evictor {
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
   BlankPages& blank_pages() { return remover_.blank_pages(); }
   [[nodiscard]] long process_id() const { return process_id_; }
-  [[nodiscard]] bool has_ended() const { return phase_ == ended; }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };
 
   struct Errand {
-    static constexpr unsigned long kTie = 0;  // In place of an ioctl's request.
-
     unsigned long request = 0;
     alignas(uint64_t) std::array<std::byte, 40> argument{};
     long result = 0;
@@ -73,7 +70,6 @@ class Evictor {
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;
-  bool tied_ = false;
   PageRemover remover_;
   Keepers keepers_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;

@@ -28,20 +28,21 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
 
 }  // namespace
 
-long PageRemover::open(uintptr_t arena_address, int userfaultfd) {
+MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   arena_ = arena_address;
   staging_ = 0;
   userfaultfd_ = userfaultfd;
   blank_pages_.forget_drop();
-  held_pages_.open();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
-  if (own_pidfd_ < 0) return own_pidfd_;
+  if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
   const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
-  if (staging < 0) return staging;
+  if (staging < 0) return kernel_failure("map the staging area", staging);
   staging_ = staging;
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
-  return 0;
+  if (auto failure = tie_.open(userfaultfd)) return failure;
+  held_pages_.open();  // Last, as it can do without its descriptors.
+  return std::nullopt;
 }
 
 long PageRemover::register_staging() const {
@@ -50,8 +51,10 @@ long PageRemover::register_staging() const {
   return sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration);
 }
 
-void PageRemover::unmap_staging() const {
-  if (staging_ != 0) sys(SYS_munmap, staging_, kStagingBytes);
+void PageRemover::close() {
+  if (staging_ == 0) return;
+  sys(SYS_munmap, staging_, kStagingBytes);
+  tie_.close();
 }
 
 void PageRemover::carry_out(channel::Channel& channel) {
@@ -69,6 +72,10 @@ void PageRemover::carry_out(channel::Channel& channel) {
     if (step.action == Action::drop) {
       drops_[drop_count] = {reinterpret_cast<void*>(address), bytes};
       drop_outcomes_[drop_count++] = pages.data();
+      continue;
+    }
+    if (!tie_.holds()) {
+      report(pages, Outcome::stayed);
       continue;
     }
     move(step.pages.first, staged_at(staged_count), pages);

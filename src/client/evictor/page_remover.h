@@ -5,7 +5,8 @@
 #include <span>
 
 #include "client/evictor/blank_pages.h"
-#include "client/evictor/held_pages.h"
+#include "client/evictor/held/held_pages.h"
+#include "client/evictor/memory_tie.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -14,11 +15,11 @@ namespace farfence::client {
 // Used only by the evictor thread, whose descriptors it opens.
 class PageRemover {
  public:
-  // These two return a negative errno on failure. The second needs the userfaultfd to have been enabled.
-  long open(uintptr_t arena_address, int userfaultfd);
+  MaybeFailure open(uintptr_t arena_address, int userfaultfd);
+  // Once the userfaultfd has been enabled. Returns a negative errno on failure.
   [[nodiscard]] long register_staging() const;
   // After open, if the thread has failed.
-  void unmap_staging() const;
+  void close();
 
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel);
@@ -49,6 +50,7 @@ class PageRemover {
   long own_pidfd_ = -1;
   BlankPages blank_pages_;
   HeldPages held_pages_;
+  MemoryTie tie_;
   std::array<Staged, channel::kOrderPages> staged_;  // By place in the staging area.
   // The order's drop steps, and where each one's outcomes go.
   std::array<iovec, channel::kOrderSteps + 1> drops_;

@@ -31,9 +31,6 @@ bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object);
 bool is_for_libc_itself(const SystemCall& call);
 bool is_in_libc(uintptr_t instruction);
 
-// Of execve or execveat: which argument is the path. The two lists follow it.
-inline size_t path_index_of(const SystemCall& call) { return call.number == SYS_execveat ? 1 : 0; }
-
 // Of a call to SYS_exit.
 int exit_status_of(const SystemCall& call);
 

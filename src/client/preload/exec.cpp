@@ -18,6 +18,9 @@ constexpr size_t kMaxBytesOnStack = 16 << 10;
 constinit Message own_run_entry;
 constinit const char* own_library = nullptr;
 
+// Which argument is the path. The two lists follow it.
+size_t path_index_of(const SystemCall& call) { return call.number == SYS_execveat ? 1 : 0; }
+
 // Asks the kernel about a page before reading from it.
 class CarefulReader {
  public:

@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "client/attachment.h"
-#include "client/orphans.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
@@ -44,7 +43,6 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
     case SYS_execve:
     case SYS_execveat: {
       if (!is_exec_readable(call)) return -EFAULT;
-      stop_if_orphaned(*attachment, call);
       const SigsysForExec inherited;
       return handle_exec(call);
     }

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include "crypto/key_file.h"
@@ -88,6 +89,12 @@ Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& st
     record.format = kStateFormat;
   }
   return state;
+}
+
+std::string StateDir::channel_name() const {
+  struct stat identity{};
+  fstat(lock_.get(), &identity);
+  return fmt::format("farfence-channel-{}-{}", identity.st_dev, identity.st_ino);
 }
 
 Result<StateDir::Unnamed> StateDir::new_record() const {

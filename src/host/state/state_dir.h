@@ -20,6 +20,8 @@ class StateDir {
   [[nodiscard]] const Key& identity_key() const { return identity_key_; }
   [[nodiscard]] uint64_t incarnation() const { return incarnation_; }
   [[nodiscard]] HostRecord& host() const { return *host_.as<HostRecord>(); }
+  // The same in every incarnation, and another for each host on the machine.
+  [[nodiscard]] std::string channel_name() const;
 
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   struct Unnamed {

@@ -1,9 +1,10 @@
-// Mounts FUSE on the folder that it is given, in a mount namespace that is already its own, and so may have
+// Serves FUSE on the folder that it is given, in a mount namespace that is already its own, and so may have
 // pages that the kernel holds without pinning them. A pipe holds some for longer than FUSE does. They must
 // stay the program's pages while the rest of its memory comes and goes. Prints what was wrong.
-// With a second argument the device comes after the mount and an eviction, as it may from fusermount.
+// With a second argument it mounts nothing: after some evictions, the device comes over the socket on stdin.
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -12,17 +13,31 @@
 
 #include "support/memory.h"
 
+namespace behaviour {
+namespace {
+
+void mount_on(const char* folder) {
+  const long device = must(open("/dev/fuse", O_RDWR));
+  const std::string options = "rootmode=40000,user_id=0,group_id=0,fd=" + std::to_string(device);
+  must(mount("server", folder, "fuse", 0, options.c_str()));
+}
+
+void receive_device() {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = control.size()};
+  must(recvmsg(STDIN_FILENO, &message, 0));
+}
+
+}  // namespace
+}  // namespace behaviour
+
 int main(int argc, char** argv) {
   using namespace behaviour;
-  const Bytes others = map_filled(64 * kMiB, 1);  // The mount comes after the first evictions.
-  const auto device = static_cast<int>(must(open("/dev/fuse", O_RDWR)));
-  const std::string options = "rootmode=40000,user_id=0,group_id=0,fd=" + std::to_string(device);
-  must(mount("server", argv[1], "fuse", 0, options.c_str()));
-  if (argc > 2) {
-    close(device);
-    fill(pages(others, 2000, 512), 1);
-    must(open("/dev/fuse", O_RDWR));
-  }
+  const Bytes others = map_filled(64 * kMiB, 1);  // The device comes after the first evictions.
+  argc > 2 ? receive_device() : mount_on(argv[1]);
 
   const Bytes held = pages(others, 1000, 4);
   fill(held, 2);

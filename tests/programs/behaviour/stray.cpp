@@ -2,7 +2,8 @@
 // an evicted text to echo. The status is the signal that killed it. Usage:
 //   stray fork    a child of a fork that the daemon did not expect
 //   stray vfork   a child that shares memory
-//   stray clone   the same, but its parent is not suspended, and it prints the text itself
+//   stray reader  the same, but it prints the text itself
+//   stray clone   so does this one, whose parent is not suspended
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -58,6 +59,8 @@ int main(int /*argc*/, char** argv) {
 
   if (std::string_view(argv[1]) == "vfork") {
     must(clone(echo_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
+  } else if (std::string_view(argv[1]) == "reader") {
+    must(clone(print_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
   } else if (std::string_view(argv[1]) == "clone") {
     must(clone(print_text, stack.end(), CLONE_VM | SIGCHLD, nullptr));
   } else {

@@ -7,22 +7,12 @@ import shutil
 import pytest
 
 from local_cluster import BUILD, FARFENCE, execute, farfence
+from machines import IOCTL, MBIND, PIDFD_GETFD, PROCESS_MADVISE, USERFAULTFD, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SWEEPER = BUILD / "tests/programs/sweeper"
-IOCTL, MBIND, USERFAULTFD, PIDFD_GETFD, PROCESS_MADVISE = 16, 237, 323, 438, 440
 UFFDIO_COPY, UFFDIO_MOVE, UFFDIO_WRITEPROTECT = 0xC028AA03, 0xC028AA05, 0xC018AA06
-
-
-def faking(call, request=0, error=0):
-    return [BUILD / "tests/programs/faking", call, request, error]
-
-
-def after(setup):
-    """Runs a command in a mount namespace of its own, which `setup` has changed."""
-    return ["unshare", "--mount", "sh", "-ec", f'{setup}; exec "$@"', "sh"]
-
 
 WITHOUT_DEVICE = after("mount --bind /dev/shm /mnt; mount -t tmpfs none /dev; mknod -m 666 /dev/null c 1 3;"
                        "mkdir /dev/shm; mount --bind /mnt /dev/shm")
@@ -65,12 +55,11 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
     assert execute(command, input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
 
 
-def test_mbind_is_needed_only_where_pages_may_be_held(make_cluster, tmp_path):
+def test_mbind_is_needed_only_where_pages_may_be_held(make_cluster):
     cluster = make_cluster(cache="16M", donor_size="1G")
     without_mbind = faking(MBIND, error=errno.EPERM)
     assert cluster.run([*without_mbind, SWEEPER, 32], input="sweep\n").stdout.split() == ["ready", "ok"]
-    (tmp_path / "mounts").write_text("server:/ /data ceph rw 0 0\n")
-    with_ceph = after(f"mount --bind {tmp_path}/mounts /proc/$$/mounts")
+    with_ceph = after("mount -t tmpfs none /sys/class/bdi; mkdir /sys/class/bdi/ceph-1")
     result = execute([*with_ceph, *without_mbind, BUILD / "examples/squares"],
                      check=False, env={**os.environ, "FARFENCE_SOCKET": str(cluster.socket())})
     assert result.returncode != 0 and "mbind is forbidden" in result.stderr

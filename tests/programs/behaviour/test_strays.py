@@ -1,6 +1,6 @@
 """A child that has far memory but no partition is stopped. It never reads zeros."""
 
-import os
+import errno
 import signal
 import time
 from pathlib import Path
@@ -8,13 +8,19 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, process_state, wait_until
+from machines import IO_SETUP, IO_URING_SETUP, faking
 
 STRAY = BUILD / "tests/programs/stray"
+WITHOUT_RINGS = faking(IO_URING_SETUP, error=errno.EPERM)
 
 
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(cache="16M", donor_size="1G")
+
+
+def waits_for_a_page(pid):
+    return "userfault" in Path(f"/proc/{pid}/wchan").read_text()
 
 
 def start_vfork(cluster):
@@ -42,15 +48,6 @@ def test_a_child_of_vfork_ends_with_its_parent(cluster):
     wait_until(lambda: f"killed process {child}" in cluster.logs()["host0"])
 
 
-def test_a_child_of_vfork_runs_nothing_once_parent_and_host_daemon_are_gone(cluster):
-    parent, _ = start_vfork(cluster)
-    cluster.kill("host0")
-    print(file=parent.stdin, flush=True)
-    time.sleep(0.2)  # It now waits for the text.
-    parent.kill()
-    assert parent.stdout.read() == ""
-
-
 def test_a_child_of_clone_ends_with_its_parent(cluster):
     parent = cluster.start([STRAY, "clone"])
     child = int(parent.stdout.readline())
@@ -58,13 +55,35 @@ def test_a_child_of_clone_ends_with_its_parent(cluster):
     wait_until(lambda: process_state(child) is None)
 
 
-def test_a_child_of_clone_waits_once_parent_and_host_daemon_are_gone(cluster):
-    parent = cluster.start([STRAY, "clone"])
+@pytest.mark.parametrize("machine", [[], WITHOUT_RINGS], ids=["rings", "no rings"])
+@pytest.mark.parametrize("waits_already", [False, True])
+@pytest.mark.parametrize("kind", ["vfork", "reader", "clone"])
+def test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(cluster, kind, waits_already, machine):
+    parent = cluster.start([*machine, STRAY, kind])
     child = int(parent.stdout.readline())
     cluster.kill("host0")
+    if waits_already:
+        print(file=parent.stdin, flush=True)
+        wait_until(lambda: waits_for_a_page(child))
     parent.kill()
     parent.wait()
     print(file=parent.stdin, flush=True)
-    wait_until(lambda: process_state(child) is None or "userfault" in Path(f"/proc/{child}/wchan").read_text())
-    os.kill(child, signal.SIGKILL)
+    time.sleep(0.3)  # A ring lets go of its files a little after its end.
+    wait_until(lambda: waits_for_a_page(child))
+    cluster.up()
+    wait_until(lambda: f"killed process {child}" in cluster.logs()["host0"])
     assert parent.stdout.read() == ""
+
+
+def test_the_next_daemon_spares_a_child_whose_parent_lives(cluster):
+    parent, _ = start_vfork(cluster)
+    cluster.kill("host0")
+    cluster.up()
+    time.sleep(1.5)
+    print(file=parent.stdin, flush=True)
+    assert parent.stdout.read() == "text: far\n"
+
+
+def test_a_program_that_may_use_neither_kind_of_asynchronous_io_is_refused(cluster):
+    result = cluster.run([*WITHOUT_RINGS, *faking(IO_SETUP, error=errno.EPERM), "/bin/true"], check=False)
+    assert result.returncode == 126 and "paging needs io_uring" in result.stderr

@@ -227,18 +227,6 @@ def test_an_ordinary_user_needs_no_privilege(cluster):
     assert process.returncode == 0
 
 
-@needs_root
-def test_pages_that_the_kernel_holds_without_a_pin_stay(cluster, tmp_path):
-    server = ["unshare", "--mount", *cluster.prefix(), BUILD / "tests/programs/fuse_server", tmp_path]
-    assert execute(server).stdout == ""
-
-
-@needs_root
-def test_they_stay_too_if_the_device_comes_after_the_mount(cluster, tmp_path):
-    server = ["unshare", "--mount", *cluster.prefix(limit="4M"), BUILD / "tests/programs/fuse_server", tmp_path, "late"]
-    assert execute(server).stdout == ""
-
-
 def test_the_leak_sanitizer_can_start_its_tracer(cluster, tmp_path):
     """That is a child which shares memory, made by an inline call."""
     execute(["gcc", "-fsanitize=leak", "-xc", "-", "-o", tmp_path / "program"], input="int main(void) { return 0; }")

@@ -43,8 +43,8 @@ Result<ClientLink> map_link(Fd memory, Fd doorbell) {
 
 }  // namespace
 
-Result<ClientLink> ClientLink::create() {
-  Fd memory(memfd_create("farfence-channel", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+Result<ClientLink> ClientLink::create(const std::string& channel_name) {
+  Fd memory(memfd_create(channel_name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
   Fd doorbell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!memory || !doorbell || ftruncate(memory.get(), sizeof(channel::Channel)) != 0 ||
       fcntl(memory.get(), F_ADD_SEALS, kChannelSeals) != 0) {
@@ -52,6 +52,8 @@ Result<ClientLink> ClientLink::create() {
   }
   return map_link(std::move(memory), std::move(doorbell));
 }
+
+uint64_t ClientLink::inode() const { return status_of(memory.get()).st_ino; }
 
 Result<> check_userfaultfd(int fd) { return check_kind(fd, "userfaultfd"); }
 

@@ -11,8 +11,9 @@ namespace farfence::host {
 
 // The channel and its doorbell.
 struct ClientLink {
-  static Result<ClientLink> create();
+  static Result<ClientLink> create(const std::string& channel_name);
 
+  [[nodiscard]] uint64_t inode() const;
   [[nodiscard]] channel::Channel& channel() const { return *mapping.as<channel::Channel>(); }
 
   Fd memory;

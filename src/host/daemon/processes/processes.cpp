@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/process.h"
+#include "host/daemon/processes/orphans.h"
 
 namespace farfence::host {
 namespace {
@@ -30,6 +31,7 @@ Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkSchedu
 
 // Partitions call back as they end, so they go while the rest still stands.
 Processes::~Processes() {
+  orphan_search_ = {};
   std::unique_lock lock(mutex_);
   auto watched = std::exchange(watched_, {});
   auto children = std::exchange(children_, {});
@@ -65,6 +67,9 @@ Result<> Processes::restore() {
   for (auto& [record, evictor, run] : survivors) {
     FARFENCE_TRY(take_over(std::move(record), std::move(evictor), std::move(run)));
   }
+  orphan_search_ = std::jthread(kill_orphans, state_.channel_name(), [this](uint64_t inode) {
+    return std::ranges::any_of(list(), [&](const auto& one) { return one->origin().link.inode() == inode; });
+  });
   return {};
 }
 

@@ -73,7 +73,7 @@ class Processes final : private Nursery {
   Runs& runs_;
   Strays strays_;
   HostServices services_;
-  Stock<ClientLink> links_{ClientLink::create};
+  Stock<ClientLink> links_{[this] { return ClientLink::create(state_.channel_name()); }};
   Stock<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
   Fd events_;
   Fd children_changed_;
@@ -84,6 +84,7 @@ class Processes final : private Nursery {
   std::map<uint64_t, Child> children_;  // By ticket.
   std::map<int, Watched> watched_;      // By descriptor.
   RefusalCounts past_refusals_{};
+  std::jthread orphan_search_;  // Reading another process's /proc can block.
 };
 
 }  // namespace farfence::host

@@ -11,7 +11,6 @@
 namespace farfence::host {
 namespace {
 
-constexpr Duration kTimeToLeave = 1s;
 constexpr Duration kBetweenLooks = 5ms;
 
 // For the owner, which is not killed. In exec the kernel walks its robust mutexes, and would wait for ever.
@@ -80,14 +79,17 @@ bool Strays::mark(Stray& stray) {
 }
 
 void Strays::kill_occupants(const Stray& stray) {
-  std::error_code unreadable;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", unreadable)) {
-    const auto pid = static_cast<int>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    const Fd process = pid != stray.owner ? open_pidfd(pid) : Fd();
+  kill_unserved(all_process_ids(), [&](int pid) {
     const auto shows = [&](Page page) { return stray.arena->is_poisoned_in(pid, page); };
-    if (process && std::ranges::all_of(stray.marks, shows) && send_signal(process, SIGKILL)) {
+    return pid != stray.owner && std::ranges::all_of(stray.marks, shows);
+  });
+}
+
+void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>& is_unserved) {
+  for (const int pid : pids) {
+    const Fd process = open_pidfd(pid);  // First, so that the number cannot pass to another.
+    if (process && is_unserved(pid) && send_signal(process, SIGKILL))
       spdlog::warn("killed process {}, which had far memory but no partition", pid);
-    }
   }
 }
 

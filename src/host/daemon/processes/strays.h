@@ -10,9 +10,14 @@
 
 namespace farfence::host {
 
+// For what is in an address space whose evictor has ended.
+inline constexpr Duration kTimeToLeave = 1s;
+
+void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>& is_unserved);
+
 // Address spaces that have far memory and no partition: children of fork that were not adopted, and those of
-// ended processes, which a child of vfork may still be in. Their absent pages would read as zeros once the
-// daemon let go, so whatever runs in them is killed.
+// ended processes, which a child of vfork may still be in. Nothing will fetch their absent pages, so whatever
+// runs in them is killed.
 class Strays {
  public:
   // From any thread, once no lane uses the arena. `owner` is zero for a child of fork, which is killed at

@@ -1,0 +1,31 @@
+#include "client/evictor/held/held_pages.h"
+
+#include <linux/mempolicy.h>
+
+#include "client/evictor/held/kernel_files.h"
+
+namespace farfence::client {
+
+void HeldPages::open(const char* proc, const char* sysfs) {
+  const long proc_directory = open_in(AT_FDCWD, proc, O_PATH);
+  holders_.open(proc_directory, open_in(AT_FDCWD, sysfs, O_PATH));
+  fuse_servers_.open(proc_directory);
+  may_test_ = any_among(0, 0) != Answer::unknown;
+}
+
+bool HeldPages::are_possible() {
+  constexpr uint32_t kEntriesAsDearAsTest = 256;
+  const Holders::Kind kind = holders_.look();
+  if (kind != Holders::Kind::fuse_servers) return kind == Holders::Kind::anyone;
+  return fuse_servers_.may_include_this_process(may_test_ ? kEntriesAsDearAsTest : UINT32_MAX);
+}
+
+// Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.
+HeldPages::Answer HeldPages::any_among(uintptr_t address, size_t bytes) {
+  const long result =
+      raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
+  if (result == -EIO) return Answer::yes;
+  return result < 0 ? Answer::unknown : Answer::no;
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,37 @@
+// The kernel refuses to move a page that is pinned. But direct reads from some network file systems, kernel
+// TLS and a FUSE server's reads write through a mere reference. Such a page moves, and what they write later
+// is lost.
+//
+// Used only by the evictor thread, whose descriptors it opens.
+#pragma once
+
+#include <cstddef>
+
+#include "client/evictor/held/fuse_servers.h"
+#include "client/evictor/held/holders.h"
+
+namespace farfence::client {
+
+class HeldPages {
+ public:
+  enum class Answer : uint8_t { no, yes, unknown };
+
+  // Before the thread is confined.
+  void open(const char* proc = "/proc", const char* sysfs = "/sys");
+
+  // Whether such a read may be under way. It is cheaper than the test, and errs towards yes.
+  bool are_possible();
+  // Whether they are possible, and the test for them is forbidden. Then no dirty page could leave.
+  bool cannot_be_found() { return !may_test_ && are_possible(); }
+  // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
+  static Answer any_among(uintptr_t address, size_t bytes);
+
+  FuseServers& fuse_servers() { return fuse_servers_; }
+
+ private:
+  Holders holders_;
+  FuseServers fuse_servers_;
+  bool may_test_ = false;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,159 @@
+// On a made-up /proc and /sys.
+#include "client/evictor/held/held_pages.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+namespace farfence::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+class HeldPagesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string name = testing::TempDir() + "held-pages-XXXXXX";
+    root_ = mkdtemp(name.data());
+    for (const char* directory : {"proc/self/fd", "sys/class/bdi", "sys/module/tls/holders"})
+      fs::create_directories(root_ / directory);
+    fs::create_symlink("/proc/self/task", root_ / "proc/self/task");
+    for (int i = 0; i < 200; ++i) append("proc/self/mountinfo", "30 1 0:520 /nfs /0:52 rw - tmpfs nfs rw\n");
+    write("proc/filesystems", "nodev\tnfsd\nnodev\tfuse\n");
+    write("sys/module/tls/refcnt", "0\n");
+    give_descriptor("0", "/dev/fuse.log");
+    count_nfs_bytes("17 4 0 9 17 13 1 1");
+    for (const char* device : {"254:0", "7:10", "btrfs-1", "9p-2"}) add_backing_device(device);
+    open();
+    ASSERT_FALSE(held_.are_possible());
+  }
+  void TearDown() override { fs::remove_all(root_); }
+
+  void open() { held_.open((root_ / "proc").c_str(), (root_ / "sys").c_str()); }
+  void write(const std::string& path, const std::string& text, std::ios::openmode mode = {}) {
+    fs::create_directories((root_ / path).parent_path());
+    std::ofstream(root_ / path, mode) << text;
+  }
+  void append(const std::string& path, const std::string& text) { write(path, text, std::ios::app); }
+  void count_device_event() { write("sys/kernel/uevent_seqnum", std::to_string(++events_) + "\n"); }
+  void add_backing_device(const std::string& name) {
+    write("sys/class/bdi/" + name, "");
+    count_device_event();
+  }
+  void mount(const std::string& type) {
+    append("proc/self/mountinfo", "31 1 0:52 / /data rw shared:4 - " + type + " server:/ rw\n");
+    add_backing_device("0:52");
+  }
+  void count_nfs_bytes(const std::string& counts) {
+    write("proc/self/mountstats",
+          "device a:/ mounted on /a with fstype nfs4 statvers=1.1\n"
+          "\tevents:\t1 2 3 \n\tbytes:\t5 6 0 0 5 6 1 1 \n"
+          "device server:/ mounted on /data with fstype nfs4 statvers=1.1\n"
+          "\tevents:\t1 2 3 \n\tbytes:\t" +
+              counts + " \n");
+  }
+  void give_descriptor(const std::string& number, const std::string& target) {
+    fs::create_symlink(target, root_ / "proc/self/fd" / number);
+  }
+
+  fs::path root_;
+  HeldPages held_;
+
+ private:
+  int events_ = 0;
+};
+
+TEST_F(HeldPagesTest, CephMayHoldPagesWhileItIsMountedAnywhere) {
+  add_backing_device("ceph-1");
+  EXPECT_TRUE(held_.are_possible());
+  fs::remove(root_ / "sys/class/bdi/ceph-1");
+  count_device_event();
+  EXPECT_FALSE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, SoMayAFileSystemThatIsNotKnown) {
+  add_backing_device("newfs-1");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, NfsMayFromItsFirstDirectRead) {
+  append("proc/filesystems", "nodev\tnfs\n");
+  mount("nfs4");
+  EXPECT_FALSE(held_.are_possible());
+  count_nfs_bytes("17 4 4096 9 17 13 1 1");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, AMountOutOfSightIsNfsIfTheKernelHasThat) {
+  add_backing_device("0:52");
+  EXPECT_FALSE(held_.are_possible());
+  append("proc/filesystems", "nodev\tnfs\n");
+  count_device_event();
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, FuseMayAsSoonAsItsDeviceComes) {
+  mount("fuse.sshfs");
+  EXPECT_FALSE(held_.are_possible());
+  give_descriptor("7", "/fuse");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, FuseMayOnlyOnceItIsMounted) {
+  give_descriptor("7", "/dev/fuse (deleted)");
+  EXPECT_FALSE(held_.are_possible());
+  add_backing_device("8:1-fuseblk");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, CuseNeedsNoMount) {
+  give_descriptor("7", "/dev/cuse");
+  write("sys/class/cuse/any", "");
+  count_device_event();
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, FuseMayBesideTooManyDescriptors) {
+  for (int number = 1; number < 300; ++number) give_descriptor(std::to_string(number), "socket:[1]");
+  EXPECT_FALSE(held_.are_possible());
+  mount("fuse");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, FuseMayBesideAThreadWithDescriptorsOfItsOwn) {
+  mount("fuse");
+  std::thread([&] {
+    EXPECT_FALSE(held_.are_possible());
+    ASSERT_EQ(unshare(CLONE_FILES), 0);
+    EXPECT_TRUE(held_.are_possible());
+  }).join();
+}
+
+TEST_F(HeldPagesTest, TlsMayWhileAnySocketHasIt) {
+  write("proc/thread-self/net/tls_stat", "");
+  write("sys/module/tls/holders/bonding", "");
+  write("sys/module/tls/refcnt", "1\n");
+  EXPECT_FALSE(held_.are_possible());
+  write("sys/module/tls/refcnt", "2\n");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, TlsMayIfItsSocketsCannotBeCounted) {
+  fs::remove_all(root_ / "sys/module/tls");
+  open();
+  EXPECT_FALSE(held_.are_possible());
+  write("proc/thread-self/net/tls_stat", "");
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(HeldPagesTest, AnythingMayWithoutSysfs) {
+  fs::remove_all(root_ / "sys");
+  open();
+  EXPECT_TRUE(held_.are_possible());
+}
+
+}  // namespace
+}  // namespace farfence::client

@@ -1,0 +1,102 @@
+// Reads /proc and /sys through descriptors that were opened earlier. It uses none of libc's string functions,
+// which a sanitizer may have replaced.
+#pragma once
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <optional>
+
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+
+inline long open_in(long directory, const char* name, int flags = O_RDONLY) {
+  return sys(SYS_openat, directory, name, flags | O_CLOEXEC);
+}
+
+// It errs towards yes.
+inline bool exists_in(long directory, const char* name) {
+  char unused = 0;
+  return sys(SYS_readlinkat, directory, name, &unused, 1) != -ENOENT;
+}
+
+// What follows the prefix, or null if the text has another.
+inline const char* after(const char* prefix, const char* text) {
+  for (; *prefix != '\0'; ++prefix, ++text) {
+    if (*prefix != *text) return nullptr;
+  }
+  return text;
+}
+
+inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+// Of the digits that `next` yields, if any come first.
+template <typename Next>
+std::optional<uint64_t> number_from(Next next) {
+  std::optional<uint64_t> value;
+  for (char digit = next(); is_digit(digit); digit = next()) value = (value.value_or(0) * 10) + (digit - '0');
+  return value;
+}
+
+// A file, from its start. One that cannot be read is empty.
+class Text {
+ public:
+  explicit Text(long file) : file_(file) {}
+
+  // Zero at the end.
+  char next() {
+    if (at_ == size_) {
+      size_ = std::max(0L, sys(SYS_pread64, file_, chunk_.data(), chunk_.size(), offset_));
+      offset_ += size_;
+      at_ = 0;
+    }
+    return at_ < size_ ? chunk_[at_++] : '\0';
+  }
+
+  std::optional<uint64_t> number() {
+    return number_from([this] { return next(); });
+  }
+
+  // This one must come next.
+  bool skip(const char* wanted) {
+    while (*wanted != '\0' && next() == *wanted) ++wanted;
+    return *wanted == '\0';
+  }
+
+  // The first character must not recur, unless it is the last.
+  bool skip_past(const char* wanted) {
+    for (const char* rest = wanted; *rest != '\0';) {
+      const char character = next();
+      if (character == '\0') return false;
+      if (character != *rest) rest = wanted;
+      if (character == *rest) ++rest;
+    }
+    return true;
+  }
+
+ private:
+  long file_;
+  long offset_ = 0;
+  long size_ = 0;
+  long at_ = 0;
+  std::array<char, 4096> chunk_{};
+};
+
+// Also true if the directory cannot be read.
+template <typename Test>
+bool any_entry(long directory, Test test) {
+  alignas(dirent64) std::array<char, 4096> entries{};
+  sys(SYS_lseek, directory, 0, SEEK_SET);
+  long size = 0;
+  while ((size = sys(SYS_getdents64, directory, entries.data(), entries.size())) > 0) {
+    for (long at = 0; at < size;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(&entries[at]);
+      if (entry.d_name[0] != '.' && test(entry.d_name)) return true;
+      at += entry.d_reclen;
+    }
+  }
+  return size < 0;
+}
+
+}  // namespace farfence::client

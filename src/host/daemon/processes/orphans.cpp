@@ -1,0 +1,53 @@
+#include "host/daemon/processes/orphans.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/geometry.h"
+#include "base/process.h"
+#include "host/daemon/processes/strays.h"
+
+namespace farfence::host {
+namespace {
+
+// The channel's inode, if the process has an arena and no evictor, as it has from its handshake on.
+std::optional<uint64_t> channel_of_lone_thread(int pid, std::string_view channel_name) {
+  const std::filesystem::path directory = fmt::format("/proc/{}", pid);
+  constexpr uintmax_t kLinksWithOneThread = 3;
+  std::error_code unreadable;
+  uint64_t pages = 0;
+  std::ifstream(directory / "statm") >> pages;
+  if (pages < kArenaPages || hard_link_count(directory / "task", unreadable) != kLinksWithOneThread)
+    return {};
+
+  const std::string ending = fmt::format(" /memfd:{} (deleted)", channel_name);
+  std::ifstream maps(directory / "maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (!line.ends_with(ending)) continue;
+    std::string skipped;
+    uint64_t inode = 0;
+    std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> inode;
+    return inode;
+  }
+  return {};
+}
+
+}  // namespace
+
+void kill_orphans(std::string_view channel_name, const std::function<bool(uint64_t inode)>& is_served) {
+  const auto is_orphan = [&](int pid) {
+    const std::optional<uint64_t> inode = channel_of_lone_thread(pid, channel_name);
+    return inode && !is_served(*inode);
+  };
+  std::vector<int> suspects;
+  std::ranges::copy_if(all_process_ids(), std::back_inserter(suspects), is_orphan);
+  if (suspects.empty()) return;
+  std::this_thread::sleep_for(kTimeToLeave);  // A process passes through this state in exec.
+  kill_unserved(suspects, is_orphan);
+}
+
+}  // namespace farfence::host

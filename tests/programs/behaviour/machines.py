@@ -1,0 +1,14 @@
+"""Prefixes that run a command on what seems another machine."""
+
+from local_cluster import BUILD
+
+IOCTL, IO_SETUP, MBIND, USERFAULTFD, IO_URING_SETUP, PIDFD_GETFD, PROCESS_MADVISE = 16, 206, 237, 323, 425, 438, 440
+
+
+def faking(call, request=0, error=0):
+    return [BUILD / "tests/programs/faking", call, request, error]
+
+
+def after(setup):
+    """Runs a command in a mount namespace of its own, which `setup` has changed."""
+    return ["unshare", "--mount", "sh", "-ec", f'{setup}; exec "$@"', "sh"]
