@@ -4,15 +4,18 @@
 //   stray vfork   a child that shares memory
 //   stray reader  the same, but it prints the text itself
 //   stray clone   so does this one, whose parent is not suspended
+//   stray threads no child, but many threads that print the text, and may outlast the evictor
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <string_view>
+#include <thread>
 
 #include "client/memory/window.h"
 #include "client/os/kernel.h"
@@ -48,6 +51,21 @@ int print_text(void* /*unused*/) {
   return write(STDOUT_FILENO, &first, 1) == 1 ? 0 : 1;
 }
 
+[[noreturn]] void print_from_threads() {
+  constexpr int kThreads = 32;
+  static std::atomic<bool> started = false;
+  for (int i = 0; i < kThreads; ++i) {
+    std::thread([page = text] {
+      started.wait(false);
+      must(write(STDOUT_FILENO, page, 1));
+    }).detach();
+  }
+  announce_and_await_line();
+  started = true;
+  started.notify_all();
+  for (;;) pause();
+}
+
 }  // namespace
 }  // namespace behaviour
 
@@ -57,6 +75,7 @@ int main(int /*argc*/, char** argv) {
   text = std::strcpy(reinterpret_cast<char*>(page.data()), "far");
   for (const Bytes other = map(kBeyondLimit); resident_pages(page) != 0;) fill(other, 1);
 
+  if (std::string_view(argv[1]) == "threads") print_from_threads();
   if (std::string_view(argv[1]) == "vfork") {
     must(clone(echo_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
   } else if (std::string_view(argv[1]) == "reader") {

@@ -1,4 +1,4 @@
-"""A child that has far memory but no partition is stopped. It never reads zeros."""
+"""What has far memory but no partition is stopped. It never reads zeros."""
 
 import errno
 import signal
@@ -73,6 +73,21 @@ def test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(clu
     cluster.up()
     wait_until(lambda: f"killed process {child}" in cluster.logs()["host0"])
     assert parent.stdout.read() == ""
+
+
+@pytest.mark.parametrize("machine", [[], WITHOUT_RINGS], ids=["rings", "no rings"])
+def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
+    for _ in range(5):
+        program = cluster.start([*machine, STRAY, "threads"])
+        program.stdout.readline()
+        cluster.kill("host0")
+        print(file=program.stdin, flush=True)
+        threads = Path(f"/proc/{program.pid}/task")
+        wait_until(lambda: any(waits_for_a_page(thread.name) for thread in threads.iterdir()))
+        time.sleep(0.05)  # The others queue for the pipe, and will not notice the signal until they have it.
+        program.kill()
+        assert program.stdout.read() == ""
+        cluster.up()
 
 
 def test_the_next_daemon_spares_a_child_whose_parent_lives(cluster):
