@@ -14,7 +14,8 @@ endfunction()
 
 # Shared with the launcher.
 add_library(farfence_invitation OBJECT
-  evictor/daemon_socket.cpp preload/environment.cpp preload/executable.cpp traps/call_filter.cpp traps/rings.cpp)
+  evictor/daemon_socket.cpp preload/environment.cpp preload/executable.cpp traps/call_filter.cpp
+  traps/go_runtime.cpp traps/rings.cpp)
 farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT

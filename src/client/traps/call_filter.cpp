@@ -74,11 +74,6 @@ void guard_window(SeccompProgram& filter) {
 void single_out_sigsys_changes(SeccompProgram& filter) {
   for (const Test other : {differs(lower_half(0), SIGSYS), is_null(1), equals(upper_half(5), kOwnCallMark)})
     filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {other});
-  // Go's children reset every handler before they exec, with all signals blocked, so a trap would kill them.
-  // Their stacks are in Go's heap, which is far or else below any position-independent executable.
-  constexpr uintptr_t kBelowExecutables = uintptr_t{0x50} << 40;
-  for (const Test in_heap : {in_window(1), at_most(upper_half(1), upper(kBelowExecutables))})
-    filter.add(SYS_rt_sigaction, failing_with(0), {in_heap, is_null(2)});
 }
 
 Addresses code_of(const dl_phdr_info& object) {

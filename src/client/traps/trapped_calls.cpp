@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/traps/call_filter.h"
+#include "client/traps/go_runtime.h"
 
 // Unwinders know a signal's frame by these very instructions, if the byte before is in no function.
 asm(R"(
@@ -103,6 +104,7 @@ void on_sigsys(int signal, siginfo_t* info, void* saved) {
 void stand_in_for(const SignalAction& action) {
   constexpr uint64_t kHasRestorer = 0x04000000;
   programs_action = action;
+  if (action.handler > SignalAction::kIgnore) divert_go_sigaction(action.handler);
   const uint64_t kept = action.handler <= SignalAction::kIgnore ? SA_RESTART : action.flags;
   const SignalAction own{.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
                          .flags = (kept & (SA_RESTART | SA_NODEFER)) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,

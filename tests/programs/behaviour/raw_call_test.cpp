@@ -158,6 +158,19 @@ TEST(OwnSigsysHandler, SetInlineGetsItsSignalAndStopsNoInlineCall) {
   EXPECT_EQ(sigsys_count, 1);
 }
 
+TEST(OwnSigsysHandler, SetInlineFromTheHeapOrFarMemoryGetsItsSignal) {
+  const Bytes block = map_filled(kBytes, 1);
+  const auto in_heap = std::make_unique<KernelAction>(counting_action());
+  int expected = 0;
+  for (const KernelAction* action : {in_heap.get(), new (map(kPage).data()) KernelAction(*in_heap)}) {
+    signal(SIGSYS, SIG_IGN);
+    ASSERT_EQ(inline_call(SYS_rt_sigaction, SIGSYS, action, nullptr, sizeof action->mask), 0);
+    raise(SIGSYS);
+    EXPECT_EQ(sigsys_count, ++expected);
+  }
+  check_discard(inline_instruction, block);
+}
+
 TEST(OwnSigsysHandler, SetThroughSyscallReportsTheOldOne) {
   const Bytes block = map_filled(kBytes, 1);
   const KernelAction action = counting_action();

@@ -1,0 +1,35 @@
+"""Go changes signals' actions by inline calls. The variable GO names another compiler than Debian's."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BUILD, Cluster, execute
+
+SOURCES = Path(__file__).parent / "go"
+LIBRARY = BUILD / "lib/libfarfence.so"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(cache="64M", donor_size="2G") as cluster:
+        yield cluster
+
+
+def build(source, mode, directory, **environment):
+    output = directory / Path(source).stem
+    execute([os.environ.get("GO", "go"), "build", f"-buildmode={mode}", "-o", output, SOURCES / source],
+            env={**os.environ, "GOCACHE": str(BUILD / "go-cache"), "CGO_ENABLED": "1", "CC": "gcc", **environment})
+    return output
+
+
+@pytest.mark.parametrize("mode", ["exe", "pie", "c-shared"])
+def test_a_program_starts_children_and_keeps_its_sigsys(cluster, mode, tmp_path):
+    command = [build("starter.go", mode, tmp_path)]
+    if mode == "c-shared":
+        command = ["/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]).Start()", *command]
+    native = execute(command).stdout
+    assert "SigBlk" in native and ("bad system call" in native) == (mode != "c-shared")
+    assert cluster.run(command).stdout == native
+    assert execute(command, env={**cluster.env(), "ATTACH_WITH": str(LIBRARY)}).stdout == native
