@@ -19,7 +19,9 @@ User space cannot read a page's reference count. It can only ask for something t
 | Look for `O_DIRECT` among the descriptors | Rejected. One can be opened, used and closed between two looks |
 | `MADV_FREE` and then `MADV_PAGEOUT` | Rejected. It drops the pages that it clears, so they must be copied first, and a write that ends between the copy and the test is lost |
 | `mbind` with `MPOL_MF_MOVE` and `MPOL_MF_STRICT` on every batch | Right, but about 0.85 ms and 5 µs a page on a busy machine, and it interrupts every CPU |
-| **The same, only where such a read may have begun** | Kept. Elsewhere a batch pays one `poll` |
+| **The same, only where such a read may have begun** | Kept. Elsewhere a batch pays three system calls |
+| `MADV_COLLAPSE` with a bad last page, which scans reference counts and copies nothing | Not built. It drains every CPU's page lists first, so it could not be always on either, and it fails where huge pages are off, as in Redis |
+| Take 1,022 references ourselves, so that one more looks like a pin to the move | Not built. References are taken one at a time |
 
 The test comes after the move, when nothing new can take hold of a page, and a held page is moved back. For NFS the sign is its count of bytes read
 directly, which rises before the pages are taken. Ceph and Lustre have no such sign here, so a mount is enough. Kernel TLS for receiving is refused,
@@ -44,8 +46,32 @@ beside constant eviction were all kept without the fix, on a kernel that does no
 - Any mount of a type that began with `fuse` had the evictor read all descriptors each second, and `fusectl` is on nearly every host. With 19,000
   descriptors the worst access went from 30 ms to 73-80, on a loaded machine.
 
-## What is left
+## Signs of the whole machine
 
-No NFS, Ceph or Lustre server was at hand, so those signs are tested on imitations of `/proc`. Nothing notices a file from a mount that the program cannot
-see, or a TLS socket that was set up outside the run. Testing every batch would cover them, at the cost above for everyone.
-The real cure is in the kernel, which is turning these references into pins one by one.
+Our first signs (`edaa76e`) were the process's own: its mounts, and its descriptors once a second. A descriptor that is handed in defeats both. With a real FUSE
+mount made earlier, and its device sent over a socket, the held page was lost whether the mount was in sight or not.
+
+| Option | Verdict |
+|---|---|
+| See each descriptor arrive | Not built. `recvmsg` can be inline or in a ring, and `open` of another process's `/proc/PID/fd` is a way in too |
+| Let the daemon watch the machine, and set a flag | Not built. It would always be a little late |
+| Test whenever FUSE is mounted anywhere | Simple, but hosts that mount an object store would all pay |
+| **`/sys/class/bdi`, and then the descriptors for each batch** | Kept |
+
+That folder lists every superblock with a backing device of its own, in any namespace, from before its first read until its last. The kernel's count of
+device events says when to read it again. A name that we do not know turns the test on, so a new file system is safe by default. For TLS the sign
+is the module's count of references. The look comes after the move, so no timer is left: a read that still holds a page still has its descriptor.
+
+| Rewriting scan, GiB/s, four runs each in turn | `edaa76e` | `18a64d8` |
+|---|--:|--:|
+| No such mount | 1.14-1.24 | 1.12-1.26 |
+| Beside a FUSE mount | 1.17-1.27 | 1.16-1.29 |
+| The same with 400 descriptors, so with the test on | 1.14-1.27 | 0.71-0.75 |
+
+We feared that a scan's tests would hurt a service, since each interrupts every CPU. Beside two scans its access p99 was 54-60 µs with the test on,
+and 54-68 with it off. The stall of 41 ms for listing 10,000 descriptors has gone with the timer.
+
+## What is untested
+
+No NFS, Ceph or Lustre server was at hand, and the kernel had no TLS, so those signs are tested on imitations. The real cure is in the kernel,
+which is turning these references into pins one by one.

@@ -30,23 +30,11 @@ Three more faults were found by reading. An assistant lane dropped a fork's repo
 the *next* fork's snapshot. And if the inline fork was reported first, the ordinary child adopted the other's descriptor, which was the hang
 that the manual admitted. It now tries a move, which the kernel allows only in the caller's own address space.
 
-## A child that shares memory and runs beside its parent
+## A child that shares memory
 
-The daemon kills it when the parent ends. But if the daemon is away at that moment, the parent's evictor held the last copy of the userfaultfd.
-
-| Option | Verdict |
-|---|---|
-| Refuse such a `clone` (`54fed5a`) | We guessed that nothing real made one. The leak sanitizer does, at every exit, and so does stress-ng's `vm-rw` |
-| Give the child a copy of the descriptor | Not built. It may close it, or share its table with the program |
-| **Let the address space hold it** | Kept. An asynchronous poll for no event holds the file until the memory's last user has gone. The orphan then waits, where its test read a zero |
-| The same for every process | Not built. The kernel waits for an RCU grace period when such an address space ends |
-
-So only libc's `clone` with these flags pays for it. An inline one cannot be trapped and then resumed on its new stack, and is refused, except for the
-sanitizer's, which asks to die with its parent.
+The daemon kills it when the parent ends. For a daemon that is away at that moment, see [memory-tie.md](memory-tie.md).
 
 ## What is left
-
-A child of `vfork` whose parent dies while the daemon is away reads zeros. Its `exec` is stopped, and POSIX lets it do nothing else but exit.
 
 If the daemon is killed in the milliseconds between reading such a report and killing the child, the child reads zeros. That takes a
 library program, an inline fork from unknown code, another thread's `fork` at the same moment, and that death. We did not stage it. None of these closes it:
