@@ -36,22 +36,7 @@ which is never far.
 Each was reproduced by a small program, natively and with a limit of 8 MiB. Three were fixed: `exec`, and a raw `rt_sigaction` for `SIGSYS`,
 crashed on a bad pointer, and `mprotect` refused `PROT_SEM`. The rest are in the manual's list of what is not supported.
 
-**A shared robust mutex can stay locked.** The kernel walks a dying thread's list from the mutex locked last, and stops at the first
-page that it cannot read. We release a thread's mutexes ourselves only when that thread alone ends. With the page evicted:
-
-| The thread holds, in the order of locking | `exit` | `exec` | `SIGKILL`, `abort` | Another thread's `exit` |
-|---|---|---|---|---|
-| A shared one alone, or a far one and then a shared one | Released | Released | Released | Released |
-| A shared one and then a far one | Locked | Locked | Locked | Locked |
-| A shared one, on a thread whose stack is far | Not tried | Not tried | Not tried | Locked |
-
-None of these remedies was built:
-
-| Remedy | Why not |
-|---|---|
-| Unlink far entries before `exit` and `exec` | It serves the calling thread only, and no crash, which is what such mutexes are for |
-| Move far entries to the end of the list after each lock | It wraps every lock of every program, and misses libc's own in `pthread_cond_wait` |
-| Keep resident each page on which `pthread_mutex_init` makes a robust mutex | Nothing says when `free` ends such a mutex, and pages that cannot leave get a process killed |
+A shared robust mutex could stay locked after its owner's death: see [robust-mutexes.md](robust-mutexes.md).
 
 **A filter for all threads** meets ours. As root, the evictor's own filter makes the kernel refuse it. Otherwise it binds the evictor and
 keepers: Firefox's traps their `ioctl`, and they block every signal, so its content processes died of `SIGSYS`. Sparing our threads would leave a

@@ -19,9 +19,10 @@ add_library(farfence_invitation OBJECT
 farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT
-  attachment.cpp fork.cpp hints.cpp interface.cpp thread_exit.cpp
-  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/memory_tie.cpp
-  evictor/page_remover.cpp evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
+  attachment.cpp fork.cpp hints.cpp interface.cpp robust_mutexes.cpp thread_exit.cpp
+  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/kept_pages.cpp
+  evictor/memory_tie.cpp evictor/page_remover.cpp
+  evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
   memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)

@@ -5,6 +5,7 @@
 
 #include "client/evictor/desertion.h"
 #include "client/fork.h"
+#include "client/robust_mutexes.h"
 #include "client/thread_exit.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
@@ -12,10 +13,11 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{
-    SYS_mmap,  SYS_munmap, SYS_mremap,       SYS_mprotect,       SYS_pkey_mprotect, SYS_madvise,
-    SYS_mlock, SYS_mlock2, SYS_munlock,      SYS_munlockall,     SYS_mincore,       SYS_msync,
-    SYS_clone, SYS_exit,   SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_execve,        SYS_execveat};
+constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,         SYS_mprotect,
+                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,          SYS_mlock2,
+                                  SYS_munlock,       SYS_munlockall, SYS_mincore,        SYS_msync,
+                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction,   SYS_rt_sigprocmask,
+                                  SYS_execve,        SYS_execveat,   SYS_set_robust_list};
 
 // Never destroyed: far memory is in use until the last instruction.
 alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
@@ -83,6 +85,10 @@ void handle_exit(Attachment& attachment, const SystemCall& call) {
   prepare_thread_exit(attachment.arena, status);
 }
 
+void handle_robust_operation() {
+  if (const Attachment* attachment = current_attachment()) follow_robust_operation(attachment->arena);
+}
+
 MaybeFailure join(Attachment& attachment, const Invitation& invitation, const ProgramFilter* filter) {
   const std::lock_guard lock(attachment.host.mutex);
   attachment.invitation = invitation;
@@ -106,7 +112,7 @@ MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span
   if (unfinished == nullptr) {
     std::array<int, kServedCalls.size() + 8> numbers{};
     const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
-    if (auto failure = detour_libc({numbers.begin(), end}, handler)) return failure;
+    if (auto failure = detour_libc({numbers.begin(), end}, handler, handle_robust_operation)) return failure;
     unfinished = new (&storage) Attachment;
   }
   if (filter != nullptr) filter->locate_sigaction(address_after_call(SYS_rt_sigaction));
@@ -133,12 +139,15 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return handle_fork(*attachment, call);
     case SYS_execve:
     case SYS_execveat: {
+      const PagesForExec resident(*attachment);
       const SigsysForExec inherited;
       return own_system_call(call.number, arguments);
     }
     case SYS_exit:
       handle_exit(*attachment, call);
       return std::nullopt;
+    case SYS_set_robust_list:
+      return handle_set_robust_list(attachment->arena, call);
     case SYS_rt_sigaction:
       return handle_sigaction(*attachment, call);
     case SYS_rt_sigprocmask:

@@ -1,13 +1,28 @@
-// When a thread ends, the kernel marks the robust mutexes that it holds, and clears the word that its joiner
-// waits on. By then it no longer waits for userfaultfd, so it skips any of them that is on an absent or clean
-// far page, and the waiters would hang. The thread therefore does both itself, first.
+// When a thread ends or calls exec, the kernel marks the robust mutexes that it holds, and clears the word
+// that its joiner waits on. No far page can be fetched for that.
 #pragma once
 
-#include "client/memory/arena.h"
+#include "client/attachment.h"
+#include "client/robust_mutexes.h"
 
 namespace farfence::client {
 
-// Returns only if the kernel can be left to end the thread.
+// The kernel would skip an absent or clean page, so the thread does both itself. Returns only if the kernel
+// can be left to end the thread.
 void prepare_thread_exit(const Arena& arena, int status);
+
+// In exec the kernel would wait for such a page, with the evictor dead. They are resident while this lives.
+class PagesForExec {
+ public:
+  explicit PagesForExec(const Attachment& attachment);
+  ~PagesForExec();
+  PagesForExec(const PagesForExec&) = delete;
+
+ private:
+  void visit_all(AddressVisitor visit) const;
+
+  const Arena& arena_;
+  bool needed_;
+};
 
 }  // namespace farfence::client

@@ -25,6 +25,7 @@ add_executable(behaviour
   behaviour/purge_test.cpp
   behaviour/raw_call_test.cpp
   behaviour/ring_test.cpp
+  behaviour/robust_test.cpp
   behaviour/sandbox_test.cpp
   behaviour/thread_test.cpp)
 target_link_libraries(behaviour PRIVATE behaviour_support jemalloc_stand_in GTest::gtest_main uring)
@@ -43,9 +44,21 @@ add_executable(linked_behaviour
   behaviour/support/linked.cpp
   behaviour/support/paged.cpp
   behaviour/raw_call_test.cpp
-  behaviour/ring_test.cpp)
+  behaviour/ring_test.cpp
+  behaviour/robust_test.cpp)
 target_link_libraries(linked_behaviour PRIVATE behaviour_support farfence GTest::gtest_main uring)
 target_link_options(linked_behaviour PRIVATE LINKER:--wrap=mmap)
+
+# And in one that loads it with dlopen.
+add_executable(loaded_behaviour behaviour/support/loaded.cpp behaviour/support/paged.cpp behaviour/robust_test.cpp)
+target_include_directories(loaded_behaviour PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_compile_definitions(loaded_behaviour PRIVATE FARFENCE_LIBRARY="$<TARGET_FILE:farfence>")
+target_link_libraries(loaded_behaviour PRIVATE behaviour_support GTest::gtest_main)
+target_link_options(loaded_behaviour PRIVATE LINKER:--wrap=mmap)
+add_dependencies(loaded_behaviour farfence)
+
+add_executable(late_exec behaviour/late_exec.cpp behaviour/support/paged.cpp)
+target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)
 
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "client/evictor/kept_pages.h"
+
 namespace farfence::client {
 namespace {
 
@@ -33,6 +35,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   staging_ = 0;
   userfaultfd_ = userfaultfd;
   blank_pages_.forget_drop();
+  Departure::end();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
   const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
@@ -157,6 +160,7 @@ void PageRemover::drop(size_t range_count, size_t staged_bytes) {
 }
 
 void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
+  const Departure departure({first, static_cast<uint32_t>(pages.size())});
   const uintptr_t source = address_of(first);
   size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
   size_t unshared_end = 0;
@@ -168,7 +172,11 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
       next += dropped;
       continue;
     }
-    const size_t count = std::min(stride, pages.size() - next);
+    const size_t count = std::min<size_t>(stride, departure.count_free(rest));
+    if (count == 0) {
+      pages[next++].outcome = Outcome::stayed;
+      continue;
+    }
     const auto [moved, result] = move_run(staged + offset, source + offset, count);
     if (moved != 0) {
       report(pages.subspan(next, moved), Outcome::gone);

@@ -6,11 +6,14 @@
 #include <sys/wait.h>
 
 #include <cstring>
+#include <future>
 #include <string>
+#include <thread>
 
 #include "base/fd.h"
 #include "base/linux.h"
 #include "base/mapping.h"
+#include "client/evictor/kept_pages.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -80,6 +83,41 @@ TEST_F(PageRemoverTest, MovesAroundLockedAndReadOnlyPages) {
   ASSERT_EQ(mprotect(page(5), kPageBytes, PROT_READ), 0);
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=de=gh");
   EXPECT_EQ(contents(), "..c..f..");
+}
+
+TEST_F(PageRemoverTest, MovesAroundPagesForAsLongAsAnyoneKeepsThem) {
+  for (const Page kept : {0, 3, 3, 5}) keep_page(kept);
+  for (const Page freed : {3, 5}) let_page_go(freed);
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "=bc=efgh");
+  EXPECT_EQ(contents(), "a..d....");
+  for (const Page freed : {0, 3}) let_page_go(freed);
+}
+
+TEST_F(PageRemoverTest, NoMoveOvertakesAThreadThatKeepsAPage) {
+  const std::jthread evictor([this](const std::stop_token& stop) {
+    while (!stop.stop_requested()) carry_out({{Action::move, {0, kPages}}});
+  });
+  volatile char* byte = page(kPages - 1);
+  for (int round = 0; round < 2000; ++round) {
+    keep_page(kPages - 1);
+    *byte = 1;
+    for (const SpinBudget spin(10); spin.pause();) {
+    }
+    const char found = *byte;
+    let_page_go(kPages - 1);
+    ASSERT_EQ(found, 1);
+    for (const SpinBudget spin(round % 10); spin.pause();) {
+    }
+  }
+}
+
+TEST(KeptPages, KeepingWaitsOnlyForAMoveOfThatPage) {
+  std::optional<Departure> departure(std::in_place, PageRange{100, 2});
+  keep_page(102);
+  const std::future<void> keeping = std::async(std::launch::async, keep_page, 101);
+  EXPECT_EQ(keeping.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  departure.reset();
+  keeping.wait();
 }
 
 TEST_F(PageRemoverTest, DropsInaccessiblePagesOnlyWhileTheyAreMarkedBlank) {

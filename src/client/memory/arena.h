@@ -48,7 +48,11 @@ class Arena {
     return host_.evictor.blank_pages().any_marked(pages);
   }
   [[nodiscard]] bool is_readable(Page page) const;
-  // The pages, if they are far, writable and not locked. These two need no mutex, and err towards no.
+  // These three need no mutex, and err towards no.
+  [[nodiscard]] bool is_far_and_writable(Page page) const {
+    return host_.evictor.channel().writable.test(page);
+  }
+  // The pages, if they are far, writable and not locked.
   [[nodiscard]] std::optional<PageRange> plain_pages(uintptr_t address, size_t bytes) const;
   // Whether discarding the bytes would succeed and change nothing.
   [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;

@@ -5,6 +5,8 @@
 // A thread ends in a loop that keeps the number in %edx. That `mov` is diverted likewise, and its handler
 // either declines or never returns. Where a `lea` into %rsi comes between `mov` and `syscall`, it is the
 // `lea`.
+//
+// A store to the pending robust mutex is diverted to a thunk that makes it and calls farfence_after_store.
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
@@ -50,11 +52,49 @@ farfence_detour:
   .size farfence_detour, . - farfence_detour
 )");
 
+// It changes no register or flag. Its caller has stepped over the red zone.
+asm(R"(
+  .text
+  .hidden farfence_after_store
+  .type farfence_after_store, @function
+farfence_after_store:
+  .cfi_startproc
+  .cfi_undefined rip
+  .irp register, rbx, rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11
+  push %\register
+  .endr
+  lahf
+  seto %al
+  push %rax
+  mov %rsp, %rbx
+  sub $256, %rsp
+  and $-16, %rsp
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps %xmm\number, 16*\number(%rsp)
+  .endr
+  call farfence_handle_store
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  movaps 16*\number(%rsp), %xmm\number
+  .endr
+  mov %rbx, %rsp
+  pop %rax
+  add $127, %al
+  sahf
+  .irp register, r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax, rbx
+  pop %\register
+  .endr
+  ret
+  .cfi_endproc
+  .size farfence_after_store, . - farfence_after_store
+)");
+
 extern "C" void farfence_detour();
+extern "C" void farfence_after_store();
 
 namespace farfence::client {
 namespace {
 
+constexpr uint8_t kJump = 0xe9;
 constexpr uint8_t kMoveToEax = 0xb8;
 constexpr uint8_t kMoveToEdx = 0xba;
 constexpr size_t kLeaBytes = 7;
@@ -80,14 +120,27 @@ struct [[gnu::packed]] Thunk {
   std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
 };
 
+struct [[gnu::packed]] StoreThunk {
+  std::array<uint8_t, 13> displaced{0, 0, 0,    0,    0,    0, 0,
+                                    0, 0, 0x0f, 0x1f, 0x40, 0};  // After a short one, a `nop`.
+  std::array<uint8_t, 5> below_red_zone{0x48, 0x8d, 0x64, 0x24, 0x80};
+  uint16_t call_through = 0x15ff;
+  int32_t distance_to_callee = sizeof back_up + sizeof back;
+  std::array<uint8_t, 8> back_up{0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0};
+  Instruction back;
+  void (*callee)() = farfence_after_store;
+};
+
 struct Site {
   std::span<uint8_t> displaced;
   int32_t number = 0;
 };
 
-constexpr size_t kMaxSites = kPageBytes / sizeof(Thunk);
+constexpr size_t kMaxSites = kPageBytes / std::max(sizeof(Thunk), sizeof(StoreThunk));  // Of each kind.
+constexpr size_t kThunksBytes = 2 * kPageBytes;
 
 constinit CallHandler installed_handler = nullptr;
+constinit StoreHandler installed_store_handler = nullptr;
 constinit std::span<uint8_t> detoured_code;
 constinit std::span<const Thunk> installed_thunks;
 
@@ -130,36 +183,70 @@ std::optional<Site> site_for(uint8_t* instruction) {
   return std::nullopt;
 }
 
-std::span<Site> find_sites(std::span<uint8_t> code, std::span<const int> numbers, std::span<Site> room) {
-  const uint8_t* end = code.data() + code.size() - 1;
+// For a `mov` of a register or a constant to %fs:kPendingMutexOffset, whose offset would be at this address.
+std::optional<Site> site_of_store(uint8_t* offset) {
+  constexpr uint8_t kFs = 0x64;
+  constexpr uint8_t kAbsolute = 0x25;
+  uint8_t* start = offset - 5;
+  uint8_t* end = offset + sizeof kPendingMutexOffset;
+  if (start[0] != kFs || (start[1] & ~4) != 0x48 || (start[3] & 0xc7) != 4 || start[4] != kAbsolute ||
+      std::memcmp(offset, &kPendingMutexOffset, sizeof kPendingMutexOffset) != 0)
+    return std::nullopt;
+  if (start[2] == 0x89) return Site{{start, end}};
+  if (start[2] == 0xc7) return Site{{start, end + sizeof(int32_t)}};
+  return std::nullopt;
+}
+
+// Asks `site_at` about each place that has these two bytes. Returns none if they do not all fit.
+template <typename SiteAt>
+std::span<Site> find_sites(std::span<uint8_t> code, std::array<uint8_t, 2> pair, std::span<Site> room,
+                           SiteAt site_at) {
+  const auto matches = [](const uint8_t* at, uint8_t byte) {
+    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(at)),
+                          _mm_set1_epi8(static_cast<char>(byte)));
+  };
+  constexpr size_t kMargin = 2 * kMaxPadding;
   size_t count = 0;
-  for (uint8_t* at = code.data() + (2 * kMaxPadding); count < room.size(); ++at) {
-    at = static_cast<uint8_t*>(std::memchr(at, kSyscall[1], end - at));  // The rarer byte.
-    if (at == nullptr) break;
-    const std::optional<Site> site = at[-1] == kSyscall[0] ? site_for(at - 1) : std::nullopt;
-    if (site && std::ranges::count(numbers, site->number) != 0) room[count++] = *site;
+  for (uint8_t* at = &code[kMargin]; at < &code[code.size() - kMargin]; at += sizeof(__m128i)) {
+    unsigned places = _mm_movemask_epi8(_mm_and_si128(matches(at, pair[0]), matches(at + 1, pair[1])));
+    for (; places != 0; places &= places - 1) {
+      const std::optional<Site> site = site_at(at + std::countr_zero(places));
+      if (site && count == room.size()) return {};
+      if (site) room[count++] = *site;
+    }
   }
   return room.first(count);
 }
 
-// A page that a 32-bit jump from anywhere in `code` reaches.
-long map_page_near(std::span<uint8_t> code) {
+// Pages that a 32-bit jump from anywhere in `code` reaches.
+long map_thunks_near(std::span<uint8_t> code) {
   constexpr intptr_t kStep = 1 << 20;
   const intptr_t origin = reinterpret_cast<intptr_t>(code.data()) / kStep * kStep;
   for (intptr_t distance = 4 * kStep; distance < 2000 * kStep; distance += distance / kStep / 4 * kStep) {
     for (const intptr_t address : {origin - distance, origin + distance}) {
-      const long page = sys_mmap(address, kPageBytes, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE);
+      const long page = sys_mmap(address, kThunksBytes, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE);
       if (page != -EEXIST) return page;
     }
   }
   return -ENOMEM;
 }
 
-long protect_sites(std::span<Site> sites, int protection) {
-  const uintptr_t start =
-      reinterpret_cast<uintptr_t>(sites.front().displaced.data()) / kPageBytes * kPageBytes;
-  const uintptr_t end = reinterpret_cast<uintptr_t>(sites.back().displaced.data()) + sizeof(uint64_t);
-  return sys(SYS_mprotect, start, end - start, protection);
+// Each kind is in order.
+long protect_sites(std::span<Site> calls, std::span<Site> stores, int protection) {
+  const uint8_t* first = std::min(calls.front().displaced.data(), stores.front().displaced.data());
+  const uint8_t* last = std::max(calls.back().displaced.data(), stores.back().displaced.data());
+  const uintptr_t start = reinterpret_cast<uintptr_t>(first) / kPageBytes * kPageBytes;
+  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(uint64_t) - start, protection);
+}
+
+Instruction jump_at(const void* place, const void* target) {
+  const auto after = reinterpret_cast<intptr_t>(place) + static_cast<intptr_t>(sizeof(Instruction));
+  return {kJump, static_cast<int32_t>(reinterpret_cast<intptr_t>(target) - after)};
+}
+
+void write_thunk(const Site& site, StoreThunk& thunk) {
+  thunk = {.back = jump_at(&thunk.back, std::to_address(site.displaced.end()))};
+  std::ranges::copy(site.displaced, thunk.displaced.begin());
 }
 
 void write_thunk(const Site& site, Thunk& thunk) {
@@ -171,10 +258,8 @@ void write_thunk(const Site& site, Thunk& thunk) {
   }
 }
 
-void divert(uint8_t* displaced, const Thunk* thunk) {
-  constexpr uint8_t kJump = 0xe9;
-  const auto after_jump = reinterpret_cast<intptr_t>(displaced + sizeof(Instruction));
-  const Instruction jump{kJump, static_cast<int32_t>(reinterpret_cast<intptr_t>(thunk) - after_jump)};
+void divert(uint8_t* displaced, const void* thunk) {
+  const Instruction jump = jump_at(displaced, thunk);
   uint64_t bytes = 0;
   std::memcpy(&bytes, displaced, sizeof bytes);
   std::memcpy(&bytes, &jump, sizeof jump);
@@ -189,6 +274,8 @@ extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
     call->instruction += kSyscall.size();
   }
 }
+
+extern "C" [[gnu::used]] void farfence_handle_store() { installed_store_handler(); }
 
 uintptr_t caller_of(const SystemCall& call) {
   return call.instruction != 0 ? *reinterpret_cast<const uintptr_t*>(call.stack) : 0;
@@ -246,32 +333,41 @@ uintptr_t address_after_call(int number) {
   return reinterpret_cast<uintptr_t>(thunk->instruction) + kSyscall.size();
 }
 
-MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler) {
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending) {
   const std::span<uint8_t> code = libc_code();
-  std::array<Site, kMaxSites> room{};
-  const std::span<Site> sites = find_sites(code, numbers, room);
-  for (const int number : numbers) {
-    if (std::ranges::none_of(sites, [&](const Site& site) { return site.number == number; })) {
-      return Failure{FARFENCE_ERROR_SYSTEM,
-                     Message({"this build of glibc ", gnu_get_libc_version(),
-                              " is not supported: its memory system calls were not all found"})};
-    }
+  std::array<std::array<Site, kMaxSites>, 2> room{};
+  const std::span<Site> calls = find_sites(code, kSyscall, room[0], [&](uint8_t* instruction) {
+    const std::optional<Site> site = site_for(instruction);
+    return site && std::ranges::count(numbers, site->number) != 0 ? site : std::nullopt;
+  });
+  const std::span<Site> stores =
+      find_sites(code, {kPendingMutexOffset % 256, kPendingMutexOffset / 256}, room[1], site_of_store);
+  const auto is_found = [&](int number) { return std::ranges::count(calls, number, &Site::number) != 0; };
+  if (stores.empty() || !std::ranges::all_of(numbers, is_found)) {
+    return Failure{
+        FARFENCE_ERROR_SYSTEM,
+        Message({"this build of glibc ", gnu_get_libc_version(),
+                 " is not supported: its memory system calls and robust mutexes were not all found"})};
   }
 
-  const long page = map_page_near(code);
-  if (page < 0) return kernel_failure("map a page near the C library", page);
-  auto* thunks = reinterpret_cast<Thunk*>(page);
-  for (size_t i = 0; i < sites.size(); ++i) write_thunk(sites[i], thunks[i]);
-  long result = sys(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC);
-  if (result == 0) result = protect_sites(sites, kReadWrite | PROT_EXEC);
+  const long pages = map_thunks_near(code);
+  if (pages < 0) return kernel_failure("map a page near the C library", pages);
+  auto* thunks = reinterpret_cast<Thunk*>(pages);
+  auto* store_thunks = reinterpret_cast<StoreThunk*>(thunks + calls.size());
+  for (size_t i = 0; i < calls.size(); ++i) write_thunk(calls[i], thunks[i]);
+  for (size_t i = 0; i < stores.size(); ++i) write_thunk(stores[i], store_thunks[i]);
+  long result = sys(SYS_mprotect, pages, kThunksBytes, PROT_READ | PROT_EXEC);
+  if (result == 0) result = protect_sites(calls, stores, kReadWrite | PROT_EXEC);
   if (result < 0)
     return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
 
   installed_handler = handler;
+  installed_store_handler = after_pending;
   detoured_code = code;
-  installed_thunks = {thunks, sites.size()};
-  for (size_t i = 0; i < sites.size(); ++i) divert(sites[i].displaced.data(), &thunks[i]);
-  protect_sites(sites, PROT_READ | PROT_EXEC);
+  installed_thunks = {thunks, calls.size()};
+  for (size_t i = 0; i < calls.size(); ++i) divert(calls[i].displaced.data(), &thunks[i]);
+  for (size_t i = 0; i < stores.size(); ++i) divert(stores[i].displaced.data(), &store_thunks[i]);
+  protect_sites(calls, stores, PROT_READ | PROT_EXEC);
   return std::nullopt;
 }
 

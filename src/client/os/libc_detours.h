@@ -22,6 +22,7 @@ struct SystemCall {
 
 // Returns the call's result, or nothing to let libc make the call itself.
 using CallHandler = std::optional<long> (*)(SystemCall&);
+using StoreHandler = void (*)();
 
 // Who called the function that makes this call, or zero. These three are only for functions without a stack
 // frame.
@@ -34,8 +35,12 @@ bool is_in_libc(uintptr_t instruction);
 // Of a call to SYS_exit.
 int exit_status_of(const SystemCall& call);
 
+// From the thread pointer: where libc names the robust mutex that it is locking or unlocking.
+inline constexpr uint32_t kPendingMutexOffset = 0x2f0;
+
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
-MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler);
+// `after_pending` follows each of libc's stores to that word. Other kinds of mutex never come to it.
+MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending);
 
 // Where libc goes on after a call that has a detour.
 uintptr_t address_after_call(int number);

@@ -1,6 +1,7 @@
 #include "client/os/libc_detours.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <unistd.h>
 
 namespace farfence::client {
@@ -15,16 +16,38 @@ std::optional<long> handler(SystemCall& call) {
   return kServedPriority;
 }
 
+thread_local std::string pending_history;  // '+' for a mutex, '-' for none.
+
+void note_pending() {
+  const auto* thread = static_cast<const std::byte*>(__builtin_thread_pointer());
+  pending_history += *reinterpret_cast<void* const*>(thread + kPendingMutexOffset) != nullptr ? '+' : '-';
+}
+
+std::string history_of_locking(int robustness) {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, robustness);
+  pthread_mutex_t mutex;
+  pthread_mutex_init(&mutex, &attributes);
+  EXPECT_EQ(pthread_mutex_lock(&mutex), 0);
+  EXPECT_EQ(pthread_mutex_trylock(&mutex), EBUSY);
+  EXPECT_EQ(pthread_mutex_unlock(&mutex), 0);
+  return std::exchange(pending_history, "");
+}
+
 TEST(LibcDetours, ServeOrDeclineAndChangeNothingUnlessAllAreFound) {
   constexpr int kNoSuchCall = 9999;
-  ASSERT_TRUE(detour_libc(std::array{SYS_sched_get_priority_max, kNoSuchCall}, handler));
+  ASSERT_TRUE(detour_libc(std::array{SYS_sched_get_priority_max, kNoSuchCall}, handler, note_pending));
   EXPECT_EQ(sched_get_priority_max(-7), -1);
 
-  ASSERT_FALSE(detour_libc(std::array{SYS_sched_get_priority_max, SYS_sched_get_priority_min}, handler));
+  ASSERT_FALSE(
+      detour_libc(std::array{SYS_sched_get_priority_max, SYS_sched_get_priority_min}, handler, note_pending));
   EXPECT_EQ(sched_get_priority_max(-7), kServedPriority);
   EXPECT_EQ(sched_get_priority_max(SCHED_FIFO), 99);
   EXPECT_EQ(sched_get_priority_min(SCHED_FIFO), -1);
   EXPECT_EQ(errno, EPROTO);
+  EXPECT_EQ(history_of_locking(PTHREAD_MUTEX_STALLED), "");
+  EXPECT_EQ(history_of_locking(PTHREAD_MUTEX_ROBUST), "+-+-+-");
 }
 
 }  // namespace

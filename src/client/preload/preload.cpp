@@ -13,6 +13,7 @@
 #include "client/preload/heaps.h"
 #include "client/preload/placement.h"
 #include "client/preload/spared_pages.h"
+#include "client/thread_exit.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
@@ -43,6 +44,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
     case SYS_execve:
     case SYS_execveat: {
       if (!is_exec_readable(call)) return -EFAULT;
+      const PagesForExec resident(*attachment);
       const SigsysForExec inherited;
       return handle_exec(call);
     }

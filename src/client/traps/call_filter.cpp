@@ -55,6 +55,7 @@ void guard_window(SeccompProgram& filter) {
   guard_window_from_below(filter);
   filter.add(SYS_mmap, kTrap, {in_window(0), has_flag(3, MAP_FIXED), unmarked(4)});
   filter.add(SYS_mremap, kTrap, {in_window(4), has_flag(3, MREMAP_FIXED), unmarked()});
+  filter.add(SYS_set_robust_list, kTrap, {in_window(0), unmarked()});
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
   filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});

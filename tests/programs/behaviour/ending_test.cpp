@@ -92,7 +92,7 @@ TEST_P(Ending, ByExecWithARobustMutexHeld) {
     const Bytes block = map_filled(kMiB, kZeros);
     pthread_mutex_t* mutex = robust_mutex_at(pages(block, 200));
     pthread_mutex_lock(mutex);
-    place(block);
+    place(block, 1);
     must(execl("/bin/true", "true", nullptr));
   })));
 }

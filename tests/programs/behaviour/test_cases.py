@@ -10,6 +10,7 @@ from local_cluster import BUILD, Cluster, MiB, execute
 
 PROGRAM = BUILD / "tests/programs/behaviour"
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
+LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
 
@@ -69,6 +70,13 @@ def test_case(case, request, tmp_path):
     ":EveryKindOfRing.*-*/moving"))
 def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, program=LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA),
+                            FARFENCE_SOCKET=str(fast_cluster.socket())))
+
+
+@pytest.mark.parametrize("program", [LINKED_PROGRAM, LOADED_PROGRAM], ids=["linked", "loaded"])
+@pytest.mark.parametrize("case", list_cases("OwnersDeath.*:Robust*-*/moving:*/dirty"))
+def test_robust_mutexes_with_the_library_alone(case, program, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, program=program, QUOTA_BYTES=str(QUOTA),
                             FARFENCE_SOCKET=str(fast_cluster.socket())))
 
 

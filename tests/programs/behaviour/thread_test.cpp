@@ -38,7 +38,7 @@ TEST_P(Threads, RobustMutexReportsItsOwnersDeath) {
   pthread_mutex_t* mutex = robust_mutex_at(pages(block, 200));
   in_threads(1, [&](unsigned) {
     pthread_mutex_lock(mutex);
-    place(block);
+    place(block, 1);
   });
   EXPECT_EQ(pthread_mutex_trylock(mutex), EOWNERDEAD);
 }

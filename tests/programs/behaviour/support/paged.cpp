@@ -78,11 +78,14 @@ void in_threads(unsigned count, const std::function<void(unsigned)>& body) {
   for (unsigned index = 0; index < count; ++index) threads[index] = std::jthread(body, index);
 }
 
-pthread_mutex_t* robust_mutex_at(Bytes place) {
+pthread_mutex_t* robust_mutex_at(Bytes place, int type, int protocol) {
   auto* mutex = reinterpret_cast<pthread_mutex_t*>(place.data());
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);
   pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_settype(&attributes, type);
+  pthread_mutexattr_setprotocol(&attributes, protocol);
   pthread_mutex_init(mutex, &attributes);
   return mutex;
 }
@@ -100,16 +103,20 @@ testing::AssertionResult succeeds(pid_t child) {
   return testing::AssertionResult(status == 0) << "wait status " << status;
 }
 
-void Paged::place(Bytes bytes) {
+void Paged::place(Bytes bytes, size_t staying) {
+  const auto push_out = [&] {
+    if (staying != 0) press();
+    evict_all_but(bytes, staying);
+  };
   switch (GetParam()) {
     case State::dirty:
       break;
     case State::clean:
-      evict(bytes);
+      push_out();
       read_through(bytes);
       break;
     case State::evicted:
-      evict(bytes);
+      push_out();
       break;
     case State::moving:
       // Returns while the link still carries write-backs, and the read-ahead that a short scan starts.

@@ -38,7 +38,8 @@ class Pressure {
 };
 
 void in_threads(unsigned count, const std::function<void(unsigned)>& body);
-pthread_mutex_t* robust_mutex_at(Bytes place);
+pthread_mutex_t* robust_mutex_at(Bytes place, int type = PTHREAD_MUTEX_NORMAL,
+                                 int protocol = PTHREAD_PRIO_NONE);
 
 // Runs `body` in a child of fork, whose exit status tells whether its expectations held.
 pid_t start_child(const std::function<void()>& body, pid_t (*fork_call)() = fork);
@@ -53,8 +54,8 @@ enum class State {
 
 class Paged : public testing::TestWithParam<State> {
  protected:
-  // Brings freshly written pages into the case's state.
-  void place(Bytes bytes);
+  // Brings freshly written pages into the case's state. If `staying` need not leave, they are pressed too.
+  void place(Bytes bytes, size_t staying = 0);
   // kBlockPages of a new mapping, filled and placed.
   Bytes placed_block(Version version);
 
@@ -62,13 +63,13 @@ class Paged : public testing::TestWithParam<State> {
   std::optional<Pressure> pressure_;
 };
 
+inline const auto kEveryState = testing::Values(State::dirty, State::clean, State::evicted, State::moving);
 std::string state_name(const testing::TestParamInfo<State>& info);
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
 #define PAGED_SUITE(Suite)       \
   class Suite : public Paged {}; \
-  INSTANTIATE_TEST_SUITE_P(      \
-      , Suite, testing::Values(State::dirty, State::clean, State::evicted, State::moving), state_name)
+  INSTANTIATE_TEST_SUITE_P(, Suite, kEveryState, state_name)
 
 // NOLINTEND(bugprone-macro-parentheses)
 

@@ -1,0 +1,32 @@
+// Pages that the evictor leaves where they are. Unlike mlock, keeping one takes no system call or mapping.
+//
+// A page that is kept and then written stays resident and writable: only a clean page is ever dropped or
+// protected, and a dirty one leaves only by a move. A child of fork keeps none of its parent's.
+#pragma once
+
+#include "base/geometry.h"
+
+namespace farfence::client {
+
+// For any thread, without a mutex. Calls nest. The first returns once no move of the page is under way.
+void keep_page(Page page);
+void let_page_go(Page page);
+
+// On the evictor thread, for as long as it moves these pages.
+class Departure {
+ public:
+  explicit Departure(PageRange pages);
+  ~Departure() { end(); }
+  Departure(const Departure&) = delete;
+
+  // Also for a child of fork, which has lost the thread.
+  static void end();
+
+  // How many of the first pages may go.
+  [[nodiscard]] uint32_t count_free(PageRange pages) const;
+
+ private:
+  bool any_kept_ = false;  // Ever.
+};
+
+}  // namespace farfence::client
