@@ -7,6 +7,7 @@
 #include "client/fork.h"
 #include "client/robust_mutexes.h"
 #include "client/thread_exit.h"
+#include "client/traps/futexes.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 
@@ -148,6 +149,8 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return std::nullopt;
     case SYS_set_robust_list:
       return handle_set_robust_list(attachment->arena, call);
+    case SYS_futex:
+      return handle_futex(attachment->arena, call);
     case SYS_rt_sigaction:
       return handle_sigaction(*attachment, call);
     case SYS_rt_sigprocmask:

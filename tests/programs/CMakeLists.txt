@@ -13,6 +13,7 @@ add_executable(behaviour
   behaviour/support/paged.cpp
   behaviour/ending_test.cpp
   behaviour/fork_test.cpp
+  behaviour/futex_test.cpp
   behaviour/kernel_access_test.cpp
   behaviour/madvise_test.cpp
   behaviour/malloc_test.cpp
@@ -43,6 +44,7 @@ add_dependencies(behaviour jvm)
 add_executable(linked_behaviour
   behaviour/support/linked.cpp
   behaviour/support/paged.cpp
+  behaviour/futex_test.cpp
   behaviour/raw_call_test.cpp
   behaviour/ring_test.cpp
   behaviour/robust_test.cpp)

@@ -52,14 +52,14 @@ constexpr uint64_t with_mark(uint64_t argument) {
   return static_cast<uint32_t>(argument) | (uint64_t{kOwnCallMark} << 32);
 }
 
-// For those two, or any call with fewer than six arguments.
+// For those two, or any call whose sixth argument, if it has one, fits the lower half.
 inline long own_system_call(long number, Arguments arguments) {
   if (number == SYS_io_uring_enter) {  // No call that lacks a fourth argument is told apart by this mark.
     arguments[3] = with_mark(arguments[3]);
     return raw_system_call(number, arguments);
   }
   if (number != SYS_mmap) {
-    arguments[5] = 0;
+    arguments[5] &= UINT32_MAX;
     return raw_system_call<0, kOwnCallMark>(number, arguments);
   }
   arguments[4] &= UINT32_MAX;

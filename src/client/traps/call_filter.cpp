@@ -17,6 +17,7 @@
 #include "base/linux.h"
 #include "client/memory/window.h"
 #include "client/os/seccomp.h"
+#include "client/traps/futexes.h"
 
 namespace farfence::client {
 namespace {
@@ -50,7 +51,16 @@ void guard_window_from_below(SeccompProgram& filter) {
                    sum_at_least(upper_half(0), upper_half(1), upper(kWindowAddress)));
 }
 
+// It comes first, as programs make this call most.
+void guard_futexes(SeccompProgram& filter) {
+  for (const auto [command, argument] : kWritingFutexOperations)
+    filter.add(SYS_futex, kTrap,
+               {equals(lower_half(1), command, kFutexCommandBits), in_window(argument), unmarked()});
+  filter.add(SYS_futex, SECCOMP_RET_ALLOW, {});
+}
+
 void guard_window(SeccompProgram& filter) {
+  guard_futexes(filter);
   trap_range_calls(filter, in_window(0));
   guard_window_from_below(filter);
   filter.add(SYS_mmap, kTrap, {in_window(0), has_flag(3, MAP_FIXED), unmarked(4)});

@@ -67,7 +67,7 @@ def test_case(case, request, tmp_path):
 
 @pytest.mark.parametrize("case", list_cases(
     "Syscall.*:InlineCall.*:BlockedSignals.*:OwnSigsysHandler.*:LongRange.*:UnusualFork.*:IoUring.Discards*"
-    ":EveryKindOfRing.*-*/moving"))
+    ":EveryKindOfRing.*:WritingFutex*-*/moving"))
 def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, program=LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA),
                             FARFENCE_SOCKET=str(fast_cluster.socket())))
