@@ -7,6 +7,9 @@
 //   adopt      Hello -> Answer + [the child's userfaultfd, channel, doorbell]
 //   then, after attach or adopt:
 //              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
+//   report_forks
+//              Hello -> Answer + [/dev/userfaultfd], then Ready + [two new userfaultfds] -> Answer
+//              The daemon does their UFFDIO_API, and keeps neither. That of release 0.2 refuses, as invalid.
 //
 // After attach the process registers its arena itself, for missing and write-protect faults.
 // The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
@@ -38,7 +41,7 @@ struct RunSpec {
   uint32_t unused = 0;
 };
 
-enum class Purpose : uint32_t { open_run = 1, attach, adopt };
+enum class Purpose : uint32_t { open_run = 1, attach, adopt, report_forks };
 
 struct Hello {
   uint32_t version = kProtocolVersion;

@@ -24,7 +24,7 @@ add_library(farfence_client OBJECT
   evictor/memory_tie.cpp evictor/page_remover.cpp
   evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
-  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/futexes.cpp traps/trapped_calls.cpp)
+  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/futexes.cpp traps/fork_gate.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)
 
 farfence_loaded_library(farfence)

@@ -5,6 +5,8 @@
 
 #include <mutex>
 
+#include "client/traps/fork_gate.h"
+
 namespace farfence::client {
 namespace {
 
@@ -12,19 +14,27 @@ namespace {
 struct Birth {
   enum State : uint32_t { under_way, adopted, failed };
 
+  ForkGate gate;
   Word state = under_way;
   bool door_closed = false;  // A daemon that is starting or stopping serves calls, but admits nobody.
   Message reason = Message({"the child died before it had joined the host daemon"});
 };
 
+void note_failure(const Attachment& attachment, const Failure& failure, Birth& birth) {
+  birth.reason = failure.reason;
+  birth.door_closed = failure.error == FARFENCE_ERROR_UNREACHABLE &&
+                      sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
+  publish(birth.state, Birth::failed);
+}
+
 void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
   attachment.invitation.hello.purpose = channel::Purpose::adopt;
   attachment.invitation.hello.ticket = ticket;
-  if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0))) {
-    birth.reason = failure->reason;
-    birth.door_closed = failure->error == FARFENCE_ERROR_UNREACHABLE &&
-                        sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
-    publish(birth.state, Birth::failed);
+  MaybeFailure failure = birth.gate.close_in_child();
+  if (!failure)
+    failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0));
+  if (failure) {
+    note_failure(attachment, *failure, birth);
     sys(SYS_exit_group, EXIT_FAILURE);
   }
   publish(birth.state, Birth::adopted);
@@ -51,15 +61,18 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
   const uint64_t ticket = host.evictor.channel().mailbox.value;
 
-  const long child =
-      attachment.arena.set_inherited(true) < 0 ? -ENOMEM : own_system_call(SYS_clone, arguments);
-  if (const long result = attachment.arena.set_inherited(false); result < 0) {
-    stop_program({"cannot keep far memory from children: ", cause_of(result)});
+  if (const MaybeFailure failure = birth.gate.open(attachment)) {
+    note_failure(attachment, *failure, birth);
+    birth.gate.close_in_parent();
+    host.call(channel::Call::fork_end);
+    return std::nullopt;
   }
+  const long child = own_system_call(SYS_clone, arguments);
   if (child == 0) {
     adopt_or_exit(attachment, ticket, birth);
     return 0;
   }
+  birth.gate.close_in_parent();
   if (child > 0) await_adoption(host, child, birth);
   host.call(channel::Call::fork_end);
   if (child < 0 || birth.state == Birth::adopted) return child;
@@ -73,6 +86,10 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
     const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
     if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth))
       return *child;
+    if (birth.gate.was_crowded()) {
+      attachment.host.mutex.admit_unhandled_signals();
+      continue;
+    }
     if (birth.door_closed) {
       sys(SYS_nanosleep, &kPatience, nullptr);
       attachment.host.mutex.admit_unhandled_signals();

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "client/attachment.h"
+#include "client/traps/fork_gate.h"
 #include "client/traps/rings.h"
 #include "client/traps/trapped_calls.h"
 #include "farfence.h"
@@ -37,6 +38,7 @@ MaybeFailure attach_with(const farfence_options& options) {
     return failure;
   if (auto failure = check_no_ring_is_open()) return failure;
   ProgramFilter filter;
+  ForkGate::require_warden();
   if (auto failure = attach(invitation, handle_system_call, {}, &filter)) return failure;
   // Another thread may have made one before the filter was in place.
   if (auto failure = check_no_ring_is_polled()) stop_program({failure->reason.view()});

@@ -65,6 +65,9 @@ target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)
 
+add_executable(inline_forker behaviour/inline_forker.cpp)
+target_link_libraries(inline_forker PRIVATE behaviour_support farfence)
+
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 

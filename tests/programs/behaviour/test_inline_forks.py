@@ -1,0 +1,32 @@
+"""In a library program, a fork from code that the filter does not know can fall into another thread's."""
+
+import sys
+
+import pytest
+
+from local_cluster import BUILD, execute
+
+FORKER = BUILD / "tests/programs/inline_forker"
+
+
+def test_its_child_reads_no_zeros_if_the_host_daemon_dies_before_killing_it(make_cluster):
+    cluster = make_cluster(cache="16M", donor_size="1G")
+    fates = []
+    for _ in range(10):
+        fates.append(execute([FORKER, cluster.pid("host0")], env=cluster.env(), timeout=60).stdout)
+        cluster.up()
+    assert "zero" not in fates and "BUS" in fates, fates
+
+
+@pytest.mark.parametrize("change", [
+    "libc.unshare(0x20000000)",  # CLONE_NEWPID, after which no thread can be started.
+    "libc.unshare(0x20000) or libc.mount(None, b'/', None, 0x44000, None) or libc.umount2(b'/proc', 2)"],
+    ids=["into a PID namespace", "without /proc"])
+def test_a_usual_fork_works_where_it_cannot_be_told_from_others(cluster, change):
+    script = f"""import ctypes, os
+assert ctypes.CDLL({str(BUILD / "lib/libfarfence.so")!r}).farfence_attach(None) == 0
+libc = ctypes.CDLL(None)
+assert ({change}) == 0
+if os.fork() == 0: os._exit(7)
+print(os.waitstatus_to_exitcode(os.wait()[1]))"""
+    assert execute([sys.executable, "-c", script], env=cluster.env()).stdout == "7\n"
