@@ -15,7 +15,7 @@ endfunction()
 # Shared with the launcher.
 add_library(farfence_invitation OBJECT
   evictor/daemon_socket.cpp preload/environment.cpp preload/executable.cpp traps/call_filter.cpp
-  traps/go_runtime.cpp traps/rings.cpp)
+  traps/go_runtime.cpp traps/other_programs.cpp traps/rings.cpp)
 farfence_loaded_code(farfence_invitation)
 
 add_library(farfence_client OBJECT
@@ -24,7 +24,8 @@ add_library(farfence_client OBJECT
   evictor/memory_tie.cpp evictor/page_remover.cpp
   evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/memory_calls.cpp memory/region_map.cpp memory/remap.cpp
-  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp traps/futexes.cpp traps/fork_gate.cpp traps/trapped_calls.cpp)
+  memory/shortcuts.cpp os/libc_detours.cpp os/mutex.cpp
+  traps/fork_gate.cpp traps/futexes.cpp traps/trapped_calls.cpp)
 farfence_loaded_code(farfence_client)
 
 farfence_loaded_library(farfence)

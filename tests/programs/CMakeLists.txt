@@ -51,6 +51,11 @@ add_executable(linked_behaviour
 target_link_libraries(linked_behaviour PRIVATE behaviour_support farfence GTest::gtest_main uring)
 target_link_options(linked_behaviour PRIVATE LINKER:--wrap=mmap)
 
+# In one at a fixed address, where other programs lie too.
+add_executable(fixed_behaviour behaviour/support/linked.cpp behaviour/support/paged.cpp behaviour/raw_call_test.cpp)
+target_link_libraries(fixed_behaviour PRIVATE behaviour_support farfence GTest::gtest_main)
+target_link_options(fixed_behaviour PRIVATE -no-pie LINKER:--wrap=mmap)
+
 # And in one that loads it with dlopen.
 add_executable(loaded_behaviour behaviour/support/loaded.cpp behaviour/support/paged.cpp behaviour/robust_test.cpp)
 target_include_directories(loaded_behaviour PRIVATE ${PROJECT_SOURCE_DIR}/include)

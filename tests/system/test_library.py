@@ -103,6 +103,24 @@ def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster, limit, stack
     assert judged, "stacks are not placed at random"
 
 
+@pytest.mark.parametrize("limit", [8 * MiB, "unlimited"])
+def test_their_other_threads_may_change_sigsys_too(cluster, limit):
+    """Or the call fails, if their libraries happen to lie among this program's."""
+    child = """
+import ctypes, os, signal, threading
+def ignore():
+    print(ctypes.CDLL(None).signal(signal.SIGSYS, 1), flush=True)
+thread = threading.Thread(target=ignore)
+thread.start()
+thread.join()
+os.kill(os.getpid(), signal.SIGSYS)
+"""
+    script = f"import subprocess\nfor _ in range(5): print(subprocess.call([sys.executable, '-c', {child!r}]))"
+    words = execute(["prlimit", f"--stack={limit}:", "--core=0", *python(script)], env=cluster.env()).stdout.split()
+    outcomes = set(zip(map(int, words[::2]), map(int, words[1::2])))
+    assert outcomes - {(-1, -signal.SIGSYS)} == {(0, 0)}
+
+
 def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):
     """As sanitizers do, with a range from far below."""
     child = """

@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <initializer_list>
+#include <span>
 
 #include "client/os/kernel.h"
 
@@ -58,6 +59,19 @@ class SeccompProgram {
     emit(BPF_STMT(BPF_RET | BPF_K, action));
   }
 
+  // The word at `offset` must also be one of the values, of which there are 240 at most.
+  void add_for_values(int number, uint32_t action, Test test, uint32_t offset,
+                      std::span<const uint32_t> values) {
+    const size_t rest = values.size() + 3;
+    check(equals(offsetof(seccomp_data, nr), number), rest + length_of(test));
+    check(test, rest);
+    emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset));
+    for (auto left = static_cast<uint8_t>(values.size()); const uint32_t value : values)
+      emit(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, left--, 0));
+    emit(BPF_STMT(BPF_JMP | BPF_JA, 1));
+    emit(BPF_STMT(BPF_RET | BPF_K, action));
+  }
+
   // Returns what seccomp does. Without CAP_SYS_ADMIN it must first set no_new_privs.
   long install(uint32_t otherwise, unsigned flags) {
     emit(BPF_STMT(BPF_RET | BPF_K, otherwise));
@@ -93,7 +107,7 @@ class SeccompProgram {
     code_[size_++] = instruction;
   }
 
-  std::array<sock_filter, 768> code_{};
+  std::array<sock_filter, 1280> code_{};
   uint16_t size_ = 0;
 };
 

@@ -8,7 +8,7 @@ namespace farfence::client {
 class TaskStat {
  public:
   // As proc(5) numbers them.
-  enum Field : uint8_t { state = 3, flags = 9, threads = 20, wait_status = 52 };
+  enum Field : uint8_t { state = 3, flags = 9, threads = 20, first_break = 47, wait_status = 52 };
 
   // If the file cannot be read, the line is empty.
   explicit TaskStat(long file) { sys(SYS_pread64, file, line_.data(), line_.size() - 1, 0); }

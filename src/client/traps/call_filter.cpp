@@ -3,9 +3,7 @@
 #include <link.h>
 #include <linux/tls.h>
 #include <sched.h>
-#include <sys/auxv.h>
 #include <sys/ptrace.h>
-#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -18,11 +16,10 @@
 #include "client/memory/window.h"
 #include "client/os/seccomp.h"
 #include "client/traps/futexes.h"
+#include "client/traps/go_runtime.h"
 
 namespace farfence::client {
 namespace {
-
-using Addresses = ProgramFilter::Addresses;
 
 constexpr uint32_t kTrap = SECCOMP_RET_TRAP | kTrapTag;
 constexpr uint32_t kCaller = offsetof(seccomp_data, instruction_pointer);  // Its lower half.
@@ -87,39 +84,35 @@ void single_out_sigsys_changes(SeccompProgram& filter) {
     filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {other});
 }
 
+template <typename Visit>
+void for_each_code_segment(const dl_phdr_info& object, Visit visit) {
+  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+    const uintptr_t first = object.dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+      visit(Addresses{first, first + segment.p_memsz});
+  }
+}
+
 Addresses code_of(const dl_phdr_info& object) {
   Addresses code;
-  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
-    if (code.first == 0) code.first = object.dlpi_addr + segment.p_vaddr;
-    code.last = object.dlpi_addr + segment.p_vaddr + segment.p_memsz;
-  }
+  for_each_code_segment(
+      object, [&](Addresses part) { code = {code.first != 0 ? code.first : part.first, part.last}; });
   return code;
 }
 
-// Linux puts a program's first stack at random in the top 16 GiB, and all its other memory below the dynamic
-// linker's end.
-std::array<Addresses, 2> places_of_other_stacks() {
-  constexpr uintptr_t kTop = (uintptr_t{1} << 47) - 1;
-  const uintptr_t lowest = std::max(kTop - (uintptr_t{17} << 30), getauxval(AT_BASE) + (uintptr_t{16} << 20));
-  const uintptr_t own_top = getauxval(AT_EXECFN) + PATH_MAX;
-  rlimit size{};
-  getrlimit(RLIMIT_STACK, &size);
-  constexpr rlim_t kMostOwnBytes = 256 << 20;  // Or a stack without a limit would cover half the others.
-  const uintptr_t own_bottom = own_top - std::min(size.rlim_cur, kMostOwnBytes) - PATH_MAX;
-  return {{{lowest, own_bottom}, {std::max(lowest, own_top), kTop}}};
-}
-
 // For calls whose address at `offset` is in the range. The filter compares halves of addresses, so this takes
-// a rule for each upper half.
+// up to three rules.
 void add_for_range(SeccompProgram& filter, uint32_t offset, Addresses range, int number, uint32_t action,
                    Test test = {}, Test other = {}) {
-  for (uintptr_t first = range.first; first != 0 && first <= range.last; first = (first | UINT32_MAX) + 1) {
-    const uintptr_t last = std::min(range.last, first | UINT32_MAX);
-    filter.add(
-        number, action,
-        {equals(offset + 4, upper(first)), at_least(offset, first), at_most(offset, last), test, other});
-  }
+  if (range.first == 0 || range.first > range.last) return;
+  const uint32_t low = upper(range.first);
+  const uint32_t high = upper(range.last);
+  const Test from = at_least(offset, range.first);
+  const Test to = at_most(offset, range.last);
+  filter.add(number, action, {equals(offset + 4, low), from, low == high ? to : Test{}, test, other});
+  if (low < high) filter.add(number, action, {equals(offset + 4, high), to, test, other});
+  if (low + 1 < high)
+    filter.add(number, action, {at_least(offset + 4, low + 1), at_most(offset + 4, high - 1), test, other});
 }
 
 // `add` takes a call, an action and up to two tests.
@@ -166,44 +159,80 @@ MaybeFailure filter_run() {
 }
 
 // Only code at a random address counts, where another program will not have its own.
-ProgramFilter::ProgramFilter() : other_stacks_(places_of_other_stacks()) {
+ProgramFilter::ProgramFilter() : heap_(place_of_own_heap()), other_stacks_(places_of_other_stacks()) {
   constexpr size_t kSyscallBytes = 32;
   const auto entry = reinterpret_cast<uintptr_t>(&syscall);
   libc_syscall_ = {entry, entry + kSyscallBytes};
   const auto look_at = [](dl_phdr_info* object, size_t, void* self) {
     auto& filter = *static_cast<ProgramFilter*>(self);
     if (object->dlpi_name[0] == '\0' && object->dlpi_addr != 0) filter.executable_ = code_of(*object);
+    if (object->dlpi_name[0] == '\0' && object->dlpi_addr == 0)
+      for_each_code_segment(*object, [&](Addresses code) { filter.find_fixed_calls(code); });
     if (std::strstr(object->dlpi_name, "/liburing") != nullptr) filter.liburing_ = code_of(*object);
     return 0;
   };
   dl_iterate_phdr(look_at, this);
 }
 
+// Go's own is left out, since it has been diverted here, and is needed where the program starts itself.
+void ProgramFilter::find_fixed_calls(Addresses code) {
+  const auto* end = reinterpret_cast<const uint8_t*>(code.last);
+  for (const auto* at = reinterpret_cast<const uint8_t*>(code.first); at + 1 < end;) {
+    at = static_cast<const uint8_t*>(std::memchr(at + 1, 0x05, end - at - 1));  // `syscall` is 0f 05.
+    if (at == nullptr) return;
+    const auto after = reinterpret_cast<uintptr_t>(at + 1);
+    if (at[-1] != 0x0f || is_go_sigaction(after, code)) continue;
+    if (fixed_call_count_ == fixed_calls_.size() || after > UINT32_MAX) {
+      rest_of_fixed_code_ = {rest_of_fixed_code_.first != 0 ? rest_of_fixed_code_.first : after, code.last};
+      return;
+    }
+    fixed_calls_[fixed_call_count_++] = after;
+  }
+}
+
+// A change by this process is served or refused. One that reached the kernel would hide later traps.
+void ProgramFilter::guard_sigsys(SeccompProgram& filter) const {
+  const auto for_each = [&](uint32_t offset, std::span<const Addresses> places, uint32_t action) {
+    for (const Addresses range : places) add_for_range(filter, offset, range, SYS_rt_sigaction, action);
+  };
+  const uint32_t action_address = lower_half(1);
+  single_out_sigsys_changes(filter);
+  for_each(kCaller, std::array{libc_syscall_, executable_, code_for_go()}, kTrap);
+  for_each(action_address, other_stacks_, SECCOMP_RET_ALLOW);
+  const std::array<Addresses, 2> libraries = reserve_places_of_other_libraries();
+  for (const uint32_t offset : {kCaller, action_address}) for_each(offset, libraries, SECCOMP_RET_ALLOW);
+
+  filter.add_for_values(SYS_rt_sigaction, kTrap, equals(kCaller + 4, 0), kCaller,
+                        std::span(fixed_calls_).first(fixed_call_count_));
+  for_each(kCaller, {&rest_of_fixed_code_, 1}, kTrap);
+  // Our heap may come to hold code. Go's, where its children keep the action, lies between these two.
+  for (const Test outside :
+       {equals(upper_half(1), 0), at_least(upper_half(1), upper(kPlacesOfExecutables[1].first))})
+    add_for_range(filter, kCaller, heap_, SYS_rt_sigaction, failing_with(EINVAL), outside);
+  for_each(kCaller, kPlacesOfExecutables, SECCOMP_RET_ALLOW);
+
+  if (libraries[0].first == 0 && libraries[1].first == 0) {
+    // Or libuv would never spawn. Another program's libc has its call at the same place in a page as ours.
+    filter.add(SYS_rt_sigaction, failing_with(0),
+               {equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)});
+  }
+  filter.add(SYS_rt_sigaction, failing_with(EINVAL), {});
+}
+
 MaybeFailure ProgramFilter::install() const {
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_window(filter);
-  single_out_sigsys_changes(filter);
   filter.add(SYS_io_uring_enter, SECCOMP_RET_ALLOW, {equals(lower_half(1), 0)});  // It submits nothing.
   for (const Addresses code : {libc_syscall_, executable_, liburing_}) {
     add_for_range(filter, kCaller, code, SYS_io_uring_setup, kTrap, unmarked());
     add_for_range(filter, kCaller, code, SYS_io_uring_enter, kTrap, unmarked(3));
   }
-  for (const Addresses code : {libc_syscall_, executable_}) {
-    add_for_range(filter, kCaller, code, SYS_rt_sigaction, kTrap);
+  for (const Addresses code : {libc_syscall_, executable_})
     guard_forks([&](auto... rule) { add_for_range(filter, kCaller, code, rule...); });
-  }
   // As where io_uring is switched off.
   filter.add(SYS_io_uring_setup, failing_with(EPERM), {unmarked()});
   filter.add(SYS_io_uring_enter, failing_with(EPERM), {unmarked(3)});
-  // Only what cannot be this process may change the action.
-  for (const Addresses stacks : other_stacks_)
-    add_for_range(filter, lower_half(1), stacks, SYS_rt_sigaction, SECCOMP_RET_ALLOW);
-  // Go does not start, and libuv does not spawn, unless these succeed. Another program's libc has its call at
-  // the same place in a page as ours.
-  for (const Test must_succeed :
-       {is_null(2), equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)})
-    filter.add(SYS_rt_sigaction, failing_with(0), {must_succeed});
-  filter.add(SYS_rt_sigaction, failing_with(EINVAL), {});
+  guard_sigsys(filter);
   return install_for_process(filter);
 }
 

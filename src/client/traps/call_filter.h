@@ -5,8 +5,11 @@
 #pragma once
 
 #include "client/os/failure.h"
+#include "client/traps/other_programs.h"
 
 namespace farfence::client {
+
+class SeccompProgram;
 
 // In si_errno, to tell this filter's SIGSYS from that of a filter of the program's own.
 inline constexpr int kTrapTag = 0xfa12;
@@ -18,11 +21,6 @@ MaybeFailure filter_run();
 // will not do.
 class ProgramFilter {
  public:
-  struct Addresses {
-    uintptr_t first = 0;
-    uintptr_t last = 0;
-  };
-
   // On a thread of libc's.
   ProgramFilter();
   // Needed before installing: the address after the instruction with which libc calls rt_sigaction.
@@ -30,10 +28,18 @@ class ProgramFilter {
   [[nodiscard]] MaybeFailure install() const;
 
  private:
+  void find_fixed_calls(Addresses code);
+  void guard_sigsys(SeccompProgram& filter) const;
+
   Addresses libc_syscall_;
-  Addresses executable_;
+  Addresses executable_;  // If it is position-independent.
+  // Otherwise other programs lie at its addresses, so its calls are listed, by the address after each.
+  std::array<uint32_t, 200> fixed_calls_{};
+  size_t fixed_call_count_ = 0;
+  Addresses rest_of_fixed_code_;
   Addresses liburing_;
-  std::array<Addresses, 2> other_stacks_;  // Where another program's first stack may be, and nothing of ours.
+  Addresses heap_;
+  std::array<Addresses, 2> other_stacks_;
   uintptr_t after_libc_sigaction_ = 0;
 };
 

@@ -2,12 +2,17 @@
 // trap would kill them. So Go's function is replaced by one that unblocks SIGSYS for the length of that call.
 #pragma once
 
-#include <cstdint>
+#include "client/traps/other_programs.h"
 
 namespace farfence::client {
 
-// For each handler of SIGSYS that the program sets: Go resets only the signals that it handles. Does nothing
-// unless the handler is Go's.
+// For a signal's handler. Does nothing unless that is Go's.
 void divert_go_sigaction(uintptr_t handler);
+
+// Whether a system call that ends at this address in `code` is that of Go's function, diverted or not.
+bool is_go_sigaction(uintptr_t after_call, Addresses code);
+
+// The replacement.
+Addresses code_for_go();
 
 }  // namespace farfence::client

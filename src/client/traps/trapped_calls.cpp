@@ -104,7 +104,7 @@ void on_sigsys(int signal, siginfo_t* info, void* saved) {
 void stand_in_for(const SignalAction& action) {
   constexpr uint64_t kHasRestorer = 0x04000000;
   programs_action = action;
-  if (action.handler > SignalAction::kIgnore) divert_go_sigaction(action.handler);
+  divert_go_sigaction(action.handler);  // Go resets only the signals for which it has set its handler.
   const uint64_t kept = action.handler <= SignalAction::kIgnore ? SA_RESTART : action.flags;
   const SignalAction own{.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
                          .flags = (kept & (SA_RESTART | SA_NODEFER)) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
@@ -134,6 +134,9 @@ long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous
 void serve_trapped_calls(CallHandler handler) {
   trap_handler = handler;
   SignalAction present;
+  // In case other code has since replaced Go's handler for SIGSYS.
+  sys(SYS_rt_sigaction, SIGURG, nullptr, &present, sizeof present.mask);
+  divert_go_sigaction(present.handler);
   exchange_action(nullptr, &present);
   if (!is_ours(present)) stand_in_for(present);
 }

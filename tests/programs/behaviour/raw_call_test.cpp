@@ -1,4 +1,5 @@
 // Mapping calls that go round libc's wrappers.
+#include <dlfcn.h>
 #include <linux/io_uring.h>
 #include <linux/sched.h>
 #include <sys/prctl.h>
@@ -199,13 +200,16 @@ TEST(OwnSigsysHandler, IsNotSetThroughBadArguments) {
 using GeneratedCall = long (*)(long, const void*, void*, size_t);
 
 // Code of which the filter knows nothing: a function that makes the call, at each offset in a page.
-std::vector<GeneratedCall> generate_calls(uint8_t number) {
+std::vector<GeneratedCall> generate_calls(uint8_t number, bool in_heap = false) {
   // mov $number, %eax; mov %rcx, %r10; syscall; ret
   const std::array<uint8_t, 11> function{0xb8, number, 0, 0, 0, 0x49, 0x89, 0xca, 0x0f, 0x05, 0xc3};
-  const Bytes code =
-      bytes_at(reinterpret_cast<void*>(must(inline_call(SYS_mmap, nullptr, kPage * function.size(),
-                                                        kReadWrite | PROT_EXEC, kAnonymous, -1))),
-               kPage * function.size());
+  const size_t bytes = kPage * function.size();
+  void* const room =
+      in_heap
+          ? std::aligned_alloc(kPage, bytes)
+          : reinterpret_cast<void*>(must(inline_call(SYS_mmap, nullptr, bytes, kReadWrite, kAnonymous, -1)));
+  must(mprotect(room, bytes, kReadWrite | PROT_EXEC));
+  const Bytes code = bytes_at(room, bytes);
   std::vector<GeneratedCall> calls;
   for (size_t offset = 0; offset < code.size(); offset += function.size())
     calls.push_back(
@@ -213,27 +217,40 @@ std::vector<GeneratedCall> generate_calls(uint8_t number) {
   return calls;
 }
 
-TEST(OwnSigsysHandler, SetFromUnknownCodeStopsNoInlineCall) {
-  const auto check = [](unsigned = 0) {
+// With the library alone it fails.
+TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCall) {
+  const auto check = [](bool in_heap) {
     const Bytes block = map_filled(kBytes, 1);
     const KernelAction action = counting_action();
-    int unanswered = 0;
-    for (const GeneratedCall set_action : generate_calls(SYS_rt_sigaction)) {
+    for (const GeneratedCall set_action : generate_calls(SYS_rt_sigaction, in_heap)) {
       KernelAction old{.handler = SIG_ERR};
-      const long result = set_action(SIGSYS, &action, &old, sizeof action.mask);
-      if (result == 0 && old.handler == SIG_ERR) {
-        ++unanswered;
-      } else {
-        ASSERT_TRUE(result == -EINVAL ||
-                    (result == 0 && (old.handler == SIG_DFL || old.handler == action.handler)));
+      for (KernelAction* place_for_old : {&old, static_cast<KernelAction*>(nullptr)}) {
+        signal(SIGSYS, SIG_IGN);
+        const int before = sigsys_count;
+        const long result = set_action(SIGSYS, &action, place_for_old, sizeof action.mask);
+        raise(SIGSYS);
+        ASSERT_TRUE(result == 0 || result == -EINVAL);
+        ASSERT_EQ(sigsys_count - before, result == 0 ? 1 : 0);
+        ASSERT_EQ(old.handler, result == 0 ? SIG_IGN : SIG_ERR);
       }
-      ASSERT_EQ(set_action(SIGSYS, &action, nullptr, sizeof action.mask), 0);
     }
-    EXPECT_LE(unanswered, 1);  // With the library alone, the one at the offset of libc's.
     check_discard(inline_instruction, block);
   };
-  check();
-  in_threads(1, check);
+  for (const bool in_heap : {false, true}) {
+    check(in_heap);
+    in_threads(1, [&](unsigned) { check(in_heap); });
+  }
+}
+
+TEST(OwnSigsysHandler, SetByASecondCopyOfLibcGetsItsSignalOrFailsAndStopsNoInlineCall) {
+  const Bytes block = map_filled(kBytes, 1);
+  const auto set_handler =
+      reinterpret_cast<decltype(&signal)>(dlsym(dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW), "signal"));
+  signal(SIGSYS, SIG_IGN);
+  const bool is_set = set_handler(SIGSYS, counting_action().handler) != SIG_ERR;
+  check_discard(inline_instruction, block);
+  raise(SIGSYS);
+  EXPECT_EQ(sigsys_count, is_set ? 1 : 0);
 }
 
 TEST(OwnSigsysHandler, IsNotPutInPlaceByAChildThatSharesMemory) {

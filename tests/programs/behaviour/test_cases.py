@@ -10,6 +10,7 @@ from local_cluster import BUILD, Cluster, MiB, execute
 
 PROGRAM = BUILD / "tests/programs/behaviour"
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
+FIXED_PROGRAM = BUILD / "tests/programs/fixed_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
@@ -70,6 +71,12 @@ def test_case(case, request, tmp_path):
     ":EveryKindOfRing.*:WritingFutex*-*/moving"))
 def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, program=LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA),
+                            FARFENCE_SOCKET=str(fast_cluster.socket())))
+
+
+@pytest.mark.parametrize("case", list_cases("OwnSigsysHandler.*"))
+def test_sigsys_in_an_executable_at_a_fixed_address(case, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, program=FIXED_PROGRAM, QUOTA_BYTES=str(QUOTA),
                             FARFENCE_SOCKET=str(fast_cluster.socket())))
 
 

@@ -33,3 +33,12 @@ def test_a_program_starts_children_and_keeps_its_sigsys(cluster, mode, tmp_path)
     assert "SigBlk" in native and ("bad system call" in native) == (mode != "c-shared")
     assert cluster.run(command).stdout == native
     assert execute(command, env={**cluster.env(), "ATTACH_WITH": str(LIBRARY)}).stdout == native
+
+
+@pytest.mark.parametrize("mode", ["exe", "pie"])
+@pytest.mark.parametrize("randomised", [True, False], ids=["at random addresses", "at its parent's"])
+def test_one_without_cgo_may_be_started_by_a_library_program(cluster, mode, randomised, tmp_path):
+    program = build("plain.go", mode, tmp_path, CGO_ENABLED="0")
+    script = "import ctypes, os, sys; ctypes.CDLL(sys.argv[1]).farfence_attach(None) or os.execv(sys.argv[2], ['go'])"
+    command = [*([] if randomised else ["setarch", "-R"]), "/usr/bin/python3", "-c", script, LIBRARY, program]
+    assert execute(command, env=cluster.env()).stdout == "bad system call\n"
