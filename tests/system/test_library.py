@@ -103,22 +103,29 @@ def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster, limit, stack
     assert judged, "stacks are not placed at random"
 
 
+def statuses_of_children(count, in_second_thread):
+    """A script that starts so many programs, and prints their statuses."""
+    child = f"""import ctypes, os, signal, threading
+libc = ctypes.CDLL(None)
+def work():
+    {in_second_thread}
+threading.Thread(target=work).start()"""
+    return f"import subprocess\nfor _ in range({count}): print(subprocess.call([sys.executable, '-c', {child!r}]))"
+
+
 @pytest.mark.parametrize("limit", [8 * MiB, "unlimited"])
 def test_their_other_threads_may_change_sigsys_too(cluster, limit):
-    """Or the call fails, if their libraries happen to lie among this program's."""
-    child = """
-import ctypes, os, signal, threading
-def ignore():
-    print(ctypes.CDLL(None).signal(signal.SIGSYS, 1), flush=True)
-thread = threading.Thread(target=ignore)
-thread.start()
-thread.join()
-os.kill(os.getpid(), signal.SIGSYS)
-"""
-    script = f"import subprocess\nfor _ in range(5): print(subprocess.call([sys.executable, '-c', {child!r}]))"
-    words = execute(["prlimit", f"--stack={limit}:", "--core=0", *python(script)], env=cluster.env()).stdout.split()
-    outcomes = set(zip(map(int, words[::2]), map(int, words[1::2])))
-    assert outcomes - {(-1, -signal.SIGSYS)} == {(0, 0)}
+    """Unless their libraries happen to lie among this program's, as one in 800 do."""
+    script = statuses_of_children(10, "libc.signal(signal.SIGSYS, 1); libc['raise'](signal.SIGSYS); os._exit(7)")
+    statuses = execute(["prlimit", f"--stack={limit}:", "--core=0", *python(script)], env=cluster.env()).stdout.split()
+    assert statuses.count("7") >= 8
+
+
+def test_their_other_threads_may_reset_sigsys_wherever_they_lie(cluster):
+    """As libuv must to spawn. This program's mappings span the addresses of about half the others."""
+    script = "import mmap\nspan = mmap.mmap(-1, 1 << 40, prot=0, flags=mmap.MAP_PRIVATE)\n" + PYTHON_PRELUDE
+    script += statuses_of_children(20, "os._exit(1 if libc.signal(signal.SIGSYS, 0) == -1 else 7)")
+    assert execute([sys.executable, "-c", script], env=cluster.env()).stdout.split() == ["7"] * 20
 
 
 def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):

@@ -37,6 +37,9 @@ constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, B
 constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
   return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
 }
+constexpr Test exceeds_by(uint32_t offset, uint32_t other_offset, uint32_t value) {
+  return {other_offset, ~0U, BPF_JEQ, value, true, offset, BPF_SUB};
+}
 constexpr Test is_null(int argument) {
   return {lower_half(argument), ~0U, BPF_JEQ, 0, true, upper_half(argument), BPF_OR};
 }

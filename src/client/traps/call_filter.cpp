@@ -211,11 +211,15 @@ void ProgramFilter::guard_sigsys(SeccompProgram& filter) const {
     add_for_range(filter, kCaller, heap_, SYS_rt_sigaction, failing_with(EINVAL), outside);
   for_each(kCaller, kPlacesOfExecutables, SECCOMP_RET_ALLOW);
 
-  if (libraries[0].first == 0 && libraries[1].first == 0) {
-    // Or libuv would never spawn. Another program's libc has its call at the same place in a page as ours.
-    filter.add(SYS_rt_sigaction, failing_with(0),
-               {equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1)});
-  }
+  // libuv does not spawn unless `signal` succeeds. Another program's libc has that call at the same place in
+  // a page as ours, and its two actions side by side.
+  constexpr uint32_t kLibcActionBytes = 160;
+  const Test as_libc = equals(kCaller, after_libc_sigaction_ % kPageBytes, kPageBytes - 1);
+  filter.add(SYS_rt_sigaction, failing_with(0),
+             {as_libc, exceeds_by(lower_half(2), lower_half(1), kLibcActionBytes),
+              at_most(upper_half(1), upper(other_stacks_[0].first) - 1)});
+  if (libraries[0].first == 0 && libraries[1].first == 0)
+    filter.add(SYS_rt_sigaction, failing_with(0), {as_libc});
   filter.add(SYS_rt_sigaction, failing_with(EINVAL), {});
 }
 
