@@ -65,7 +65,7 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
     note_failure(attachment, *failure, birth);
     birth.gate.close_in_parent();
     host.call(channel::Call::fork_end);
-    return std::nullopt;
+    return failure->error == FARFENCE_ERROR_LIMIT ? std::optional<long>(-EAGAIN) : std::nullopt;
   }
   const long child = own_system_call(SYS_clone, arguments);
   if (child == 0) {

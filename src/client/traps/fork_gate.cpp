@@ -110,8 +110,11 @@ MaybeFailure ForkGate::start_warden() {
   };
   if (clone(entry, wardens_stack.end(), kThread, this, nullptr, nullptr, &phase_) < 0) {
     phase_ = no_warden;
+    Failure failure = kernel_failure("start a thread", -errno);
+    if (errno == EAGAIN) failure.error = FARFENCE_ERROR_LIMIT;
     // A thread that has chosen another PID namespace for its children can start no thread.
-    return errno == EINVAL ? Failure{FARFENCE_ERROR_INVALID, {}} : kernel_failure("start a thread", -errno);
+    if (errno == EINVAL) failure.error = FARFENCE_ERROR_INVALID;
+    return failure;
   }
   while (phase_ == preparing) sleep_while(phase_, preparing);
   return failure_;

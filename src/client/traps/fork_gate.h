@@ -20,7 +20,7 @@ class ForkGate {
   // For a process that is not in a run. Until then a gate only opens and closes far memory.
   static void require_warden();
 
-  // Before the fork.
+  // Before the fork. The error is LIMIT if there may be no more threads.
   MaybeFailure open(Attachment& attachment);
   // After it, or after a failure to open.
   void close_in_parent();

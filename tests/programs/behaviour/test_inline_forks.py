@@ -1,5 +1,6 @@
 """In a library program, a fork from code that the filter does not know can fall into another thread's."""
 
+import errno
 import sys
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 from local_cluster import BUILD, execute
 
 FORKER = BUILD / "tests/programs/inline_forker"
+ATTACH = f"""import ctypes, os, resource
+assert ctypes.CDLL({str(BUILD / "lib/libfarfence.so")!r}).farfence_attach(None) == 0"""
 
 
 def test_its_child_reads_no_zeros_if_the_host_daemon_dies_before_killing_it(make_cluster):
@@ -23,10 +26,19 @@ def test_its_child_reads_no_zeros_if_the_host_daemon_dies_before_killing_it(make
     "libc.unshare(0x20000) or libc.mount(None, b'/', None, 0x44000, None) or libc.umount2(b'/proc', 2)"],
     ids=["into a PID namespace", "without /proc"])
 def test_a_usual_fork_works_where_it_cannot_be_told_from_others(cluster, change):
-    script = f"""import ctypes, os
-assert ctypes.CDLL({str(BUILD / "lib/libfarfence.so")!r}).farfence_attach(None) == 0
+    script = f"""{ATTACH}
 libc = ctypes.CDLL(None)
 assert ({change}) == 0
 if os.fork() == 0: os._exit(7)
 print(os.waitstatus_to_exitcode(os.wait()[1]))"""
     assert execute([sys.executable, "-c", script], env=cluster.env()).stdout == "7\n"
+
+
+def test_a_usual_fork_at_the_limit_of_processes_fails_as_in_linux(cluster):
+    script = f"""{ATTACH}
+os.setuid(65534)
+resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+try: os.fork()
+except OSError as error: print(error.errno)"""
+    result = execute([sys.executable, "-c", script], env=cluster.env())
+    assert (result.stdout, result.stderr) == (f"{errno.EAGAIN}\n", "")
