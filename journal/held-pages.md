@@ -71,7 +71,10 @@ is the module's count of references. The look comes after the move, so no timer 
 We feared that a scan's tests would hurt a service, since each interrupts every CPU. Beside two scans its access p99 was 54-60 µs with the test on,
 and 54-68 with it off. The stall of 41 ms for listing 10,000 descriptors has gone with the timer.
 
+Threads can have a table of descriptors of their own. `kcmp` finds those, but containers forbid it, and taking its error for a yes killed their programs
+whenever anyone mounted FUSE. So libc's `unshare`, `close_range` and `clone` tell us too, and an error is a no. An independent reading also found ublk's servers, which we had missed.
+
 ## What is untested
 
-No NFS, Ceph or Lustre server was at hand, and the kernel had no TLS, so those signs are tested on imitations. The real cure is in the kernel,
+No NFS, Ceph or Lustre server was at hand, and the kernel had no TLS or ublk, so those signs are tested on imitations. The real cure is in the kernel,
 which is turning these references into pins one by one.

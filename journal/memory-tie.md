@@ -21,7 +21,8 @@ a program with 32 such threads sent zeros to its reader in **34 runs of 40**. No
 
 We found no other file that can be mapped and can hold a second. The ring must be made at attach: a root evictor that could make one later would not be confined at all.
 
-Containers and some distributions forbid io_uring, so the poll stays for them, made at the first eviction. A script of small programs pays nothing there,
+Containers and some distributions forbid io_uring, so the poll stays for them, made at the first eviction. At first we tried the ring everywhere, and a filter that kills for it, as systemd's do,
+killed every program. Now any filter but ours means the poll. A script of small programs pays nothing there,
 and the child of a 1 GiB process exits in 84 ms, not 9.
 
 With the ring the same trial gave no zeros in 40 runs. Over four runs each in turn, a small `fork` took 2.0-3.0 ms against 2.2-2.8, and `farfence run true` 9-13 ms against 10-14.
@@ -32,3 +33,8 @@ No later daemon can get the descriptor, so such a child would hold its pipes ope
 second before the kill. So a daemon that starts looks for one-threaded processes that map a channel with this host's name which it does not serve, and kills
 those that still do a second later. A process in its handshake, or stuck in `exec`, has a second thread, and is spared. So is an orphan that has made threads
 of its own, which waits until someone kills it.
+
+The first search killed innocents. A worker that is forked while another thread attaches can inherit the channel's mapping and nothing else: 133 did in 524 attaches.
+A suspect must now have memory under a userfaultfd too.
+
+A `process_vm_readv` on the dying process also waits for good, where it read zeros. Nothing can find that reader's descriptor.

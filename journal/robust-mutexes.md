@@ -15,7 +15,7 @@ In `exec` the kernel does wait, but only after it has killed the evictor. A new 
 | Keep far mutexes off the kernel's list, since they end with their process | Needs no frames. But a thread that ends by an inline call or a seccomp filter would never release them, where 0.2.0 did if they were resident |
 | Let the evictor read the lists | They change under it, and a thread can link a mutex between its look and its move |
 | Keep a page from `pthread_mutex_init` on | Nothing says when `free` ends the mutex, so there is no bound |
-| Keep a far stack's top page for the thread's life | A frame for each such thread, though few ever lock a robust mutex |
+| Keep a far stack's top page for the thread's life | A frame for each such thread, though few ever lock a robust mutex. Rejected at first, and then taken, since the tid word needs it after an inline exit |
 | Replace the `pthread_mutex_*` symbols | Every ordinary lock pays, and a library that is loaded by `dlopen` cannot do it |
 | **Keep a page only while the walk would touch it, and use the second option past a budget** | Built |
 
@@ -31,7 +31,7 @@ A page is kept by a count that the evictor reads before each move. The daemon ne
 Four far mutexes for each thread, and 512 more for the process, are kept like that. Later ones go on a list of our own, which
 works because glibc unlinks a mutex through its neighbours alone. So a program can hold 8,192 pages of them with a limit of 2,048.
 
-Before `exec`, whatever the walk would touch is brought in and kept, and so is the tid word. Any wait for the daemon happens then.
+Before `exec`, whatever the walk would touch is brought in and kept. Any wait for the daemon happens then.
 
 ## Cost
 
@@ -48,6 +48,14 @@ Nanoseconds for an uncontended lock and unlock. Ranges are of five runs in turn,
 In the last row the threads share a count. Keeping each thread's last page after its unlock would avoid that, but such a page
 might never leave. Patching libc takes 461 µs where it took 445 (medians of 201): there are two searches now, each for a pair of bytes.
 
+## Futex operations that write
+
+An independent tester found the same kind in living processes. For `FUTEX_WAKE_OP` and priority inheritance, the kernel makes its page writable by a path that may not wait
+for userfaultfd. A waiter whose mutex had been evicted aborted at its next signal in 10 runs of 10. Our tests had only the operations that read.
+
+Retrying on `EFAULT` would not do, since a waiter can meet it after the kernel has made it the owner. So the filter traps these operations on far words, and the page is
+kept for the whole call. Each takes 4.5-4.9 µs, not 0.4. Other futex calls now run the filter, and take 290-320 ns, not 260-310 (three runs in turn, on a busy machine).
+
 ## Wrong guesses
 
 - That glibc always clears the pending word. After a timeout it does not, and the mutex may then be freed and its page discarded.
@@ -61,4 +69,4 @@ might never leave. Patching libc takes 461 µs where it took 445 (medians of 201
 - A program that keeps its own list, by `set_robust_list`, has only the head kept. Its entries in far memory may still stop the
   walk, except in `exec` and at a thread's exit through libc.
 - A thread that ends by an inline call or a seccomp filter is not seen to end. Its far mutexes beyond the budget stay locked, and
-  the pages of the others stay resident. If its stack is far and the top page is absent or clean, its joiner is not woken.
+  the pages of the others stay resident.

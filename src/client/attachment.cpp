@@ -1,5 +1,8 @@
 #include "client/attachment.h"
 
+#include <linux/close_range.h>
+#include <sched.h>
+
 #include <mutex>
 #include <new>
 
@@ -14,11 +17,12 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,         SYS_mprotect,
-                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,          SYS_mlock2,
-                                  SYS_munlock,       SYS_munlockall, SYS_mincore,        SYS_msync,
-                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction,   SYS_rt_sigprocmask,
-                                  SYS_execve,        SYS_execveat,   SYS_set_robust_list};
+constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,          SYS_mprotect,
+                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,           SYS_mlock2,
+                                  SYS_munlock,       SYS_munlockall, SYS_mincore,         SYS_msync,
+                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction,    SYS_rt_sigprocmask,
+                                  SYS_execve,        SYS_execveat,   SYS_set_robust_list, SYS_unshare,
+                                  SYS_close_range};
 
 // Never destroyed: far memory is in use until the last instruction.
 alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
@@ -79,6 +83,11 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
   }
 }
 
+bool unshares_descriptors(const SystemCall& call) {
+  return call.number == SYS_unshare ? (call.arguments[0] & CLONE_FILES) != 0
+                                    : (call.arguments[2] & CLOSE_RANGE_UNSHARE) != 0;
+}
+
 void handle_exit(Attachment& attachment, const SystemCall& call) {
   Evictor& evictor = attachment.host.evictor;
   const int status = exit_status_of(call);
@@ -136,8 +145,16 @@ std::optional<long> handle_system_call(SystemCall& call) {
   if (attachment == nullptr) return std::nullopt;
   switch (call.number) {
     case SYS_fork:
-    case SYS_clone:
       return handle_fork(*attachment, call);
+    case SYS_clone:
+      if ((arguments[0] & CLONE_VM) != 0) keep_childs_tid_word(attachment->arena, call);
+      return handle_fork(*attachment, call);
+    case SYS_unshare:
+    case SYS_close_range:
+      if (unshares_descriptors(call)) attachment->host.evictor.expect_unlisted_descriptors();
+      return std::nullopt;
+    case SYS_set_tid_address:
+      return handle_set_tid_address(attachment->arena, arguments[0]);
     case SYS_execve:
     case SYS_execveat: {
       const PagesForExec resident(*attachment);

@@ -101,9 +101,11 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   return -ENOMEM;
 }
 
-// Threads and vfork need nothing. Any other child may read into far memory from descriptors of its own.
+// Ordinary threads and vfork need nothing. Any other child may read into far memory from descriptors of its
+// own.
 std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
-  if ((flags & (CLONE_THREAD | CLONE_VFORK)) != 0) return std::nullopt;
+  constexpr uint64_t kOrdinaryThread = CLONE_THREAD | CLONE_FILES;
+  if ((flags & kOrdinaryThread) == kOrdinaryThread || (flags & CLONE_VFORK) != 0) return std::nullopt;
   host.evictor.expect_unlisted_descriptors();
   flags = with_mark(flags);
   return std::nullopt;

@@ -61,7 +61,6 @@ struct ThreadState {
   Operation operation;
   Entry aside{};  // The head of the second list.
   uint32_t kept_mutexes = 0;
-  bool keeps_head = false;
 };
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local ThreadState own;
@@ -206,7 +205,6 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
   walk(head, own.aside.next, own.aside.link(), [&](Link entry) { mark_owner_dead(head, entry, self); });
   head.pending = pending;
   give_up_pending(head, self);
-  if (own.keeps_head) let_go(arena, head.link());
 }
 
 }  // namespace
@@ -227,13 +225,6 @@ void follow_robust_operation(const Arena& arena) {
   Head& head = thread.head;
   if (own.operation.entry != 0) finish(head, arena);
   if (is_far(arena, head.pending)) begin(thread, arena);
-  if (!is_far(arena, head.link())) return;
-
-  const bool needed = head.pending != 0 || head.first != head.link();
-  if (needed == own.keeps_head) return;
-  (needed ? keep : let_go)(arena, head.link());
-  *static_cast<volatile Link*>(&head.pending) = head.pending;  // The page may have left and come back clean.
-  own.keeps_head = needed;
 }
 
 long handle_set_robust_list(const Arena& arena, const SystemCall& call) {
@@ -241,8 +232,13 @@ long handle_set_robust_list(const Arena& arena, const SystemCall& call) {
   if (call.instruction == 0) return replace_head(arena, head, call.arguments[1]);
   // libc starts a list: for a new thread, or in a child of fork, which owns no mutex.
   own = {};
+  bring_in_to_stay(arena, call.arguments[0]);  // And so the tid word, with which it is let go.
   if (kept_beyond != 0 && sys(SYS_gettid) == sys(SYS_getpid)) kept_beyond = 0;
   return sys(SYS_set_robust_list, head, call.arguments[1]);
+}
+
+bool is_libcs_tid_word(uintptr_t word, uintptr_t thread_pointer) {
+  return word == reinterpret_cast<uintptr_t>(&LibcThread::of(thread_pointer).id);
 }
 
 void give_up_robust_mutexes(const Arena& arena) {

@@ -15,6 +15,8 @@ namespace farfence::client {
 void follow_robust_operation(const Arena& arena);
 // Of a list that the program makes for itself, only the head is known, and kept.
 long handle_set_robust_list(const Arena& arena, const SystemCall& call);
+// Such a word is in one page with its thread's list's head.
+bool is_libcs_tid_word(uintptr_t word, uintptr_t thread_pointer);
 // Does the kernel's work, for a thread that is about to end.
 void give_up_robust_mutexes(const Arena& arena);
 

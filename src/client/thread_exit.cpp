@@ -1,5 +1,6 @@
 #include "client/thread_exit.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/rseq.h>
 
@@ -30,9 +31,27 @@ uintptr_t tid_word() {
 
 }  // namespace
 
+void keep_childs_tid_word(const Arena& arena, SystemCall& call) {
+  auto& [flags, stack, parents_word, word, thread_pointer, unused] = call.arguments;
+  if ((flags & CLONE_CHILD_CLEARTID) == 0 || arena.page_of(word) >= kArenaPages) return;
+  if ((flags & CLONE_SETTLS) == 0 || !is_libcs_tid_word(word, thread_pointer)) bring_in_to_stay(arena, word);
+  flags = with_mark(flags);
+}
+
+long handle_set_tid_address(const Arena& arena, uintptr_t word) {
+  const uintptr_t before = tid_word();
+  bring_in_to_stay(arena, word);
+  const long self = sys(SYS_set_tid_address, word);
+  let_go(arena, before);
+  return self;
+}
+
 void prepare_thread_exit(const Arena& arena, int status) {
   give_up_robust_mutexes(arena);
-  if (const uintptr_t word = tid_word(); arena.page_of(word) < kArenaPages) clear_and_exit(word, status);
+  const uintptr_t word = tid_word();
+  if (arena.page_of(word) >= kArenaPages) return;
+  let_go(arena, word);
+  clear_and_exit(word, status);
 }
 
 // A child that shares the memory kills no evictor, and could not let the pages go afterwards.
@@ -44,9 +63,7 @@ PagesForExec::PagesForExec(const Attachment& attachment)
 PagesForExec::~PagesForExec() { visit_all(let_go); }
 
 void PagesForExec::visit_all(AddressVisitor visit) const {
-  if (!needed_) return;
-  for_each_robust_word(arena_, visit);
-  visit(arena_, tid_word());
+  if (needed_) for_each_robust_word(arena_, visit);
 }
 
 }  // namespace farfence::client

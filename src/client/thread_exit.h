@@ -7,6 +7,10 @@
 
 namespace farfence::client {
 
+// Not every end is seen, so a far word is kept from the start. For a clone that shares memory.
+void keep_childs_tid_word(const Arena& arena, SystemCall& call);
+long handle_set_tid_address(const Arena& arena, uintptr_t word);
+
 // The kernel would skip an absent or clean page, so the thread does both itself. Returns only if the kernel
 // can be left to end the thread.
 void prepare_thread_exit(const Arena& arena, int status);

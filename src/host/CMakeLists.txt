@@ -39,6 +39,7 @@ add_library(farfence_host STATIC
   daemon/commands.cpp
   daemon/door.cpp
   daemon/host_daemon.cpp
+  daemon/log_writer.cpp
   daemon/lanes/assistant.cpp
   daemon/lanes/bulk_lanes.cpp
   daemon/lanes/demand_lanes.cpp

@@ -49,6 +49,12 @@ def wait_until(condition, timeout=30, what=None):
     return value
 
 
+def waits_for_a_page(task):
+    with contextlib.suppress(OSError):
+        return "userfault" in Path(f"/proc/{task}/wchan").read_text()
+    return False
+
+
 def process_state(pid):
     """The letter that ps shows, or None once every thread has ended."""
     try:

@@ -141,7 +141,7 @@ MaybeFailure Evictor::map_memory() {
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  return remover_.open(ready_.arena_address, ready_.userfaultfd);
+  return remover_.open(ready_.arena_address, ready_.userfaultfd, filter_ == nullptr ? 1 : 0);
 }
 
 void Evictor::serve() {

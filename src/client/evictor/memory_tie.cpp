@@ -3,6 +3,7 @@
 #include <linux/io_uring.h>
 
 #include "base/geometry.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 namespace {
@@ -27,21 +28,30 @@ bool tie_by_poll(int file, aio_context_t& context) {
   return sys(SYS_io_submit, context, 1, &requests) == 1;
 }
 
+bool has_other_filters(uint32_t own_filters) {
+  const long file = open_in(AT_FDCWD, "/proc/thread-self/status");
+  Text status(file);
+  const bool only_own = status.skip_past("\nSeccomp_filters:\t") && status.number() == own_filters;
+  sys(SYS_close, file);
+  return !only_own;
+}
+
 bool may_poll() {
   return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
 }
 
 }  // namespace
 
-// Many machines forbid io_uring. There only the processes that page pay for the slow tie.
-MaybeFailure MemoryTie::open(int userfaultfd) {
+// Many machines forbid io_uring, and a filter may kill for it. There only the processes that page pay for the
+// slow tie.
+MaybeFailure MemoryTie::open(int userfaultfd, uint32_t own_filters) {
   userfaultfd_ = userfaultfd;
   context_ = 0;
-  ring_page_ = tie_by_ring(userfaultfd);
+  ring_page_ = has_other_filters(own_filters) ? 0 : tie_by_ring(userfaultfd);
   made_ = ring_page_ != 0;
   if (made_ || (needed_ ? holds() : may_poll())) return std::nullopt;
-  return Failure{FARFENCE_ERROR_SYSTEM,
-                 Message({"paging needs io_uring, or else io_setup and io_submit, but all are refused"})};
+  return Failure{FARFENCE_ERROR_SYSTEM, Message({"without io_uring, or under a seccomp filter, paging needs "
+                                                 "io_setup and io_submit, which are refused"})};
 }
 
 bool MemoryTie::holds() {

@@ -13,7 +13,8 @@ namespace farfence::client {
 class MemoryTie {
  public:
   // Before the thread is confined. A child of fork inherits this object, and the need, but not the tie.
-  MaybeFailure open(int userfaultfd);
+  // `own_filters` counts the seccomp filters that farfence has installed by now.
+  MaybeFailure open(int userfaultfd, uint32_t own_filters);
   // Whether data may leave.
   bool holds();
   // After open, if the thread has failed: a child on a far stack must not wait for its pages.

@@ -30,7 +30,7 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
 
 }  // namespace
 
-MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd) {
+MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters) {
   arena_ = arena_address;
   staging_ = 0;
   userfaultfd_ = userfaultfd;
@@ -43,7 +43,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd) {
   staging_ = staging;
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
-  if (auto failure = tie_.open(userfaultfd)) return failure;
+  if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
   held_pages_.open();  // Last, as it can do without its descriptors.
   return std::nullopt;
 }

@@ -15,7 +15,7 @@ namespace farfence::client {
 // Used only by the evictor thread, whose descriptors it opens.
 class PageRemover {
  public:
-  MaybeFailure open(uintptr_t arena_address, int userfaultfd);
+  MaybeFailure open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters);
   // Once the userfaultfd has been enabled. Returns a negative errno on failure.
   [[nodiscard]] long register_staging() const;
   // After open, if the thread has failed.

@@ -62,7 +62,11 @@ void guard_window(SeccompProgram& filter) {
   guard_window_from_below(filter);
   filter.add(SYS_mmap, kTrap, {in_window(0), has_flag(3, MAP_FIXED), unmarked(4)});
   filter.add(SYS_mremap, kTrap, {in_window(4), has_flag(3, MREMAP_FIXED), unmarked()});
-  filter.add(SYS_set_robust_list, kTrap, {in_window(0), unmarked()});
+  for (const int number : {SYS_set_robust_list, SYS_set_tid_address})
+    filter.add(number, kTrap, {in_window(0), unmarked()});
+  // Its word must be kept first, and a trap cannot resume on the child's stack.
+  filter.add(SYS_clone, failing_with(EINVAL),
+             {has_flag(0, CLONE_VM | CLONE_CHILD_CLEARTID), in_window(3), unmarked(0)});
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
   filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});

@@ -10,6 +10,7 @@
 #include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door.h"
+#include "host/daemon/log_writer.h"
 #include "net/address.h"
 #include "net/waiter.h"
 
@@ -97,6 +98,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   const auto stop = catch_stop_signals();
   FARFENCE_TRY(stop);
   FARFENCE_TRY(try_out_kernel());
+  start_log_writer();
   claim_resources();
   const auto cache = Cache::create(options.cache);
   FARFENCE_TRY(cache);

@@ -8,6 +8,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <atomic>
+
 #include "support/inline_call.h"
 #include "support/paged.h"
 
@@ -75,6 +77,52 @@ TEST_P(Ending, OfAChildThatSharesMemoryClearsItsWordAndKeepsItsStatus) {
   const auto body = [](void*) { return 7; };
   EXPECT_EQ(status_of(clone(body, stack.data() + stack.size(), kFlags, nullptr, nullptr, nullptr, word)), 7);
   EXPECT_EQ(*word, 0);
+}
+
+TEST_P(Ending, UnseenClearsItsWord) {
+  static std::atomic<int> stage = 0;
+  const auto body = [](void* own_word) {
+    if (own_word != nullptr) inline_call(SYS_set_tid_address, own_word);
+    for (stage = 1; stage == 1;) inline_call(SYS_sched_yield);
+    return static_cast<int>(inline_call(SYS_exit, 7));
+  };
+  for (const bool sets_it_later : {false, true}) {
+    const Bytes block = map_filled(kMiB, 1);
+    auto* word = reinterpret_cast<pid_t*>(pages(block, 200).data());
+    const Bytes stack = map(kMiB, kReadWrite, MAP_STACK);
+    const int flags = CLONE_VM | SIGCHLD | (sets_it_later ? 0 : CLONE_CHILD_CLEARTID);
+    const pid_t child = clone(body, stack.data() + stack.size(), flags, sets_it_later ? word : nullptr,
+                              nullptr, nullptr, word);
+    while (child > 0 && stage != 1) std::this_thread::yield();
+    place(block, 1);
+    stage = 2;
+    EXPECT_EQ(status_of(child), 7);
+    EXPECT_EQ(*word, 0);
+  }
+}
+
+TEST(InlineThread, WithAFarWordIsRefused) {
+  if (!runs_far()) return;
+  constexpr int kFlags = CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_CHILD_CLEARTID;
+  EXPECT_EQ(inline_call(SYS_clone, kFlags, 0, 0, map(kPage).data()), -EINVAL);
+}
+
+TEST_P(Ending, UnseenOnAFarStackWakesTheJoiner) {
+  static std::atomic<bool> may_end = false;
+  const auto body = [](void*) {
+    while (!may_end) inline_call(SYS_sched_yield);
+    return reinterpret_cast<void*>(inline_call(SYS_exit, 0));
+  };
+  const Bytes stack = map_filled(kMiB, kZeros);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, stack.data(), stack.size());
+  pthread_t thread{};
+  ASSERT_EQ(pthread_create(&thread, &attributes, body, nullptr), 0);
+  place(stack, 3);
+  may_end = true;
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));  // Joining would bring the word back.
+  EXPECT_EQ(pthread_join(thread, nullptr), 0);
 }
 
 TEST(DamagedRobustList, EndsOnlyItsThread) {

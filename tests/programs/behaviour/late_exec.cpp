@@ -36,7 +36,7 @@ int main(int /*argc*/, char** argv) {
   if (kind == "own-list") keep_own_list(pages(block, 100), pages(block, 200));
   if (kind == "tid-word") syscall(SYS_set_tid_address, pages(block, 100).data());
   press();
-  evict_all_but(block, kind == "mutex" || kind == "own-list" ? 1 : 0);
+  evict_all_but(block, kind == "discarded-mutex" ? 0 : 1);
   must(write(STDOUT_FILENO, "ready\n", 6));
   char line = 0;
   must(read(STDIN_FILENO, &line, 1));

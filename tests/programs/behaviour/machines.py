@@ -3,6 +3,8 @@
 from local_cluster import BUILD
 
 IOCTL, IO_SETUP, MBIND, USERFAULTFD, IO_URING_SETUP, PIDFD_GETFD, PROCESS_MADVISE = 16, 206, 237, 323, 425, 438, 440
+KCMP = 312
+KILL = -1  # In place of an error.
 
 
 def faking(call, request=0, error=0):

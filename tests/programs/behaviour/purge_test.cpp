@@ -110,8 +110,10 @@ TEST(Callback, OfAnAllocatorThatDiscardsLeavesAPipeItsSplicedPage) {
 TEST(Reuse, OfTrimmedBlocksFindsTheirPagesStillThere) {
   size_t rounds_spared = 0;
   for (int round = 0; round < 4; ++round) {
-    const Bytes block = bytes_at(aligned_alloc(kPage, kChunkPages * kPage), kChunkPages * kPage);
-    void* const guard = malloc(block.size());  // Keeps it from the top of the heap.
+    // The guard keeps the block from the top of the heap.
+    const auto [lower, guard] =
+        std::minmax({aligned_alloc(kPage, kChunkPages * kPage), aligned_alloc(kPage, kChunkPages * kPage)});
+    const Bytes block = bytes_at(lower, kChunkPages * kPage);
     fill(block, 1);
     settled(block);
     free(block.data());

@@ -1,5 +1,6 @@
 """Pages that the kernel holds without a pin stay, however the descriptor came. FUSE is real here."""
 
+import errno
 import os
 import socket
 import subprocess
@@ -7,6 +8,7 @@ import subprocess
 import pytest
 
 from local_cluster import BUILD, execute
+from machines import KCMP, MBIND, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -20,6 +22,14 @@ def cluster(make_cluster):
 
 def test_in_a_server_that_mounts(cluster, tmp_path):
     assert execute(["unshare", "--mount", *cluster.prefix(), SERVER, tmp_path]).stdout == ""
+
+
+def test_a_container_that_may_not_look_for_them_runs_beside_anothers_mount(cluster, tmp_path):
+    options = "rootmode=40000,user_id=0,group_id=0,fd=9"
+    mounted = after(f"mount --internal-only -t fuse -o {options} server {tmp_path} 9<>/dev/fuse")
+    container = [*faking(KCMP, error=errno.EPERM), *faking(MBIND, error=errno.EPERM)]
+    command = [*mounted, *container, *cluster.prefix(), BUILD / "tests/programs/sweeper", 64]
+    assert execute(command, input="sweep\n").stdout.split() == ["ready", "ok"]
 
 
 @pytest.mark.parametrize("in_sight", [True, False], ids=["mount in sight", "out of sight"])

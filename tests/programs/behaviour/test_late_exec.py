@@ -5,17 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, MiB, wait_until
+from local_cluster import BUILD, MiB, wait_until, waits_for_a_page
 
 LATE_EXEC = BUILD / "tests/programs/late_exec"
 
 
 def has_evictor(pid):
     return any(name.read_text() == "farfence-evict\n" for name in Path(f"/proc/{pid}/task").glob("*/comm"))
-
-
-def waits_for_a_page(pid):
-    return "userfault" in Path(f"/proc/{pid}/wchan").read_text()
 
 
 def has_become_echo(pid):
@@ -30,7 +26,7 @@ def test_exec_waits_for_the_host_daemon_only_while_the_evictor_lives(kind, make_
     cluster.pause("host0")
     print(file=program.stdin, flush=True)
     wait_until(lambda: waits_for_a_page(program.pid) or has_become_echo(program.pid))
-    if kind == "mutex":
+    if kind in ("mutex", "tid-word"):
         assert has_become_echo(program.pid)
     else:
         assert waits_for_a_page(program.pid) and has_evictor(program.pid)

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, process_state, wait_until
-from machines import IO_SETUP, IO_URING_SETUP, faking
+from local_cluster import BUILD, process_state, wait_until, waits_for_a_page
+from machines import IO_SETUP, IO_URING_SETUP, KILL, faking
 
 STRAY = BUILD / "tests/programs/stray"
 WITHOUT_RINGS = faking(IO_URING_SETUP, error=errno.EPERM)
@@ -19,8 +19,8 @@ def cluster(make_cluster):
     return make_cluster(cache="16M", donor_size="1G")
 
 
-def waits_for_a_page(pid):
-    return "userfault" in Path(f"/proc/{pid}/wchan").read_text()
+def has_thread_waiting(pid):
+    return any(waits_for_a_page(thread.name) for thread in Path(f"/proc/{pid}/task").iterdir())
 
 
 def start_vfork(cluster):
@@ -82,8 +82,7 @@ def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
         program.stdout.readline()
         cluster.kill("host0")
         print(file=program.stdin, flush=True)
-        threads = Path(f"/proc/{program.pid}/task")
-        wait_until(lambda: any(waits_for_a_page(thread.name) for thread in threads.iterdir()))
+        wait_until(lambda: has_thread_waiting(program.pid))
         time.sleep(0.05)  # The others queue for the pipe, and will not notice the signal until they have it.
         program.kill()
         assert program.stdout.read() == ""
@@ -99,6 +98,11 @@ def test_the_next_daemon_spares_a_child_whose_parent_lives(cluster):
     assert parent.stdout.read() == "text: far\n"
 
 
+def test_a_filter_may_kill_for_io_uring(cluster):
+    command = [*faking(IO_URING_SETUP, error=KILL), BUILD / "tests/programs/sweeper", 32]
+    assert cluster.run(command, input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
+
+
 def test_a_program_that_may_use_neither_kind_of_asynchronous_io_is_refused(cluster):
     result = cluster.run([*WITHOUT_RINGS, *faking(IO_SETUP, error=errno.EPERM), "/bin/true"], check=False)
-    assert result.returncode == 126 and "paging needs io_uring" in result.stderr
+    assert result.returncode == 126 and "paging needs io_setup" in result.stderr

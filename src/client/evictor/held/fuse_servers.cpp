@@ -2,7 +2,7 @@
 
 #include <linux/kcmp.h>
 
-#include "client/evictor/held/kernel_files.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 namespace {
@@ -21,11 +21,8 @@ bool is_device(long directory, const char* name) {
   return false;
 }
 
-// A thread that has ended has none.
-bool has_other_table(long thread, long other) {
-  const long order = sys(SYS_kcmp, thread, other, KCMP_FILES);
-  return order != 0 && order != -ESRCH;
-}
+// It finds the tables that were not made through libc. The call fails for a thread that has ended.
+bool has_other_table(long thread, long other) { return sys(SYS_kcmp, thread, other, KCMP_FILES) > 0; }
 
 }  // namespace
 
@@ -42,6 +39,7 @@ bool FuseServers::may_include_this_process(uint32_t most_entries) {
     return ++entries > most_entries || is_device(descriptors_, name);
   };
   if (presumed_ || any_entry(descriptors_, is_sign)) return presumed_ = true;
+  if (entries == 0) return true;  // As when the first thread has ended.
 
   // That was the first thread's table. The numbers are no use if /proc is another PID namespace's.
   bool saw_evictor = false;

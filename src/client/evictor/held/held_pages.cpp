@@ -2,7 +2,7 @@
 
 #include <linux/mempolicy.h>
 
-#include "client/evictor/held/kernel_files.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 

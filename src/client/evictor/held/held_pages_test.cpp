@@ -116,6 +116,14 @@ TEST_F(HeldPagesTest, CuseNeedsNoMount) {
   EXPECT_TRUE(held_.are_possible());
 }
 
+TEST_F(HeldPagesTest, UblkMayInAProcessWithARing) {
+  write("sys/class/ublk-char/ublkc0", "");
+  count_device_event();
+  EXPECT_FALSE(held_.are_possible());
+  held_.fuse_servers().expect_unlisted_descriptors();
+  EXPECT_TRUE(held_.are_possible());
+}
+
 TEST_F(HeldPagesTest, FuseMayBesideTooManyDescriptors) {
   for (int number = 1; number < 300; ++number) give_descriptor(std::to_string(number), "socket:[1]");
   EXPECT_FALSE(held_.are_possible());

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "client/evictor/held/kernel_files.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 
@@ -29,7 +29,9 @@ Holders::Kind Holders::look() {
   const bool mounts_changed = sys(SYS_poll, &mounts, 1, 0) != 0;
   if (std::exchange(surveyed_at_, events) != events || mounts_changed) {
     sees_nfs_ = false;
-    surveyed_ = exists_in(sysfs_, "class/cuse") ? Kind::fuse_servers : Kind::none;
+    // A server of ublk always has a ring, and so passes for one of FUSE.
+    surveyed_ = exists_in(sysfs_, "class/cuse") || exists_in(sysfs_, "class/ublk-char") ? Kind::fuse_servers
+                                                                                        : Kind::none;
     const auto holds_for_anyone = [&](const char* name) {
       surveyed_ = std::max(surveyed_, kind_of_backing_device(name));
       return surveyed_ == Kind::anyone;

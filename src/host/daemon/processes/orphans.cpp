@@ -25,15 +25,15 @@ std::optional<uint64_t> channel_of_lone_thread(int pid, std::string_view channel
     return {};
 
   const std::string ending = fmt::format(" /memfd:{} (deleted)", channel_name);
-  std::ifstream maps(directory / "maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (!line.ends_with(ending)) continue;
-    std::string skipped;
-    uint64_t inode = 0;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> inode;
-    return inode;
+  std::optional<uint64_t> inode;
+  bool registered = false;  // A fork during another thread's attach can inherit the channel, but not that.
+  std::ifstream mappings(directory / "smaps");
+  for (std::string line, skipped; std::getline(mappings, line);) {
+    registered |= line.starts_with("VmFlags:") && line.find(" um ") != std::string::npos;
+    if (line.ends_with(ending))
+      std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> inode.emplace();
   }
-  return {};
+  return registered ? inode : std::nullopt;
 }
 
 }  // namespace
