@@ -47,6 +47,9 @@ So that one form is still answered with success (`3be180e`).
 | Syscall user dispatch, which is not inherited | Each thread must ask for it, and it traps every inline call |
 | A supervisor that the filter notifies | It must outlive every descendant |
 
+Calls from where executables lie were at first let through too (`99c7b75`), so that a started Go program could always set its handler. But code that we map
+there by address could then take ours. They are answered with success and ignored again: a lost handler ends in a fatal signal, and a stolen one in a wrong answer.
+
 ## The inline fork
 
 We staged it first: the child kills the daemon before the daemon can kill it. On the old code it read zeros.
@@ -69,7 +72,8 @@ A program with one thread could be spared, if anything showed that no other proc
 |---|---|
 | libc's form of `sigaction`, asking for the old action, off the first thread: from a second copy of libc, or in a started program whose libc lies among ours | It succeeds and does nothing |
 | Any call at libc's offset in its page that is not shown to be another's, without random addresses or with `RLIMIT_AS` | The same |
-| Our own inline call, from code that we mapped by address where executables lie, or with its action on a first stack that has outgrown 256 MiB or its limit at attach | It takes the handler, and later inline calls on far memory are skipped |
+| A call that asks for no old action, from where executables lie, with its action on no stack that is shown to be another's | The same |
+| Our own inline call with its action on a first stack that has outgrown 256 MiB or its limit at attach | It takes the handler, and later inline calls on far memory are skipped |
 | A fork after `unshare(CLONE_NEWPID)`, when no thread can be started, or beside a daemon of 0.2.0 | Nothing holds other forks |
 | A fork without `/proc` | A count of one is taken for ours, wrongly if we were the slower |
 | An inline fork by a process that only shares our memory, if we are killed while it is held | It goes on unpoisoned |

@@ -34,27 +34,6 @@ that the manual admitted. It now tries a move, which the kernel allows only in t
 
 The daemon kills it when the parent ends. For a daemon that is away at that moment, see [memory-tie.md](memory-tie.md).
 
-## What is left
+## A daemon that dies before the kill
 
-If the daemon is killed in the milliseconds between reading such a report and killing the child, the child reads zeros. That takes a
-library program, an inline fork from unknown code, another thread's `fork` at the same moment, and that death. We did not stage it. None of these closes it:
-
-| Idea | Why not |
-|---|---|
-| Refuse unknown forks in the filter | The filter binds the programs that this one starts, whose libc lies at random among our libraries' addresses |
-| Trap forks from all our code, by address | One such program in 10,000 would be killed for each 100 MiB of code. Narrowing that means reading all the code |
-| Hold every fork at a second userfaultfd until it is known | No report says which thread forked, and counting them cannot tell a slow ordinary fork from none |
-| A supervisor that the filter notifies | It must outlive every descendant, and a process can have only one |
-
-## The action of `SIGSYS` in a library program
-
-An inline `sigaction` at the same offset in its page as libc's was let through, since that was how we knew the libc of the programs that
-this one starts. It replaced our handler, and inline memory calls were then skipped. A test that tries all 4,096 offsets showed it.
-
-The instruction's address cannot tell us from them, but the action's can. Linux puts a first stack in the top 16 GiB, and we have nothing there but our own.
-So an action on any *other* such stack is let through, from any libc, and nothing else is. The price falls on those programs: a change from a second thread, or from a
-stack that overlaps ours (8 MiB in 16 GiB), is ignored. We took that, since a lost handler ends in a fatal signal and a stolen one in a wrong answer.
-Our own stack is taken to be as long as its limit at attach, and 256 MiB at most. One that outgrows that, and makes the call from down there, would get through.
-
-Under `farfence run`, Go's form of the call is still answered with success and ignored. Trapping it needs `SIGSYS` unblocked in Go's children, so trapping
-every inline `sigprocmask`, so taking the signal out of every handler's mask. That would swap one difference from Linux for a wider one.
+The child would then read zeros. We wrote that down as beyond repair, and were wrong: see [sigsys.md](sigsys.md#the-inline-fork).

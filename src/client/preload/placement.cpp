@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/preload/heaps.h"
+#include "client/traps/go_runtime.h"
 
 namespace farfence::client {
 namespace {
@@ -97,6 +98,12 @@ std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {
   if (result >= 0)
     notice_if_local(attachment.arena, *result, bytes, static_cast<int>(protection), static_cast<int>(flags));
   return result;
+}
+
+void notice_go_without_cgo(const SystemCall& call) {
+  const auto* action = reinterpret_cast<const SignalAction*>(call.arguments[1]);
+  if (call.instruction == 0 && is_readable(action) && is_undiverted_go(action->handler))
+    complain({program_invocation_short_name, " is a Go program without cgo, and so its heap stays local"});
 }
 
 }  // namespace farfence::client

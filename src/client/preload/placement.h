@@ -17,4 +17,7 @@ void divide_arena(Attachment& attachment);
 // mmap. Says so, once, if much private memory has had to stay local.
 std::optional<long> place_mapping(Attachment& attachment, SystemCall& call);
 
+// For rt_sigaction. Go without cgo sets its handlers by inline calls, and maps its heap by them too, unseen.
+void notice_go_without_cgo(const SystemCall& call);
+
 }  // namespace farfence::client

@@ -54,6 +54,9 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
       return std::nullopt;  // A run has no ring but its own.
     case SYS_mmap:
       return place_mapping(*attachment, call);
+    case SYS_rt_sigaction:
+      notice_go_without_cgo(call);
+      return handle_system_call(call);
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_madvise:

@@ -213,7 +213,9 @@ void ProgramFilter::guard_sigsys(SeccompProgram& filter) const {
   for (const Test outside :
        {equals(upper_half(1), 0), at_least(upper_half(1), upper(kPlacesOfExecutables[1].first))})
     add_for_range(filter, kCaller, heap_, SYS_rt_sigaction, failing_with(EINVAL), outside);
-  for_each(kCaller, kPlacesOfExecutables, SECCOMP_RET_ALLOW);
+  // Go does not spawn unless this succeeds. It may not take effect, since we can have generated code there.
+  for (const Addresses code : kPlacesOfExecutables)
+    add_for_range(filter, kCaller, code, SYS_rt_sigaction, failing_with(0), is_null(2));
 
   // libuv does not spawn unless `signal` succeeds. Another program's libc has that call at the same place in
   // a page as ours, and its two actions side by side.

@@ -73,6 +73,8 @@ uint8_t* find_go_sigaction(uintptr_t handler) {
 
 }  // namespace
 
+bool is_undiverted_go(uintptr_t handler) { return find_go_sigaction(handler) != nullptr; }
+
 void divert_go_sigaction(uintptr_t handler) {
   uint8_t* function = find_go_sigaction(handler);
   if (function == nullptr) return;

@@ -6,6 +6,7 @@
 
 namespace farfence::client {
 
+bool is_undiverted_go(uintptr_t handler);
 // For a signal's handler. Does nothing unless that is Go's.
 void divert_go_sigaction(uintptr_t handler);
 

@@ -242,6 +242,19 @@ TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCal
   }
 }
 
+TEST(OwnSigsysHandler, SetFromCodeWhereExecutablesLieStopsNoInlineCall) {
+  const Bytes block = map_filled(kBytes, 1);
+  const KernelAction action = counting_action();
+  for (const uintptr_t address : {uintptr_t{0x3f} << 24, uintptr_t{0x65} << 40}) {
+    void* const code = mmap(reinterpret_cast<void*>(address), kPage, kReadWrite | PROT_EXEC,
+                            kAnonymous | MAP_FIXED_NOREPLACE, -1, 0);
+    if (code == MAP_FAILED) continue;  // The heap is there.
+    std::memcpy(code, reinterpret_cast<void*>(generate_calls(SYS_rt_sigaction).front()), kPage);
+    reinterpret_cast<GeneratedCall>(code)(SIGSYS, &action, nullptr, sizeof action.mask);
+  }
+  check_discard(inline_instruction, block);
+}
+
 TEST(OwnSigsysHandler, SetByASecondCopyOfLibcGetsItsSignalOrFailsAndStopsNoInlineCall) {
   const Bytes block = map_filled(kBytes, 1);
   const auto set_handler =

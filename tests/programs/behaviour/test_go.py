@@ -1,6 +1,7 @@
 """Go changes signals' actions by inline calls. The variable GO names another compiler than Debian's."""
 
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -31,7 +32,8 @@ def test_a_program_starts_children_and_keeps_its_sigsys(cluster, mode, tmp_path)
         command = ["/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]).Start()", *command]
     native = execute(command).stdout
     assert "SigBlk" in native and ("bad system call" in native) == (mode != "c-shared")
-    assert cluster.run(command).stdout == native
+    far = cluster.run(command)
+    assert far.stdout == native and "stays local" not in far.stderr
     assert execute(command, env={**cluster.env(), "ATTACH_WITH": str(LIBRARY)}).stdout == native
 
 
@@ -41,4 +43,11 @@ def test_one_without_cgo_may_be_started_by_a_library_program(cluster, mode, rand
     program = build("plain.go", mode, tmp_path, CGO_ENABLED="0")
     script = "import ctypes, os, sys; ctypes.CDLL(sys.argv[1]).farfence_attach(None) or os.execv(sys.argv[2], ['go'])"
     command = [*([] if randomised else ["setarch", "-R"]), "/usr/bin/python3", "-c", script, LIBRARY, program]
-    assert execute(command, env=cluster.env()).stdout == "bad system call\n"
+    result = execute(["prlimit", "--core=0", *command], check=False, env=cluster.env())
+    # It has started its child either way. On its parent's stack, it may not have been let set its handler.
+    outcomes = [(0, "bad system call\n")] + ([] if randomised else [(-signal.SIGSYS, "")])
+    assert (result.returncode, result.stdout) in outcomes
+
+
+def test_one_that_links_libc_without_cgo_is_told_that_its_heap_is_local(cluster, tmp_path):
+    assert cluster.run([build("linked.go", "exe", tmp_path, CGO_ENABLED="0")]).stderr.count("stays local") == 1
