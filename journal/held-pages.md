@@ -72,7 +72,8 @@ We feared that a scan's tests would hurt a service, since each interrupts every 
 and 54-68 with it off. The stall of 41 ms for listing 10,000 descriptors has gone with the timer.
 
 Threads can have a table of descriptors of their own. `kcmp` finds those, but containers forbid it, and taking its error for a yes killed their programs
-whenever anyone mounted FUSE. So libc's `unshare`, `close_range` and `clone` tell us too, and an error is a no. An independent reading also found ublk's servers, which we had missed.
+whenever anyone mounted FUSE. So `unshare`, `close_range` and `clone` tell us too, and an error is a no. That leaves a library program
+which may not call `kcmp`, and made such a table inline or before it attached. An independent reading also found ublk's servers, which we had missed.
 
 ## What is untested
 

@@ -74,8 +74,8 @@ A program with one thread could be spared, if anything showed that no other proc
 | Any call at libc's offset in its page that is not shown to be another's, without random addresses or with `RLIMIT_AS` | The same |
 | A call that asks for no old action, from where executables lie, with its action on no stack that is shown to be another's | The same |
 | Our own inline call with its action on a first stack that has outgrown 256 MiB or its limit at attach | It takes the handler, and later inline calls on far memory are skipped |
-| A fork after `unshare(CLONE_NEWPID)`, when no thread can be started, or beside a daemon of 0.2.0 | Nothing holds other forks |
-| A fork without `/proc` | A count of one is taken for ours, wrongly if we were the slower |
+| A fork beside a daemon of 0.2.0 | Nothing holds other forks |
 | An inline fork by a process that only shares our memory, if we are killed while it is held | It goes on unpoisoned |
 
-The last three give zeros only if the daemon also dies before it has killed that child.
+The last two give zeros only if the daemon also dies before it has killed that child. After `unshare(CLONE_NEWPID)` no thread can be started, and without `/proc`
+ours cannot be told, so there a program that has made threads is refused its fork.

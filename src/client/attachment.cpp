@@ -151,8 +151,9 @@ std::optional<long> handle_system_call(SystemCall& call) {
       return handle_fork(*attachment, call);
     case SYS_unshare:
     case SYS_close_range:
-      if (unshares_descriptors(call)) attachment->host.evictor.expect_unlisted_descriptors();
-      return std::nullopt;
+      if (!unshares_descriptors(call)) return std::nullopt;
+      attachment->host.evictor.expect_unlisted_descriptors();
+      return own_system_call(call.number, arguments);
     case SYS_set_tid_address:
       return handle_set_tid_address(attachment->arena, arguments[0]);
     case SYS_execve:

@@ -1,6 +1,7 @@
 #include "client/traps/call_filter.h"
 
 #include <link.h>
+#include <linux/close_range.h>
 #include <linux/tls.h>
 #include <sched.h>
 #include <sys/ptrace.h>
@@ -152,6 +153,11 @@ MaybeFailure filter_run() {
   filter.add(
       SYS_clone, failing_with(EINVAL),
       {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK | CLONE_UNTRACED), unmarked(0)});
+  // The evictor must know of every table of descriptors.
+  filter.add(SYS_clone, failing_with(EINVAL),
+             {equals(lower_half(0), CLONE_THREAD, CLONE_THREAD | CLONE_FILES), unmarked(0)});
+  filter.add(SYS_unshare, kTrap, {has_flag(0, CLONE_FILES), unmarked()});
+  filter.add(SYS_close_range, kTrap, {has_flag(2, CLOSE_RANGE_UNSHARE), unmarked()});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
   // It would hand the library's own calls to the program's emulator.
   filter.add(

@@ -4,6 +4,7 @@
 #include <linux/close_range.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/single_threaded.h>
 
 #include "base/linux.h"
 
@@ -113,7 +114,7 @@ MaybeFailure ForkGate::start_warden() {
     Failure failure = kernel_failure("start a thread", -errno);
     if (errno == EAGAIN) failure.error = FARFENCE_ERROR_LIMIT;
     // A thread that has chosen another PID namespace for its children can start no thread.
-    if (errno == EINVAL) failure.error = FARFENCE_ERROR_INVALID;
+    if (errno == EINVAL && __libc_single_threaded != 0) failure.error = FARFENCE_ERROR_INVALID;
     return failure;
   }
   while (phase_ == preparing) sleep_while(phase_, preparing);
@@ -169,7 +170,7 @@ bool ForkGate::await_caller(int gate) const {
     if (caller_returned_) return false;
   }
   const long file = sys(SYS_open, Message({"/proc/", caller_.data(), "/wchan"}).c_str(), O_RDONLY);
-  if (file < 0) return true;
+  if (file < 0) return __libc_single_threaded != 0;
   bool held = false;
   for (const SpinBudget patience(100'000); !held && !caller_returned_ && patience.pause();) {
     std::array<char, 64> function{};

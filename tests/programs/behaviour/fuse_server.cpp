@@ -1,16 +1,22 @@
 // Serves FUSE on the folder that it is given, in a mount namespace that is already its own, and so may have
 // pages that the kernel holds without pinning them. A pipe holds some for longer than FUSE does. They must
 // stay the program's pages while the rest of its memory comes and goes. Prints what was wrong.
-// With a second argument it mounts nothing: after some evictions, the device comes over the socket on stdin.
+// With `handed` it mounts nothing: after some evictions, the device comes over the socket on stdin.
+// With `apart` it mounts from a thread with descriptors of its own.
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
+#include <future>
 #include <iostream>
+#include <thread>
 
+#include "support/inline_call.h"
 #include "support/memory.h"
 
 namespace behaviour {
@@ -37,7 +43,19 @@ void receive_device() {
 int main(int argc, char** argv) {
   using namespace behaviour;
   const Bytes others = map_filled(64 * kMiB, 1);  // The device comes after the first evictions.
-  argc > 2 ? receive_device() : mount_on(argv[1]);
+  const std::string_view way = argc > 2 ? argv[2] : "";
+  if (way == "apart") {
+    std::promise<void> mounted;
+    std::thread([&] {
+      must(inline_call(SYS_unshare, CLONE_FILES));
+      mount_on(argv[1]);
+      mounted.set_value();
+      pause();
+    }).detach();
+    mounted.get_future().wait();
+  } else {
+    way == "handed" ? receive_device() : mount_on(argv[1]);
+  }
 
   const Bytes held = pages(others, 1000, 4);
   fill(held, 2);

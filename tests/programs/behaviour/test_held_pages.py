@@ -24,6 +24,11 @@ def test_in_a_server_that_mounts(cluster, tmp_path):
     assert execute(["unshare", "--mount", *cluster.prefix(), SERVER, tmp_path]).stdout == ""
 
 
+def test_in_a_server_whose_device_is_in_a_table_that_cannot_be_compared(cluster, tmp_path):
+    command = ["unshare", "--mount", *faking(KCMP, error=errno.EPERM), *cluster.prefix(), SERVER, tmp_path, "apart"]
+    assert execute(command).stdout == ""
+
+
 def test_a_container_that_may_not_look_for_them_runs_beside_anothers_mount(cluster, tmp_path):
     options = "rootmode=40000,user_id=0,group_id=0,fd=9"
     mounted = after(f"mount --internal-only -t fuse -o {options} server {tmp_path} 9<>/dev/fuse")

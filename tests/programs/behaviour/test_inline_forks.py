@@ -25,13 +25,17 @@ def test_its_child_reads_no_zeros_if_the_host_daemon_dies_before_killing_it(make
     "libc.unshare(0x20000000)",  # CLONE_NEWPID, after which no thread can be started.
     "libc.unshare(0x20000) or libc.mount(None, b'/', None, 0x44000, None) or libc.umount2(b'/proc', 2)"],
     ids=["into a PID namespace", "without /proc"])
-def test_a_usual_fork_works_where_it_cannot_be_told_from_others(cluster, change):
+@pytest.mark.parametrize("threads", [0, 1])
+def test_a_fork_that_cannot_be_told_from_others_works_only_without_threads(cluster, change, threads):
     script = f"""{ATTACH}
+import threading, time
+for _ in range({threads}): threading.Thread(target=time.sleep, args=[99], daemon=True).start()
 libc = ctypes.CDLL(None)
 assert ({change}) == 0
 if os.fork() == 0: os._exit(7)
 print(os.waitstatus_to_exitcode(os.wait()[1]))"""
-    assert execute([sys.executable, "-c", script], env=cluster.env()).stdout == "7\n"
+    result = execute([sys.executable, "-c", script], check=False, env=cluster.env())
+    assert (result.stdout, "cannot fork" in result.stderr) == (("", True) if threads else ("7\n", False))
 
 
 def test_a_usual_fork_at_the_limit_of_processes_fails_as_in_linux(cluster):

@@ -21,7 +21,7 @@ bool is_device(long directory, const char* name) {
   return false;
 }
 
-// It finds the tables that were not made through libc. The call fails for a thread that has ended.
+// It finds the tables that a library program made unseen. The call fails for a thread that has ended.
 bool has_other_table(long thread, long other) { return sys(SYS_kcmp, thread, other, KCMP_FILES) > 0; }
 
 }  // namespace
