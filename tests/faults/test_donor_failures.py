@@ -30,21 +30,41 @@ def test_two_copies_in_status_means_that_a_second_donor_may_die(rig, fault):
     rig.verify()
 
 
-def test_a_starved_host_does_not_vouch_for_a_paused_donor(rig):
-    """It runs too seldom to send the heartbeats that would prove the silence."""
-    rig.recorder(size=64 * MiB)
-    fullest = max(rig.status_of_all_donors()["donors"], key=lambda donor: donor["committed_bytes"])
-    rig.pause("host0")
-    rig.pause(fullest["name"])
+def starve_host_during(rig, task):
+    """The paused host runs too seldom to send the heartbeats that would prove a donor's silence."""
     with ThreadPoolExecutor() as pool:
-        status = pool.submit(rig.status)
-        while not wait([status], timeout=0.9).done:
+        outcome = pool.submit(task)
+        while not wait([outcome], timeout=0.9).done:
             rig.resume("host0")
             time.sleep(0.003)
             rig.pause("host0")
     rig.resume("host0")
-    answer = status.result()
+    return outcome.result()
+
+
+def test_a_starved_host_does_not_vouch_for_a_paused_donor(rig):
+    rig.recorder(size=64 * MiB)
+    fullest = max(rig.status_of_all_donors()["donors"], key=lambda donor: donor["committed_bytes"])
+    rig.pause("host0")
+    rig.pause(fullest["name"])
+    answer = starve_host_during(rig, rig.status)
     assert answer["single_copy_bytes"] > 0 or answer["hosts"][0]["repaired_bytes_total"] >= fullest["committed_bytes"]
+
+
+def test_a_starved_host_does_not_let_the_last_copies_be_forgotten(make_rig):
+    """Every extent has a copy on the first donor, whose store outlasts it, and repair has nowhere to go."""
+    rig = make_rig(donors=3, domains=list("abb"))
+    rig.clean_recorder()
+    partner = max(rig.status_of_all_donors()["donors"][1:], key=lambda donor: donor["committed_bytes"])["name"]
+    rig.kill("donor0")
+    rig.await_problem("SINGLE_COPY")
+    rig.pause("host0")
+    rig.kill(partner)
+    answer = starve_host_during(rig, lambda: rig.cli("forget", "donor0", check=False))
+    rig.start_node(partner, empty=True)
+    rig.start_node("donor0")
+    rig.verify()
+    assert answer.returncode != 0 and "--force" in answer.stderr
 
 
 def test_a_donor_dies_under_programs_that_fork(rig):

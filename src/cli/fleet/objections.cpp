@@ -17,7 +17,7 @@ void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<
   object_to_silent_hosts(survey, objections);
   if (const uint64_t sole = testimony(survey.hosts, "donors", donor, "sole_copies"); sole > 0) {
     objections.push_back(
-        fmt::format("{} has no complete live copy elsewhere", format_size(sole * kExtentBytes)));
+        fmt::format("{} is not known to have a complete live copy elsewhere", format_size(sole * kExtentBytes)));
   }
 }
 

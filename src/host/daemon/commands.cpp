@@ -128,7 +128,9 @@ Json Commands::status() const {
 
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;
-    status["donors"].push_back(describe(donors[index], total.sole_copies[static_cast<DonorIndex>(index)]));
+    const uint64_t sole_copies =
+        donors_heard ? total.sole_copies[static_cast<DonorIndex>(index)] : donors[index].copies;
+    status["donors"].push_back(describe(donors[index], sole_copies));
   }
   return status;
 }
