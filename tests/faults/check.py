@@ -16,6 +16,7 @@ import numpy as np
 import history
 from history import Kind
 
+PAGE = 4096
 REGAIN_SECONDS = 0.1
 REPAIR_SECONDS = 600
 
@@ -32,15 +33,19 @@ def spells(samples):
 
 
 def shortfalls(samples, frees):
-    """The bytes that each sample lacks. It may lack `freeable_bytes` if a free came since the last whole one."""
-    whole_at = -np.inf
-    for sample, end in zip(samples, [later["time"] for later in samples[1:]] + [np.inf]):
-        lack = sample["reserved_bytes"] - sample["resident_bytes"]
-        if lack <= 0:
-            whole_at = sample["time"]
-        elif ((frees[:, 0] <= end) & (frees[:, 1] >= whole_at)).any():
-            lack -= sample.get("freeable_bytes", 0)
-        yield lack
+    """The bytes that each sample lacks of what is due. `frees` are one thread's `gave_up` events.
+
+    The whole reservation is due, less exactly the pages that the recorder has since given up. What it regains is
+    due again from the first sample that shows it, unless a free was under way then.
+    """
+    began, ended = frees["began"] / 1e9, frees["ended"] / 1e9
+    given_up = np.append(0, np.cumsum(frees["seen"], dtype=np.int64)) * PAGE
+    had = samples[0]["reserved_bytes"] + given_up[np.searchsorted(ended, samples[0]["time"])]  # Or has given up.
+    for sample in samples:
+        done, begun = np.searchsorted(ended, sample["time"]), np.searchsorted(began, sample["until"], side="right")
+        yield int(had - given_up[begun]) - sample["resident_bytes"]
+        if done == begun:
+            had = max(had, min(sample["resident_bytes"], sample["reserved_bytes"]) + given_up[done])
 
 
 def has_two_copies(status):
@@ -139,7 +144,9 @@ class Verdict:
         """Samples start once the recorder has touched more than it reserved."""
         if not samples:
             return
-        frees = np.concatenate([history.frees(history.load(path)) for path in history.of_threads(recorder)])
+        freeing = history.of_threads(recorder) if samples[0].get("less_frees") else []
+        frees = np.concatenate([np.empty(0, history.EVENT),
+                                *(history.only(history.load(path), Kind.gave_up) for path in freeing)])
         lacks = list(shortfalls(samples, frees))
         short = [(sample["time"], lack > 0) for sample, lack in zip(samples, lacks)]
         longest = max(spells(short), default=0)
@@ -149,6 +156,7 @@ class Verdict:
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
         excused = sum(lack <= 0 < sample["reserved_bytes"] - sample["resident_bytes"]
                       for sample, lack in zip(samples, lacks))
+        self.figures["samples_short_by_own_frees"] += excused
         self._require(2 * excused <= len(samples), "reservation", f"{recorder.name} stayed short after its frees")
 
     def _lost_by_others(self, sample):

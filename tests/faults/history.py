@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-Kind = enum.IntEnum("Kind", "read write zeroed bus allocate fork reaped finished", start=0)
+Kind = enum.IntEnum("Kind", "read write zeroed bus allocate fork reaped finished gave_up", start=0)
 EVENT = np.dtype([("kind", "u4"), ("page", "u4"), ("seen", "u4"), ("left", "u4"), ("began", "i8"), ("ended", "i8")])
 GARBLED = 0xFFFFFFFF
 # By farfence_error. An unmodified program learns only ENOMEM.
@@ -31,13 +31,6 @@ def of_threads(directory):
 
 def of_child(path, number):
     return path.with_suffix(f".{number}.history")
-
-
-def frees(events):
-    """Rows of two times, in seconds, between which the thread freed or discarded pages."""
-    kinds = events["kind"]
-    before = np.flatnonzero((kinds[1:] == Kind.zeroed) & ~np.isin(kinds[:-1], (Kind.zeroed, Kind.allocate)))
-    return np.column_stack([events["ended"][before], events["ended"][before + 1]]) / 1e9
 
 
 def fork_refusal(code):

@@ -113,13 +113,13 @@ class Recorder:
     def resident_bytes(self):
         return resident_bytes(self.process.pid)
 
-    def watch_reservation(self, reserved, freeable=0):
-        """`freeable` is how far the recorder's own frees may take it below."""
+    def watch_reservation(self, reserved, less_frees=False):
+        """With `less_frees`, the pages that its one allocating thread gives up are not due until it regains them."""
         def sample():
             # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
             first = self.resident_bytes()
-            return {"reserved_bytes": reserved, "freeable_bytes": freeable,
-                    "resident_bytes": first if first >= reserved else self.resident_bytes()}
+            return {"reserved_bytes": reserved, "less_frees": less_frees,
+                    "resident_bytes": first if first >= reserved else self.resident_bytes(), "until": time.monotonic()}
 
         self.stop_watching()
         self._sampler = Sampler(self.dir / "resident.jsonl", 0.005, sample)

@@ -14,8 +14,6 @@ from local_cluster import MiB, execute, wait_until
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
-# No reservation covers what the process itself frees: a block's pages, and those filled ahead between them.
-FREED_BYTES = 96 * 4096
 FLEETS = {
     "plain": {},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
@@ -30,7 +28,7 @@ FLEETS = {
 
 def start_recorders(rig):
     allocating = rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB)
-    allocating.watch_reservation(2 * MiB, freeable=FREED_BYTES)
+    allocating.watch_reservation(2 * MiB, less_frees=True)
     return [
         rig.recorder("forking", host=0, plain=True, roles="rwsf"),
         rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import history
-from check import Verdict, shortfalls
+from check import PAGE, Verdict, shortfalls
 from history import Kind
 
 FINISHED = (Kind.finished, 0, 0, 0)
@@ -15,7 +15,13 @@ HEALTHY = {"health": "ok", "lost_bytes": 0, "single_copy_bytes": 0, "hosts": [{}
 REPAIRING = {**HEALTHY, "health": "warn", "single_copy_bytes": 1}
 
 
-def broken(record, then=(FINISHED,), child=None, resident=(), status=(), freeable=0, **allowances):
+def reading(time, pages, less_frees=True):
+    """Of a recorder that has reserved ten pages."""
+    return {"time": time, "until": time, "resident_bytes": pages * PAGE, "reserved_bytes": 10 * PAGE,
+            "less_frees": less_frees}
+
+
+def broken(record, then=(FINISHED,), child=None, resident=(), status=(), less_frees=False, **allowances):
     """The promises that a record breaks. It starts with WROTE_TWICE."""
     folder = record / "recorder"
     folder.mkdir()
@@ -23,8 +29,7 @@ def broken(record, then=(FINISHED,), child=None, resident=(), status=(), freeabl
     for name, events in ("w0", [*WROTE_TWICE, *then]), ("w0.1", child):
         if events:
             np.array([(*event, 0, 0) for event in events], history.EVENT).tofile(folder / f"{name}.history")
-    resident = [(time, {"resident_bytes": size, "reserved_bytes": 10, "freeable_bytes": freeable})
-                for time, size in resident]
+    resident = [(time, reading(time, pages, less_frees)) for time, pages in resident]
     for path, samples in (folder / "resident.jsonl", resident), (record / "status.jsonl", status):
         path.write_text("".join(json.dumps({**sample, "time": time}) + "\n" for time, sample in samples))
     return {line.partition(":")[0] for line in Verdict(record, **allowances).broken}
@@ -39,7 +44,7 @@ def losing(**lost_bytes):
     return {**HEALTHY, "health": "error", "lost_bytes": sum(lost_bytes.values()), "hosts": [{"partitions": partitions}]}
 
 
-FREE = [read(5, 3), (Kind.zeroed, 5, 0, 0), FINISHED]
+FREE = [(Kind.gave_up, 0, 2, 0), FINISHED]
 FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
 
 
@@ -58,8 +63,9 @@ FORK_AND_WRITE = [(Kind.fork, 0, 0, 1), (Kind.write, 5, 3, 4), FINISHED]
     ({"then": [(Kind.allocate, 0, 5, 0), FINISHED], "refusals": True}, ["admission"]),
     ({"resident": [(0, 10), (1, 9), (1.09, 10)]}, []),
     ({"resident": [(0, 10), (1, 9), (1.11, 10)]}, ["reservation"]),
-    ({"then": FREE, "freeable": 2, "resident": [(-1, 10), (1, 9), (2, 10)]}, []),
-    ({"then": FREE, "freeable": 2, "resident": [(-1, 10), (1, 9), (2, 9), (3, 9)]}, ["reservation"]),
+    ({"then": FREE, "resident": [(-1, 10), (1, 9), (2, 10)]}, ["reservation"]),
+    ({"then": FREE, "less_frees": True, "resident": [(-1, 10), (1, 9), (2, 10)]}, []),
+    ({"then": FREE, "less_frees": True, "resident": [(-1, 10), (1, 9), (2, 9), (3, 9)]}, ["reservation"]),
     ({"status": [(0, REPAIRING), (599, HEALTHY)]}, []),
     ({"status": [(0, REPAIRING), (601, HEALTHY)]}, ["repair"]),
     ({"status": [(0, HEALTHY), (1, REPAIRING)]}, ["repair"]),
@@ -71,15 +77,20 @@ def test_verdict(tmp_path, record, promises):
     assert broken(tmp_path, **record) == set(promises)
 
 
-@pytest.mark.parametrize("before, freed_at, sizes, short", [
-    (Kind.read, 1.5, [10, 10, 8, 8, 10, 10], []),
-    (Kind.read, 1.5, [10, 10, 7, 8, 10, 10], [2]),
-    (Kind.read, 1.5, [10, 10, 8, 10, 9, 10], [4]),
-    (Kind.read, 3.5, [10, 10, 9, 10, 10, 10], [2]),
-    (Kind.allocate, 1.5, [10, 10, 9, 10, 10, 10], [2]),
+@pytest.mark.parametrize("frees, sizes, short", [
+    ([(1.4, 1.5, 2)], [10, 10, 8, 8, 10, 10], []),
+    ([(1.4, 1.5, 2)], [10, 10, 7, 8, 10, 10], [2]),  # More than it gave up.
+    ([(1.4, 1.5, 2)], [10, 10, 8, 10, 9, 10], [4]),  # After it was whole again.
+    ([(1.4, 1.5, 2)], [10, 10, 8, 9, 8, 10], [4]),  # It lost what it had regained.
+    ([(3.4, 3.5, 2)], [10, 10, 9, 10, 10, 10], [2]),  # Before the free.
+    ([(-1, -0.5, 2)], [10, 9, 10], [1]),  # Long after it.
+    ([], [10, 10, 9, 10, 10, 10], [2]),
+    ([(1.4, 1.5, 2), (2.4, 2.5, 3)], [12, 12, 8, 5, 10], []),
+    ([(0.5, 3.5, 2)], [10, 10, 10, 8, 8, 10], []),  # A slow free takes effect at any time,
+    ([(0.5, 3.5, 2)], [10, 8, 8, 6, 8, 10], [3]),  # but only once.
 ])
-def test_only_its_own_free_excuses_a_recorder(before, freed_at, sizes, short):
-    events = np.array([(kind, 0, 0, 0, 0, freed_at * 1e9) for kind in (before, Kind.zeroed)], history.EVENT)
-    samples = [{"time": time, "resident_bytes": size, "reserved_bytes": 10, "freeable_bytes": 2}
-               for time, size in enumerate(sizes)]
-    assert [time for time, lack in enumerate(shortfalls(samples, history.frees(events))) if lack > 0] == short
+def test_only_the_pages_that_it_gave_up_excuse_a_recorder(frees, sizes, short):
+    events = np.array([(Kind.gave_up, 0, pages, 0, began * 1e9, ended * 1e9) for began, ended, pages in frees],
+                      history.EVENT)
+    samples = [reading(time, pages) for time, pages in enumerate(sizes)]
+    assert [time for time, lack in enumerate(shortfalls(samples, events)) if lack > 0] == short
