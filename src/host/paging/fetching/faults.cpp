@@ -215,7 +215,10 @@ bool Faults::find_frame(bool write, Instant now) {
     const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                           context_.table.stuck() != 0;
     if (for_good && starved_since_ < now - kStopAfter) {
-      context_.surroundings.stop_process("its pinned or locked pages exceed its quota and overdraft");
+      context_.surroundings.stop_process(
+          "its pinned or locked pages exceed its quota and overdraft; if it is forbidden to call mbind, all "
+          "its "
+          "dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, Lustre, FUSE)");
     }
   }
   starved_ = true;
