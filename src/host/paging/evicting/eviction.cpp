@@ -63,9 +63,10 @@ bool Eviction::settle(Instant now) {
       context_.table.set_state(page, PageState::absent);
     }
   }
-  // A retry must not restart a pass that frees nothing, or its end would never be seen.
-  if (!victims_.empty() && pinned_.size() - pinned_before == victims_.size())
-    retry_pinned_at_ = now + kRetryPinned;
+  if (!victims_.empty()) {
+    const bool barren = pinned_.size() - pinned_before == victims_.size();
+    barren_since_ = barren ? std::min(barren_since_, now) : kNever;
+  }
   victims_.clear();
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
@@ -117,7 +118,8 @@ void Eviction::follow_quota() {
 
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
-  if (now >= retry_pinned_at_) {
+  // A retry must not restart a pass that frees nothing, or its end would never be seen.
+  if (now >= retry_pinned_at_ && barren_since_ == kNever) {
     readmit(pinned_, &PagePolicy::keep);
     retry_pinned_at_ = kNever;
   }
@@ -140,7 +142,12 @@ Instant Eviction::evict(bool pressed, Instant now) {
       return now;  // The search was cut short.
     }
   }
-  return std::min(retry_pinned_at_, retry_unwritable_at_);
+  // Faults have as long to draw on the overdraft as the pass took.
+  if (!busy_ && barren_since_ != kNever) {
+    const Duration pass = now - std::exchange(barren_since_, kNever);
+    retry_pinned_at_ = std::max(retry_pinned_at_, now + pass);
+  }
+  return std::min(barren_since_ == kNever ? retry_pinned_at_ : kNever, retry_unwritable_at_);
 }
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {

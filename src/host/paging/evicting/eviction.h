@@ -73,6 +73,7 @@ class Eviction {
   std::vector<Page> pinned_;      // Retried on a timer.
   std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
   Instant retry_pinned_at_ = kNever;
+  Instant barren_since_ = kNever;  // From then, orders have followed each other and freed nothing.
   Instant retry_unwritable_at_ = kNever;
   Instant next_admission_{};
   bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.
