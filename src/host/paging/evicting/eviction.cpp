@@ -12,6 +12,7 @@ using channel::Action;
 constexpr uint64_t kWorkingPages = 16;
 constexpr size_t kLongestSearch = 8192;
 constexpr Duration kRetryPinned = 100ms;
+constexpr Duration kCostOfRetry = 2us;  // For each page.
 constexpr Duration kRetryUnwritable = 20ms;
 
 constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
@@ -63,14 +64,19 @@ bool Eviction::settle(Instant now) {
       context_.table.set_state(page, PageState::absent);
     }
   }
-  if (!victims_.empty()) {
-    const bool barren = pinned_.size() - pinned_before == victims_.size();
-    barren_since_ = barren ? std::min(barren_since_, now) : kNever;
-  }
+  // A retry must not restart a pass that frees nothing, or its end would never be seen.
+  if (!victims_.empty() && pinned_.size() - pinned_before == victims_.size())
+    retry_pinned_at_ = now + kRetryPinned;
   victims_.clear();
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
   return true;
+}
+
+// The wait is about as long as a pass, so that passes take half of the evictor's time at most.
+void Eviction::hasten_retry(Instant now) {
+  if (!pinned_.empty())
+    retry_pinned_at_ = std::min(retry_pinned_at_, now + static_cast<int64_t>(pinned_.size()) * kCostOfRetry);
 }
 
 uint64_t Eviction::frames_to_keep_free() const {
@@ -118,8 +124,7 @@ void Eviction::follow_quota() {
 
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
-  // A retry must not restart a pass that frees nothing, or its end would never be seen.
-  if (now >= retry_pinned_at_ && barren_since_ == kNever) {
+  if (now >= retry_pinned_at_) {
     readmit(pinned_, &PagePolicy::keep);
     retry_pinned_at_ = kNever;
   }
@@ -142,12 +147,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
       return now;  // The search was cut short.
     }
   }
-  // Faults have as long to draw on the overdraft as the pass took.
-  if (!busy_ && barren_since_ != kNever) {
-    const Duration pass = now - std::exchange(barren_since_, kNever);
-    retry_pinned_at_ = std::max(retry_pinned_at_, now + pass);
-  }
-  return std::min(barren_since_ == kNever ? retry_pinned_at_ : kNever, retry_unwritable_at_);
+  return std::min(retry_pinned_at_, retry_unwritable_at_);
 }
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {

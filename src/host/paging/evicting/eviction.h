@@ -38,6 +38,9 @@ class Eviction {
   [[nodiscard]] bool is_stuck(Instant now) const {
     return !busy_ && exhausted_ && outbox_.expected(now) == 0;
   }
+  // For a fault that has found it stuck, and the overdraft spent. Only a page that is no longer pinned can
+  // help.
+  void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
 
  private:
@@ -73,7 +76,6 @@ class Eviction {
   std::vector<Page> pinned_;      // Retried on a timer.
   std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
   Instant retry_pinned_at_ = kNever;
-  Instant barren_since_ = kNever;  // From then, orders have followed each other and freed nothing.
   Instant retry_unwritable_at_ = kNever;
   Instant next_admission_{};
   bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.

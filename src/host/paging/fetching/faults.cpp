@@ -212,6 +212,7 @@ bool Faults::find_frame(bool write, Instant now) {
   const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
   if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep) && context_.free_frames() != 0) return true;
+    eviction_.hasten_retry(now);
     const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                           context_.table.stuck() != 0;
     if (for_good && starved_since_ < now - kStopAfter) {
