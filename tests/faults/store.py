@@ -12,10 +12,13 @@ BODY_BYTES = 1024 * (LABEL_BYTES + PAGE)
 
 
 def overwrite(path, offsets, size=8):
+    """Returns the rubbish that it wrote at each offset."""
     dice = random.Random(1)
+    rubbish = {offset: dice.randbytes(size) for offset in offsets}
     with open(path, "r+b") as file:
-        for offset in offsets:
-            os.pwrite(file.fileno(), dice.randbytes(size), offset)
+        for offset, written in rubbish.items():
+            os.pwrite(file.fileno(), written, offset)
+    return rubbish
 
 
 def slots(path, every):
@@ -30,14 +33,12 @@ def slots(path, every):
 
 def tear_pages(path, every=7):
     """Returns a function that tells whether they have all been written anew."""
-    def second_halves():
+    def mended():
         with open(path, "rb") as file:
-            return [os.pread(file.fileno(), PAGE // 2, offset) for offset in torn]
+            return all(os.pread(file.fileno(), PAGE // 2, offset) != written for offset, written in rubbish.items())
 
-    torn = [page + PAGE // 2 for _, page in slots(path, every)]
-    overwrite(path, torn, PAGE // 2)
-    rubbish = second_halves()
-    return lambda: all(now != then for now, then in zip(second_halves(), rubbish))
+    rubbish = overwrite(path, [page + PAGE // 2 for _, page in slots(path, every)], PAGE // 2)
+    return mended
 
 
 def swap_pages(path):
