@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Holds a record against the five promises. It reads files only, and shares no code with farfence.
 
-A record is a directory with a folder for each recorder, and optionally status.jsonl. See record.py.
+A record is a directory with a folder for each recorder, and optionally status.jsonl and room.jsonl. See record.py.
 """
 
 import argparse
@@ -15,6 +15,7 @@ import numpy as np
 
 import history
 from history import Kind
+from room import Room
 
 PAGE = 4096
 REGAIN_SECONDS = 0.1
@@ -61,8 +62,8 @@ class Verdict:
     """`broken` has a line for each broken promise; `figures` says how much the record shows.
 
     `loss` admits SIGBUS and lost pages, `refusals` admits refused allocations that name their cause, and `full`
-    admits forks that fail with ENOMEM too. `scribbler` names programs that write over their own channel, and so may
-    lose their own pages. Nothing admits a wrong read.
+    admits forks that fail with ENOMEM too. Otherwise only room.py can excuse those. `scribbler` names programs that
+    write over their own channel, and so may lose their own pages. Nothing admits a wrong read.
     """
 
     def __init__(self, record, loss=False, refusals=False, full=False, scribbler=None):
@@ -73,13 +74,15 @@ class Verdict:
         self._admitted = set(history.REFUSALS.values()) if refusals or full else set()
         if full:
             self._admitted.add(history.fork_refusal(errno.ENOMEM))
+        statuses = read_lines(Path(record) / "status.jsonl")
+        self._room = Room(read_lines(Path(record) / "room.jsonl"), statuses)
         recorders = sorted(path.parent for path in Path(record).glob("*/terms.json"))
         for recorder in recorders:
             terms = json.loads((recorder / "terms.json").read_text())
             for path in history.of_threads(recorder):
-                self._check_thread(path, {}, killed=terms.get("killed", False))
+                self._check_thread(path, {}, terms)
             self._check_reservation(recorder, read_lines(recorder / "resident.jsonl"))
-        self._check_status(read_lines(Path(record) / "status.jsonl"))
+        self._check_status(statuses)
         self._require(self.figures["reads"] + self.figures["writes"], "record", "it holds no access")
 
     def _require(self, condition, promise, otherwise):
@@ -89,17 +92,18 @@ class Verdict:
     def _note_most(self, figure, values):
         self.figures[figure] = max([self.figures[figure], *map(float, values)])
 
-    def _check_thread(self, path, contents, killed):
+    def _check_thread(self, path, contents, terms):
         """`contents` has the stamp that each page must hold. A child starts from its parent's at the fork."""
         events = history.load(path)
         who = f"{path.parent.name}/{path.stem}"
+        killed = terms.get("killed", False)
         start = 0
         for index in np.flatnonzero((events["kind"] == Kind.fork) & (events["seen"] == 0)):
             self._check_reads(who, events[start:index], contents)
             child = history.of_child(path, events[index]["left"])
             self._require(killed or child.exists(), "progress", f"{child.name} never ran")
             if child.exists():
-                self._check_thread(child, dict(contents), killed)
+                self._check_thread(child, dict(contents), terms)
             start = index
         self._check_reads(who, events[start:], contents)
 
@@ -108,10 +112,18 @@ class Verdict:
         self._require(not statuses, "progress", f"children of {who} ended with {statuses}")
         bus = history.only(events, Kind.bus)
         self._require(self._loss or not len(bus), "no loss", f"{who} got SIGBUS {len(bus)} times: {bus[:3]}")
-        for cause, count in collections.Counter(history.refusals(events)).items():
-            self._require(cause in self._admitted, "admission", f"{who} was refused {count} times: {cause}")
-            self.figures["refusals"] += count
+        self._check_refusals(who, events, terms)
         self._count(events)
+
+    def _check_refusals(self, who, events, terms):
+        forks = history.only(events, Kind.fork)
+        lacked_room = sum(self._room.was_lacking(terms, fork["began"] / 1e9, fork["ended"] / 1e9)
+                          for fork in forks[forks["seen"] == errno.ENOMEM])
+        self.figures["forks_without_room"] += lacked_room
+        causes = collections.Counter(history.refusals(events))
+        self.figures["refusals"] += causes.total()
+        for cause, count in (causes - collections.Counter({history.fork_refusal(errno.ENOMEM): lacked_room})).items():
+            self._require(cause in self._admitted, "admission", f"{who} was refused {count} times: {cause}")
 
     def _check_reads(self, who, events, contents):
         """Each access must see what the one before it, to that page, left."""

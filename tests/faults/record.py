@@ -92,7 +92,8 @@ class Recorder:
         self.name, self.piece = name, piece or size
         self.dir = Path(record) / f"{name}-{seed}"
         self.dir.mkdir(parents=True)
-        self._note_terms(killed=False)
+        self._terms = {}
+        self.note_terms(killed=False)
         self._sampler = None
         work = [f"{self.dir}/", roles, self.piece, size // self.piece, seed]
         if plain:
@@ -107,8 +108,9 @@ class Recorder:
         if reserve and not set("fpxvjke") & set(roles):  # Children divide a reservation, and discards empty it.
             self.watch_reservation(reserve)
 
-    def _note_terms(self, **terms):
-        (self.dir / "terms.json").write_text(json.dumps(terms))
+    def note_terms(self, **terms):
+        self._terms.update(terms)
+        (self.dir / "terms.json").write_text(json.dumps(self._terms))
 
     def resident_bytes(self):
         return resident_bytes(self.process.pid)
@@ -146,7 +148,7 @@ class Recorder:
 
     def kill(self):
         self.stop_watching()
-        self._note_terms(killed=True)
+        self.note_terms(killed=True)
         self.process.kill()
         self.process.wait()
 

@@ -10,12 +10,12 @@ import tempfile
 import time
 from pathlib import Path
 
+import store
 from check import Verdict, has_two_copies
 from local_cluster import FARFENCE, Cluster, MiB, execute, farfence, flags, wait_until
-from record import CLIENTS, PATIENCE, Recorder, await_ok, sample_status
+from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
+from room import GRACE
 
-# A host waits this long for a silent donor before it copies that donor's pages elsewhere.
-GRACE = 3
 # A reader that goes on where a writing scan stopped, within this long, has its pages fetched dirty.
 SCAN_MEMORY = 1
 
@@ -32,7 +32,8 @@ class Rig(Cluster):
         self.donors, self.hosts = [], []
         self._options, self._daemons = {}, {}
         self._seeds = itertools.count(1)
-        self._sampler = None
+        self._sampler = self._room_sampler = None
+        self._paused, self._cut_off = set(), set()
         super().__init__(**options)
 
     def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
@@ -49,7 +50,7 @@ class Rig(Cluster):
         self._sampler = sample_status(self.record, self.cli)
 
     def close(self):
-        for stop in [recorder.stop_watching for recorder in self.recorders] + [self._stop_sampling]:
+        for stop in [recorder.stop_watching for recorder in self.recorders] + [self._stop_sampling, self._leave_room]:
             try:
                 stop()
             except OSError:  # What it watched has died, which the test has reported already.
@@ -61,6 +62,24 @@ class Rig(Cluster):
         sampler, self._sampler = self._sampler, None
         if sampler:
             sampler.stop()
+
+    def watch_room(self):
+        """Call it before any recorder starts. The verdict then admits a refused fork where room.py finds no room."""
+        self._room_sampler = Sampler(self.record / "room.jsonl", 0.01, lambda: {"donors": self._holdings()})
+
+    def _leave_room(self):
+        sampler, self._room_sampler = self._room_sampler, None
+        if sampler:
+            sampler.stop()
+
+    def _holdings(self):
+        return {name: {**store.holdings(self.store(name)), "domain": self._options[name]["failure_domain"],
+                       "capacity": int(self._options[name]["size"][:-1]) // 4,
+                       "hindered": name not in self._daemons or name in self._paused or name in self._cut_off}
+                for name in self.donors}
+
+    def _families(self):
+        return {family for donor in self._holdings().values() for family in donor["copies"]}
 
     def cli(self, command, *words, **how):
         return farfence(command, *self._fleet_flags(), *words, **how)
@@ -134,7 +153,16 @@ class Rig(Cluster):
         for name in names:
             self.await_exit(name)
 
+    def pause(self, name):
+        self._paused.add(name)
+        super().pause(name)
+
+    def resume(self, name):
+        super().resume(name)
+        self._paused.discard(name)
+
     def await_exit(self, name):
+        self._paused.discard(name)
         return self._daemons.pop(name).wait(PATIENCE)
 
     def restart(self, *names, empty=False):
@@ -156,6 +184,9 @@ class Rig(Cluster):
         rules = [f"ip saddr {{ {', '.join(map(self.ip, sources))} }} ip daddr {{ {', '.join(map(self.ip, sinks))} }} "
                  f"numgen random mod 100 <= {percent - 1} drop;" for sources, sinks in pairs]
         self._filter(rules)
+        for one, other in (senders, receivers), (receivers, senders):
+            if percent == 100 and set(other) & set(self.hosts):
+                self._cut_off.update(one)
 
     def garble(self, offsets, percent):
         """For each offset, overwrites that byte in some of all the datagrams. Loopback checks no UDP checksum."""
@@ -168,6 +199,7 @@ class Rig(Cluster):
 
     def heal(self):
         execute(["nft", "delete table ip cuts"])
+        self._cut_off.clear()
 
     def alive(self):
         return sorted(self._daemons)
@@ -180,8 +212,12 @@ class Rig(Cluster):
     def recorder(self, name="recorder", host=0, **terms):
         """See Recorder. Unless told otherwise, it has 4 MiB of cache for 32 MiB of memory."""
         terms = {"limit": 4 * MiB, **terms}
+        families = self._room_sampler and self._families()
         self.recorders.append(Recorder(self.record, self.socket(host), name, next(self._seeds), spawn=self.spawn,
                                        **terms))
+        if self._room_sampler:
+            [family] = self._families() - families
+            self.recorders[-1].note_terms(family=family, pid=self.recorders[-1].process.pid)
         return self.recorders[-1]
 
     def clean_recorder(self, *words, **terms):
@@ -273,6 +309,7 @@ class Rig(Cluster):
         for recorder in self.running():
             recorder.do("rest")
         self._stop_sampling()
+        self._leave_room()
         with open(self.record / "status.jsonl", "a") as samples:
             print(json.dumps({**self.await_two_copies(), "time": time.monotonic()}), file=samples)
         for recorder in self.running():

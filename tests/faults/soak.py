@@ -11,15 +11,18 @@ import time
 import pytest
 
 from local_cluster import MiB, execute, wait_until
+from record import PATIENCE
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
+UNEQUAL = {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")}
 FLEETS = {
     "plain": {},
     "slow_links": {"link": "500Mbit", "latency": "300us"},
     "small_packets": {"mtu": 1500},
+    "unequal_donors": {**UNEQUAL, "watch_room": True},
     # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
-    "unequal_donors": {"donors": 5, "donor_mib": [32768, 16384, 16384, 8192, 4096], "domains": list("abbcd")},
+    "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096]},
     "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {"cache": "16M"},
@@ -69,8 +72,10 @@ def disturb(rig, dice, working):
 def test_soak(make_rig, seed, fleet):
     options = {"donors": 4, "donor_mib": 2048, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
     execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
-    room_mib = options.pop("room_mib", None)
+    room_mib, watch_room = options.pop("room_mib", None), options.pop("watch_room", False)
     rig = make_rig(**options)
+    if watch_room:
+        rig.watch_room()
     working = start_recorders(rig)
     if room_mib:
         fill_all_but(rig, room_mib)
@@ -97,3 +102,18 @@ def test_soak(make_rig, seed, fleet):
             recorder.await_progress()
     figures = rig.verify(refusals=True, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
+
+
+def test_forks_are_refused_only_while_unequal_donors_lack_room(make_rig):
+    """The soak seldom gets there. The smallest donor must then take every second copy, and stays over its share."""
+    rig = make_rig(hosts=2, polling_cores=2, **UNEQUAL)
+    rig.watch_room()
+    forking, *_ = [recorder.do("work") for recorder in start_recorders(rig)]
+    rig.cli("drain", "donor3", "--no-wait")
+    rig.kill("donor0")
+    wait_until(forking.refusals, PATIENCE)
+    rig.start_node("donor0", empty=True)
+    rig.await_health()
+    rig.await_progress()
+    rig.cli("drain", "donor3", "--cancel")
+    assert rig.verify(refusals=True)["forks_without_room"] > 0

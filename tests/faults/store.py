@@ -1,7 +1,10 @@
-"""Damages a donor's store, by the layout in docs/store-format.md."""
+"""Reads and damages a donor's store, by the layout in docs/store-format.md."""
 
+import collections
+import contextlib
 import os
 import random
+import struct
 
 PAGE = 4096
 OWNERS = PAGE
@@ -9,6 +12,18 @@ COPY_RECORDS = OWNERS + 4096 * 128
 BODIES = COPY_RECORDS + PAGE
 LABEL_BYTES = 32
 BODY_BYTES = 1024 * (LABEL_BYTES + PAGE)
+GROUP_BYTES = PAGE + 64 * BODY_BYTES
+
+
+def holdings(path):
+    """Whether it is draining, and how many copies bear each ticket. A process shares its ticket with its children."""
+    draining, copies = False, collections.Counter()
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        draining = os.pread(file.fileno(), 8, 32) == b"draining"
+        for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
+            records = struct.iter_unpack("48xQQ", os.pread(file.fileno(), PAGE, group))
+            copies.update(str(ticket) for ticket, check in records if check)
+    return {"draining": draining, "copies": copies}
 
 
 def overwrite(path, offsets, size=8):
