@@ -81,10 +81,14 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
 
 bool Body::fill_from(Body& original) {
   SealedPage page;
-  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+  for (uint32_t offset = 0, backed_end = 0; offset < kExtentPages; ++offset) {
     const Version version = original.read(offset, page);
     if (version == 0) continue;
-    if (!back(offset, 1)) return false;
+    if (offset >= backed_end) {
+      for (backed_end = offset + 1; backed_end < kExtentPages && original.seen_intact(backed_end);)
+        ++backed_end;
+      if (!back(offset, backed_end - offset)) return false;
+    }
     write(offset, version, page);
   }
   return true;
