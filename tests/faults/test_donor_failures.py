@@ -159,6 +159,20 @@ def test_without_a_second_copy_writes_wait_and_reads_go_on(make_rig, lack):
     rig.verify()
 
 
+def test_writes_that_wait_never_take_the_frames_left_for_reads(make_rig):
+    """The reader brings in the pages that the others wait to write, and in time those of the outbox."""
+    rig = make_rig(donors=2)
+    recorder = rig.recorder(roles="rws", size=4 * MiB, limit=MiB).do("work")
+    rig.kill("donor0")
+    rig.await_problem("HOST_BLOCKED")
+    recorder.await_progress(5000, roles="r")
+    before = recorder.progress("ws").tolist()
+    recorder.await_progress(10000, roles="r")
+    assert recorder.progress("ws").tolist() == before
+    rig.add_donor()
+    rig.verify()
+
+
 def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
     """The one donor that takes writes is then destroyed, so whatever it alone held would be lost."""
     rig = make_rig(donors=2)

@@ -131,8 +131,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
   if (awaiting_outbox_ && outbox_.stalled(now)) {
     retry_unwritable_at_ = now + kRetryUnwritable;  // They would only be set aside again.
   } else if (awaiting_outbox_ || now >= retry_unwritable_at_) {
-    readmit(unwritable_, std::exchange(awaiting_outbox_, false) ? &PagePolicy::put_back : &PagePolicy::keep);
-    retry_unwritable_at_ = kNever;
+    retry_unwritable(now);
   }
   if (!busy_) order_probes(now);
   const PageTable& table = context_.table;
@@ -172,9 +171,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       if (no_replicas) context_.map.note_waiter(extent_of(*page), ExtentMap::Waiter::write);
       set_aside(*page, true, unwritable_);
       awaiting_outbox_ |= !no_replicas && !outbox_.short_of_replicas();
-      // Readmitting costs time for each page, so a long list waits longer.
-      retry_unwritable_at_ =
-          std::min(retry_unwritable_at_, now + kRetryUnwritable + Duration(context_.table.mapped() * 100));
+      retry_unwritable_at_ = std::min(retry_unwritable_at_, now + wait_for_unwritable());
       continue;
     }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
@@ -290,6 +287,27 @@ PageRange Eviction::order_flush(PageRange pages) {
 void Eviction::set_aside(Page page, bool dirty, std::vector<Page>& list) {
   context_.table.set_state(page, dirty ? PageState::stuck_dirty : PageState::stuck_clean);
   list.push_back(page);
+}
+
+// Readmitting costs time for each page, so a long list waits longer.
+Duration Eviction::wait_for_unwritable() const {
+  return kRetryUnwritable + Duration(context_.table.mapped() * 100);
+}
+
+// Pages that still have nowhere to go stay aside, or writes would meanwhile take the frames left for reads.
+void Eviction::retry_unwritable(Instant now) {
+  std::vector<Page> stranded;
+  std::erase_if(unwritable_, [&](Page page) {
+    if (context_.table.state(page) != PageState::stuck_dirty ||
+        !context_.map.write_targets(extent_of(page)).empty())
+      return false;
+    context_.map.note_waiter(extent_of(page), ExtentMap::Waiter::write);
+    stranded.push_back(page);
+    return true;
+  });
+  readmit(unwritable_, std::exchange(awaiting_outbox_, false) ? &PagePolicy::put_back : &PagePolicy::keep);
+  unwritable_ = std::move(stranded);
+  retry_unwritable_at_ = unwritable_.empty() ? kNever : now + wait_for_unwritable();
 }
 
 void Eviction::readmit(std::vector<Page>& list, void (PagePolicy::*requeue)(Page)) {

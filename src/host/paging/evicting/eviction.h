@@ -63,6 +63,8 @@ class Eviction {
   void issue_victims();
   void issue();
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
+  [[nodiscard]] Duration wait_for_unwritable() const;
+  void retry_unwritable(Instant now);
   void readmit(std::vector<Page>& list, void (PagePolicy::*requeue)(Page));
 
   Context& context_;

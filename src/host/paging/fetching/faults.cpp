@@ -23,6 +23,7 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant no
   zeros_ = &zeros;
   context_.faults += faults.size();
   starved_ = false;
+  if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
   context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
   std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); });
@@ -79,7 +80,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       return serve_absent(fault, now);
     case PageState::loading:
       if (context_.table.version(page) != 0) {
-        loader_.expedite(page, fault.write, now);
+        loader_.expedite(page, fault.write && !writes_must_wait(), now);
         if (early_wakes_.came_too_soon(page)) return true;
       } else if (eviction_.short_of_replicas()) {
         loader_.cancel(page);  // It may have to stay clean.
@@ -196,10 +197,13 @@ void Faults::refuse(Page page) {
 }
 
 bool Faults::writes_must_wait() const {
+  if (context_.frozen || !eviction_.short_of_replicas()) return false;
   const PageTable& table = context_.table;
-  return !context_.frozen && eviction_.short_of_replicas() &&
-         table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <
-             std::min(kFramesLeftForReads, context_.frames.allowance() / 4) + 1;
+  const uint64_t allowance = context_.frames.allowance();
+  const uint64_t overdrawn =
+      std::min(overdrawn_by_reads_, allowance - std::min(allowance, context_.frames.target()));
+  return table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <=
+         std::min(kFramesLeftForReads, allowance / 4) + overdrawn;
 }
 
 bool Faults::find_frame(bool write, Instant now) {
@@ -211,7 +215,10 @@ bool Faults::find_frame(bool write, Instant now) {
   // A read does not wait for write-backs that are getting no answer.
   const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
   if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {
-    if (context_.frames.overdraw(kOverdraftStep) && context_.free_frames() != 0) return true;
+    if (context_.frames.overdraw(kOverdraftStep)) {
+      if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
+      if (context_.free_frames() != 0) return true;
+    }
     eviction_.hasten_retry(now);
     const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                           context_.table.stuck() != 0;

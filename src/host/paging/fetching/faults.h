@@ -55,6 +55,7 @@ class Faults {
   Delivery* zeros_ = nullptr;  // During serve.
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
+  uint64_t overdrawn_by_reads_ = 0;  // Since replicas fell short. Writes may not have these frames.
   bool starved_ = false;
   Instant starved_since_ = kNever;
 };
