@@ -6,9 +6,10 @@ whether it is `draining` or the test has `hindered` it. No daemon is asked: Rig.
 
 import collections
 
-# A host does without a donor that has been silent this long, and takes up to the second time to hear it again.
+# A host does without a donor that has been silent this long.
 GRACE = 3
-RETURN_SECONDS = 1
+# It then asks every half second. A donor that returns must start, open a session, and say who it is.
+RETURN_SECONDS = 2
 BATCH_SHARE = 0.9
 
 
