@@ -9,7 +9,6 @@ namespace {
 
 // A fork that has used up its overdraft and still has not happened is called off. The process tries again.
 constexpr Duration kLongestFreeze = 1s;
-constexpr Duration kAwaitTurn = 200us;
 
 }  // namespace
 
@@ -108,8 +107,9 @@ Instant Partition::maintain(Lane& lane, Instant now) {
     calls_.abandon_fork();
   }
   if (faults_.starved_since() == kNever) prefetch_.resume();
-  Instant due = now + kAwaitTurn;
+  Instant due = turn_backoff_.next_look(now);
   context_.drops.while_still([&] {
+    turn_backoff_.reset();
     calls_.accept();
     due = calls_.step(lane.outgoing, now);
     if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));

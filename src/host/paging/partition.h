@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/spinning_mutex.h"
+#include "host/paging/backoff.h"
 #include "host/paging/calls/calls.h"
 #include "host/paging/fetching/faults.h"
 
@@ -84,6 +85,7 @@ class Partition final : private StoredPages {
   Calls calls_{context_, loader_, outbox_, eviction_, repair_};
   std::atomic<Instant> demand_due_{};
   std::atomic<bool> giving_way_ = false;
+  Backoff turn_backoff_{200us};  // While the process has the turn to drop pages.
   bool bulk_lane_woken_ = false;
   int64_t counted_as_scan_in_ = 0;
 };

@@ -15,7 +15,7 @@ class CloneRoom {
  public:
   CloneRoom(ExtentMap& map, Grants& grants, Fleet& fleet, Claim claim, Instant now);
 
-  // Call after every event, and again within Commitment::kPollInterval, until it gives the verdict.
+  // Call after every event, and again soon, until it gives the verdict.
   // No refusal means that cloning is worth another try.
   std::optional<channel::Refusal> step(Instant now);
 

@@ -14,11 +14,10 @@ class Commitment {
   Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim,
              Instant now);
 
-  // Call after every event, and again within kPollInterval, until it gives the verdict.
+  // Call after every event, and again soon, until it gives the verdict.
   std::optional<channel::Refusal> step(Instant now);
   void abandon();
 
-  static constexpr Duration kPollInterval = 1ms;
   // A little over the fleet's grace period: a donor that is restarting refuses nobody.
   static constexpr Duration kPatience = 4s;
 

@@ -27,7 +27,7 @@ Instant Process::step(Instant now) {
   Instant due = repair_.run(outgoing_, now);
   due = std::min(due, replicas_.grants.send(outgoing_, now));
   outgoing_.flush(*this);
-  return ready_ ? due : std::min(due, now + host::Commitment::kPollInterval);
+  return ready_ ? due : std::min(due, now + 1ms);
 }
 
 void Process::commit(Instant now) {

@@ -46,7 +46,8 @@ void Calls::accept() {
 Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (!call_) return kNever;
   const Verdict verdict = carry_out(*call_, outgoing, now);
-  if (!verdict) return now + Commitment::kPollInterval;
+  if (!verdict) return backoff_.next_look(now);
+  backoff_.reset();
 
   ++refusals_[static_cast<size_t>(*verdict)];
   context_.table.mark_empty(std::exchange(context_.discarding, {}));

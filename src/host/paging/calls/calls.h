@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "host/paging/backoff.h"
 #include "host/paging/calls/snapshot.h"
 #include "host/replicas/commitment.h"
 
@@ -57,6 +58,7 @@ class Calls {
   Eviction& eviction_;
   const Repair& repair_;
   std::optional<Call> call_;
+  Backoff backoff_{1ms};
   std::optional<Commitment> commitment_;
   std::optional<Snapshot> snapshot_;
   uint64_t charged_ = 0;  // Extents that count against the run.

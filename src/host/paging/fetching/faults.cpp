@@ -9,7 +9,6 @@ namespace {
 
 using Stop = AddressSpace::Stop;
 
-constexpr Duration kRetryWaiting = 2ms;
 constexpr uint64_t kOverdraftStep = 32;
 // While writes cannot be made safe, this many frames stay clean or free, so that reads go on.
 constexpr uint64_t kFramesLeftForReads = 48;
@@ -26,7 +25,9 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant no
   if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
   context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
-  std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); });
+  const bool moved_on =
+      std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); }) != 0;
+  if (moved_on || waiting_.empty()) backoff_.reset();
   for (const Fault& fault : faults) {
     if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back(fault);
   }
@@ -34,7 +35,7 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant no
   if (starved_) starved_since_ = std::min(starved_since_, now);
   serve_hints(now);
   doubts_.wake_threads(context_.space);
-  return waiting_.empty() ? kNever : now + kRetryWaiting;
+  return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 
 void Faults::serve_hints(Instant now) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "host/paging/backoff.h"
 #include "host/paging/fetching/doubts.h"
 #include "host/paging/fetching/early_wakes.h"
 #include "host/paging/fetching/prefetch.h"
@@ -56,6 +57,7 @@ class Faults {
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
   uint64_t overdrawn_by_reads_ = 0;  // Since replicas fell short. Writes may not have these frames.
+  Backoff backoff_{2ms};             // For those that wait.
   bool starved_ = false;
   Instant starved_since_ = kNever;
 };
