@@ -72,6 +72,8 @@ class Surroundings {
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;
 
+  // Some process has ended whose copies may not have been released yet.
+  [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   virtual Result<ChildRecord> expect_child() = 0;
   // While a child is expected: only the lane that will read the report of the fork is serving faults.
   [[nodiscard]] virtual bool one_demand_lane() const { return true; }

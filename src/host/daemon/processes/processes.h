@@ -38,7 +38,7 @@ class Processes final : private Nursery {
   // Starts children and ends partitions, until `stop` is readable.
   void tend(int stop);
   // Whether some process may have ended whose frames and run are still held.
-  [[nodiscard]] bool has_ends_to_tend() const;
+  [[nodiscard]] bool has_ends_to_tend() const override;
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;

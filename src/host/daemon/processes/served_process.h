@@ -16,6 +16,7 @@ class Nursery {
   virtual ~Nursery() = default;
   virtual Result<ChildRecord> expect_child() = 0;
   virtual void stop_expecting_child(uint64_t ticket) = 0;
+  [[nodiscard]] virtual bool has_ends_to_tend() const = 0;
 
   struct Birth {
     Inheritance inheritance;
@@ -75,6 +76,7 @@ class ServedProcess final : private Surroundings {
   void stop_process(std::string_view reason) override;
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
+  [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
   [[nodiscard]] bool one_demand_lane() const override { return demand_.assistants_idle(); }
 
   HostServices& host_;

@@ -99,7 +99,22 @@ bool Calls::within_limits(uint64_t for_child) const {
          run.user->committed_extents + for_child <= run.user->limit_extents;
 }
 
+// A program must not be refused the room of one that has ended before it.
 Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (!call.begun) {
+    const bool ends = context_.surroundings.has_ends_to_tend();
+    if (ends && call.refused_at && now - *call.refused_at < Commitment::kPatience) return std::nullopt;
+    call.deserves_retry = ends && !call.refused_at;
+  }
+  const Verdict verdict = try_commit(call, now);
+  if (verdict != Refusal::capacity || !call.deserves_retry) return verdict;
+  charge_run(context_.map.open_extents().size());
+  call.begun = false;
+  call.refused_at = now;
+  return std::nullopt;
+}
+
+Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   if (!std::exchange(call.begun, true)) {
     std::vector<Extent> missing;
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {

@@ -36,11 +36,14 @@ class Calls {
     uint32_t number = 0;
     PageRange pages;
     bool begun = false;
+    bool deserves_retry = false;
+    std::optional<Instant> refused_at;
   };
   using Verdict = std::optional<channel::Refusal>;
 
   Verdict carry_out(Call& call, Outgoing& outgoing, Instant now);
   Verdict commit(Call& call, Instant now);
+  Verdict try_commit(Call& call, Instant now);
   Verdict discard(Call& call);
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
