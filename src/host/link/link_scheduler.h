@@ -47,6 +47,7 @@ class LinkScheduler {
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
   // slower than it is said to be.
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
+  [[nodiscard]] unsigned cores() const { return cores_; }
 
  private:
   // The time at which everything booked so far has passed.

@@ -145,11 +145,12 @@ Instant Partition::maintain(Lane& lane, Instant now) {
 }
 
 // A host short of cores is always behind its link, so each scan would call in every lane and crowd out
-// services.
+// services. More lanes than cores only take each other's time.
 unsigned Partition::lanes_allowed(Instant now) {
+  const unsigned most = std::min<unsigned>(kMostBulkLanes, context_.link.cores());
   const bool batch_scan = !context_.run.latency_class && context_.policy.headroom() != 0;
-  if (!batch_scan || context_.giving_way()) return kMostBulkLanes;
-  return std::min<unsigned>(kMostBulkLanes, context_.link.lanes_for_scan(counted_as_scan_in_, now));
+  if (!batch_scan || context_.giving_way()) return most;
+  return std::min(most, context_.link.lanes_for_scan(counted_as_scan_in_, now));
 }
 
 // Lanes that work side by side slow each other, so each leaves a turn for a while to those of lower rank.
