@@ -64,9 +64,10 @@ bool Eviction::settle(Instant now) {
       context_.table.set_state(page, PageState::absent);
     }
   }
-  // A retry must not restart a pass that frees nothing, or its end would never be seen.
-  if (!victims_.empty() && pinned_.size() - pinned_before == victims_.size())
-    retry_pinned_at_ = now + kRetryPinned;
+  if (!victims_.empty()) {
+    in_vain_ = pinned_.size() - pinned_before == victims_.size();
+    if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
+  }
   victims_.clear();
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
@@ -75,6 +76,7 @@ bool Eviction::settle(Instant now) {
 
 // The wait is about as long as a pass, so that passes take half of the evictor's time at most.
 void Eviction::hasten_retry(Instant now) {
+  in_vain_ = false;
   if (!pinned_.empty())
     retry_pinned_at_ = std::min(retry_pinned_at_, now + static_cast<int64_t>(pinned_.size()) * kCostOfRetry);
 }
@@ -124,7 +126,10 @@ void Eviction::follow_quota() {
 
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
-  if (now >= retry_pinned_at_) {
+  // However slow a pass that frees nothing, a fault that waits must see its end.
+  if (now >= retry_pinned_at_ && in_vain_ && (busy_ || pressed)) {
+    retry_pinned_at_ = now + kRetryPinned;
+  } else if (now >= retry_pinned_at_) {
     readmit(pinned_, &PagePolicy::keep);
     retry_pinned_at_ = kNever;
   }

@@ -78,6 +78,7 @@ class Eviction {
   std::vector<Page> pinned_;      // Retried on a timer.
   std::vector<Page> unwritable_;  // Retried when the outbox or the replicas recover.
   Instant retry_pinned_at_ = kNever;
+  bool in_vain_ = false;  // The last order freed nothing, and no fault has given up on the pass since.
   Instant retry_unwritable_at_ = kNever;
   Instant next_admission_{};
   bool awaiting_outbox_ = false;  // Some were set aside only because it had stalled.
