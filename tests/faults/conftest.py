@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+from pathlib import Path
 
 import pytest
 
@@ -9,6 +10,24 @@ from local_cluster import execute
 from rig import Rig
 
 CLONE_NEWNET = 0x40000000
+
+
+def pytest_configure(config):
+    """Linux may share processors out by session, and nice values then count only within one. Each test gets one."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
+@pytest.fixture
+def larger_share():
+    """For a test that needs about a core, which it does not get as one of six on two."""
+    nice = Path("/proc/self/autogroup")
+    applies = os.getsid(0) == os.getpid() and nice.exists()
+    if applies:
+        nice.write_text("-10")
+    yield
+    if applies:
+        nice.write_text("0")
 
 
 @pytest.fixture

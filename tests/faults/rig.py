@@ -23,6 +23,8 @@ SCAN_MEMORY = 1
 class Rig(Cluster):
     """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
 
+    APART = {"process_group": 0}  # Not a session; see conftest.py.
+
     def __init__(self, **options):
         self.memory = Path(tempfile.mkdtemp(prefix="farfence-faults-", dir="/dev/shm"))
         self.memory.chmod(0o755)

@@ -15,7 +15,7 @@ def idle_threads(process):
             if os.sched_getscheduler(tid) == os.SCHED_IDLE]
 
 
-def test_a_program_does_not_end_at_idle_priority(rig):
+def test_a_program_does_not_end_at_idle_priority(larger_share, rig):
     """On a busy machine that would take minutes. A traced thread lingers, so its priority can be seen."""
     process = rig.neighbour("dirty", 16, limit="2M")
     keeper = wait_until(lambda: idle_threads(process))[0]

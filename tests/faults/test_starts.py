@@ -27,7 +27,8 @@ def start_storm(rig):
 
 
 def started(rig):
-    return sum(1 for _ in rig.record.glob("*/child*main.history"))
+    return sum(name.startswith("child") and name.endswith("main.history")
+               for recorder in rig.recorders for name in os.listdir(recorder.dir))
 
 
 def await_children(rig, count, patience=PATIENCE):
@@ -48,7 +49,7 @@ def test_the_host_daemon_restarts(rig, signal_number):
     rig.verify()
 
 
-def test_without_a_fault_no_child_is_taken_for_a_stray(rig):
+def test_without_a_fault_no_child_is_taken_for_a_stray(larger_share, rig):
     """Its parent would fork again, but a thread that waits for any child would learn of a stranger's death."""
     start_storm(rig)
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")

@@ -67,6 +67,8 @@ def process_state(pid):
 class Cluster:
     """A context manager. Options are those of `farfence up`; nodes are named host0, donor0 and so on."""
 
+    APART = {"start_new_session": True}  # How spawn gives a process a group of its own.
+
     def __init__(self, **options):
         self.dir = Path(tempfile.mkdtemp(prefix="farfence-test-"))
         self.dir.chmod(0o755)
@@ -118,7 +120,7 @@ class Cluster:
     def spawn(self, argv, **popen):
         """Starts a process with pipes for stdin and stdout. It is killed, with its children, at the end."""
         popen = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, **popen}
-        self._programs.append(subprocess.Popen([str(word) for word in argv], start_new_session=True, **popen))
+        self._programs.append(subprocess.Popen([str(word) for word in argv], **self.APART, **popen))
         return self._programs[-1]
 
     def socket(self, host=0):
