@@ -16,8 +16,8 @@ void object_to_silent_hosts(const Survey& survey, std::vector<std::string>& obje
 void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
   object_to_silent_hosts(survey, objections);
   if (const uint64_t sole = testimony(survey.hosts, "donors", donor, "sole_copies"); sole > 0) {
-    objections.push_back(
-        fmt::format("{} is not known to have a complete live copy elsewhere", format_size(sole * kExtentBytes)));
+    objections.push_back(fmt::format("{} is not known to have a complete live copy elsewhere",
+                                     format_size(sole * kExtentBytes)));
   }
 }
 
