@@ -23,6 +23,9 @@ We had suspected spinning and the latency class's nice values. With no polling c
 nice values of -1 and -2, batch work beside two services went three times as fast, but that is the price that [crowded-hosts.md](crowded-hosts.md) chose to pay.
 A session for every `farfence status`, and a larger share for the host daemon, each made things worse.
 
+Before, four runs of the suite failed 2, 4, 1 and 2 tests, in 14 to 18 minutes. With every change here, five runs of five passed, in 10 to 11.
+The slowest test took 196 s of its 300.
+
 ## Two tests need more than a sixth
 
 | Test | Why |
@@ -40,7 +43,7 @@ A fault that finds every page pinned draws on the overdraft, and then its proces
 |---|--:|--:|--:|
 | 100 ms after the first refusal | 628-810 | Hung | Not run |
 | 100 ms after the last order that freed nothing (0.2.0) | 368-462 | 7,352 | 4.7 s |
-| When the pass has ended (`02086ee`) | 653-809 | 912 | 13.6 s |
+| When the pass has ended (`be2a247`) | 653-809 | 912 | 13.6 s |
 | **As in 0.2.0, but sooner once a fault has found the overdraft spent** | 547-793 | 10,759-11,970 | 5.6-6.3 s |
 
 Tracking the pass alone costs a whole pass for each few frames of overdraft. The last row at first let a starved program hang: where one order takes
