@@ -54,7 +54,8 @@ An independent tester found the same kind in living processes. For `FUTEX_WAKE_O
 for userfaultfd. A waiter whose mutex had been evicted aborted at its next signal in 10 runs of 10. Our tests had only the operations that read.
 
 Retrying on `EFAULT` would not do, since a waiter can meet it after the kernel has made it the owner. So the filter traps these operations on far words, and the page is
-kept for the whole call. Each takes 4.5-4.9 µs, not 0.4. Other futex calls now run the filter, and take 290-320 ns, not 260-310 (three runs in turn, on a busy machine).
+kept for the whole call. Each takes 4.5-4.9 µs, not 0.4. A trap alone was not enough: it killed threads that had blocked the signal, and made them wait on their
+alternate stacks, which nested handlers overflowed. So libc's own calls of this kind take a detour. Other futex calls now run the filter, and take 290-320 ns, not 260-310 (three runs in turn, on a busy machine).
 
 ## Wrong guesses
 

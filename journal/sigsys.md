@@ -63,7 +63,10 @@ We staged it first: the child kills the daemon before the daemon can kill it. On
 No report names its thread, and we had thought that fatal. But `wchan` shows when our own fork is held, so a count of one is ours. With more, each child's
 absent pages are poisoned, which outlasts every descriptor, and we fork again.
 
-It costs every `fork` of a library program a thread and a handshake: medians of 3.4-4.9 ms against 2.6-3.2, five runs each on a machine with a load of 500.
+The warden was first a thread. A stop then caught it while our fork waited for it, and 4 stops of 40 never completed; `gdb` hung too. It is now a process in the same memory.
+That may not read the `wchan` of a program that has changed its identity, so there it is still a thread, hidden from debuggers.
+
+It costs every `fork` of a library program that process and a handshake: medians of 3.4-4.9 ms against 2.6-3.2, five runs each on a machine with a load of 500.
 A program with one thread could be spared, if anything showed that no other process shares its memory.
 
 ## What is left
@@ -77,5 +80,5 @@ A program with one thread could be spared, if anything showed that no other proc
 | A fork beside a daemon of 0.2.0 | Nothing holds other forks |
 | An inline fork by a process that only shares our memory, if we are killed while it is held | It goes on unpoisoned |
 
-The last two give zeros only if the daemon also dies before it has killed that child. After `unshare(CLONE_NEWPID)` no thread can be started, and without `/proc`
+The last two give zeros only if the daemon also dies before it has killed that child. After `unshare(CLONE_NEWPID)` the warden would be the namespace's first process, and without `/proc`
 ours cannot be told, so there a program that has made threads is refused its fork.

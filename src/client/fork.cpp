@@ -101,12 +101,9 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   return -ENOMEM;
 }
 
-// Ordinary threads and vfork need nothing. Any other child may read into far memory from descriptors of its
-// own.
+// A child with descriptors of its own may read into far memory from them, unless it is one of vfork.
 std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
-  constexpr uint64_t kOrdinaryThread = CLONE_THREAD | CLONE_FILES;
-  if ((flags & kOrdinaryThread) == kOrdinaryThread || (flags & CLONE_VFORK) != 0) return std::nullopt;
-  host.evictor.expect_unlisted_descriptors();
+  if ((flags & (CLONE_FILES | CLONE_VFORK)) == 0) host.evictor.expect_unlisted_descriptors();
   flags = with_mark(flags);
   return std::nullopt;
 }

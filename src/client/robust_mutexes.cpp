@@ -73,10 +73,8 @@ __pthread_mutex_s& mutex_of(Link entry) {
 // Whether a far mutex is on the kernel's list. For its owner only. Robust mutexes do not use this field.
 short& is_kept(Link entry) { return mutex_of(entry).__spins; }
 
-bool is_far(const Arena& arena, uintptr_t address) { return arena.page_of(address) < kArenaPages; }
-
 void keep(const Arena& arena, uintptr_t address) {
-  if (is_far(arena, address)) keep_page(arena.page_of(address));
+  if (arena.holds(address)) keep_page(arena.page_of(address));
 }
 
 // A mutex may span two pages. libc writes to both before it links it.
@@ -200,7 +198,7 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     head.first = Entry::at(entry).next;
     mark_owner_dead(head, entry, self);
-    if (is_far(arena, entry)) stop_keeping(arena, entry);
+    if (arena.holds(entry)) stop_keeping(arena, entry);
   });
   walk(head, own.aside.next, own.aside.link(), [&](Link entry) { mark_owner_dead(head, entry, self); });
   head.pending = pending;
@@ -210,13 +208,13 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
 }  // namespace
 
 void bring_in_to_stay(const Arena& arena, uintptr_t address) {
-  if (!is_far(arena, address)) return;
+  if (!arena.holds(address)) return;
   keep_page(arena.page_of(address));
   sys(SYS_madvise, address / kPageBytes * kPageBytes, kPageBytes, MADV_POPULATE_WRITE);
 }
 
 void let_go(const Arena& arena, uintptr_t address) {
-  if (is_far(arena, address)) let_page_go(arena.page_of(address));
+  if (arena.holds(address)) let_page_go(arena.page_of(address));
 }
 
 // After a timeout libc does not say that it has finished, so the next operation does.
@@ -224,7 +222,7 @@ void follow_robust_operation(const Arena& arena) {
   LibcThread& thread = LibcThread::of(reinterpret_cast<uintptr_t>(__builtin_thread_pointer()));
   Head& head = thread.head;
   if (own.operation.entry != 0) finish(head, arena);
-  if (is_far(arena, head.pending)) begin(thread, arena);
+  if (arena.holds(head.pending)) begin(thread, arena);
 }
 
 long handle_set_robust_list(const Arena& arena, const SystemCall& call) {

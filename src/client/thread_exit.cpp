@@ -33,7 +33,7 @@ uintptr_t tid_word() {
 
 void keep_childs_tid_word(const Arena& arena, SystemCall& call) {
   auto& [flags, stack, parents_word, word, thread_pointer, unused] = call.arguments;
-  if ((flags & CLONE_CHILD_CLEARTID) == 0 || arena.page_of(word) >= kArenaPages) return;
+  if ((flags & CLONE_CHILD_CLEARTID) == 0 || !arena.holds(word)) return;
   if ((flags & CLONE_SETTLS) == 0 || !is_libcs_tid_word(word, thread_pointer)) bring_in_to_stay(arena, word);
   flags = with_mark(flags);
 }
@@ -49,7 +49,7 @@ long handle_set_tid_address(const Arena& arena, uintptr_t word) {
 void prepare_thread_exit(const Arena& arena, int status) {
   give_up_robust_mutexes(arena);
   const uintptr_t word = tid_word();
-  if (arena.page_of(word) >= kArenaPages) return;
+  if (!arena.holds(word)) return;
   let_go(arena, word);
   clear_and_exit(word, status);
 }

@@ -28,14 +28,6 @@ bool tie_by_poll(int file, aio_context_t& context) {
   return sys(SYS_io_submit, context, 1, &requests) == 1;
 }
 
-bool has_other_filters(uint32_t own_filters) {
-  const long file = open_in(AT_FDCWD, "/proc/thread-self/status");
-  Text status(file);
-  const bool only_own = status.skip_past("\nSeccomp_filters:\t") && status.number() == own_filters;
-  sys(SYS_close, file);
-  return !only_own;
-}
-
 bool may_poll() {
   return sys(SYS_io_setup, 1, nullptr) == -EFAULT && sys(SYS_io_submit, 0, 0, nullptr) == -EINVAL;
 }
@@ -47,7 +39,7 @@ bool may_poll() {
 MaybeFailure MemoryTie::open(int userfaultfd, uint32_t own_filters) {
   userfaultfd_ = userfaultfd;
   context_ = 0;
-  ring_page_ = has_other_filters(own_filters) ? 0 : tie_by_ring(userfaultfd);
+  ring_page_ = own_status_number("\nSeccomp_filters:") == own_filters ? tie_by_ring(userfaultfd) : 0;
   made_ = ring_page_ != 0;
   if (made_ || (needed_ ? holds() : may_poll())) return std::nullopt;
   return Failure{FARFENCE_ERROR_SYSTEM, Message({"without io_uring, or under a seccomp filter, paging needs "

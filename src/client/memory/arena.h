@@ -27,6 +27,7 @@ class Arena {
   [[nodiscard]] uintptr_t fence() const { return base_ - kPageBytes; }
   // kArenaPages or more for an address outside. It and the two above need no mutex.
   [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
+  [[nodiscard]] bool holds(uintptr_t address) const { return page_of(address) < kArenaPages; }
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
 
   // Fresh far pages, in place of whatever was there.

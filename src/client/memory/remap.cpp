@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "client/memory/memory_calls.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 namespace {
@@ -18,18 +19,7 @@ void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
 }
 
 // Lasting ones, as for RDMA. It leaves out those of a privileged process's rings.
-bool kernel_counts_pins() {
-  std::array<char, 2048> status{};
-  const long file = sys(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
-  if (file < 0) return false;
-  sys(SYS_read, file, status.data(), status.size() - 1);
-  sys(SYS_close, file);
-  constexpr const char* kField = "\nVmPin:";
-  const char* field = std::strstr(status.data(), kField);
-  if (field == nullptr) return false;
-  field += std::strlen(kField);
-  return field[std::strspn(field, " \t")] != '0';
-}
+bool kernel_counts_pins() { return own_status_number("\nVmPin:").value_or(0) != 0; }
 
 bool flags_are_valid(int flags, bool resizing) {
   if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;

@@ -31,11 +31,13 @@ inline const char* after(const char* prefix, const char* text) {
 
 inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
-// Of the digits that `next` yields, if any come first.
+// Of the digits that `next` yields, if any come first after blanks.
 template <typename Next>
 std::optional<uint64_t> number_from(Next next) {
   std::optional<uint64_t> value;
-  for (char digit = next(); is_digit(digit); digit = next()) value = (value.value_or(0) * 10) + (digit - '0');
+  char digit = next();
+  while (digit == ' ' || digit == '\t') digit = next();
+  for (; is_digit(digit); digit = next()) value = (value.value_or(0) * 10) + (digit - '0');
   return value;
 }
 
@@ -82,6 +84,15 @@ class Text {
   long at_ = 0;
   std::array<char, 4096> chunk_{};
 };
+
+// The number after this label in the calling thread's status.
+inline std::optional<uint64_t> own_status_number(const char* label) {
+  const long file = open_in(AT_FDCWD, "/proc/thread-self/status");
+  Text status(file);
+  const std::optional<uint64_t> number = status.skip_past(label) ? status.number() : std::nullopt;
+  sys(SYS_close, file);
+  return number;
+}
 
 // Also true if the directory cannot be read.
 template <typename Test>

@@ -97,6 +97,7 @@ namespace {
 constexpr uint8_t kJump = 0xe9;
 constexpr uint8_t kMoveToEax = 0xb8;
 constexpr uint8_t kMoveToEdx = 0xba;
+constexpr uint8_t kMoveToEsi = 0xbe;
 constexpr size_t kLeaBytes = 7;
 constexpr uint8_t kRipToRsi = 0x35;  // As the third byte of a `lea`.
 constexpr uint8_t kRbxToRsi = 0xb3;
@@ -181,6 +182,19 @@ std::optional<Site> site_for(uint8_t* instruction) {
     if (ending_at(end).opcode == kMoveToEdx && ending_at(end).operand == SYS_exit) return site_of_move(end);
   }
   return std::nullopt;
+}
+
+// Of libc's many futex calls, those that have just taken such a command: by `mov` to %esi, or by `xor` with
+// the flag for a private word. Any that this misses is trapped.
+bool inherits_priority(const Site& site) {
+  for (const uint8_t* at = site.displaced.data() - kMaxPadding; at < site.displaced.data(); ++at) {
+    const auto& move = *reinterpret_cast<const Instruction*>(at);
+    if (move.opcode == kMoveToEsi && (move.operand == FUTEX_UNLOCK_PI || move.operand == FUTEX_TRYLOCK_PI))
+      return true;
+    const bool is_xor = at[0] == 0x80 && (at[1] & 0xf8) == 0xf0;
+    if (is_xor && (at[2] == FUTEX_LOCK_PI_PRIVATE || at[2] == FUTEX_UNLOCK_PI_PRIVATE)) return true;
+  }
+  return false;
 }
 
 // For a `mov` of a register or a constant to %fs:kPendingMutexOffset, whose offset would be at this address.
@@ -338,6 +352,7 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
   std::array<std::array<Site, kMaxSites>, 2> room{};
   const std::span<Site> calls = find_sites(code, kSyscall, room[0], [&](uint8_t* instruction) {
     const std::optional<Site> site = site_for(instruction);
+    if (site && site->number == SYS_futex) return inherits_priority(*site) ? site : std::nullopt;
     return site && std::ranges::count(numbers, site->number) != 0 ? site : std::nullopt;
   });
   const std::span<Site> stores =

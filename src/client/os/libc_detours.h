@@ -38,6 +38,7 @@ int exit_status_of(const SystemCall& call);
 // From the thread pointer: where libc names the robust mutex that it is locking or unlocking.
 inline constexpr uint32_t kPendingMutexOffset = 0x2f0;
 
+// libc's futex calls for priority inheritance are diverted too.
 // Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
 // `after_pending` follows each of libc's stores to that word. Other kinds of mutex never come to it.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending);

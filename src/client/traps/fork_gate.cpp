@@ -4,7 +4,9 @@
 #include <linux/close_range.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/single_threaded.h>
+#include <sys/wait.h>
 
 #include "base/linux.h"
 
@@ -71,6 +73,14 @@ void poison_absent_pages(int child, const Arena& arena) {
   });
 }
 
+// In another PID namespace it would be the first process, and its end would be that of the namespace.
+bool can_have_warden() {
+  std::array<char, 32> own{};
+  std::array<char, 32> childrens{};
+  sys(SYS_readlink, "/proc/thread-self/ns/pid_for_children", childrens.data(), childrens.size());
+  return sys(SYS_readlink, "/proc/thread-self/ns/pid", own.data(), own.size()) > 0 && own == childrens;
+}
+
 // The fork event takes a privilege.
 MaybeFailure have_daemon_enable(std::array<int, 2>& gates, Invitation invitation) {
   invitation.hello.purpose = channel::Purpose::report_forks;
@@ -92,29 +102,36 @@ void ForkGate::require_warden() { warden_required = true; }
 
 MaybeFailure ForkGate::open(Attachment& attachment) {
   attachment_ = &attachment;
-  if (warden_required) {
+  const bool guarded = warden_required && can_have_warden();
+  if (warden_required && !guarded && __libc_single_threaded == 0) {
+    return Failure{FARFENCE_ERROR_SYSTEM,
+                   Message({"a program with threads needs /proc for that, and its own PID namespace"})};
+  }
+  if (guarded) {
+    MaybeFailure failure = start_warden(0);
+    // Only a thread may watch a program that has changed its identity.
+    if (!failure && phase_ == no_warden) failure = start_warden(CLONE_THREAD | CLONE_SIGHAND);
     // A daemon of release 0.2 does not know the request.
-    const MaybeFailure failure = start_warden();
     if (!failure || failure->error != FARFENCE_ERROR_INVALID) return failure;
   }
   const long result = attachment.arena.set_inherited(true);
   return result < 0 ? MaybeFailure(kernel_failure("give far memory to a child", result)) : std::nullopt;
 }
 
-MaybeFailure ForkGate::start_warden() {
+MaybeFailure ForkGate::start_warden(int flags) {
+  reap_warden();
   sys(SYS_readlink, "/proc/thread-self", caller_.data(), caller_.size() - 1);
   phase_ = preparing;
-  constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
+  constexpr int kHidden = CLONE_VM | CLONE_FILES | CLONE_UNTRACED | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) {
     static_cast<ForkGate*>(self)->attend();
     return static_cast<int>(sys(SYS_exit, 0));
   };
-  if (clone(entry, wardens_stack.end(), kThread, this, nullptr, nullptr, &phase_) < 0) {
+  warden_ = clone(entry, wardens_stack.end(), kHidden | flags, this, nullptr, nullptr, &phase_);
+  if (warden_ < 0) {
     phase_ = no_warden;
-    Failure failure = kernel_failure("start a thread", -errno);
+    Failure failure = kernel_failure("start a process", -errno);
     if (errno == EAGAIN) failure.error = FARFENCE_ERROR_LIMIT;
-    // A thread that has chosen another PID namespace for its children can start no thread.
-    if (errno == EINVAL && __libc_single_threaded != 0) failure.error = FARFENCE_ERROR_INVALID;
     return failure;
   }
   while (phase_ == preparing) sleep_while(phase_, preparing);
@@ -124,7 +141,12 @@ MaybeFailure ForkGate::start_warden() {
 void ForkGate::close_in_parent() {
   caller_returned_ = true;
   while (phase_ == opened) sleep_while(phase_, opened);
+  reap_warden();
   close_far_memory();
+}
+
+void ForkGate::reap_warden() const {
+  if (warden_ > 0) sys(SYS_wait4, warden_, nullptr, __WCLONE, nullptr);
 }
 
 MaybeFailure ForkGate::close_in_child() {
@@ -140,6 +162,14 @@ void ForkGate::close_far_memory() {
 }
 
 void ForkGate::attend() {
+  if (const long program = attachment_->host.evictor.process_id(); sys(SYS_getpid) != program) {
+    sys(SYS_setpgid, 0, 0);
+    sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    char unused = 0;
+    const bool may_watch =
+        sys(SYS_readlink, Message({"/proc/", caller_.data(), "/ns/pid"}).c_str(), &unused, 1) > 0;
+    if (!may_watch || sys(SYS_getppid) != program) return;
+  }
   std::array<int, 2> gates{};
   failure_ = prepare(gates);
   if (failure_) return;
@@ -154,7 +184,7 @@ void ForkGate::attend() {
 
 MaybeFailure ForkGate::prepare(std::array<int, 2>& gates) {
   long result = sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE);
-  if (result < 0) return kernel_failure("give a thread a descriptor table", result);
+  if (result < 0) return kernel_failure("give the warden a descriptor table", result);
   if (auto failure = have_daemon_enable(gates, attachment_->invitation)) return failure;
   result = sys_mmap(kGatesAddress, kGatesBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   has_pages_ = result >= 0;
@@ -170,7 +200,6 @@ bool ForkGate::await_caller(int gate) const {
     if (caller_returned_) return false;
   }
   const long file = sys(SYS_open, Message({"/proc/", caller_.data(), "/wchan"}).c_str(), O_RDONLY);
-  if (file < 0) return __libc_single_threaded != 0;
   bool held = false;
   for (const SpinBudget patience(100'000); !held && !caller_returned_ && patience.pause();) {
     std::array<char, 64> function{};

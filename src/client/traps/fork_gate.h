@@ -2,7 +2,8 @@
 //
 // One of those may fall in the same moment. Once the daemon has read its report, the child runs, and would
 // read zeros if the daemon died before killing it. So two pages below the arena each get a userfaultfd, whose
-// reports the kernel waits for first. A short-lived thread, the warden, goes through these steps:
+// reports the kernel waits for first. A short-lived process in the same memory, the warden, goes through
+// these steps. A thread would be stopped with the program, and so keep the caller from stopping.
 //
 // 1. It opens far memory to children, waits until the caller's fork is held at the first page, and closes it.
 // 2. It lets each fork on to the second page, and so counts them.
@@ -20,7 +21,7 @@ class ForkGate {
   // For a process that is not in a run. Until then a gate only opens and closes far memory.
   static void require_warden();
 
-  // Before the fork. The error is LIMIT if there may be no more threads.
+  // Before the fork. The error is LIMIT if there may be no more processes.
   MaybeFailure open(Attachment& attachment);
   // After it, or after a failure to open.
   void close_in_parent();
@@ -33,7 +34,8 @@ class ForkGate {
  private:
   enum Phase : uint32_t { no_warden, preparing, opened };
 
-  MaybeFailure start_warden();
+  MaybeFailure start_warden(int flags);
+  void reap_warden() const;
   void close_far_memory();
 
   // On the warden.
@@ -43,7 +45,8 @@ class ForkGate {
   void let_through(const std::array<int, 2>& gates, bool caller_is_held);
 
   Attachment* attachment_ = nullptr;
-  Word phase_ = no_warden;  // The kernel sets it so when the thread has gone.
+  Word phase_ = no_warden;  // The kernel sets it so when the warden has gone.
+  long warden_ = 0;
   MaybeFailure failure_;
   std::array<char, 32> caller_{};  // Its directory in /proc.
   std::atomic<bool> caller_returned_ = false;

@@ -1,6 +1,6 @@
 #include "client/traps/futexes.h"
 
-#include "client/evictor/kept_pages.h"
+#include "client/robust_mutexes.h"
 
 namespace farfence::client {
 
@@ -9,14 +9,12 @@ std::optional<long> handle_futex(const Arena& arena, const SystemCall& call) {
   const auto* operation =
       std::ranges::find(kWritingFutexOperations, command, &WritingFutexOperation::command);
   if (operation == kWritingFutexOperations.end()) return std::nullopt;
-  const uint64_t page = arena.page_of(call.arguments[operation->argument]);
-  if (page >= kArenaPages) return std::nullopt;
+  const uintptr_t word = call.arguments[operation->argument];
+  if (!arena.holds(word)) return std::nullopt;
 
-  keep_page(page);
-  // If the page may not be written, the call itself says so.
-  sys(SYS_madvise, arena.address_of(page), kPageBytes, MADV_POPULATE_WRITE);
+  bring_in_to_stay(arena, word);  // If the page may not be written, the call itself says so.
   const long result = own_system_call(SYS_futex, call.arguments);
-  let_page_go(page);
+  let_go(arena, word);
   return result;
 }
 

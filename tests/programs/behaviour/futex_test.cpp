@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "support/inline_call.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -95,6 +96,22 @@ TEST_P(WritingFutex, AMutexsWaiterOutlastsASignal) {
   EXPECT_EQ(pthread_mutex_unlock(mutex), 0);
   thread.join();
   evict(block);  // Nothing is kept afterwards.
+}
+
+TEST(WritingFutexes, OfLibcNeedNoSignal) {
+  pthread_mutex_t* mutex = inheriting_mutex_at(map(kPage));
+  const uint64_t all = ~uint64_t{0};
+  pthread_mutex_lock(mutex);
+  std::atomic<pid_t> waiter = 0;
+  std::jthread thread([&] {
+    inline_call(SYS_rt_sigprocmask, SIG_BLOCK, &all, nullptr, sizeof all);
+    waiter = gettid();
+    EXPECT_EQ(pthread_mutex_lock(mutex), 0);
+    EXPECT_EQ(pthread_mutex_unlock(mutex), 0);
+  });
+  await_sleep_in_futex(waiter);
+  inline_call(SYS_rt_sigprocmask, SIG_BLOCK, &all, nullptr, sizeof all);
+  EXPECT_EQ(pthread_mutex_unlock(mutex), 0);
 }
 
 TEST(WritingFutexes, FailOnAPageThatMayNotBeWritten) {

@@ -229,7 +229,8 @@ TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCal
         const int before = sigsys_count;
         const long result = set_action(SIGSYS, &action, place_for_old, sizeof action.mask);
         raise(SIGSYS);
-        ASSERT_TRUE(result == 0 || result == -EINVAL);
+        ASSERT_TRUE(result == 0 ||
+                    (result == -EINVAL && runs_far() && std::getenv("FARFENCE_RUN") == nullptr));
         ASSERT_EQ(sigsys_count - before, result == 0 ? 1 : 0);
         ASSERT_EQ(old.handler, result == 0 ? SIG_IGN : SIG_ERR);
       }

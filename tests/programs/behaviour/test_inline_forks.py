@@ -1,11 +1,14 @@
 """In a library program, a fork from code that the filter does not know can fall into another thread's."""
 
 import errno
+import os
+import signal
 import sys
+import time
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD, execute, wait_until
 
 FORKER = BUILD / "tests/programs/inline_forker"
 ATTACH = f"""import ctypes, os, resource
@@ -36,6 +39,27 @@ if os.fork() == 0: os._exit(7)
 print(os.waitstatus_to_exitcode(os.wait()[1]))"""
     result = execute([sys.executable, "-c", script], check=False, env=cluster.env())
     assert (result.stdout, "cannot fork" in result.stderr) == (("", True) if threads else ("7\n", False))
+
+
+def test_a_program_forks_after_changing_its_identity(cluster):
+    script = f"""{ATTACH}
+os.setuid(65534)
+print(os.waitstatus_to_exitcode(os.waitpid(os.fork() or os._exit(7), 0)[1]))"""
+    assert execute([sys.executable, "-c", script], env=cluster.env()).stdout == "7\n"
+
+
+def test_a_program_can_be_stopped_in_mid_fork(cluster):
+    script = f"""{ATTACH}
+import threading
+def fork_for_ever():
+    while True: os.waitpid(os.fork() or os._exit(0), 0)
+threading.Thread(target=fork_for_ever).start()"""
+    program = cluster.spawn([sys.executable, "-c", script], env=cluster.env())
+    for _ in range(100):
+        time.sleep(0.007)
+        program.send_signal(signal.SIGSTOP)
+        wait_until(lambda: os.waitid(os.P_PID, program.pid, os.WSTOPPED | os.WNOHANG))
+        program.send_signal(signal.SIGCONT)
 
 
 def test_a_usual_fork_at_the_limit_of_processes_fails_as_in_linux(cluster):
