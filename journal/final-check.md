@@ -228,10 +228,7 @@ and one cut off, in turn. All 16 digests were those of native runs.
 - No real read from NFS, Ceph, Lustre or FUSE was caught in mid-eviction. A pipe holds the pages in every case.
 - If `mbind` is forbidden and held pages become possible only after attach, a large program is killed for "pinned" pages. That was seen
   before `56018b1`, and by reading is still so.
-- A daemon killed between the report of an inline fork and its child's kill; see [strays.md](strays.md#what-is-left).
 - The simulator has no allocator, strays, door or stock.
-- The soak's 8:1 fleet keeps its shape but not its pressure. Only `unequal_and_full` presses on room among unequal donors, and it admits refused forks.
-- `forget` judges by the copies that hosts report, even from a host too starved to know whether its donors live.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
 - Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).

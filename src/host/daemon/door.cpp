@@ -101,11 +101,7 @@ class Door::Connection {
   ucred peer_{};
 };
 
-Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs& runs,
-                                         Processes& processes) {
-  auto device = Userfault::open_device();
-  FARFENCE_TRY(device);
-
+Result<Fd> Door::listen_at(const std::filesystem::path& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.native().size() >= sizeof address.sun_path) {
     return fail("the socket's path is over {} bytes: {}", sizeof address.sun_path - 1, path.string());
@@ -124,6 +120,12 @@ Result<std::unique_ptr<Door>> Door::open(const std::filesystem::path& path, Runs
       listen(listening.get(), SOMAXCONN) != 0) {
     return fail_errno("cannot listen at {}", path.string());
   }
+  return listening;
+}
+
+Result<std::unique_ptr<Door>> Door::open(Fd listening, Runs& runs, Processes& processes) {
+  auto device = Userfault::open_device();
+  FARFENCE_TRY(device);
   std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), runs, processes));
   if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
   return door;

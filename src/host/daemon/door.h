@@ -12,8 +12,9 @@ namespace farfence::host {
 // Each handshake has a thread and a deadline, and each user only so many at once, so none delays another.
 class Door {
  public:
-  static Result<std::unique_ptr<Door>> open(const std::filesystem::path& path, Runs& runs,
-                                            Processes& processes);
+  // Callers queue at this socket until the door is opened on it.
+  static Result<Fd> listen_at(const std::filesystem::path& path);
+  static Result<std::unique_ptr<Door>> open(Fd listening, Runs& runs, Processes& processes);
   ~Door();
 
  private:

@@ -57,6 +57,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       options.cache.standing);
   Processes processes(state, runs, fleet, link, caller, options.polling_cores);
   FARFENCE_TRY(processes.restore());
+  auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
+  FARFENCE_TRY(socket);
 
   const auto operators =
       admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
@@ -77,7 +79,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       });
   const auto controller =
       keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
-  const auto door = Door::open(options.socket_path, runs, processes);
+  const auto door = Door::open(std::move(*socket), runs, processes);
   FARFENCE_TRY(door);
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
