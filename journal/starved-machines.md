@@ -61,7 +61,8 @@ A host that could not tell whether its donors lived still reported no sole copie
 
 **A reservation after a free.** The 96 pages were no bound, since each page of a block can bring neighbours that are filled ahead. The recorder now asks
 `mincore` what it is about to give up. The reservation less exactly that is due, and whatever comes back is due again at once.
-Pages that arrive between the two calls are not excused, so the check can only err on the strict side.
+We took that to be strict, but frees add up between samples: an independent checker found it allowing up to 1,000 pages, and, through a slip, never switched on.
+So the excuse is now the smaller of that count and the old 96.
 
 **A refused fork on unequal donors.** The fleet has its first sizes again. With the largest donor down and the fourth draining, the smallest takes every second copy:
 about 50 extents, where its ceiling is 14. Refusing is right, since promise 5 needs the room. Seven other stagings refused nothing.

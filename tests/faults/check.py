@@ -18,6 +18,7 @@ from history import Kind
 from room import Room
 
 PAGE = 4096
+MOST_EXCUSED_PAGES = 96
 REGAIN_SECONDS = 0.1
 REPAIR_SECONDS = 600
 
@@ -37,14 +38,16 @@ def shortfalls(samples, frees):
     """The bytes that each sample lacks of what is due. `frees` are one thread's `gave_up` events.
 
     The whole reservation is due, less exactly the pages that the recorder has since given up. What it regains is
-    due again from the first sample that shows it, unless a free was under way then.
+    due again from the first sample that shows it, unless a free was under way then. Frees add up between
+    samples, and refills there are not seen, so the excuse has a cap.
     """
     began, ended = frees["began"] / 1e9, frees["ended"] / 1e9
     given_up = np.append(0, np.cumsum(frees["seen"], dtype=np.int64)) * PAGE
     had = samples[0]["reserved_bytes"] + given_up[np.searchsorted(ended, samples[0]["time"])]  # Or has given up.
     for sample in samples:
         done, begun = np.searchsorted(ended, sample["time"]), np.searchsorted(began, sample["until"], side="right")
-        yield int(had - given_up[begun]) - sample["resident_bytes"]
+        due = max(int(had - given_up[begun]), sample["reserved_bytes"] - MOST_EXCUSED_PAGES * PAGE)
+        yield due - sample["resident_bytes"]
         if done == begun:
             had = max(had, min(sample["resident_bytes"], sample["reserved_bytes"]) + given_up[done])
 
@@ -156,7 +159,7 @@ class Verdict:
         """Samples start once the recorder has touched more than it reserved."""
         if not samples:
             return
-        freeing = history.of_threads(recorder) if samples[0].get("less_frees") else []
+        freeing = history.of_threads(recorder) if samples[-1].get("less_frees") else []
         frees = np.concatenate([np.empty(0, history.EVENT),
                                 *(history.only(history.load(path), Kind.gave_up) for path in freeing)])
         lacks = list(shortfalls(samples, frees))

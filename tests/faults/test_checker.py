@@ -94,3 +94,10 @@ def test_only_the_pages_that_it_gave_up_excuse_a_recorder(frees, sizes, short):
                       history.EVENT)
     samples = [reading(time, pages) for time, pages in enumerate(sizes)]
     assert [time for time, lack in enumerate(shortfalls(samples, events)) if lack > 0] == short
+
+
+def test_no_frees_excuse_more_than_the_cap():
+    events = np.array([(Kind.gave_up, 0, 400, 0, 0.2e9, 0.3e9)], history.EVENT)
+    sizes = enumerate([512, 416, 415])
+    samples = [{**reading(time, pages), "reserved_bytes": 512 * PAGE} for time, pages in sizes]
+    assert [lack > 0 for lack in shortfalls(samples, events)] == [False, False, True]
