@@ -2,7 +2,7 @@
 
 Each check was made by a model that had written none of the product. The main one ran from `15b0781` to `7d8134a`, and others
 wrote its fixes. It was [repeated on `3e830a0`](#the-repeat-on-3e830a0), which found two defects, and
-[on `c606c2a`](#the-repeat-on-c606c2a), which has their fixes. There nothing failed. The later sections are of 0.2.0.
+[on `c606c2a`](#the-repeat-on-c606c2a), which has their fixes. There nothing failed. The later sections are of 0.2.0 and [0.3.0](#the-check-of-030).
 No recorded client of the unaltered product had a wrong read, an undue `SIGBUS` or a sample below a reservation.
 
 ## What was promised, and what no test checked
@@ -210,6 +210,38 @@ One run with 500 of 512 MiB pinned stalled for 14.5 s under load. It was not exp
 On six separate machines, two hosts ran SQLite in a forking Python with a fifth of its memory. One donor's machine was destroyed, one paused
 and one cut off, in turn. All 16 digests were those of native runs.
 
+## The check of 0.3.0
+
+On `d869629`, and again on `ff13579`, which changes only the checker. Each soak had two cores' worth to itself. No defect was found in the product.
+
+| Run | Result |
+|---|---|
+| The soak on all eight fleets, and its staged refusal: seeds 488000128 and 43445025, then 637075004 on `ff13579` | All 27 pass: 86 million accesses, 12,395 forks. Two copies within 14 s |
+| `scripts/test faults` on ten cores, on two (570 s), and on sixteen at `ff13579` | All pass |
+| 0.2.0's own fault tests on this build, two at once on two cores | All pass |
+| Six at once on two cores, but with a session for each process and no larger share, as at `203ec19` | **One failed:** the false keepers' 5,000 misses took over 30 s. Inferred to be its share: staged beside many neighbours, they came steadily, in 27 s here and 34 on 0.2.0 |
+| `scripts/test system`, once | All pass |
+| Simulator: 10,000 seeds from 981229632, and 8,000 from 422295439 | All pass. Four needed a dead donor replaced |
+| `upgrade.py` from `edaa76e` | All four pass |
+| `plant_bugs.py` | All eight caught, by 348, 78, 18, 11, 492, 123, 36 and 10 of 500 seeds |
+| Planted: forks refused during any drain, or any silence; a floor four pages below the reservation | All caught. `room.py` excused one refusal of 185. A fourth, eight pages evicted after a free, fired only once, and no sample saw it |
+| 56 shells that `exec` without end, under 160 host restarts in all | The search for orphans killed none |
+
+| Edit to a test | Verdict |
+|---|---|
+| The exact excuse after a free (`0e1a940`) | **Wrong twice.** It never applied, so a staged recorder failed 4 runs of 47. Switched on, it would have been **looser**: over 96 pages in 15-24% of samples, and up to 1,000. Since `ff13579` it applies and is capped at 96, which is stricter than 0.2.0 |
+| Six tests at once on a small machine | Stricter than 0.2.0, and as at `203ec19` |
+| One session for each test | No limit, load or seed changed, but **loosened** in timing: no test can crowd out another, and the daemons' nice values now count against their own test's load. The soak takes a fifth fewer samples. Accepted, given the two runs in the old form above |
+| A larger share for two tests | **Loosened:** about 65% of two cores, where they had about half in 0.2.0 and a sixth at `203ec19`. It hid nothing here, since both passed without it, once in each old form |
+| The tight unequal fleet, with `room.py` | Stricter. The roomy fleet stays, and admits no refused fork. The excuse is generous in two ways: one sample without room is enough, and outages less than 2 s apart count as one |
+| The 2 s for a returning donor (`03a45b1`) | **Loosened** after a failure, though only within that new check. The guarantees now state it |
+| Torn pages are judged by the rubbish that was written | As strict. An unmended page still fails |
+| Helpers and constants that moved, and a quicker count of children | The same checks. The other edits only add cases |
+
+Two other independent readers tested the changes to the client. One made 14 findings and the other 6, among them hangs and wrongful kills that the
+changes had brought. Most are fixed, and the manual lists the rest. The second also read the edits to tests outside `tests/faults`. All were as strict
+or stricter but two: `inline_exec.cpp` no longer blocks `SIGSYS`, for which real Go now stands, and `robust_mutex_at` makes only process-shared mutexes.
+
 ## From earlier checks
 
 | Finding | Why it still matters |
@@ -225,10 +257,15 @@ and one cut off, in turn. All 16 digests were those of native runs.
 - The simulator has no keepers, previews, assistants, `mremap` or limit on a scan's lanes. Only real processes reach their races.
 - By reading, a thread may wait for a starved keeper if a signal first wakes another thread on the same page. And a host daemon
   killed in mid-preview loses that slot for good. Both would cost only time, and neither was seen.
-- No real read from NFS, Ceph, Lustre or FUSE was caught in mid-eviction. A pipe holds the pages in every case.
+- No real read from NFS, Ceph, Lustre or FUSE was caught in mid-eviction. A pipe holds the pages in every case. The signs of NFS, Ceph, kernel TLS
+  and ublk are tested on imitations.
 - If `mbind` is forbidden and held pages become possible only after attach, a large program is killed for "pinned" pages. That was seen
   before `56018b1`, and by reading is still so.
 - The simulator has no allocator, strays, door or stock.
+- No test reaches the second try of a refused allocation (`2b8d61d`) on purpose, or a pass over pinned pages that is slower than its timer (`15d9bdc`).
+- No test has the changelog's rows for `/sys` being busy, the 16 TiB, or thousands of threads with kept pages. Readers tried them by hand.
+- A reservation's samples are often far more than 5 ms apart: in the soak on two cores the median gap was 26-47 ms, and the longest 524.
+  The soak's excuse after a free was not needed in any of these runs, and its 96 pages are no proven bound.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
 - Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).
@@ -243,4 +280,4 @@ SOAK_SEEDS=$first /usr/bin/python3 -m pytest -n 4 tests/faults/soak.py
 tests/sim/plant_bugs.py
 ```
 
-To look for flaky tests, run `scripts/test faults` and `scripts/test system` beside the soak, on the same cores.
+To look for flaky tests, run `scripts/test faults` and `scripts/test system` side by side. Give each soak two cores of its own.
