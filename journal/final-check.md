@@ -231,12 +231,15 @@ On `d869629`, and again on `ff13579`, which changes only the checker. Each soak 
 |---|---|
 | The exact excuse after a free (`0e1a940`) | **Wrong twice.** It never applied, so a staged recorder failed 4 runs of 47. Switched on, it would have been **looser**: over 96 pages in 15-24% of samples, and up to 1,000. Since `ff13579` it applies and is capped at 96, which is stricter than 0.2.0 |
 | Six tests at once on a small machine | Stricter than 0.2.0, and as at `203ec19` |
-| One session for each test | No limit, load or seed changed, but **loosened** in timing: no test can crowd out another, and the daemons' nice values now count against their own test's load. The soak takes a fifth fewer samples. Accepted, given the two runs in the old form above |
-| A larger share for two tests | **Loosened:** about 65% of two cores, where they had about half in 0.2.0 and a sixth at `203ec19`. It hid nothing here, since both passed without it, once in each old form |
+| One session for each test | No limit, load or seed changed, but **loosened** in timing: no test can crowd out another, and the daemons' nice values now count against their own test's load. The soak takes a fifth fewer samples. Accepted, given the two runs in the old form above. Five more runs of six at once in the old form [had three failures](starved-machines.md#two-tests-need-more-than-a-sixth) |
+| A larger share for two tests | **Loosened:** about 65% of two cores, where they had about half in 0.2.0 and a sixth at `203ec19`. It hid nothing here, since both passed without it, once in each old form. It has since been lowered to 49%, which another reader judged stricter |
 | The tight unequal fleet, with `room.py` | Stricter. The roomy fleet stays, and admits no refused fork. The excuse is generous in two ways: one sample without room is enough, and outages less than 2 s apart count as one |
 | The 2 s for a returning donor (`03a45b1`) | **Loosened** after a failure, though only within that new check. The guarantees now state it |
 | Torn pages are judged by the rubbish that was written | As strict. An unmended page still fails |
 | Helpers and constants that moved, and a quicker count of children | The same checks. The other edits only add cases |
+
+On five separate machines, two forking SQLite jobs gave their native digests, and 60 runs of the new mutex, futex and signal cases passed, while a donor was paused,
+one cut off and one destroyed, and the host daemon killed. A first try with five times the data had matched as far as it got when it met its 380 s limit; misses there take 2 ms or more.
 
 Two other independent readers tested the changes to the client. One made 14 findings and the other 6, among them hangs and wrongful kills that the
 changes had brought. Most are fixed, and the manual lists the rest. The second also read the edits to tests outside `tests/faults`. All were as strict

@@ -33,7 +33,11 @@ The slowest test took 196 s of its 300.
 | 500 programs in 60 s | Alone it takes 9-24 s of both cores. A sixth gives it 20 core-seconds in its minute, and it took 94 and 111 s |
 | A keeper's priority | On a full core the daemon rightly stops polling, and then starts no keeper. None came in 3 runs of 9 |
 
-Their sessions get a nice value of -10. Their limits and loads are as before, and their five neighbours have that much less.
+Their sessions get a nice value of -7, which is 49% beside five busy others, or about the nominal half that they had in 0.2.0. At first it was -10, which the checker
+found looser. Their limits and loads are as before, and their five neighbours have that much less. Four runs of four passed with -7.
+
+With the product's fixes alone, and a session for each process as before, two runs of five passed. In the other three the thousand neighbours' test overran its 300 s, and once
+the false keepers' overran its 30. So the harness's change is needed too: the product's fixes do not make the old form pass reliably.
 
 ## Pinned pages
 

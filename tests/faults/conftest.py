@@ -20,11 +20,11 @@ def pytest_configure(config):
 
 @pytest.fixture
 def larger_share():
-    """For a test that needs about a core, which it does not get as one of six on two."""
+    """For a test that needs a core. As one of six on two, this gives it just under that."""
     nice = Path("/proc/self/autogroup")
     applies = os.getsid(0) == os.getpid() and nice.exists()
     if applies:
-        nice.write_text("-10")
+        nice.write_text("-7")
     yield
     if applies:
         nice.write_text("0")

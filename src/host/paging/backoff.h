@@ -7,7 +7,7 @@
 namespace farfence::host {
 
 // When to look again for something that may come unannounced. Each look takes processor time from whatever is
-// awaited, so they thin out, and lengthen a wait by an eighth at most.
+// awaited, so they thin out, and lengthen the oldest wait by an eighth at most.
 class Backoff {
  public:
   explicit constexpr Backoff(Duration least) : least_(least) {}
