@@ -1,0 +1,30 @@
+// How much memory this process may use, by its machine and by its cgroups of either version.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+namespace farfence {
+
+// One bound on memory, shared by every process under it. An operator can move it at any time.
+struct MemoryBound {
+  enum class Kind { machine, cgroup_v1, cgroup_v2 };
+
+  Kind kind = Kind::machine;
+  std::filesystem::path path;  // The cgroup's directory, or the machine's /proc/meminfo.
+
+  // Reads it afresh. UINT64_MAX if there is no limit just now.
+  [[nodiscard]] uint64_t bytes() const;
+};
+
+// The machine, and each memory cgroup in sight from this process's own up. Tests give another `proc`.
+std::vector<MemoryBound> memory_bounds(const std::filesystem::path& proc = "/proc");
+
+// The one that allows least just now.
+MemoryBound tightest(const std::vector<MemoryBound>& bounds);
+
+// The most memory that this process may use just now, in bytes.
+inline uint64_t memory_limit() { return tightest(memory_bounds()).bytes(); }
+
+}  // namespace farfence

@@ -1,0 +1,62 @@
+// Made-up /proc and cgroup trees, since one machine has only one version. The system tests use real cgroups.
+#include "base/memory_limit.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace farfence {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MemoryLimit : public testing::Test {
+ protected:
+  MemoryLimit() { put("meminfo", "MemTotal:  1000 kB\nMemFree:  10 kB\n"); }
+  ~MemoryLimit() override { fs::remove_all(top); }
+
+  void put(const fs::path& path, const std::string& text) const {
+    fs::create_directories((top / path).parent_path());
+    std::ofstream(top / path) << text;
+  }
+
+  [[nodiscard]] std::string mount(const char* root, const char* place, const char* type) const {
+    return fmt::format("30 25 0:26 {} {} rw shared:4 - {}\n", root, (top / place).string(), type);
+  }
+
+  [[nodiscard]] uint64_t limit() const { return tightest(memory_bounds(top)).bytes(); }
+
+  const fs::path top = fs::temp_directory_path() / fmt::format("farfence-limit-{}", getpid());
+};
+
+TEST_F(MemoryLimit, IsTheMachinesWithoutCgroups) { EXPECT_EQ(limit(), 1'024'000); }
+
+TEST_F(MemoryLimit, IsTheLeastOfEveryLevelOfVersion2) {
+  put("self/cgroup", "0::/slice/a unit\n");
+  put("self/mountinfo", mount("/", "other", "tmpfs tmpfs rw") + mount("/", "v2", "cgroup2 cgroup2 rw"));
+  put("v2/slice/a unit/memory.max", "max\n");
+  EXPECT_EQ(limit(), 1'024'000);
+  put("v2/slice/memory.max", "5000\n");
+  EXPECT_EQ(tightest(memory_bounds(top)).path, top / "v2/slice");
+  put("v2/slice/a unit/memory.high", "4000\n");
+  EXPECT_EQ(limit(), 4000);
+}
+
+TEST_F(MemoryLimit, IsFoundInAContainerOfVersion1) {
+  put("self/cgroup", "5:cpu:/\n4:blkio,memory:/pods/one\n0::/\n");
+  put("self/mountinfo", mount("/", "cpu", "cgroup cgroup rw,cpu") +
+                            mount("/pods/two", "two", "cgroup cgroup rw,blkio,memory") +
+                            mount("/pods/one", "v1", "cgroup cgroup rw,blkio,memory"));
+  put("two/memory.stat", "hierarchical_memory_limit 1\n");
+  put("v1/memory.stat", "cache 7\nhierarchical_memory_limit 9223372036854771712\n");
+  EXPECT_EQ(memory_bounds(top).back().bytes(), UINT64_MAX);
+  put("v1/memory.stat", "cache 7\nhierarchical_memory_limit 3000\n");
+  EXPECT_EQ(limit(), 3000);
+}
+
+TEST_F(MemoryLimit, OfThisProcessIsKnown) { EXPECT_LT(memory_limit(), UINT64_MAX); }
+
+}  // namespace
+}  // namespace farfence
