@@ -12,7 +12,7 @@ namespace {
 void examine(std::span<std::byte> received) {
   static SessionTable table(random_value<Key>(), 1);
   static Peer peer({.cluster = random_value<Key>()});
-  static const Session session(1, random_value<Key>());
+  static const Session session(1, random_value<Key>(), random_value<Key>());
   static Buffer whole = make_buffer();
   Reassembly reassembly(2);
 

@@ -40,8 +40,8 @@ std::optional<SessionSecrets> agree_on_secrets(const Key& cluster_key, const Key
   challenge.confirmation = {};
   const Key root =
       derive_key(cluster_key, "farfence session", {bytes_of(*shared), bytes_of(token), bytes_of(challenge)});
-  return SessionSecrets{derive_key(root, "messages", {}), derive_tag(root, "proof", {}),
-                        derive_tag(root, "welcome", {})};
+  return SessionSecrets{derive_key(root, "from the caller", {}), derive_key(root, "from the listener", {}),
+                        derive_tag(root, "proof", {}), derive_tag(root, "welcome", {})};
 }
 
 }  // namespace farfence::net

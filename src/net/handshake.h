@@ -39,7 +39,8 @@ std::optional<Handshake> verify_handshake(const Key& cluster_key, const Piece& p
 HandshakeDatagram refusal(Purpose reason, uint64_t token);
 
 struct SessionSecrets {
-  Key key{};
+  Key from_caller{};
+  Key from_listener{};
   Tag proof{};    // The caller's confirmation.
   Tag welcome{};  // The listener's.
 };

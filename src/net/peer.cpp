@@ -63,7 +63,7 @@ bool Peer::on_challenge(const Handshake& challenge) {
 
 void Peer::on_welcome(const Handshake& welcome) {
   if (!offer_ || !same_tag(welcome.confirmation, offer_->secrets.welcome)) return;
-  session_ = std::make_shared<CallerSession>(offer_->challenge, offer_->secrets.key);
+  session_ = std::make_shared<CallerSession>(offer_->challenge, offer_->secrets);
   problem_.reset();
   start_afresh();
 }

@@ -20,8 +20,9 @@ struct CallerKeys {
 };
 
 struct CallerSession : Session {
-  CallerSession(const Handshake& challenge, const Key& key)
-      : Session(challenge.session, key), bulk_port(static_cast<uint16_t>(challenge.bulk_port)) {}
+  CallerSession(const Handshake& challenge, const SessionSecrets& secrets)
+      : Session(challenge.session, secrets.from_caller, secrets.from_listener),
+        bulk_port(static_cast<uint16_t>(challenge.bulk_port)) {}
 
   uint32_t bulk_port;
   std::atomic<bool> ended = false;

@@ -17,33 +17,43 @@ struct LaneCounters {
   ReplayWindow received;
 };
 
+// Each direction has a key of its own. So only one end ever signs under a key, and its counters alone keep
+// the nonces apart, whatever purposes the two ends use.
 class Session {
  public:
-  Session(uint64_t id, const Key& key) : id_(id), cipher_(key) {}
+  Session(uint64_t id, const Key& sending, const Key& receiving)
+      : id_(id), sending_(sending), receiving_(receiving) {}
 
   [[nodiscard]] uint64_t id() const { return id_; }
 
   // Covers the message, what its datagrams' envelopes have in common, and the UDP port at the caller's end.
   [[nodiscard]] Tag tag(const Envelope& envelope, uint32_t callers_port, Bytes head, Bytes payload) const {
-    if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
-      head = head.first(std::min(head.size(), kMaxSealedHeadBytes));
-      payload = payload.first(std::min(payload.size(), kMaxSealedHeadBytes - head.size()));
-    }
-    const uint32_t stream = static_cast<uint32_t>(envelope.purpose) << 16 | envelope.lane;
-    const std::array<uint32_t, 4> bound{envelope.delay_ns, envelope.message_bytes, callers_port, 0};
-    return cipher_.authenticate({envelope.counter, stream}, {bytes_of(bound), head, payload});
+    return tag_under(sending_, envelope, callers_port, head, payload);
   }
 
+  // Whether the other end made the envelope's tag.
   [[nodiscard]] bool verify(const Envelope& envelope, uint32_t callers_port, Bytes message) const {
-    return same_tag(envelope.tag, tag(envelope, callers_port, message, {}));
+    return same_tag(envelope.tag, tag_under(receiving_, envelope, callers_port, message, {}));
   }
 
   // The largest datagram that the path to the other end is known to carry. Sending lowers it.
   std::atomic<uint32_t> datagram_bytes = kMaxDatagramBytes;
 
  private:
+  static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, uint32_t callers_port, Bytes head,
+                       Bytes payload) {
+    if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
+      head = head.first(std::min(head.size(), kMaxSealedHeadBytes));
+      payload = payload.first(std::min(payload.size(), kMaxSealedHeadBytes - head.size()));
+    }
+    const uint32_t stream = static_cast<uint32_t>(envelope.purpose) << 16 | envelope.lane;
+    const std::array<uint32_t, 4> bound{envelope.delay_ns, envelope.message_bytes, callers_port, 0};
+    return cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), head, payload});
+  }
+
   uint64_t id_;
-  AesGcm cipher_;
+  AesGcm sending_;
+  AesGcm receiving_;
 };
 
 }  // namespace farfence::net

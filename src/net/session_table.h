@@ -18,7 +18,10 @@ namespace farfence::net {
 class ListenerSession : public Session {
  public:
   ListenerSession(const Handshake& proof, const SessionSecrets& secrets, uint32_t callers_ip)
-      : Session(proof.session, secrets.key), caller(proof.caller), ip(callers_ip), welcome(secrets.welcome) {}
+      : Session(proof.session, secrets.from_listener, secrets.from_caller),
+        caller(proof.caller),
+        ip(callers_ip),
+        welcome(secrets.welcome) {}
 
   // Whether an authenticated request is new.
   bool admit(uint16_t lane, uint64_t counter);

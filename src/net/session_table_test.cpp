@@ -57,6 +57,29 @@ TEST_F(Sessions, AKeyHolderCannotTakeAnotherCallersIdentity) {
   EXPECT_FALSE(table_.find(proof.body.session));
 }
 
+// The two ends count by themselves, so they do meet on one purpose, lane and counter. The same message then
+// has the same tag only if its key and nonce are the same too. Every purpose is tried, in use or not.
+TEST_F(Sessions, NoTwoMessagesShareAKeyAndANonce) {
+  Peer peer(new_keys());
+  connect(peer);
+  const std::array<std::shared_ptr<Session>, 2> ends{peer.session(), table_.find(peer.session()->id())};
+  const Message message = make_message(8);
+  std::set<Tag> tags;
+  for (unsigned purpose = 0; purpose <= UINT8_MAX; ++purpose) {
+    for (const uint16_t lane : {0, 1, 2 * int{kMaxPortsPerCaller} - 1}) {
+      for (const uint64_t counter : {uint64_t{1}, uint64_t{2}, (uint64_t{1} << 32) + 1}) {
+        for (size_t sender = 0; sender < 2; ++sender) {
+          Envelope envelope{.purpose = static_cast<Purpose>(purpose), .lane = lane, .counter = counter};
+          envelope.tag = ends[sender]->tag(envelope, 1, message, {});
+          ASSERT_TRUE(tags.insert(envelope.tag).second) << "purpose " << purpose;
+          ASSERT_TRUE(ends[1 - sender]->verify(envelope, 1, message));
+          ASSERT_FALSE(ends[sender]->verify(envelope, 1, message));
+        }
+      }
+    }
+  }
+}
+
 TEST_F(Sessions, APublicKeyThatGivesNoSecretIsRefused) {
   const HandshakeDatagram challenge = ask(sign_handshake(kTestClusterKey, Purpose::hello, 1, {}));
   EXPECT_EQ(ask(sign_handshake(kTestClusterKey, Purpose::proof, 1, challenge.body)).envelope.purpose,
