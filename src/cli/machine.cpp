@@ -6,6 +6,8 @@
 #include <sstream>
 
 #include "base/fd.h"
+#include "base/memory_limit.h"
+#include "base/units.h"
 
 namespace farfence::cli {
 
@@ -29,6 +31,17 @@ Result<> check_userfaultfd() {
   }
   return fail("{}: start the host as root (with sudo); programs that use it need no privilege",
               fail_errno("cannot open /dev/userfaultfd").value());
+}
+
+Result<> check_memory(uint64_t bytes) {
+  const MemoryBound bound = tightest(memory_bounds());
+  if (bytes <= bound.bytes()) return {};
+  if (bound.kind == MemoryBound::Kind::machine) {
+    return fail("it needs {} of memory, and this machine has {}; lower it", format_size(bytes),
+                format_size(bound.bytes()));
+  }
+  return fail("it needs {} of memory, and the cgroup {} allows {}; lower it, or raise that limit",
+              format_size(bytes), bound.path.string(), format_size(bound.bytes()));
 }
 
 }  // namespace farfence::cli

@@ -1,4 +1,4 @@
-// What a host needs of its machine. Every error names its remedy.
+// What a daemon needs of its machine. Every error names its remedy.
 #pragma once
 
 #include "base/result.h"
@@ -7,5 +7,7 @@ namespace farfence::cli {
 
 Result<> check_kernel();
 Result<> check_userfaultfd();
+// Whether this machine, and this process's cgroups, allow that much memory.
+Result<> check_memory(uint64_t bytes);
 
 }  // namespace farfence::cli

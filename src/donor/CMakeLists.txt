@@ -1,6 +1,7 @@
 add_library(farfence_donor STATIC
   commands.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp server.cpp syncer.cpp
-  store/body.cpp store/catalog.cpp store/layout.cpp store/store.cpp store/tmpfs_medium.cpp)
+  store/body.cpp store/catalog.cpp store/layout.cpp store/ledger.cpp store/memory_budget.cpp
+  store/store.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
   PUBLIC farfence_admin absl::btree
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})

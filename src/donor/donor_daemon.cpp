@@ -12,22 +12,7 @@ namespace farfence::donor {
 
 namespace {
 
-constexpr uint64_t kMaxCapacityBytes = uint64_t{32} << 40;
-
-Result<> check(const DonorOptions& options) {
-  if (options.capacity_bytes < kExtentBytes || options.capacity_bytes > kMaxCapacityBytes) {
-    return fail("a donor lends from {} to {}, not {}", format_size(kExtentBytes),
-                format_size(kMaxCapacityBytes), format_size(options.capacity_bytes));
-  }
-  for (const std::string& name : {options.name, options.failure_domain}) {
-    if (name.empty() || name.size() > Name::kCapacity) {
-      return fail("a donor's name and failure domain have 1 to {} bytes; '{}' has {}", Name::kCapacity, name,
-                  name.size());
-    }
-  }
-  if (options.link_bits_per_second == 0) return fail("a donor's link rate cannot be zero");
-  return {};
-}
+uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes / kExtentBytes; }
 
 Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
@@ -54,16 +39,21 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
 
 }  // namespace
 
+uint64_t memory_needed(const DonorOptions& options) {
+  return memory_for_store(layout::bytes_used(layout::bytes_for(extents_of(options)), extents_of(options)));
+}
+
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
-  FARFENCE_TRY(check(options));
   const auto stop_fd = catch_stop_signals();
   FARFENCE_TRY(stop_fd);
 
   const auto of_store = [&](const std::string& cause) {
     return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
   };
-  const auto extents = static_cast<uint32_t>(options.capacity_bytes / kExtentBytes);
-  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents)).map_error(of_store);
+  const uint32_t extents = extents_of(options);
+  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents),
+                                        options.unbacked ? std::vector<MemoryBound>() : memory_bounds())
+                          .map_error(of_store);
   FARFENCE_TRY(medium);
   (*medium)->survive_truncation();
   const auto store =

@@ -10,6 +10,9 @@
 
 namespace farfence::donor {
 
+inline constexpr uint64_t kMaxCapacityBytes = uint64_t{32} << 40;
+
+// cli/settings/daemon_settings.cpp makes these, and checks them.
 struct DonorOptions {
   std::string name;
   std::string failure_domain;
@@ -20,7 +23,11 @@ struct DonorOptions {
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Credit is shared out of it.
   net::LinkInjection injection;
+  bool unbacked = false;  // For tests: grants take no account of the memory that there is.
 };
+
+// With all that it lends written.
+uint64_t memory_needed(const DonorOptions& options);
 
 // Serves until SIGTERM or SIGINT, and leaves the store in place.
 // `on_ready` is given the address listened on, once requests are served.

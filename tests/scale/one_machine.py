@@ -167,7 +167,7 @@ def host(processes=48, space_mib=120 << 10, cache_mib=8 << 10, scan_mib=16 << 10
     """One host whose processes have all committed a large address space. The last has a large cache, and scans."""
     space, small = space_mib * MiB, min(512, scan_mib // 4) * MiB
     with Cluster(donors=4, cache=f"{cache_mib + 8 * processes + 512}M",
-                 donor_size=f"{processes * space_mib + 1024}M") as cluster:
+                 donor_size=f"{processes * space_mib + 1024}M", unbacked=True) as cluster:
         daemon, programs, figures = cluster.pid("host0"), [], {}
 
         def start(name, *sizes):

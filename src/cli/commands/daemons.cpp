@@ -36,9 +36,15 @@ Result<int> start(const Settings& settings, Result<NodeOptions> options,
   return 0;
 }
 
+Result<> check_backing(const Settings& settings, std::string_view option, uint64_t bytes) {
+  const Result<> backed = settings.flag("unbacked") ? Result<>() : check_memory(bytes);
+  return backed ? backed : settings.blame(option, backed.error());
+}
+
 Result<int> be_host(const Invocation& call) {
   return start<host::HostOptions>(call.settings, host_from(call.settings),
-                                  [](const auto& options) -> Result<> {
+                                  [&](const auto& options) -> Result<> {
+                                    FARFENCE_TRY(check_backing(call.settings, "cache", options.cache.bytes));
                                     FARFENCE_TRY(check_kernel());
                                     FARFENCE_TRY(check_userfaultfd());
                                     return host::run_host(options, announce_ready);
@@ -46,9 +52,11 @@ Result<int> be_host(const Invocation& call) {
 }
 
 Result<int> be_donor(const Invocation& call) {
-  return start<donor::DonorOptions>(call.settings, donor_from(call.settings), [](const auto& options) {
-    return donor::run_donor(options, announce_ready);
-  });
+  return start<donor::DonorOptions>(
+      call.settings, donor_from(call.settings), [&](const auto& options) -> Result<> {
+        FARFENCE_TRY(check_backing(call.settings, "size", donor::memory_needed(options)));
+        return donor::run_donor(options, announce_ready);
+      });
 }
 
 Result<int> make_key(const Invocation& call) {

@@ -47,6 +47,7 @@ class NodeFlags {
   Result<std::vector<std::string>> finish(std::string_view extras, const auto& check) {
     FARFENCE_TRY(deal("inject-latency", "latency", 0));
     FARFENCE_TRY(deal("inject-link", "link", 0));
+    FARFENCE_TRY(copy("unbacked"));
     if (up_.get<uint64_t>("link") != 0) FARFENCE_TRY(copy("link"));
     for (const std::string& extra : up_.all(extras)) {
       const size_t equals = extra.find('=');
@@ -111,6 +112,7 @@ Options layout_options() {
       {"reservations", Type::reservation, "Standing reservations on every host", "", Form::list},
       {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
       {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
+      {"unbacked", Type::flag, "For tests: promise more memory than there is, and be killed if it is used"},
       {"failure-domains", Type::name, "Dealt out to the donors in turn (default: one each)", "", Form::list},
       {"host-option", Type::text, "NAME=VALUE: any option of `farfence host`", "", Form::list},
       {"donor-option", Type::text, "NAME=VALUE: any option of `farfence donor`", "", Form::list},

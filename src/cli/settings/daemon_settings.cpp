@@ -21,6 +21,7 @@ Options node_options() {
       {"link", Type::rate, "What this machine's network link carries", "25Gbit"},
       {"inject-latency", Type::duration, "For tests: delay every message by this much", "0"},
       {"inject-link", Type::rate, "For tests: cap the sending and receiving rate", "0"},
+      {"unbacked", Type::flag, "For tests: promise more memory than there is, and be killed if it is used"},
   };
 }
 
@@ -152,8 +153,11 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
   FARFENCE_TRY(donor);
   const auto capacity = required_size(settings, "size", kExtentBytes);
   FARFENCE_TRY(capacity);
+  if (*capacity > donor::kMaxCapacityBytes)
+    return settings.blame("size", "a donor lends at most " + format_size(donor::kMaxCapacityBytes));
   donor->capacity_bytes = *capacity;
   donor->failure_domain = settings.get_or("failure-domain", machine_name());
+  donor->unbacked = settings.flag("unbacked");
   donor->store_path = settings.get("store");
   return donor;
 }

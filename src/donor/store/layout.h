@@ -79,6 +79,12 @@ constexpr size_t bytes_for(uint32_t capacity_extents) {
   return sizeof(Front) + groups * sizeof(Group);
 }
 
+// How much of a medium of that size has memory behind it once `extents` copies are written.
+constexpr uint64_t bytes_used(size_t medium_bytes, uint32_t extents) {
+  const size_t groups = (medium_bytes - sizeof(Front)) / sizeof(Group);
+  return sizeof(Front) + groups * sizeof(Group::copies) + extents * sizeof(Body);
+}
+
 // The check word that a record should have. Never zero.
 uint64_t check_of(const Header& header);
 uint64_t check_of(const OwnerRecord& record);

@@ -20,6 +20,8 @@ class Medium {
   // Lays claim to room for `wanted` bytes in all, backed or not, in place of the last claim.
   // Returns how much of that can be had.
   virtual uint64_t claim(uint64_t wanted) = 0;
+  // The most that any claim could get just now. One thread at a time calls this or `claim`.
+  virtual uint64_t limit() { return UINT64_MAX; }
 };
 
 }  // namespace farfence::donor

@@ -109,30 +109,34 @@ void Store::forget(const CallerId& owner) {
   pool_.note_loss();
 }
 
+uint32_t Store::extents_in(uint64_t bytes) const {
+  const uint64_t tables = layout::bytes_used(medium_.bytes().size(), 0);
+  return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
+}
+
 // Returns how many extents the medium has room for, up to `extents`.
 uint32_t Store::claim(uint32_t extents) {
-  const layout::View view(medium_);
-  const uint64_t tables = sizeof(layout::Front) + view.slots() * sizeof(layout::CopyRecord);
-  const uint64_t room = medium_.claim(tables + extents * sizeof(layout::Body));
-  return (std::max(room, tables) - tables) / sizeof(layout::Body);
+  return extents_in(medium_.claim(layout::bytes_used(medium_.bytes().size(), extents)));
 }
 
 void Store::renew_claim() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
+  lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
   // A medium that was full may have room again.
-  if (capacity_ < configured_capacity_ && claim(committed + 1) > committed) capacity_ = configured_capacity_;
+  if (capacity_ > lendable_ || (capacity_ < lendable_ && claim(committed + 1) > committed))
+    capacity_ = lendable_;
   claim(committed);
 }
 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
   const std::lock_guard lock(granting_);
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
-  const uint64_t allowed = draining_ ? 0 : configured_capacity_ * ceiling / wire::kFullCeiling;
+  const uint64_t allowed = draining_ ? 0 : lendable_ * ceiling / wire::kFullCeiling;
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + items.size());
   const uint32_t room = claim(wanted);
-  if (room < wanted) capacity_ = std::min(std::max(room, committed), configured_capacity_);
+  if (room < wanted) capacity_ = std::min(std::max(room, committed), lendable_);
   for (wire::GrantItem& item : items) {
     item.status = grant_one(owner, grant.ticket, item, std::min<uint64_t>(allowed, room));
   }

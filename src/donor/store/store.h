@@ -74,6 +74,7 @@ class Store {
 
   Store(Medium& medium, const Options& options);
 
+  [[nodiscard]] uint32_t extents_in(uint64_t bytes) const;
   uint32_t claim(uint32_t extents);
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;
@@ -85,6 +86,7 @@ class Store {
   layout::Header& header_;
   const uint64_t identity_;
   const uint32_t configured_capacity_;
+  uint32_t lendable_ = 0;  // Less than was configured if the medium's limit is. Under granting_.
   std::atomic<uint32_t> capacity_;
   std::atomic<bool> draining_;
   BodyPool pool_;

@@ -251,6 +251,12 @@ TEST_F(TmpfsTest, RefusesOtherFileSystemsAndASecondDonor) {
   EXPECT_EQ(TmpfsMedium::open(directory / "store", kPageBytes).error(), "another donor is using it");
 }
 
+TEST_F(TmpfsTest, AStoreWithoutItsHeaderStartsEmpty) {
+  Rig(*open()).grant(1);
+  std::fstream(directory / "store") << std::string(kPageBytes, 'x');
+  EXPECT_EQ(Rig(*open()).store->committed_extents(), 0);
+}
+
 TEST_F(TmpfsTest, ATruncatedFileKeepsWhatIsLeft) {
   {
     const auto medium = open();

@@ -9,21 +9,12 @@
 #include <sys/sysinfo.h>
 
 #include <csignal>
-#include <vector>
 
-#include "base/geometry.h"
+#include "donor/store/layout.h"
 
 namespace farfence::donor {
 
 namespace {
-
-// The ledger is a set of read locks on the file system's root directory, so it needs no file and no
-// permission to write, and an entry ends with its process. An entry starts at its store's inode number
-// times kAccountSpan, and has one byte for each page that is promised and not yet used.
-constexpr off_t kAccountSpan = off_t{1} << 34;
-constexpr off_t kAccounts = off_t{1} << 28;
-
-using RangeLock = struct flock;
 
 struct stat stat_of(int fd) {
   struct stat status{};
@@ -31,33 +22,14 @@ struct stat stat_of(int fd) {
   return status;
 }
 
-Result<Fd> open_file_system_root(const std::filesystem::path& path, dev_t device) {
+std::filesystem::path file_system_root(const std::filesystem::path& path, dev_t device) {
   std::error_code error;
   std::filesystem::path root = std::filesystem::canonical(path, error);
   for (struct stat above{};
        root.has_relative_path() && stat(root.parent_path().c_str(), &above) == 0 && above.st_dev == device;) {
     root = root.parent_path();
   }
-  Fd fd(open(root.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!fd) return fail_errno("cannot open {}, where donors note the room they have promised", root.string());
-  return fd;
-}
-
-// The kernel names one lock of another holder at a time, in no order.
-uint64_t others_debt_pages(int ledger) {
-  uint64_t pages = 0;
-  std::vector<std::pair<off_t, off_t>> unsearched{{0, kAccounts * kAccountSpan}};
-  while (!unsearched.empty()) {
-    const auto [start, end] = unsearched.back();
-    unsearched.pop_back();
-    RangeLock found{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = end - start};
-    if (start >= end || fcntl(ledger, F_OFD_GETLK, &found) != 0) continue;
-    if (found.l_type == F_UNLCK || found.l_len == 0) continue;
-    pages += found.l_len;
-    unsearched.emplace_back(start, found.l_start);
-    unsearched.emplace_back(found.l_start + found.l_len, end);
-  }
-  return pages;
+  return root;
 }
 
 // For the signal handler.
@@ -92,13 +64,35 @@ Result<> require_tmpfs(const std::filesystem::path& directory) {
   return {};
 }
 
+// Either sign is enough, so a store is known after its header was damaged, or its end was cut off.
+bool is_a_store(int file, size_t size) {
+  if (size > sizeof(layout::Front) && (size - sizeof(layout::Front)) % sizeof(layout::Group) == 0)
+    return true;
+  layout::Header header;
+  return pread(file, &header, sizeof header, 0) > 0 && header.magic == layout::kMagic &&
+         header.check == layout::check_of(header);
+}
+
 }  // namespace
 
-Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size) {
+Result<> TmpfsMedium::check(const std::filesystem::path& path) {
   FARFENCE_TRY(require_tmpfs(path.has_parent_path() ? path.parent_path() : "."));
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return errno == ENOENT ? Result<>() : fail_errno("cannot reach it");
+  if (!S_ISREG(status.st_mode)) return fail("it is not a regular file; choose another path");
+  const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!file) return fail_errno("cannot open it");
+  if (status.st_size == 0 || is_a_store(file.get(), status.st_size)) return {};
+  return fail("it is not a donor's store, and is left as it is; choose another path, or remove the file");
+}
+
+Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size,
+                                                       const std::vector<MemoryBound>& bounds) {
+  FARFENCE_TRY(check(path));
   Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file) return fail_errno("cannot open it");
   if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  if (fchmod(file.get(), 0600) != 0) return fail_errno("cannot make it private");
 
   const struct stat status = stat_of(file.get());
   size = std::max<size_t>(size, status.st_size / kPageBytes * kPageBytes);
@@ -109,14 +103,19 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   FARFENCE_TRY(mapping);
   madvise(mapping->bytes().data(), size, MADV_DONTDUMP);
   FARFENCE_TRY(keep_from_swap(mapping->bytes()));
-  auto ledger = open_file_system_root(path, status.st_dev);
+  auto ledger = Ledger::open(file_system_root(path, status.st_dev));
   FARFENCE_TRY(ledger);
-  const auto account = static_cast<off_t>(status.st_ino % kAccounts) * kAccountSpan;
+  auto memory = MemoryBudget::open(bounds);
+  FARFENCE_TRY(memory);
   return std::unique_ptr<TmpfsMedium>(
-      new TmpfsMedium(std::move(file), std::move(*mapping), std::move(*ledger), account));
+      new TmpfsMedium(std::move(file), std::move(*mapping), std::move(*ledger), std::move(*memory)));
 }
 
+uint64_t TmpfsMedium::used_bytes() const { return stat_of(file_.get()).st_blocks * S_BLKSIZE; }
+
 bool TmpfsMedium::back(std::span<std::byte> range) {
+  const uint64_t most = most_used_bytes_.load(std::memory_order_relaxed);
+  if (most != UINT64_MAX && used_bytes() + range.size() > most) return false;
   // The first try also fails if the range was cut off the file.
   return back_memory(range) ||
          (ftruncate(file_.get(), static_cast<off_t>(bytes().size())) == 0 && back_memory(range));
@@ -136,20 +135,19 @@ void TmpfsMedium::release(std::span<std::byte> range) {
                            range.data() - bytes().data(), static_cast<off_t>(range.size())) == 0);
 }
 
-void TmpfsMedium::post_debt(uint64_t bytes) {
-  const auto pages = static_cast<off_t>(bytes / kPageBytes);
-  RangeLock owed{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = account_, .l_len = pages};
-  RangeLock rest{
-      .l_type = F_UNLCK, .l_whence = SEEK_SET, .l_start = account_ + pages, .l_len = kAccountSpan - pages};
-  if (pages > 0) fcntl(ledger_.get(), F_OFD_SETLK, &owed);
-  fcntl(ledger_.get(), F_OFD_SETLK, &rest);
+uint64_t TmpfsMedium::limit() {
+  const MemoryBudget::Allowance allowance = memory_.refresh();
+  most_used_bytes_ = allowance.usable_bytes;
+  return allowance.alone_bytes;
 }
 
-// Posting before looking means that of two donors who claim the same room, at least one sees the other.
-uint64_t TmpfsMedium::claim(uint64_t wanted) {
-  const uint64_t used = stat_of(file_.get()).st_blocks * S_BLKSIZE;
-  post_debt(wanted - std::min(wanted, used));
-  const uint64_t promised = others_debt_pages(ledger_.get()) * kPageBytes;
+uint64_t TmpfsMedium::claim(uint64_t wanted) { return std::min(claim_tmpfs(wanted), memory_.claim(wanted)); }
+
+// The ledger has only what is promised and not yet used, as the file system counts the rest.
+uint64_t TmpfsMedium::claim_tmpfs(uint64_t wanted) const {
+  const uint64_t used = used_bytes();
+  ledger_.post(wanted - std::min(wanted, used));
+  const uint64_t promised = ledger_.others_bytes();
   struct statfs file_system{};
   FARFENCE_CHECK(fstatfs(file_.get(), &file_system) == 0);
   if (file_system.f_blocks == 0) return wanted;  // Mounted without a limit.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <stop_token>
@@ -7,6 +8,7 @@
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "donor/store/medium.h"
+#include "donor/store/memory_budget.h"
 
 namespace farfence::donor {
 
@@ -16,13 +18,17 @@ namespace farfence::donor {
 // has promised and not yet used. Should another program fill it all the same, `back` fails.
 class TmpfsMedium : public Medium {
  public:
-  // Creates the file, or grows it to `size`. A longer file is mapped whole.
-  static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size);
+  // Whether a store may be opened there: on tmpfs, and in place of no other file. Changes nothing.
+  static Result<> check(const std::filesystem::path& path);
+  // Creates the file, or grows it to `size`. A longer file is mapped whole. Claims stay within `bounds`.
+  static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size,
+                                                   const std::vector<MemoryBound>& bounds = {});
 
   [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
   bool back(std::span<std::byte> range) override;
   void release(std::span<std::byte> range) override;
   uint64_t claim(uint64_t wanted) override;
+  uint64_t limit() override;
 
   // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
   // is for one medium, kept until the process ends.
@@ -32,15 +38,21 @@ class TmpfsMedium : public Medium {
   void map_existing(const std::stop_token& stop);
 
  private:
-  TmpfsMedium(Fd file, Mapping mapping, Fd ledger, off_t account)
-      : file_(std::move(file)), mapping_(std::move(mapping)), ledger_(std::move(ledger)), account_(account) {}
+  TmpfsMedium(Fd file, Mapping mapping, Ledger ledger, MemoryBudget memory)
+      : file_(std::move(file)),
+        mapping_(std::move(mapping)),
+        ledger_(std::move(ledger)),
+        memory_(std::move(memory)) {}
 
-  void post_debt(uint64_t bytes);
+  [[nodiscard]] uint64_t used_bytes() const;
+  [[nodiscard]] uint64_t claim_tmpfs(uint64_t wanted) const;
 
   Fd file_;
   Mapping mapping_;
-  Fd ledger_;
-  off_t account_;
+  Ledger ledger_;
+  MemoryBudget memory_;
+  // Set while a memory limit is below what was granted. A write past it is refused, as it would be fatal.
+  std::atomic<uint64_t> most_used_bytes_ = UINT64_MAX;
 };
 
 }  // namespace farfence::donor

@@ -1,0 +1,173 @@
+"""What a daemon refuses to take: memory that it cannot hold, and a file that is not its own."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from holder import Holder
+from local_cluster import MiB, farfence, wait_until
+
+
+class MemoryCgroup:
+    """A new cgroup, as near to this process's own as its version allows."""
+
+    def __init__(self, mib):
+        own = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+        if "memory" in own:
+            self.limit_file, parents = "memory.limit_in_bytes", [Path("/sys/fs/cgroup/memory" + own["memory"])]
+        else:
+            self.limit_file = "memory.max"
+            parents = [parent for parent in Path("/sys/fs/cgroup" + own[""], "child").parents[:-3]
+                       if "memory" in (parent / "cgroup.subtree_control").read_text()]
+        if not parents or not os.access(parents[0], os.W_OK):
+            pytest.skip("needs permission to make a memory cgroup")
+        self.path = Path(tempfile.mkdtemp(prefix="farfence-test-", dir=parents[0]))
+        self.limit(mib)
+
+    def limit(self, mib):
+        (self.path / self.limit_file).write_text(str(mib * MiB))
+
+    def enter(self, pid=0):
+        (self.path / "cgroup.procs").write_text(str(pid))
+
+    def remove(self):
+        wait_until(lambda: not (self.path / "cgroup.procs").read_text())
+        self.path.rmdir()
+
+
+@pytest.fixture
+def cgroup():
+    """Ask for it before any cluster, so that it ends after them."""
+    made = MemoryCgroup(100)
+    yield made
+    made.remove()
+
+
+@pytest.fixture
+def place():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        farfence("keygen", f"{directory}/key")
+        yield Path(directory)
+
+
+def refusal(place, role, *words, **how):
+    own = {"host": ["--socket", "socket", "--state-dir", "state", "--identity-dir", "identity"],
+           "donor": ["--store", "store"]}[role]
+    result = farfence(role, "--config", "/dev/null", "--key-file", "key", "--listen", "127.0.0.1:0",
+                      "--seeds", "127.0.0.1:9", *own, *words, cwd=place, check=False, timeout=10, **how)
+    assert result.returncode == 1
+    return result.stderr
+
+
+@pytest.mark.parametrize("role, option", [("donor", "--size"), ("host", "--cache")])
+def test_a_daemon_does_not_start_past_its_memory(cgroup, place, role, option):
+    assert f"{option}: it needs 30" in refusal(place, role, option, "30T")
+    assert f"{cgroup.path} allows 100 MiB" in refusal(place, role, option, "1G", preexec_fn=cgroup.enter)
+    assert os.listdir(place) == ["key"]
+
+
+def test_unbacked_nodes_do(make_cluster):
+    status = make_cluster(donors=2, donor_size="1T", cache="1T", unbacked=True).status()
+    assert status["capacity_bytes"] == 2 << 40
+
+
+FILLER = """
+import os
+blocks = []
+try:
+    while len(blocks) < 400:
+        blocks.append(os.urandom(1 << 20))
+except MemoryError:
+    del blocks[-8:]
+print(len(blocks), flush=True)
+"""
+
+
+def fill(cluster):
+    """How many MiB a program gets before it is refused."""
+    return int(cluster.run([sys.executable, "-c", FILLER], limit="16M", timeout=60).stdout)
+
+
+def confine_donors(make_cluster, cgroup, **options):
+    cluster = make_cluster(cache="32M", **options)
+    for donor in cluster.status()["donors"]:
+        cluster.kill(donor["name"])
+    cluster.cli("up", "--empty", preexec_fn=cgroup.enter)
+    return cluster
+
+
+def test_donors_in_one_cgroup_share_its_memory(cgroup, make_cluster):
+    cgroup.limit(300)
+    cluster = confine_donors(make_cluster, cgroup, donor_size="256M")
+    assert 40 < fill(cluster) < 100
+    assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
+
+
+def test_grants_follow_a_limit_down_and_up(cgroup, make_cluster):
+    cgroup.limit(2048)
+    cluster = confine_donors(make_cluster, cgroup, donor_size="512M")
+    holder = Holder(cluster, mib=24)
+    cgroup.limit(300)
+    cluster.wait_for(lambda status: all(donor["capacity_bytes"] < 300 * MiB for donor in status["donors"]))
+    assert fill(cluster) < 100
+    holder.check()
+    cgroup.limit(2048)
+    cluster.wait_for(lambda status: status["capacity_bytes"] == 3 * 512 * MiB)
+
+
+LATE_WRITER = """
+import mmap, os, sys
+memory = mmap.mmap(-1, 200 << 20, mmap.MAP_PRIVATE)
+print("granted", flush=True)
+sys.stdin.readline()
+page = os.urandom(4096)
+for start in range(0, len(memory), 4096):
+    memory.write(page)
+print(all(memory[start:start + 4096] == page for start in range(0, len(memory), 4096)), flush=True)
+"""
+
+
+def test_writes_wait_if_the_limit_falls_below_what_was_granted(cgroup, make_cluster):
+    cgroup.limit(1024)
+    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M")
+    writer = cluster.start([sys.executable, "-c", LATE_WRITER], limit="16M")
+    assert writer.stdout.readline() == "granted\n"
+    cgroup.limit(300)
+    cluster.wait_for(lambda status: status["capacity_bytes"] < 600 * MiB)
+    print(file=writer.stdin, flush=True)
+    cluster.wait_for(lambda status: status["hosts"][0]["blocked_reason"])
+    with pytest.raises(subprocess.TimeoutExpired):
+        writer.wait(0.5)
+    cgroup.limit(1024)
+    assert writer.stdout.readline() == "True\n"
+    assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
+
+
+@pytest.mark.parametrize("content", [b"farfence: notes of mine\n", bytes(MiB), os.urandom(MiB)],
+                         ids=["text", "zeros", "random"])
+def test_a_donor_leaves_alone_a_file_that_is_no_store(place, content):
+    (place / "store").write_bytes(content)
+    before = (place / "store").stat()
+    assert "not a donor's store" in refusal(place, "donor", "--size", "8M")
+    after = (place / "store").stat()
+    assert (after.st_mode, after.st_mtime_ns) == (before.st_mode, before.st_mtime_ns)
+    assert (place / "store").read_bytes() == content
+
+
+def test_a_donor_takes_only_a_regular_file(place):
+    os.mkfifo(place / "store")
+    assert "not a regular file" in refusal(place, "donor", "--size", "8M")
+
+
+def test_a_store_that_was_made_by_hand_becomes_private(make_cluster):
+    cluster = make_cluster(hosts=0, donors=1)
+    cluster.kill("donor0")
+    store = cluster.dir / "run/donor0.store"
+    store.write_bytes(b"")
+    store.chmod(0o644)
+    cluster.up()
+    assert store.stat().st_mode & 0o777 == 0o600
