@@ -1,12 +1,14 @@
 add_library(farfence_bench STATIC
   flags.cpp interrupt.cpp measure/meter.cpp measure/recording.cpp
-  harness/cluster.cpp harness/cpu_use.cpp harness/cut.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
+  floors/crowd.cpp floors/nudge.cpp floors/parts.cpp floors/single.cpp
+  harness/cluster.cpp harness/cpus.cpp harness/cpu_use.cpp harness/cut.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
-  scenarios/failure.cpp scenarios/floor.cpp scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
+  scenarios/failure.cpp scenarios/full_host.cpp scenarios/full_host_verdict.cpp
+  scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
   workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/graph.cpp workloads/options.cpp
   workloads/random_reader.cpp workloads/scan.cpp workloads/worker.cpp)
 target_compile_options(farfence_bench PRIVATE -fopenmp-simd)
-target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net nlohmann_json::nlohmann_json)
+target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net absl::inlined_vector nlohmann_json::nlohmann_json)
 
 # A program of its own, which `farfence bench` becomes, so that the daemons do not link the client library.
 add_executable(farfence-bench main.cpp)

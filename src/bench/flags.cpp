@@ -86,6 +86,9 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
   }
   if (workload.kind == Kind::graph) {
     app.add_flag("--copies", workload.copies, "Read vertices with farfence_read")->needs("--hints");
+    app.add_option("--starts", workload.starts, "Vertices that each query starts from")
+        ->check(CLI::Range(1U, 1000U))
+        ->capture_default_str();
   }
   if (workload.kind == Kind::random) {
     app.add_option("--threads", workload.threads)->check(CLI::Range(1U, kMaxThreads))->capture_default_str();

@@ -15,6 +15,7 @@
 #include "bench/quotas/command.h"
 #include "bench/quotas/player.h"
 #include "bench/scenarios/failure.h"
+#include "bench/scenarios/full_host.h"
 #include "bench/scenarios/speed.h"
 #include "bench/workloads/calls.h"
 #include "bench/workloads/driver.h"
@@ -42,6 +43,7 @@ struct Invocation {
     }
     if (with_trials && !results.trials.empty()) fmt::print("\n{}", trials_table(results.trials));
     if (!results.figures.empty()) fmt::print("\n{}", figures_table(results.figures));
+    if (!results.summary.empty()) fmt::print("\n{}", results.summary);
   }
 };
 
@@ -97,6 +99,32 @@ class TrialCommand {
   unsigned scans_ = 0;
   uint64_t scan_bytes_ = kNeighbourScanBytes;
   bool storm_ = false;
+};
+
+class FullHostCommand {
+ public:
+  explicit FullHostCommand(CLI::App& parent) {
+    CLI::App& app = *parent.add_subcommand(
+        "full-host", "Dozens of sleeping services: alone, beside scans, and as a donor dies");
+    invocation_.add_options(app, 3s);
+    app.add_option("--services", host_.services)->check(CLI::Range(1, 200))->capture_default_str();
+    add_workload_options(app, host_.service);
+    app.get_option("--rate")->description("Each service's queries a second")->check(CLI::PositiveNumber);
+    app.add_option("--scans", host_.scans, "Every third one rewrites")
+        ->check(CLI::Range(0, 100))
+        ->capture_default_str();
+    add_size(app, "--scan-size", host_.scan_bytes, "Of each of those");
+    app.add_option("--only", host_.phases, "These phases")
+        ->delimiter(',')
+        ->check(CLI::IsMember(kFullHostPhases));
+    app.add_flag_callback("--no-floor", [this] { host_.floor = false; }, "Do not measure the floors");
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this] { invocation_.print(run_full_host(invocation_.setup, host_)); });
+  }
+
+ private:
+  Invocation invocation_;
+  FullHost host_ = FullHost::for_this_machine();
 };
 
 class DemoCommand {
@@ -214,6 +242,7 @@ class CallsCommand {
 int parse_and_run(int argc, char** argv) {
   CLI::App app("Benchmarks that check every value they read.", "farfence bench");
   app.require_subcommand(1);
+  FullHostCommand full_host(app);
   DemoCommand demo(app);
   TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
   SpeedCommand speed(app);

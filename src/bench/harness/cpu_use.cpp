@@ -1,8 +1,12 @@
 #include "bench/harness/cpu_use.h"
 
+#include <fmt/core.h>
+
 #include <ctime>
 #include <filesystem>
 #include <fstream>
+
+#include "bench/harness/process.h"
 
 namespace farfence::bench {
 
@@ -14,17 +18,17 @@ std::optional<Duration> CpuUse::of_all_threads(pid_t pid) {
 }
 
 std::optional<Duration> CpuUse::of_added_threads(pid_t pid) {
-  std::error_code gone;
-  Duration total{};
-  for (const auto& thread :
-       std::filesystem::directory_iterator("/proc/" + std::to_string(pid) + "/task", gone)) {
+  std::optional<Duration> total;
+  for (const pid_t thread : threads_of(pid)) {
+    const std::filesystem::path folder = fmt::format("/proc/{}/task/{}", pid, thread);
     std::string name;
     int64_t nanoseconds = 0;
-    std::ifstream(thread.path() / "comm") >> name;
-    std::ifstream(thread.path() / "schedstat") >> nanoseconds;
-    if (name == "farfence-evict" || name == "farfence-keep") total += Duration(nanoseconds);
+    std::ifstream(folder / "comm") >> name;
+    if (name.starts_with("farfence-") && name != "farfence-bench")
+      std::ifstream(folder / "schedstat") >> nanoseconds;
+    total = total.value_or(0s) + Duration(nanoseconds);
   }
-  return gone ? std::nullopt : std::optional(total);
+  return total;
 }
 
 CpuUse::CpuUse(const std::vector<pid_t>& pids, Clock clock) : clock_(clock) {

@@ -22,7 +22,7 @@ Job::Job(const Cluster& cluster, JobSpec spec)
     : spec_(std::move(spec)),
       meter_file_(new_shared_file(sizeof(Meter))),
       meter_(must(Mapping::shared(meter_file_.get(), sizeof(Meter)))),
-      process_(command_for(cluster, spec_), meter_file_.get(), kChildMeterFd) {}
+      process_(command_for(cluster, spec_), meter_file_.get(), kChildMeterFd, spec_.session) {}
 
 uint64_t Job::resident_bytes() const {
   uint64_t mapped = 0;

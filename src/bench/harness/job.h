@@ -12,6 +12,7 @@ struct JobSpec {
   std::string name;
   WorkloadOptions workload;
   uint64_t reserve_bytes = 0;
+  Session session = Session::inherited;
 };
 
 // One workload, in a process of its own under `farfence run`, and the meter that it writes.

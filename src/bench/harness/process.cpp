@@ -29,14 +29,14 @@ std::string describe_ending(int status) {
 
 }  // namespace
 
-Process::Process(const Command& command, int fd, int child_fd) {
+Process::Process(const Command& command, int fd, int child_fd, Session session) {
   const std::vector<char*> argv = argv_of(command);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, fd, child_fd);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  posix_spawnattr_setflags(&attributes, session == Session::own ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
   const int error = posix_spawnp(&pid_, argv[0], &actions, &attributes, argv.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
@@ -93,6 +93,15 @@ void kill_together(const std::vector<pid_t>& pids) {
     must(kill(pid, SIGKILL), "kill a process");
   }
   for (const Fd& pidfd : dying) net::wait_readable({pidfd.get()}, clock_now() + kCommandPatience);
+}
+
+std::vector<pid_t> threads_of(pid_t pid) {
+  std::vector<pid_t> threads;
+  std::error_code gone;
+  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), gone)) {
+    threads.push_back(std::stoi(entry.path().filename()));
+  }
+  return threads;
 }
 
 Fd new_shared_file(size_t bytes) {

@@ -20,11 +20,14 @@ inline Command operator+(Command first, const Command& rest) {
   return first;
 }
 
+// The scheduler shares the processor among sessions first, and then among a session's threads.
+enum class Session : bool { inherited, own };
+
 // A child, killed with this object. It has its own process group, so Ctrl-C reaches only the benchmark.
 class Process {
  public:
   // The child has `fd` under the number `child_fd`.
-  Process(const Command& command, int fd, int child_fd);
+  Process(const Command& command, int fd, int child_fd, Session session = Session::inherited);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   ~Process();
@@ -48,6 +51,9 @@ Duration time_of(const Command& command);
 
 // Kills processes that need not be children, and returns once they are gone.
 void kill_together(const std::vector<pid_t>& pids);
+
+// None if it has ended.
+std::vector<pid_t> threads_of(pid_t pid);
 
 // Zeroed memory for a child to map.
 Fd new_shared_file(size_t bytes);

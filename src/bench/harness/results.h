@@ -14,6 +14,9 @@ struct Target {
   double ratio = 1;
 };
 
+constexpr Target at_most(double ratio) { return {Target::at_most, ratio}; }
+constexpr Target at_least(double ratio) { return {Target::at_least, ratio}; }
+
 // One number, beside the reference that it is judged by.
 struct Figure {
   std::string row;  // Selects it on the command line.
@@ -35,6 +38,7 @@ struct Results {
   uint64_t seed = 0;
   std::vector<Trial> trials;
   std::vector<Figure> figures;
+  std::string summary;  // A few short lines to end with, for comparing runs.
 };
 
 nlohmann::ordered_json results_as_json(const Results& results);

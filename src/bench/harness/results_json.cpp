@@ -15,7 +15,8 @@ Json job_json(const JobResult& job) {
   Json json = {{"name", job.spec.name},
                {"arguments", job.spec.workload.arguments()},
                {"reserved_bytes", job.spec.reserve_bytes},
-               {"below_reservation_seconds", to_seconds(job.below_reservation)}};
+               {"below_reservation_seconds", to_seconds(job.below_reservation)},
+               {"own_cores", job.own_cores}};
   json.update(Json(job.report));
   return json;
 }
@@ -25,6 +26,7 @@ Json trial_json(const Trial& trial) {
                {"host_cores", or_null(trial.host_cores)},
                {"donor_cores", or_null(trial.donor_cores)},
                {"added_cores", or_null(trial.added_cores)},
+               {"host_threads", trial.host_threads},
                {"scan_gib_per_second", or_null(trial.scan_gib_per_second())}};
   if (trial.repair) json["repair_seconds"] = to_seconds(*trial.repair);
   for (const JobResult& job : trial.jobs) json["workloads"].push_back(job_json(job));

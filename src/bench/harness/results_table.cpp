@@ -42,7 +42,7 @@ std::string quantity(double value, Unit unit) {
     case Unit::cores:
       break;
   }
-  return fmt::format("{:.2f}% core", value * 100);
+  return value < 0.1 ? fmt::format("{:.2f}% core", value * 100) : fmt::format("{:.2f} cores", value);
 }
 
 struct Metric {
@@ -60,6 +60,15 @@ Metric of_subject(const char* name, Duration Report::* field) {
 
 Metric worst_of_all(const char* name, Duration Report::* field) {
   return {name, [field](const Trial& trial) { return duration_or_blank(trial.longest(field)); }};
+}
+
+Metric own_cores(const char* name, Kind kind) {
+  return {name, [kind](const Trial& trial) {
+            double total = 0;
+            for (const JobResult& job : trial.jobs)
+              total += job.spec.workload.kind == kind ? job.own_cores : 0;
+            return total > 0 ? decimal(total) : kBlank;
+          }};
 }
 
 std::string below_reservation(const Trial& trial) {
@@ -86,6 +95,7 @@ std::vector<Metric> metrics() {
       of_subject("access p99.9", &Report::access_p999),
       of_subject("access p99, worst second", &Report::worst_second_p99),
       of_subject("miss p50", &Report::miss_p50),
+      of_subject("miss p67", &Report::miss_p67),
       of_subject("miss p99", &Report::miss_p99),
       of_subject("query p99", &Report::query_p99),
       {"time below reservation", below_reservation},
@@ -98,6 +108,12 @@ std::vector<Metric> metrics() {
       {"cores, host daemon", [](const Trial& trial) { return decimal(trial.host_cores); }},
       {"cores, donors", [](const Trial& trial) { return decimal(trial.donor_cores); }},
       {"cores, added to programs", [](const Trial& trial) { return decimal(trial.added_cores); }},
+      own_cores("cores, services' own", Kind::graph),
+      own_cores("cores, scans' own", Kind::scan),
+      {"threads, host daemon",
+       [](const Trial& trial) {
+         return trial.host_threads > 0 ? std::to_string(trial.host_threads) : kBlank;
+       }},
   };
 }
 

@@ -1,5 +1,7 @@
 #include "bench/harness/trial.h"
 
+#include <fmt/core.h>
+
 namespace farfence::bench {
 namespace {
 
@@ -26,13 +28,33 @@ std::optional<double> Trial::scan_gib_per_second() const {
   return total;
 }
 
-Watch::Watch(const Jobs& jobs)
-    : hosts_(jobs.cluster().pids("hosts")),
-      donors_(jobs.cluster().pids("donors")),
-      added_(jobs.pids(), CpuUse::of_added_threads) {
-  followed_.reserve(jobs.all().size());
-  for (const Job& job : jobs.all()) followed_.push_back({job, Recording(job.meter(), clock_now())});
+Watch::Watch(const Jobs& jobs, Grouping grouping)
+    : host_pids_(jobs.cluster().pids("hosts")), hosts_(host_pids_), donors_(jobs.cluster().pids("donors")) {
+  std::map<Kind, std::vector<const Job*>> kinds;
+  for (const Job& job : jobs.all()) {
+    if (grouping == Grouping::by_job) {
+      add(job.spec(), {&job});
+    } else {
+      kinds[job.spec().workload.kind].push_back(&job);
+    }
+  }
+  for (const auto& [kind, group] : kinds) {
+    add({fmt::format("{} x {}", group.size(), kKindNames.at(static_cast<size_t>(kind))),
+         group.front()->spec().workload},
+        group);
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) { follow(stop); });
+}
+
+void Watch::add(const JobSpec& spec, const std::vector<const Job*>& group) {
+  Recording::Meters meters;
+  std::vector<pid_t> pids;
+  for (const Job* job : group) {
+    meters.push_back(&job->meter());
+    pids.push_back(job->pid());
+  }
+  followed_.push_back({spec, *group.front(), Recording(meters, clock_now()), CpuUse(pids),
+                       CpuUse(pids, CpuUse::of_added_threads)});
 }
 
 void Watch::follow(const std::stop_token& stop) {
@@ -41,21 +63,22 @@ void Watch::follow(const std::stop_token& stop) {
     const Instant before = std::exchange(sampled, clock_now());
     for (Followed& one : followed_) {
       one.recording.tick(clock_now());
-      const uint64_t reserved = one.job.spec().reserve_bytes;
-      if (reserved > 0 && one.job.resident_bytes() < reserved) one.below_reservation += sampled - before;
+      const uint64_t reserved = one.spec.reserve_bytes;
+      if (reserved > 0 && one.first.resident_bytes() < reserved) one.below_reservation += sampled - before;
     }
   }
 }
 
 Trial Watch::finish(const std::string& name) {
   thread_ = {};
-  Trial trial{.name = name,
-              .host_cores = hosts_.cores(),
-              .donor_cores = donors_.cores(),
-              .added_cores = added_.cores()};
+  Trial trial{.name = name, .host_cores = hosts_.cores(), .donor_cores = donors_.cores()};
   for (const Followed& one : followed_) {
-    trial.jobs.push_back({one.job.spec(), one.recording.report(clock_now()), one.below_reservation});
+    const double added = one.added_threads.cores().value_or(0);
+    trial.added_cores = trial.added_cores.value_or(0) + added;
+    trial.jobs.push_back({one.spec, one.recording.report(clock_now()), one.below_reservation,
+                          one.all_threads.cores().value_or(0) - added});
   }
+  for (const pid_t host : host_pids_) trial.host_threads += threads_of(host).size();
   return trial;
 }
 

@@ -12,6 +12,7 @@ struct JobResult {
   JobSpec spec;
   Report report;
   Duration below_reservation{};
+  double own_cores = 0;  // Without the threads that far memory adds.
 };
 
 // What one host's jobs did over one interval. The first job is the subject, and the rest its neighbours.
@@ -22,34 +23,44 @@ struct Trial {
   std::optional<double> donor_cores;
   std::optional<double> added_cores;  // Of the threads that far memory adds to the jobs.
   std::optional<Duration> repair;
+  size_t host_threads = 0;
 
   [[nodiscard]] const Report& subject() const { return jobs.at(0).report; }
   [[nodiscard]] std::optional<double> cores() const;
+  // What far memory costs the host: its daemon, and the threads added to the jobs.
+  [[nodiscard]] double pager_cores() const { return host_cores.value_or(0) + added_cores.value_or(0); }
   // The greatest of this figure over all the jobs.
   [[nodiscard]] Duration longest(Duration Report::* figure) const;
   // Of all its scans together. Nothing if it has none.
   [[nodiscard]] std::optional<double> scan_gib_per_second() const;
 };
 
+// By kind, all the jobs of one kind of workload are reported as one.
+enum class Grouping : bool { by_job, by_kind };
+
 // Follows the running jobs from a thread of its own, so that its owner is free to wait or to cause trouble.
 class Watch {
  public:
-  explicit Watch(const Jobs& jobs);
+  explicit Watch(const Jobs& jobs, Grouping grouping = Grouping::by_job);
 
   Trial finish(const std::string& name);
 
  private:
   struct Followed {
-    const Job& job;
+    JobSpec spec;
+    const Job& first;
     Recording recording;
+    CpuUse all_threads;
+    CpuUse added_threads;
     Duration below_reservation{};
   };
 
+  void add(const JobSpec& spec, const std::vector<const Job*>& group);
   void follow(const std::stop_token& stop);
 
+  std::vector<pid_t> host_pids_;
   CpuUse hosts_;
   CpuUse donors_;
-  CpuUse added_;
   std::vector<Followed> followed_;
   std::jthread thread_;
 };

@@ -26,7 +26,7 @@ Histogram Timings::accesses() const {
 }
 
 Reading Meter::read(Instant now) const {
-  Reading reading{.time = now};
+  Reading reading{.time = now, .wrong_reads = wrong_reads};
   for (const Thread& thread : std::span(threads).first(thread_count)) {
     reading.timings += thread.timings;
     reading.misses = std::max(reading.misses, thread.process_misses.load());

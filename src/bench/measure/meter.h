@@ -10,7 +10,7 @@
 
 namespace farfence::bench {
 
-inline constexpr uint32_t kMaxThreads = 256;
+inline constexpr uint32_t kMaxThreads = 1024;
 
 struct Timings {
   Histogram reads;
@@ -27,6 +27,7 @@ struct Reading {
   Instant time;
   Timings timings;
   uint64_t misses = 0;
+  uint64_t wrong_reads = 0;
 };
 
 struct Meter {

@@ -30,6 +30,7 @@ Report report_between(const Reading& start, const Reading& end) {
           .access_p99 = accesses.quantile(0.99),
           .access_p999 = accesses.quantile(0.999),
           .miss_p50 = timings.misses.quantile(0.5),
+          .miss_p67 = timings.misses.quantile(0.67),
           .miss_p99 = timings.misses.quantile(0.99),
           .query_p99 = timings.queries.quantile(0.99),
           .longest_read = timings.reads.longest(),
@@ -62,6 +63,7 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
           {"access_p99_us", microseconds(report.access_p99)},
           {"access_p999_us", microseconds(report.access_p999)},
           {"miss_p50_us", microseconds(report.miss_p50)},
+          {"miss_p67_us", microseconds(report.miss_p67)},
           {"miss_p99_us", microseconds(report.miss_p99)},
           {"query_p99_us", microseconds(report.query_p99)},
           {"worst_second_p99_us", microseconds(report.worst_second_p99)},
@@ -69,9 +71,20 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
           {"longest_write_us", microseconds(report.longest_write)}};
 }
 
+Reading Recording::read(Instant now) const {
+  Reading sum{.time = now};
+  for (const Meter* meter : meters_) {
+    const Reading one = meter->read(now);
+    sum.timings += one.timings;
+    sum.misses += one.misses;
+    sum.wrong_reads += one.wrong_reads;
+  }
+  return sum;
+}
+
 std::optional<Report> Recording::tick(Instant now) {
   if (now - second_.time < 1s) return std::nullopt;
-  const Reading reading = meter_.read(now);
+  const Reading reading = read(now);
   worst_second_p99_ = std::max(worst_second_p99_, p99_between(second_, reading));
   const Report second = report_between(second_, reading);
   second_ = reading;
@@ -79,11 +92,11 @@ std::optional<Report> Recording::tick(Instant now) {
 }
 
 Report Recording::report(Instant now) const {
-  const Reading end = meter_.read(now);
+  const Reading end = read(now);
   // What is left of the last second counts if it is most of one, or all that there is.
   const bool count_rest = now - second_.time >= 500ms || second_.time == start_.time;
   Report report = report_between(start_, end);
-  report.wrong_reads = meter_.wrong_reads;
+  report.wrong_reads = end.wrong_reads;
   report.worst_second_p99 = std::max(worst_second_p99_, count_rest ? p99_between(second_, end) : 0ns);
   return report;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
@@ -15,7 +17,7 @@ struct Report {
   uint64_t queries = 0;
   uint64_t wrong_reads = 0;
   Duration access_p50{}, access_p99{}, access_p999{};
-  Duration miss_p50{}, miss_p99{};
+  Duration miss_p50{}, miss_p67{}, miss_p99{};
   Duration query_p99{};
   Duration worst_second_p99{};
   Duration longest_read{}, longest_write{};
@@ -28,17 +30,23 @@ struct Report {
 
 void to_json(nlohmann::ordered_json& json, const Report& report);
 
-// Follows a meter from now on. It takes nothing from the heap, which may be the memory under test.
+// Follows some meters from now on, as if they were one. For a single meter it takes nothing from the heap,
+// which may be the memory under test.
 class Recording {
  public:
-  Recording(const Meter& meter, Instant now) : meter_(meter), start_(meter.read(now)), second_(start_) {}
+  using Meters = absl::InlinedVector<const Meter*, 1>;
+
+  Recording(Meters meters, Instant now) : meters_(std::move(meters)), start_(read(now)), second_(start_) {}
+  Recording(const Meter& meter, Instant now) : Recording(Meters{&meter}, now) {}
 
   // Call many times a second. Returns the figures of a second that has just ended.
   std::optional<Report> tick(Instant now);
   [[nodiscard]] Report report(Instant now) const;
 
  private:
-  const Meter& meter_;
+  [[nodiscard]] Reading read(Instant now) const;
+
+  Meters meters_;
   Reading start_;
   Reading second_;  // At the start of the current second.
   Duration worst_second_p99_{};

@@ -1,8 +1,8 @@
 #include "bench/scenarios/mix.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
+#include "base/scheduling.h"
 #include "base/units.h"
 #include "bench/harness/pace.h"
 
@@ -14,14 +14,8 @@ constexpr unsigned kCpusToSpin = 8;
 
 }  // namespace
 
-unsigned usable_cpus() {
-  cpu_set_t cpus;
-  sched_getaffinity(0, sizeof cpus, &cpus);
-  return CPU_COUNT(&cpus);
-}
-
 JobSpec graph_service(WorkloadOptions workload) {
-  if (usable_cpus() < kCpusToSpin) workload.sleep = true;
+  if (usable_cores() < kCpusToSpin) workload.sleep = true;
   return {.name = "graph", .workload = workload, .reserve_bytes = workload.bytes / 4};
 }
 

@@ -14,9 +14,6 @@ struct Setup {
 inline constexpr unsigned kStormThreads = 64;
 inline constexpr uint64_t kNeighbourScanBytes = 512 * kMiB;
 
-// The CPUs that this process may use.
-unsigned usable_cpus();
-
 // With a quarter of its graph reserved.
 JobSpec graph_service(WorkloadOptions workload = WorkloadOptions::defaults(Kind::graph));
 // Every second one rewrites what it reads.

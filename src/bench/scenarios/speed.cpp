@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "bench/floors/single.h"
 #include "bench/harness/pace.h"
-#include "bench/scenarios/floor.h"
 #include "bench/scenarios/overheads.h"
 
 namespace farfence::bench {
@@ -13,9 +13,6 @@ namespace {
 
 enum class Way : uint8_t { unmodified, hinted, copied };
 constexpr std::array kWayNames{"unmodified", "hinted", "copied"};
-
-constexpr Target at_most(double ratio) { return {Target::at_most, ratio}; }
-constexpr Target at_least(double ratio) { return {Target::at_least, ratio}; }
 
 // Measures rows. What several of them compare against is measured once.
 class Lab {

@@ -81,17 +81,12 @@ class Driver {
     warming_.count_down();
 
     for (Instant arrival = clock_now(); running();) {
-      arrival = options_.rate > 0 ? arrival + draw_gap(worker.dice()) : clock_now();
+      arrival = options_.rate > 0 ? arrival + poisson_gap(worker.dice(), options_.rate / options_.threads)
+                                  : clock_now();
       wait_until(arrival);
       workload_.query(worker);
       worker.record_query(clock_now() - arrival);
     }
-  }
-
-  // Arrivals are a Poisson process, and take no notice of how far behind the service is.
-  Duration draw_gap(Dice& dice) const {
-    const std::chrono::duration<double> gap(-std::log1p(-dice.fraction()) * options_.threads / options_.rate);
-    return std::chrono::duration_cast<Duration>(std::min<decltype(gap)>(gap, 24h));
   }
 
   void wait_until(Instant arrival) const {

@@ -72,7 +72,10 @@ void Graph::visit(Worker& worker, uint32_t vertex, Check check) {
 }
 
 void Graph::query(Worker& worker) {
-  const uint32_t start = popularity_.draw(worker.dice());
+  for (uint32_t i = 0; i < options_.starts; ++i) expand(worker, popularity_.draw(worker.dice()));
+}
+
+void Graph::expand(Worker& worker, uint32_t start) {
   const Vertex record = expected(start);
   visit(worker, start, [&](const Vertex& found) { return found == record; });
   for (const uint32_t neighbour : std::span(record.edges).first(record.degree)) {

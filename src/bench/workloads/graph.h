@@ -45,6 +45,7 @@ class Graph final : public Workload {
  private:
   [[nodiscard]] uint64_t value_of(uint32_t vertex) const;
   [[nodiscard]] Vertex expected(uint32_t vertex) const;
+  void expand(Worker& worker, uint32_t start);
   void hint(uint32_t vertex, Intent intent) const;
   void update(uint32_t vertex);
   template <typename Check>

@@ -30,6 +30,7 @@ std::vector<std::string> WorkloadOptions::arguments() const {
     words.push_back(fmt::format("--order={}", kOrderNames.at(static_cast<size_t>(order))));
   }
   if (threads != 1) words.push_back(fmt::format("--threads={}", threads));
+  if (starts != 1) words.push_back(fmt::format("--starts={}", starts));
   if (hints) words.emplace_back("--hints");
   if (copies) words.emplace_back("--copies");
   if (ahead != 0) words.push_back(fmt::format("--ahead={}", ahead));

@@ -25,7 +25,8 @@ struct WorkloadOptions {
   uint64_t bytes = 0;
   uint64_t seed = 0;
   uint32_t threads = 1;
-  uint32_t ahead = 0;  // Queries of a random reader that are prefetched.
+  uint32_t ahead = 0;   // Queries of a random reader that are prefetched.
+  uint32_t starts = 1;  // Vertices that a graph query starts from.
   Order order = Order::forward;
   double writes = 0;   // The share of accesses that change what they read.
   double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.

@@ -9,6 +9,13 @@ constexpr uint64_t stamp(uint64_t seed, uint32_t item, uint32_t version) {
   return scramble(scramble(~seed) + ((uint64_t{item} << 32) | version));
 }
 
+// The time to the next of `rate` random arrivals a second, which take no notice of how far behind a service
+// is.
+inline Duration poisson_gap(Dice& dice, double rate) {
+  const std::chrono::duration<double> gap(-std::log1p(-dice.fraction()) / rate);
+  return std::chrono::duration_cast<Duration>(std::min<decltype(gap)>(gap, 24h));
+}
+
 // Filled with known contents when constructed. It keeps the version of each item in local memory, so a stale
 // copy fails its check like any other wrong value.
 class Workload {

@@ -1,0 +1,107 @@
+#include "bench/scenarios/full_host_verdict.h"
+
+#include <fmt/core.h>
+
+namespace farfence::bench {
+namespace {
+
+constexpr std::array kWaitNames{"asleep", "nudged", "hinted"};
+
+const char* name_of(Wait wait) { return kWaitNames.at(static_cast<size_t>(wait)); }
+
+int64_t micros(Duration time) { return std::chrono::round<std::chrono::microseconds>(time).count(); }
+
+const Trial* find_phase(const std::vector<Trial>& trials, const std::string& name) {
+  const auto found = std::ranges::find(trials, name, &Trial::name);
+  return found == trials.end() ? nullptr : &*found;
+}
+
+Duration best_floor(const Floors& floors, bool hints, Duration Floor::* quantile) {
+  Duration best = Duration::max();
+  for (const auto& [wait, floor] : floors) {
+    if ((wait == Wait::hinted) == hints) best = std::min(best, floor.*quantile);
+  }
+  return best;
+}
+
+Figure time_figure(const Trial& trial, const char* measure, Duration Report::* field, const char* against,
+                   Duration reference, double most) {
+  return {trial.name,    measure,
+          Unit::seconds, to_seconds(trial.subject().*field),
+          against,       to_seconds(reference),
+          at_most(most), trial.cores()};
+}
+
+Figure cores_figure(const Trial& trial, double goal) {
+  return {
+      trial.name,   "daemon and added threads", Unit::cores, trial.pager_cores(), "goal", goal, at_most(1),
+      trial.cores()};
+}
+
+std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const std::vector<Trial>& trials) {
+  std::vector<Figure> figures;
+  for (const auto& [wait, floor] : floors) {
+    for (const auto& [name, time] : {std::pair("p50", floor.p50), {"p67", floor.p67}, {"p99", floor.p99}}) {
+      figures.push_back(
+          {"floor", fmt::format("{}, miss {}", name_of(wait), name), Unit::seconds, to_seconds(time)});
+    }
+  }
+  const Trial* const alone = find_phase(trials, "alone");
+  const Trial* const full = find_phase(trials, "scans");
+  const Trial* const killed = find_phase(trials, "killed");
+  if (alone != nullptr) figures.push_back(cores_figure(*alone, 2.5));
+  if (full == nullptr) return figures;
+
+  const auto add = [&](auto... arguments) { figures.push_back(time_figure(arguments...)); };
+  if (!floors.empty()) {
+    // At 97% hits, the p99 of all accesses is the p67 of the misses.
+    add(*full, "access p99", &Report::access_p99, "floor",
+        best_floor(floors, host.service.hints, &Floor::p67), 1.25);
+    add(*full, "miss p99", &Report::miss_p99, "floor", best_floor(floors, host.service.hints, &Floor::p99),
+        2.5);
+  }
+  add(*full, "query p99", &Report::query_p99, "goal", 1ms, 1);
+  if (alone != nullptr)
+    add(*full, "access p99", &Report::access_p99, "alone", alone->subject().access_p99, 1.15);
+  figures.push_back(cores_figure(*full, 6));
+  if (const auto rate = full->scan_gib_per_second()) {
+    figures.push_back(
+        {"scans", "scan rate", Unit::gib_per_second, *rate, "goal", 2.8, at_least(1), full->cores()});
+  }
+  if (killed != nullptr) {
+    add(*killed, "access p99, worst second", &Report::worst_second_p99, "before", full->subject().access_p99,
+        1.5);
+    add(*killed, "query p99", &Report::query_p99, "before", full->subject().query_p99, 2);
+  }
+  return figures;
+}
+
+std::string summary_of(const Trial& trial) {
+  const Report& services = trial.subject();
+  const bool scans = trial.jobs.size() > 1;
+  return fmt::format(
+      "{}: hit {:.1f} access {} worst {} miss {}/{}/{} query {} GiB/s {:.2f} cores {:.1f}+{:.1f} svc {:.1f} "
+      "scan {:.1f} donor {:.1f} threads {}\n",
+      trial.name, services.hit_rate() * 100, micros(services.access_p99), micros(services.worst_second_p99),
+      micros(services.miss_p50), micros(services.miss_p67), micros(services.miss_p99),
+      micros(services.query_p99), trial.scan_gib_per_second().value_or(0), trial.host_cores.value_or(0),
+      trial.added_cores.value_or(0), trial.jobs.front().own_cores, scans ? trial.jobs.back().own_cores : 0,
+      trial.donor_cores.value_or(0), trial.host_threads);
+}
+
+}  // namespace
+
+Results judge_full_host(uint64_t seed, const FullHost& host, const Floors& floors,
+                        const std::vector<Trial>& trials) {
+  const char* const hinted = host.service.copies ? "copied" : "hinted";
+  std::string summary = fmt::format("{}+{} {}, us; miss is p50/p67/p99, others p99\n", host.services,
+                                    host.scans, host.service.hints ? hinted : "unmodified");
+  for (const auto& [wait, floor] : floors) {
+    summary += fmt::format("floor {}: {}/{}/{}\n", name_of(wait), micros(floor.p50), micros(floor.p67),
+                           micros(floor.p99));
+  }
+  for (const Trial& trial : trials) summary += summary_of(trial);
+  return {seed, trials, figures_of(host, floors, trials), summary};
+}
+
+}  // namespace farfence::bench
