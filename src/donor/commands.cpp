@@ -12,6 +12,7 @@ namespace {
 
 Json describe(const HostReport& host, Instant now) {
   return {{"name", host.name.view()},
+          {"identity", net::identity_of(host.id)},
           {"address", host.heard ? Json(net::to_string(host.address)) : Json()},
           {"copies", host.copies},
           {"committed_bytes", host.copies * kExtentBytes},
@@ -51,16 +52,20 @@ Json drain(const Donor& donor, const Json& request) {
   return {{"state", donor.store().draining() ? "draining" : "up"}};
 }
 
-// An operator tells every donor, so one that does not know the name has nothing to complain of.
+// A host is given by its identity and a donor by its address, since a successor may have taken the name.
+// An operator tells every donor, so one that does not know the node has nothing to complain of.
 Json forget(Donor& donor, const Json& request) {
-  const auto name = request.at("name").get<std::string>();
-  const auto freed = donor.forget_host(name);
-  bool forgotten = freed.has_value();
-  for (const auto& [address, donor_name] : donor.report().donors) {
-    if (name == donor_name.view() || name == net::to_string(address))
-      forgotten |= donor.forget_donor(address);
+  const DonorReport report = donor.report();
+  for (const HostReport& host : report.hosts) {
+    if (request.value("host", "") != net::identity_of(host.id)) continue;
+    donor.forget_host(host.id);
+    return {{"forgotten", true}};
   }
-  return {{"forgotten", forgotten}, {"freed_bytes", freed.value_or(0) * kExtentBytes}};
+  for (const Directory::Entry& other : report.donors) {
+    if (request.value("donor", "") == net::to_string(other.address))
+      return {{"forgotten", donor.forget_donor(other.address)}};
+  }
+  return {{"forgotten", false}};
 }
 
 }  // namespace

@@ -265,7 +265,8 @@ DonorReport Donor::report() const {
                      .grants_refused = grants_refused_,
                      .malformed_requests = malformed_requests_};
   for (const OwnerSummary& owner : store_.owners()) {
-    HostReport& host = report.hosts.emplace_back(HostReport{.name = owner.name, .copies = owner.copies});
+    HostReport& host =
+        report.hosts.emplace_back(HostReport{.id = owner.id, .name = owner.name, .copies = owner.copies});
     const std::lock_guard lock(sightings_mutex_);
     if (const auto seen = sightings_.find(owner.id); seen != sightings_.end()) {
       host.address = seen->second.address;
@@ -275,16 +276,10 @@ DonorReport Donor::report() const {
   return report;
 }
 
-std::optional<uint32_t> Donor::forget_host(std::string_view name) {
-  std::optional<uint32_t> freed;
-  for (const OwnerSummary& owner : store_.owners()) {
-    if (owner.name.view() != name) continue;
-    store_.forget(owner.id);
-    freed = freed.value_or(0) + owner.copies;
-    const std::lock_guard lock(sightings_mutex_);
-    sightings_.erase(owner.id);
-  }
-  return freed;
+void Donor::forget_host(const CallerId& id) {
+  store_.forget(id);
+  const std::lock_guard lock(sightings_mutex_);
+  sightings_.erase(id);
 }
 
 }  // namespace farfence::donor

@@ -15,6 +15,7 @@ struct DonorConfig {
 };
 
 struct HostReport {
+  CallerId id{};
   Name name;
   uint32_t copies = 0;
   Address address;
@@ -53,8 +54,7 @@ class Donor {
   [[nodiscard]] const DonorConfig& config() const { return config_; }
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
-  // Returns how many copies were freed, or nothing if no host has that name.
-  std::optional<uint32_t> forget_host(std::string_view name);
+  void forget_host(const CallerId& id);
   bool forget_donor(Address address) { return directory_.forget(address); }
 
  private:

@@ -38,4 +38,8 @@ std::string to_string(Address address) {
                      address.port);
 }
 
+std::string identity_of(const CallerId& caller) {
+  return fmt::format("{:02x}", fmt::join(std::span(caller).first(8), ""));
+}
+
 }  // namespace farfence::net

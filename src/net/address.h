@@ -17,6 +17,8 @@ inline constexpr uint32_t kLoopbackIp = INADDR_LOOPBACK;
 // Parses "host:port". A name is resolved, which may block. Port zero is allowed, for listeners.
 Result<Address> parse_address(std::string_view text);
 std::string to_string(Address address);
+// The start of a caller's key, by which operators tell apart hosts of one name.
+std::string identity_of(const CallerId& caller);
 
 inline sockaddr_in to_sockaddr(Address address) {
   return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};

@@ -98,7 +98,8 @@ class Scenario {
   void forget_dead_donor() {
     const DonorNode* dead = mischief_.dead_donor();
     if (dead == nullptr) return;
-    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget(dead->name());
+    for (const HostNode& host : world_.hosts)
+      host.daemon()->fleet.forget(dead->name(), address_of(dead->plan().id));
     for (DonorNode& donor : world_.donors) donor.forget(*dead);
   }
 

@@ -75,7 +75,7 @@ class Fleet:
             file.write(f'key-file = "key"\nseeds = ["{self.ip}:7400"]\n[host]\ncache = "32M"\n[donor]\nsize = "256M"\n')
         farfence("keygen", f"{directory}/key")
 
-    def start(self, role, index):
+    def start(self, role, index, *words, prefix=()):
         name = f"{role}-{index}"
         own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"{name}.sock",
                         "--state-dir", f"{name}.state", "--identity-dir", f"{name}.identity"],
@@ -84,7 +84,7 @@ class Fleet:
             manager.bind(f"{self.dir}/{name}.notify")
             manager.settimeout(30)
             self.daemons[name] = subprocess.Popen(
-                [FARFENCE, role, "--config", self.config, "--name", name, *own[role]],
+                [*prefix, FARFENCE, role, "--config", self.config, "--name", name, *own[role], *words],
                 cwd=self.dir, env={**os.environ, "NOTIFY_SOCKET": manager.getsockname()})
             assert manager.recv(64) == b"READY=1"
 
@@ -134,6 +134,14 @@ def test_one_seed_finds_the_whole_fleet_and_its_dead(fleet):
     fleet.cli("forget", "donor-2")
     status = fleet.status()
     assert (status["health"], len(status["hosts"]), len(status["donors"])) == ("ok", 1, 2)
+
+
+def test_a_dead_donor_is_forgotten_while_its_namesake_runs(fleet):
+    fleet.stop("donor-2")
+    fleet.start("donor", 3, "--name", "donor-2")
+    wait_until(lambda: all(len(host["donors"]) == 4 for host in fleet.status()["hosts"]))
+    fleet.cli("forget", f"{fleet.ip}:7402")
+    wait_until(fleet.is_whole)
 
 
 def test_another_key_is_told_so_and_learns_nothing(fleet):

@@ -1,7 +1,10 @@
 """`drain`, `ok-to-stop` and `forget`, and adding donors, with programs running."""
 
 import json
+import shutil
 import signal
+
+import pytest
 
 from holder import Holder
 from local_cluster import wait_until
@@ -100,5 +103,31 @@ def test_forgetting_a_dead_host_frees_its_copies_alone(make_cluster):
     assert "--force" in cluster.cli("forget", "host0", check=False).stderr
     cluster.cli("forget", "host0", "--force")
     status = cluster.wait_for(lambda status: status["health"] == "ok")  # Forgetting makes the other hosts audit.
+    assert status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
+    survivor.check()
+
+
+@pytest.mark.parametrize("donors_restart", [False, True])
+def test_a_lost_host_is_told_from_the_machine_that_took_its_name(cluster, donors_restart):
+    lost = Holder(cluster)
+    cluster.kill("host0")
+    lost.process.kill()
+    shutil.rmtree(cluster.dir / "host0.identity")
+    shutil.rmtree(cluster.dir / "run/host0.state")
+    for donor in ["donor0", "donor1", "donor2"] * donors_restart:
+        cluster.kill(donor)
+    cluster.up()
+    survivor = Holder(cluster)
+
+    status = cluster.status()
+    assert [problem["code"] for problem in status["problems"]] == ["HOST_DOWN"]
+    new, old = status["hosts"]
+    assert (new["name"], new["state"], old["name"]) == ("host0", "up", f"host0@{old['identity']}")
+    assert status["unverified_bytes"] == status["committed_bytes"] // 2 - new["committed_bytes"] > 0
+    assert "is running" in cluster.cli("forget", "host0", "--force", check=False).stderr
+    assert "--force" in cluster.cli("forget", old["name"], check=False).stderr
+
+    cluster.cli("forget", old["identity"] if donors_restart else old["name"], "--force")
+    status = cluster.wait_for(lambda status: status["health"] == "ok")
     assert status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
     survivor.check()

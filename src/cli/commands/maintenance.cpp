@@ -103,12 +103,8 @@ Result<int> forget(const Invocation& call) {
   FARFENCE_TRY(found);
   const Node& node = **found;
   const bool is_host = *found < nodes.data() + survey.hosts.size();
-  // Nodes forget by name, so a running namesake would go too.
-  if (std::ranges::any_of(is_host ? survey.hosts : survey.donors, [&](const Node& other) {
-        return other.name == node.name && (other.status || other.local_pid);
-      })) {
+  if (node.status || node.local_pid)
     return fail("{} is running; only a stopped node can be forgotten", node.name);
-  }
   if (const auto objections = objections_to_forgetting(survey, node, is_host);
       !objections.empty() && !call.settings.flag("force")) {
     return fail("{} is not forgotten: {}. If it is gone for good, add --force", node.name,
@@ -116,12 +112,13 @@ Result<int> forget(const Invocation& call) {
   }
 
   // Donors first, or they would tell the hosts of it again.
-  std::erase_if(survey.donors, [&](const Node& donor) { return donor.address == node.address; });
-  auto missed = fleet->tell_all(
-      survey.donors, {{"command", "forget"}, {"name", is_host ? node.name : net::to_string(node.address)}});
+  const std::string address = net::to_string(node.address);
+  std::erase_if(survey.donors, [&](const Node& donor) { return !is_host && donor.address == node.address; });
+  auto missed = fleet->tell_all(survey.donors, is_host ? Json{{"command", "forget"}, {"host", node.identity}}
+                                                       : Json{{"command", "forget"}, {"donor", address}});
   if (!is_host) {
-    std::ranges::copy(fleet->tell_all(survey.hosts, {{"command", "forget"}, {"donor", node.name}}),
-                      std::back_inserter(missed));
+    const Json request{{"command", "forget"}, {"donor", node.name}, {"address", address}};
+    std::ranges::copy(fleet->tell_all(survey.hosts, request), std::back_inserter(missed));
   }
   FARFENCE_TRY(fleet->retire(node));
   say(node.name + " is forgotten.");
@@ -146,8 +143,10 @@ Command ok_to_stop_command() {
 }
 
 Command forget_command() {
-  const Options options{{"NODE", Type::text, "A host's or donor's name or address", "", Form::operand},
-                        {"force", Type::flag, "Even if that destroys pages"}};
+  const Options options{
+      {"NODE", Type::text, "Its name as `status` shows it, its address, or a host's identity", "",
+       Form::operand},
+      {"force", Type::flag, "Even if that destroys pages"}};
   return {"forget", "Retire a dead host or donor for good", operator_options() + options, forget};
 }
 

@@ -34,18 +34,6 @@ void add_unknown(std::vector<Node>& nodes, std::map<std::string, std::string> na
   }
 }
 
-// A restarted donor knows a host that has not called since by its name alone.
-void add_hosts_without_address(Survey& survey) {
-  std::set<std::string> known;
-  for (const Node& host : survey.hosts) known.insert(host.name);
-  for (const Node& donor : survey.donors) {
-    for (const Json& host : list_of(donor, "hosts")) {
-      if (!host.at("address").is_null() || !known.insert(host.at("name")).second) continue;
-      survey.hosts.push_back({.name = host.at("name"), .status = fail("not heard from")});
-    }
-  }
-}
-
 // So that host2 comes before host10.
 void sort_by_name(std::vector<Node>& nodes) {
   for (Node& node : nodes) {
@@ -112,7 +100,7 @@ Survey Fleet::survey() {
     add_unknown(survey.hosts, std::move(hosts));
     add_unknown(survey.donors, std::move(donors));
   }
-  add_hosts_without_address(survey);
+  account_for_owners(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
   if (any_answers(survey.donors)) {
     std::erase_if(survey.donors, [](const Node& donor) { return donor.name.empty(); });

@@ -142,6 +142,7 @@ Json describe(const Node& node, Json if_silent) {
   entry["address"] = net::to_string(node.address);
   if (!node.status) {
     entry["state"] = "down";
+    if (!node.identity.empty()) entry["identity"] = node.identity;
     entry["cause"] = node.status.error();
     entry["pid"] = node.local_pid ? Json(*node.local_pid) : Json();
   }

@@ -18,7 +18,11 @@ class Health : public testing::Test {
     for (uint32_t i = 0; i < 3; ++i) {
       const std::string name = fmt::format("d{}", i);
       const Address address{net::kLoopbackIp, i + 1};
-      const Json host{{"name", "h"}, {"address", net::to_string(host_address)}, {"copies", 2}};
+      const Json host{{"name", "h"},
+                      {"identity", "01"},
+                      {"address", net::to_string(host_address)},
+                      {"seconds_since_heard", 1},
+                      {"copies", 2}};
       survey.donors.push_back({name, address,
                                Json{{"state", "up"},
                                     {"failure_domain", name},
@@ -27,7 +31,9 @@ class Health : public testing::Test {
                                     {"hosts", Json::array({host})}}});
       views.push_back({{"address", net::to_string(address)}, {"state", "up"}, {"sole_copies", 0}});
     }
-    survey.hosts.push_back({"h", host_address, Json{{"donors", views}, {"blocked_reason", nullptr}}});
+    survey.hosts.push_back(
+        {"h", host_address, Json{{"identity", "01"}, {"donors", views}, {"blocked_reason", nullptr}}});
+    account_for_owners(survey);
   }
 
   Json& host() { return *survey.hosts[0].status; }
@@ -57,6 +63,20 @@ TEST_F(Health, ASilentHostIsNeitherHealthyNorFullyReplicated) {
 
   for (size_t i = 0; i < 3; ++i) donor(i)["hosts"][0]["address"] = nullptr;
   EXPECT_EQ(report_on(survey).at("single_copy_bytes"), 3 * kExtentBytes);
+}
+
+TEST_F(Health, OfTwoSilentOwnersWithOneAddressTheLaterIsTheHostThere) {
+  Json& owners = donor(0)["hosts"];
+  Json earlier = owners[0];
+  earlier.update({{"identity", "00"}, {"seconds_since_heard", 900}});
+  owners.insert(owners.begin(), earlier);
+  survey.hosts[0] = {"h", survey.hosts[0].address, fail("no answer")};
+  account_for_owners(survey);
+  ASSERT_EQ(survey.hosts.size(), 2);
+  EXPECT_EQ(survey.hosts[0].name, "h@01");
+  EXPECT_EQ(bytes_kept_for(survey, survey.hosts[0]), 3 * kExtentBytes);
+  EXPECT_EQ(survey.hosts[1].name, "h@00");
+  EXPECT_EQ(bytes_kept_for(survey, survey.hosts[1]), kExtentBytes);
 }
 
 TEST_F(Health, WhatNobodyCanVouchForIsNotZero) {

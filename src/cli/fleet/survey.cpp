@@ -1,12 +1,46 @@
 #include "cli/fleet/survey.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <set>
 
 #include "base/geometry.h"
 #include "net/address.h"
 
 namespace farfence::cli {
+namespace {
+
+// What each donor says of each of its hosts. Of two that had one address, the later has it now.
+std::vector<const Json*> owners_latest_first(const Survey& survey) {
+  std::vector<const Json*> owners;
+  for (const Node& donor : survey.donors) {
+    for (const Json& owner : list_of(donor, "hosts")) owners.push_back(&owner);
+  }
+  std::ranges::stable_sort(owners, {}, [](const Json* owner) {
+    const Json& seconds = owner->at("seconds_since_heard");
+    return seconds.is_null() ? HUGE_VAL : seconds.get<double>();
+  });
+  return owners;
+}
+
+// A restarted donor has no address for a host that has not called since.
+bool is_seen_at(const Json& owner, const Node& host) {
+  const Json& address = owner.at("address");
+  return address.is_null() ? owner.at("name") == host.name : address == net::to_string(host.address);
+}
+
+// A host that runs keeps its plain name.
+void tell_namesakes_apart(std::vector<Node>& hosts) {
+  std::map<std::string, size_t> bearers;
+  for (const Node& host : hosts) ++bearers[host.name];
+  for (Node& host : hosts) {
+    if (host.status || host.local_pid || host.identity.empty()) continue;
+    if (host.name.empty() || bearers[host.name] > 1) host.name += "@" + host.identity;
+  }
+}
+
+}  // namespace
 
 uint64_t total_of(const std::vector<Node>& nodes, const char* key) {
   uint64_t total = 0;
@@ -20,12 +54,34 @@ uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const N
   uint64_t total = 0;
   for (const Node& witness : witnesses) {
     for (const Json& entry : list_of(witness, list)) {
-      const Json& known = entry.at("address");
-      if (known.is_null() ? entry.at("name") == subject.name : known == address)
+      if (subject.identity.empty() ? entry.at("address") == address
+                                   : entry.at("identity") == subject.identity)
         total += entry.at(key).get<uint64_t>();
     }
   }
   return total;
+}
+
+void account_for_owners(Survey& survey) {
+  std::vector<Node>& hosts = survey.hosts;
+  std::set<std::string> known;
+  for (Node& host : hosts) {
+    if (host.status) known.insert(host.identity = host.status->at("identity"));
+  }
+  for (const Json* owner : owners_latest_first(survey)) {
+    const std::string identity = owner->at("identity");
+    if (!known.insert(identity).second) continue;
+    const auto there =
+        std::ranges::find_if(hosts, [&](const Node& host) { return is_seen_at(*owner, host); });
+    if (there != hosts.end() && there->identity.empty()) {
+      there->identity = identity;
+      if (!there->local_pid) there->name = owner->at("name");
+      continue;
+    }
+    const char* cause = there == hosts.end() ? "not heard from" : "another machine has taken its place";
+    hosts.push_back({.name = owner->at("name"), .status = fail("{}", cause), .identity = identity});
+  }
+  tell_namesakes_apart(hosts);
 }
 
 uint64_t bytes_kept_for(const Survey& survey, const Node& host) {
@@ -60,7 +116,8 @@ Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string&
   std::vector<std::string> names;
   for (const Node& node : nodes) {
     names.push_back(node.name);
-    if (node.name != name && net::to_string(node.address) != name) continue;
+    if (node.name != name && net::to_string(node.address) != name && (name.empty() || node.identity != name))
+      continue;
     if (found != nullptr)
       return fail("{} is the name of both {} and {}; give the address", name, found->address, node.address);
     found = &node;

@@ -19,6 +19,7 @@ struct Node {
   Address address;
   Result<Json> status = fail("not asked");
   std::optional<int> local_pid;  // Known for a running node of a local cluster, even if it is silent.
+  std::string identity;          // A host's, under which donors keep its pages. Empty if nobody knows it.
 };
 
 struct Survey {
@@ -42,6 +43,9 @@ uint64_t total_of(const std::vector<Node>& nodes, const char* key);
 // Sums `key` over what the `witnesses` list about `subject`: hosts about a donor, or donors about a host.
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
                    const char* key);
+// Gives every owner of pages that the donors list a host of its own: the one that answers with its identity,
+// or else a silent one. Names and addresses prove nothing, since a new machine may have taken both.
+void account_for_owners(Survey& survey);
 // A host's far memory by the donors' count, at two copies of each extent.
 uint64_t bytes_kept_for(const Survey& survey, const Node& host);
 
@@ -55,7 +59,7 @@ inline bool no_seed_answers(const Survey& survey) {
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
 size_t failure_domains_of(const std::vector<Node>& donors);
 
-// By name or by address. `kind` is for the message.
+// By name, address or identity. `kind` is for the message.
 Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string& name, std::string_view kind);
 // "a, b, c and 7 more"
 std::string some_of(const std::vector<std::string>& names);

@@ -69,7 +69,9 @@ Json Commands::operator()(const Json& request) const {
   if (command == "status") return status();
   if (command == "forget") {
     std::ignore = hear_from_donors();
-    return {{"forgotten", fleet_.forget(request.at("donor").get<std::string>())}};
+    const auto address = net::parse_address(request.at("address").get<std::string>());
+    if (!address) return admin::error(address.error());
+    return {{"forgotten", fleet_.forget(request.at("donor").get<std::string>(), *address)}};
   }
   if (command != "explain" && command != "set") return admin::error("a host has no command " + command);
 
@@ -92,6 +94,7 @@ bool Commands::hear_from_donors() const {
 Json Commands::status() const {
   const bool donors_heard = hear_from_donors();
   Json status{{"name", options_.name},
+              {"identity", net::identity_of(id_)},
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
               {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},

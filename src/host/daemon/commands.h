@@ -9,8 +9,9 @@ namespace farfence::host {
 // What operators can ask of a host. Safe for any thread; a command may take seconds.
 class Commands {
  public:
-  Commands(const HostOptions& options, Fleet& fleet, Cache& cache, Runs& runs, Processes& processes)
-      : options_(options), fleet_(fleet), cache_(cache), runs_(runs), processes_(processes) {}
+  Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Cache& cache, Runs& runs,
+           Processes& processes)
+      : options_(options), id_(id), fleet_(fleet), cache_(cache), runs_(runs), processes_(processes) {}
 
   admin::Json operator()(const admin::Json& request) const;
 
@@ -20,6 +21,7 @@ class Commands {
   [[nodiscard]] bool hear_from_donors() const;
 
   const HostOptions& options_;
+  CallerId id_;
   Fleet& fleet_;
   Cache& cache_;
   Runs& runs_;

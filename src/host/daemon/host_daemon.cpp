@@ -7,6 +7,7 @@
 #include "admin/server.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
+#include "crypto/key_agreement.h"
 #include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door.h"
@@ -60,9 +61,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 
-  const auto operators =
-      admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
-                            Commands(options, fleet, cache, runs, processes));
+  const auto operators = admin::Service::start(
+      {.cluster_key = options.cluster_key, .address = options.listen},
+      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, processes));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);

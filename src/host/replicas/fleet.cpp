@@ -72,12 +72,13 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   return heard;
 }
 
-bool Fleet::forget(std::string_view name) {
+bool Fleet::forget(std::string_view name, Address address) {
   const std::lock_guard lock(mutex_);
   bool found = false;
   for (size_t donor = 0; donor < view_.size(); ++donor) {
     const Health health = view_[donor].health;
     if (record_.donors[donor].name.view() != name || health == Health::up || health == Health::gone) continue;
+    if (view_[donor].address != address && view_[donor].address != Address{}) continue;
     give_up(static_cast<DonorIndex>(donor));
     found = true;
   }

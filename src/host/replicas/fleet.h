@@ -57,8 +57,8 @@ class Fleet {
   // Whether every donor up to health `worst` has answered since, and after freeing what it was told to.
   // Asks those that have not, so call it again until it says yes.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
-  // False if no such donor is known, or it is up.
-  bool forget(std::string_view name);
+  // False if no such donor is known, or it is up. A donor of that name at another address stays.
+  bool forget(std::string_view name, Address address);
 
   [[nodiscard]] uint32_t ceiling(Claim claim) const;
   // A new copy is this host's until it is released, even if its grant is never asked for.
