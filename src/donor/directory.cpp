@@ -16,10 +16,14 @@ constexpr uint32_t kHearsayAttempts = 6;
 }  // namespace
 
 Directory::Directory(Address self, std::span<const Address> seeds) : self_(self) {
-  for (const Address seed : seeds) {
-    if (Peer* peer = find_or_add(seed)) peer->seed = true;
-  }
+  for (const Address seed : seeds) add_seed(seed);
   update_listing();
+}
+
+void Directory::add_seed(Address address) {
+  const std::lock_guard lock(mutex_);
+  if (Peer* peer = find_or_add(address)) peer->seed = true;
+  next_due_ = {};
 }
 
 Directory::Listing Directory::listing(uint64_t known_digest) const {

@@ -40,6 +40,7 @@ class Directory {
   // The listed donors other than this one.
   [[nodiscard]] std::vector<Entry> entries() const;
 
+  void add_seed(Address address);
   void on_heartbeat(const Entry& from, Instant now);
   void on_reply(const Entry& from, uint64_t their_digest, std::span<const Address> hearsay, Instant now);
   // False if it was not known.

@@ -55,6 +55,7 @@ class Donor {
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
   void forget_host(const CallerId& id);
+  void add_seed(Address address) { directory_.add_seed(address); }
   bool forget_donor(Address address) { return directory_.forget(address); }
 
  private:

@@ -7,6 +7,7 @@
 #include "donor/server.h"
 #include "donor/store/tmpfs_medium.h"
 #include "net/address.h"
+#include "net/resolver.h"
 
 namespace farfence::donor {
 
@@ -30,6 +31,8 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .seeds = options.seeds,
                .link_bits_per_second = options.link_bits_per_second},
               store);
+  const auto resolver =
+      net::keep_resolving(options.unresolved_seeds, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));

@@ -19,6 +19,7 @@ struct DonorOptions {
   Key cluster_key{};
   Address listen;
   std::vector<Address> seeds;
+  std::vector<std::string> unresolved_seeds;
   std::filesystem::path store_path;  // A file on tmpfs.
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Credit is shared out of it.

@@ -7,6 +7,7 @@
 #include "donor/commands.h"
 #include "donor/store/memory_medium.h"
 #include "donor/test_pages.h"
+#include "net/address.h"
 
 namespace farfence::donor {
 namespace {
@@ -285,7 +286,7 @@ TEST_F(DonorTest, DonorsFindEachOtherAndAForgottenOneStaysOut) {
   EXPECT_EQ(header_of(ask(2, Kind::heartbeat, 0, again)).count, 0);
 
   nodes[1]->dead = true;
-  command(2, {{"command", "forget"}, {"name", "donor-1"}});
+  command(2, {{"command", "forget"}, {"donor", net::to_string(address_of(1))}});
   run_for(60s);
   EXPECT_EQ(command(0, {{"command", "status"}})["donors"].size(), 2);
   EXPECT_EQ(command(2, {{"command", "status"}})["donors"].size(), 1);
@@ -299,7 +300,9 @@ TEST_F(DonorTest, OnlyAnOperatorFreesASilentHostsCopies) {
   run_for(1h);
   EXPECT_EQ(command(0, {{"command", "status"}})["hosts"][0]["seconds_since_heard"], 3600);
   const uint64_t generation = nodes[0]->store->generation();
-  EXPECT_EQ(command(0, {{"command", "forget"}, {"name", "host"}})["freed_bytes"], kExtentBytes);
+  const auto identity = command(0, {{"command", "status"}})["hosts"][0]["identity"];
+  EXPECT_EQ(command(0, {{"command", "forget"}, {"host", "host"}})["forgotten"], false);
+  EXPECT_EQ(command(0, {{"command", "forget"}, {"host", identity}})["forgotten"], true);
   EXPECT_EQ(command(0, {{"command", "status"}})["committed_bytes"], 0);
   EXPECT_NE(nodes[0]->store->generation(), generation);
 }

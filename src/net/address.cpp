@@ -6,7 +6,7 @@
 
 namespace farfence::net {
 
-Result<Address> parse_address(std::string_view text) {
+Result<std::pair<std::string, uint16_t>> split_address(std::string_view text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos || colon == 0) {
     return fail("{:?} is not an address: write host:port, as in 10.0.0.5:7400", text);
@@ -21,7 +21,13 @@ Result<Address> parse_address(std::string_view text) {
   if (error != std::errc() || end != digits.end()) {
     return fail("the port in {:?} must be a number from 0 to 65535", text);
   }
+  return std::pair(host, port);
+}
 
+Result<Address> parse_address(std::string_view text) {
+  const auto parts = split_address(text);
+  FARFENCE_TRY(parts);
+  const auto& [host, port] = *parts;
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (const int code = getaddrinfo(host.c_str(), nullptr, &wanted, &found); code != 0) {

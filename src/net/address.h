@@ -14,7 +14,9 @@ namespace farfence::net {
 
 inline constexpr uint32_t kLoopbackIp = INADDR_LOOPBACK;
 
-// Parses "host:port". A name is resolved, which may block. Port zero is allowed, for listeners.
+// Takes "host:port" apart, and resolves nothing. Port zero is allowed, for listeners.
+Result<std::pair<std::string, uint16_t>> split_address(std::string_view text);
+// Resolves the host too, which may block.
 Result<Address> parse_address(std::string_view text);
 std::string to_string(Address address);
 // The start of a caller's key, by which operators tell apart hosts of one name.

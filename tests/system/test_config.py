@@ -4,13 +4,15 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
+from pathlib import Path
 
 import pytest
 
-from local_cluster import FARFENCE, ROOT, MiB, farfence, wait_until
+from local_cluster import FARFENCE, ROOT, MiB, execute, farfence, wait_until
 
 VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
 
@@ -87,6 +89,14 @@ class Fleet:
                 [*prefix, FARFENCE, role, "--config", self.config, "--name", name, *own[role], *words],
                 cwd=self.dir, env={**os.environ, "NOTIFY_SOCKET": manager.getsockname()})
             assert manager.recv(64) == b"READY=1"
+            os.unlink(manager.getsockname())
+
+    def own_names(self):
+        """A prefix under which a command resolves only the names in the file `hosts`, and asks no server."""
+        Path(self.dir, "hosts").touch()
+        Path(self.dir, "nsswitch.conf").write_text("hosts: files\n")
+        mounts = "; ".join(f"mount --bind {self.dir}/{name} /etc/{name}" for name in ("hosts", "nsswitch.conf"))
+        return ["unshare", "--mount", "sh", "-ec", mounts + '; exec "$@"', "sh"]
 
     def stop(self, name):
         self.daemons[name].terminate()
@@ -150,3 +160,33 @@ def test_another_key_is_told_so_and_learns_nothing(fleet):
     assert status["health"] == "error" and not status["hosts"]
     assert "cluster key" in status["donors"][0]["cause"]
     assert farfence("keygen", f"{fleet.dir}/key", check=False).returncode == 1
+
+
+def test_a_seed_that_does_not_resolve_stops_nothing(fleet):
+    seeds = f"absent.invalid:7400,{fleet.ip}:7400"
+    for name in "donor-2", "host-1":
+        fleet.stop(name)
+        fleet.start(name[:-2], int(name[-1]), "--seeds", seeds, prefix=fleet.own_names())
+    wait_until(fleet.is_whole)
+    status = execute([*fleet.own_names(), FARFENCE, "status", "--config", fleet.config, "--seeds", seeds])
+    assert "2 of 2 hosts" in status.stdout and "absent.invalid" in status.stderr
+
+
+def test_a_seed_is_used_once_it_resolves(fleet):
+    for role, index in ("donor", 3), ("host", 2):
+        fleet.start(role, index, "--seeds", "late.invalid:7400", prefix=fleet.own_names())
+    Path(fleet.dir, "hosts").write_text(f"{fleet.ip} late.invalid\n")
+    wait_until(lambda: [len(host["donors"]) for host in fleet.status()["hosts"]] == [4, 4, 4])
+
+
+def test_a_daemon_whose_own_name_does_not_resolve_is_tried_again(fleet):
+    command = [*fleet.own_names(), FARFENCE, "host", "--config", fleet.config, "--listen", "absent.invalid:7401"]
+    assert execute(command, check=False).returncode == 1  # Its unit gives up only after a 2.
+
+
+def test_daemons_carry_on_after_a_hangup(fleet):
+    for daemon in fleet.daemons.values():
+        daemon.send_signal(signal.SIGHUP)
+        daemon.send_signal(signal.SIGPIPE)
+    wait_until(fleet.is_whole)
+    assert all(daemon.poll() is None for daemon in fleet.daemons.values())

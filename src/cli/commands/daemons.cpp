@@ -1,6 +1,8 @@
 // host, donor and keygen: what a fleet's machines run.
 #include <systemd/sd-daemon.h>
 
+#include <csignal>
+
 #include "cli/commands/commands.h"
 #include "cli/machine.h"
 #include "cli/settings/daemon_settings.h"
@@ -18,8 +20,14 @@ Options daemon_options(const Options& own) {
 void announce_ready(Address /*address*/) { sd_notify(/*unset_environment=*/0, "READY=1"); }
 
 template <typename NodeOptions>
-Result<int> start(const Settings& settings, Result<NodeOptions> options,
+Result<int> start(const Settings& settings, Result<NodeOptions> (*options_from)(const Settings&),
                   const std::function<Result<>(const NodeOptions&)>& serve) {
+  // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+  // A name server may come back, so this is no mistake in the settings, after which a unit would stay down.
+  FARFENCE_TRY(settings.resolve("listen"));
+  auto options = options_from(settings);
   if (!options) {
     complain(options.error());
     return kExitUsage;
@@ -42,21 +50,19 @@ Result<> check_backing(const Settings& settings, std::string_view option, uint64
 }
 
 Result<int> be_host(const Invocation& call) {
-  return start<host::HostOptions>(call.settings, host_from(call.settings),
-                                  [&](const auto& options) -> Result<> {
-                                    FARFENCE_TRY(check_backing(call.settings, "cache", options.cache.bytes));
-                                    FARFENCE_TRY(check_kernel());
-                                    FARFENCE_TRY(check_userfaultfd());
-                                    return host::run_host(options, announce_ready);
-                                  });
+  return start<host::HostOptions>(call.settings, host_from, [&](const auto& options) -> Result<> {
+    FARFENCE_TRY(check_backing(call.settings, "cache", options.cache.bytes));
+    FARFENCE_TRY(check_kernel());
+    FARFENCE_TRY(check_userfaultfd());
+    return host::run_host(options, announce_ready);
+  });
 }
 
 Result<int> be_donor(const Invocation& call) {
-  return start<donor::DonorOptions>(
-      call.settings, donor_from(call.settings), [&](const auto& options) -> Result<> {
-        FARFENCE_TRY(check_backing(call.settings, "size", donor::memory_needed(options)));
-        return donor::run_donor(options, announce_ready);
-      });
+  return start<donor::DonorOptions>(call.settings, donor_from, [&](const auto& options) -> Result<> {
+    FARFENCE_TRY(check_backing(call.settings, "size", donor::memory_needed(options)));
+    return donor::run_donor(options, announce_ready);
+  });
 }
 
 Result<int> make_key(const Invocation& call) {

@@ -49,7 +49,9 @@ Result<int> metrics(const Invocation& call) {
     fmt::print("{}", prometheus::TextSerializer().Serialize(collector->Collect()));
     return 0;
   }
-  auto address = call.settings.get<Address>("listen");
+  const auto wanted = call.settings.resolve("listen");
+  FARFENCE_TRY(wanted);
+  Address address = *wanted;
   const auto exposer = listen_on(address);
   FARFENCE_TRY(exposer);
   (*exposer)->RegisterCollectable(collector);

@@ -51,12 +51,13 @@ Options operator_options() {
 
 Result<Fleet> Fleet::open(const Settings& settings) {
   std::optional<LocalCluster> local;
-  const auto seeds = settings.all<Address>("seeds");
+  const auto seeds = resolve_seeds(settings).addresses;
   if (settings.has("dir")) {
     auto cluster = LocalCluster::load_running(settings.get("dir"));
     FARFENCE_TRY(cluster);
     local = std::move(*cluster);
   } else if (seeds.empty()) {
+    if (settings.has("seeds")) return settings.blame("seeds", "none of them resolves");
     return fail(
         "which cluster? Give --dir for a local one, or set seeds in the configuration file or with --seeds");
   }

@@ -7,6 +7,7 @@
 #include "base/geometry.h"
 #include "base/scheduling.h"
 #include "base/units.h"
+#include "cli/terminal.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -31,11 +32,10 @@ std::string machine_name() {
   return machine.nodename;
 }
 
-Result<> check_addresses(const Settings& settings) {
-  const auto listen = settings.get<Address>("listen");
+Result<> check_addresses(const Settings& settings, Address listen, const std::vector<Address>& seeds) {
   if (listen.ip == 0)
     return settings.blame("listen", "give the address by which the other nodes reach this one");
-  for (const Address seed : settings.all<Address>("seeds")) {
+  for (const Address seed : seeds) {
     if (seed.ip == 0 || seed.port == 0)
       return settings.blame("seeds", fmt::format("no donor can be at {}", seed));
     if (is_loopback(listen) && !is_loopback(seed)) {
@@ -49,14 +49,18 @@ Result<> check_addresses(const Settings& settings) {
 
 template <typename NodeOptions>
 Result<NodeOptions> node_from(const Settings& settings) {
-  FARFENCE_TRY(check_addresses(settings));
+  const auto listen = settings.resolve("listen");
+  FARFENCE_TRY(listen);
+  const Seeds seeds = resolve_seeds(settings);
+  FARFENCE_TRY(check_addresses(settings, *listen, seeds.addresses));
   if (settings.get<uint64_t>("link") < kLeastLinkRate) {
     return settings.blame("link", "the least is " + format_rate(kLeastLinkRate));
   }
   NodeOptions node;
   node.name = settings.get_or("name", machine_name());
-  node.listen = settings.get<Address>("listen");
-  node.seeds = settings.all<Address>("seeds");
+  node.listen = *listen;
+  node.seeds = seeds.addresses;
+  node.unresolved_seeds = seeds.unresolved;
   node.link_bits_per_second = settings.get<uint64_t>("link");
   node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
   return node;
@@ -92,6 +96,19 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
 }  // namespace
 
 bool is_loopback(Address address) { return address.ip >> 24 == IN_LOOPBACKNET; }
+
+Seeds resolve_seeds(const Settings& settings) {
+  Seeds seeds;
+  for (const std::string& text : settings.all("seeds")) {
+    if (const auto address = net::parse_address(text)) {
+      seeds.addresses.push_back(*address);
+    } else {
+      complain(settings.blame("seeds", address.error() + "; going on without it for now").value());
+      seeds.unresolved.push_back(text);
+    }
+  }
+  return seeds;
+}
 
 Options fleet_options() {
   return {
@@ -136,7 +153,8 @@ Result<host::HostOptions> host_from(const Settings& settings) {
   FARFENCE_TRY(host);
   const auto cache = cache_from(settings);
   FARFENCE_TRY(cache);
-  if (host->seeds.empty()) return settings.blame("seeds", "a host needs the address of at least one donor");
+  if (!settings.has("seeds"))
+    return settings.blame("seeds", "a host needs the address of at least one donor");
   host->cache = *cache;
   host->socket_path = settings.get("socket");
   host->state_dir = settings.get("state-dir");

@@ -12,6 +12,14 @@ Options fleet_options();
 Options host_options();
 Options donor_options();
 
+struct Seeds {
+  std::vector<Address> addresses;
+  std::vector<std::string> unresolved;
+};
+
+// Complains of each name that does not resolve, and goes on: one seed is enough.
+Seeds resolve_seeds(const Settings& settings);
+
 // These touch neither the machine nor the key file, and leave the cluster key unset.
 Result<host::HostOptions> host_from(const Settings& settings);
 Result<donor::DonorOptions> donor_from(const Settings& settings);

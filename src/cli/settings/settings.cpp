@@ -80,7 +80,7 @@ Result<Parsed> parse(Type type, const std::string& text) {
     case Type::duration:
       return parse_duration(text);
     case Type::address:
-      return net::parse_address(text);
+      return net::split_address(text).map([&](const auto& /*parts*/) { return text; });
     case Type::run_class:
       return parse_class(text);
     case Type::reservation:
@@ -132,6 +132,11 @@ void Settings::fill_defaults(const Options& options) {
         add(option, option.fallback, fmt::format("--{} (default {})", option.name, option.fallback))
             .has_value());
   }
+}
+
+Result<Address> Settings::resolve(std::string_view name) const {
+  const auto address = net::parse_address(get(name));
+  return address ? address : blame(name, address.error());
 }
 
 std::vector<std::string> Settings::texts(std::string_view name) const {

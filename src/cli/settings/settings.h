@@ -28,11 +28,11 @@ enum class Type {
   size,         // uint64_t
   rate,         // uint64_t
   duration,     // Duration
-  address,      // Address
+  address,      // std::string: HOST:PORT, not yet resolved
   run_class,    // std::string
   reservation,  // host::StandingReservation
 };
-using Parsed = std::variant<bool, std::string, uint64_t, Duration, Address, host::StandingReservation>;
+using Parsed = std::variant<bool, std::string, uint64_t, Duration, host::StandingReservation>;
 
 enum class Form {
   single,
@@ -85,6 +85,8 @@ class Settings {
     return values;
   }
 
+  // Looks up an address, which may block.
+  [[nodiscard]] Result<Address> resolve(std::string_view name) const;
   // The values as they were written.
   [[nodiscard]] std::vector<std::string> texts(std::string_view name) const;
   // An error that points at where the option was set.

@@ -13,6 +13,7 @@
 #include "host/daemon/door.h"
 #include "host/daemon/log_writer.h"
 #include "net/address.h"
+#include "net/resolver.h"
 #include "net/waiter.h"
 
 namespace farfence::host {
@@ -78,6 +79,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
         }
         return std::min(due, (*port)->next_due());
       });
+  const auto resolver =
+      net::keep_resolving(options.unresolved_seeds, [&](Address seed) { fleet.add_seed(seed); });
   const auto controller =
       keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), runs, processes);

@@ -16,6 +16,7 @@ struct HostOptions {
   Key cluster_key{};
   Address listen;  // For operators' queries. Requests to donors leave from the same IP address.
   std::vector<Address> seeds;
+  std::vector<std::string> unresolved_seeds;
   std::filesystem::path socket_path;
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.

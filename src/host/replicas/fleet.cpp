@@ -36,6 +36,12 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
   }
 }
 
+void Fleet::add_seed(Address address) {
+  const std::lock_guard lock(mutex_);
+  if (!find(address)) add(address);
+  options_.wake();
+}
+
 FleetView Fleet::view() const {
   const std::lock_guard lock(mutex_);
   return view_;

@@ -38,6 +38,7 @@ class Fleet {
 
   // Where operators can ask this host. Donors pass it on.
   void set_own_address(Address address) { own_address_ = address; }
+  void add_seed(Address address);
   // Frees copies that no partition has claimed, so restore every partition before the first call.
   Instant tick(Sender& sender, Instant now);
   void on_reply(Address from, Bytes message, Instant now);
