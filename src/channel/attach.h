@@ -38,7 +38,8 @@ struct RunSpec {
   uint64_t limit_bytes = 0;         // Of cache. Zero is no limit.
   uint64_t commit_limit_bytes = 0;  // Of far memory. Zero is no limit but the host's.
   Class run_class = Class::unstated;
-  uint32_t unused = 0;
+  uint16_t divide_reservation = 0;  // Nonzero: among its processes, by need. Otherwise one of them owns it.
+  uint16_t unused = 0;
 };
 
 enum class Purpose : uint32_t { open_run = 1, attach, adopt, report_forks };

@@ -37,8 +37,8 @@ class LedgerTest : public testing::Test {
     options.bytes = kFrames * kPageBytes;
     cache_ = must(host::Cache::create(options));
   }
-  std::shared_ptr<host::CacheRun> open(const channel::RunSpec& run) {
-    return must(cache_->open_run(run, now_));
+  std::shared_ptr<host::CacheRun> open(const channel::RunSpec& run, const host::Applicant& applicant = {}) {
+    return must(cache_->open_run(run, applicant, now_));
   }
   Reader& start(const std::shared_ptr<host::CacheRun>& run, uint32_t pages, uint32_t inherited = 0) {
     return readers_.emplace_back(run, pages, SimProcess(*run, pages, now_, inherited));
@@ -125,12 +125,12 @@ TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
 }
 
 TEST_F(LedgerTest, ImpossibleTermsAreRefusedAtOnce) {
-  EXPECT_FALSE(cache_->open_run(spec("all", kFrames), now_));
-  EXPECT_FALSE(cache_->open_run({.reserve_bytes = UINT64_MAX}, now_));
-  EXPECT_FALSE(cache_->open_run(spec("tiny", 0, 8), now_));
-  EXPECT_FALSE(cache_->open_run(spec("crossed", 2000, 1000), now_));
+  EXPECT_FALSE(cache_->open_run(spec("all", kFrames), {}, now_));
+  EXPECT_FALSE(cache_->open_run({.reserve_bytes = UINT64_MAX}, {}, now_));
+  EXPECT_FALSE(cache_->open_run(spec("tiny", 0, 8), {}, now_));
+  EXPECT_FALSE(cache_->open_run(spec("crossed", 2000, 1000), {}, now_));
   const auto first = open(spec("first", kFrames * 0.6));
-  EXPECT_FALSE(cache_->open_run(spec("second", kFrames * 0.6), now_));
+  EXPECT_FALSE(cache_->open_run(spec("second", kFrames * 0.6), {}, now_));
 }
 
 TEST_F(LedgerTest, StandingReservationWaitsForItsService) {
@@ -146,13 +146,122 @@ TEST_F(LedgerTest, StandingReservationWaitsForItsService) {
   }
 }
 
-TEST_F(LedgerTest, WrapperTakesLittleOfItsRunsReservation) {
+TEST_F(LedgerTest, ServiceBehindWrappersOwnsTheWholeReservation) {
   const auto run = open(spec("service", 8000, 8000));
   start(run, 40);
+  start(run, 1500);
+  run_for(1s);
   const Reader& service = start(run, 2 * kFrames);
   run_for(3s);
-  EXPECT_GT(service.process.account().reserved(), 7700);
-  EXPECT_GE(service.process.held(), service.process.account().reserved());
+  EXPECT_EQ(service.process.account().reserved(), 8000);
+  EXPECT_GE(service.process.held(), 8000);
+}
+
+TEST_F(LedgerTest, BusyChildrenTakeNothingOfTheOwnersReservation) {
+  for (const uint64_t limit : {0, 8000, 9000}) {
+    SCOPED_TRACE(limit);
+    restart({});
+    const auto run = open(spec("service", 8000, limit));
+    const Reader& owner = start(run, 2 * kFrames);
+    start(open(spec("hog")), 4 * kFrames);
+    run_for(2s);
+    const Reader& forked = start(run, 2 * kFrames, owner.process.held());
+    const Reader& spawned = start(run, 2 * kFrames);
+    for (int step = 0; step < 300; ++step) {
+      run_for(10ms);
+      ASSERT_GE(owner.process.held(), 8000);
+      ASSERT_EQ(owner.process.account().reserved(), 8000);
+    }
+    const uint64_t others = forked.process.account().allowance() + spawned.process.account().allowance();
+    EXPECT_GE(others, limit == 8000 ? 128 : 380);
+    EXPECT_LE(others, (limit == 0 ? kFrames : limit) - 8000 + 128);
+    EXPECT_LE(total_allowance(), kFrames);
+  }
+}
+
+TEST_F(LedgerTest, ChildGetsNoFrameThatTheOwnerHasYetToUse) {
+  const auto run = open(spec("service", 8000));
+  Reader& owner = start(run, 2 * kFrames);
+  owner.pages = 4500;
+  run_for(1s);
+  Reader& child = start(run, 4 * kFrames);
+  run_for(3s);
+  EXPECT_LE(child.process.held(), kFrames - 8000);
+  child.stopped = true;
+  for (Page page = 0; page < 8000; ++page) owner.process.touch(page, now_);
+  EXPECT_GE(owner.process.held(), 8000);
+}
+
+TEST_F(LedgerTest, ReservationPassesOnWhenItsOwnerExits) {
+  const auto run = open(spec("daemon", 8000, 8000));
+  const Reader& parent = start(run, 2 * kFrames);
+  run_for(1s);
+  const Reader& child = start(run, 2 * kFrames, parent.process.held());
+  run_for(1s);
+  readers_.pop_front();
+  run_for(1s);
+  EXPECT_EQ(child.process.account().reserved(), 8000);
+  EXPECT_GE(child.process.held(), 8000);
+}
+
+TEST_F(LedgerTest, ForkingWinsAReservedRunNothing) {
+  const auto neighbours_frames = [&](int children) {
+    restart({});
+    const auto run = open(spec("service", 4000));
+    start(run, 2 * kFrames);
+    const Reader& neighbour = start(open(spec("neighbour")), 2 * kFrames);
+    run_for(1s);
+    for (int child = 0; child < children; ++child) start(run, 2 * kFrames);
+    run_for(10s);
+    return neighbour.process.held();
+  };
+  EXPECT_GE(neighbours_frames(8), neighbours_frames(0) * 0.97);
+}
+
+TEST_F(LedgerTest, ReservationIsHeldTenSecondsForARestart) {
+  Reader& hog = start(open(spec("hog")), 4 * kFrames);
+  const auto restarts_after = [&](Duration pause) {
+    hog.stopped = false;
+    auto first = open(spec("service", kFrames / 2));
+    run_for(1s);
+    first.reset();
+    run_for(pause);
+    hog.stopped = true;
+    return open(spec("service", kFrames / 2))->reservation_in_hand();
+  };
+  EXPECT_EQ(restarts_after(9900ms), true);
+  EXPECT_EQ(restarts_after(11s), false);
+  EXPECT_GT(hog.process.held(), kFrames * 0.9);
+}
+
+TEST_F(LedgerTest, HoldYieldsOnlyToAReservationThatNeedsItsFrames) {
+  Reader& hog = start(open(spec("hog")), 4 * kFrames);
+  open(spec("service", 6000), {.user = 7});
+  run_for(2s);
+  EXPECT_FALSE(cache_->open_run(spec("impossible", kFrames), {}, now_));
+  EXPECT_FALSE(cache_->open_run(spec("service", kFrames), {.user = 7}, now_));
+  const auto served_by_the_hog = open(spec("first", 2000));
+  run_for(1s);
+  EXPECT_EQ(served_by_the_hog->reservation_in_hand(), true);
+  hog.stopped = true;
+  EXPECT_EQ(open(spec("service", 6000), {.user = 7})->reservation_in_hand(), true);
+
+  const auto other_users = open(spec("service", 5000), {.user = 8});
+  EXPECT_EQ(other_users->reservation_in_hand(), false);
+  run_for(400ms);
+  EXPECT_EQ(other_users->reservation_in_hand(), true);
+}
+
+TEST_F(LedgerTest, HoldDoesNotCountAgainstTheRoomToReserve) {
+  open(spec("ended", kFrames * 0.8));
+  EXPECT_EQ(open(spec("new", kFrames * 0.8))->reservation_in_hand(), true);
+}
+
+TEST_F(LedgerTest, HoldsDoNotTakeAUserPastItsLimit) {
+  for (const char* name : {"a", "b", "c"}) open(spec(name, 4000), {.user = 7, .may_hold_bytes = 0});
+  const Reader& hog = start(open(spec("hog")), 4 * kFrames);
+  run_for(2s);
+  EXPECT_GT(hog.process.held(), (kFrames - 4000) * 0.9);
 }
 
 TEST_F(LedgerTest, ForkingWinsNothing) {
@@ -177,8 +286,10 @@ TEST_F(LedgerTest, ChildThatExecsCostsItsParentNothing) {
   EXPECT_LE(total_allowance(), kFrames);
 }
 
-TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfTheReservation) {
-  const auto run = open(spec("service", 8000, 8000));
+TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfADividedReservation) {
+  channel::RunSpec divided = spec("service", 8000, 8000);
+  divided.divide_reservation = 1;
+  const auto run = open(divided);
   const Reader& parent = start(run, 2 * kFrames);
   run_for(2s);
   Reader& child = start(run, 2 * kFrames, parent.process.held());
@@ -220,7 +331,7 @@ TEST_F(LedgerTest, ReservationHoldsWhateverNeighboursDo) {
     for (int step = 0; step < 300; ++step) {
       const auto other = std::next(readers_.begin(), static_cast<int>(dice.below(readers_.size())));
       if (other == readers_.begin()) {
-        auto run = cache_->open_run(spec("neighbour", dice.below(2) * dice.below(4000)), now_);
+        auto run = cache_->open_run(spec("neighbour", dice.below(2) * dice.below(4000)), {}, now_);
         if (run) start(std::move(*run), 1 + dice.below(kFrames));
       } else if (const uint64_t action = dice.below(5); action == 0 && readers_.size() < 10) {
         start(other->run, other->pages, other->process.held());

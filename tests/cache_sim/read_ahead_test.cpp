@@ -39,7 +39,7 @@ class ReadAheadTest : public testing::Test {
 
   Instant now_{1h};
   std::unique_ptr<host::Cache> cache_ = must(host::Cache::create({.bytes = kFrames * kPageBytes}));
-  std::unique_ptr<host::CacheRun> run_ = must(cache_->open_run({}, now_));
+  std::unique_ptr<host::CacheRun> run_ = must(cache_->open_run({}, {}, now_));
   SimProcess process_{*run_, kPages, now_};
   Dice dice_{1};
 };
@@ -91,7 +91,7 @@ TEST_F(ReadAheadTest, LoopThatFitsDisplacesDeadPages) {
 TEST(FirstTouches, AreFilledAheadOnlyWhereTheyAreDense) {
   const Instant now{1h};
   const auto cache = must(host::Cache::create({.bytes = uint64_t{1} << 30}));
-  const auto run = must(cache->open_run({}, now));
+  const auto run = must(cache->open_run({}, {}, now));
   Dice dice(1);
 
   SimProcess dense(*run, kPages, now);

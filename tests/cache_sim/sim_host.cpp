@@ -66,7 +66,7 @@ class SimHost final : public bench::Testbed {
                             .reserve_bytes = program.reserve_frames * kPageBytes,
                             .limit_bytes = program.limit_frames * kPageBytes,
                             .run_class = program.latency ? channel::Class::latency : channel::Class::batch},
-                           now_));
+                           {}, now_));
       while (!must(run->reservation_in_hand())) run_for(kSlice);
       programs_.emplace_back(program, std::move(run), now_);
     }

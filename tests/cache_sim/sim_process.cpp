@@ -12,7 +12,7 @@ constexpr Duration kStreamedPageTime = 1500ns;
 }  // namespace
 
 SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
-    : membership_(run.join(0, inherited, [] {}, now)), states_(pages) {
+    : membership_(run.join(0, inherited, *title_, [] {}, now)), states_(pages) {
   for (Page page = 0; page < inherited; ++page) load(page, host::Arrival::fresh);
 }
 

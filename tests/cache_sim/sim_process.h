@@ -36,6 +36,7 @@ class SimProcess {
   void make_room();
   [[nodiscard]] uint64_t free_frames() const;
 
+  std::unique_ptr<std::atomic<bool>> title_ = std::make_unique<std::atomic<bool>>();
   host::Membership membership_;
   std::vector<State> states_;
   host::FrameUsage usage_;

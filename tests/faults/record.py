@@ -105,7 +105,7 @@ class Recorder:
                     [None, "latency", "batch"].index(run_class)]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
-        if reserve and not set("fpxvjke") & set(roles):  # Children divide a reservation, and discards empty it.
+        if 0 < reserve <= size and not set("pxvjk") & set(roles):  # Those roles discard and protect their own pages.
             self.watch_reservation(reserve)
 
     def note_terms(self, **terms):
@@ -196,7 +196,7 @@ def main():
     terms = {"roles": args.roles, "size": args.mib * MiB, "limit": args.mib * MiB // 8}
     recorders = [Recorder(args.record, args.socket, "plain", args.seed, plain=True, **terms),
                  Recorder(args.record, args.socket, "library", args.seed + 1, reserve=args.mib * MiB // 16,
-                          **{**terms, "roles": re.sub("[fpxvjke]", "w", args.roles)})]
+                          **{**terms, "roles": re.sub("[pxvjk]", "w", args.roles)})]
     sampler = None if status_words is None else sample_status(args.record,
                                                               lambda *words: farfence(*words, *status_words))
     for recorder in recorders:

@@ -191,7 +191,7 @@ void Promises::before_eviction(Process& process, Page page, channel::Action acti
   require(action == channel::Action::move ? frame.mapped() : frame.state != Frame::State::writable,
           "two copies: page {} of {} is ordered out in the wrong way", page, process.name);
   const Watch& watch = watches_[{process.name, host_of(process).state().incarnation}];
-  if (!watch.reservation_in_hand || process.has_relatives || process.program->is_flushing()) return;
+  if (!watch.reservation_in_hand || !process.is_owner || process.program->is_flushing()) return;
   require(process.memory.mapped() > process.run->reserve_bytes / kPageBytes,
           "reservation: eviction leaves {} with {} pages", process.name, process.memory.mapped() - 1);
 }
@@ -206,10 +206,11 @@ void Promises::check_reservation(const Service& service, Watch& watch) {
     watch.reservation_held_at = stage_.now();
   }
   // Reserved frames are drawn on as they are needed, so a run is short only once it has filled what it has.
+  // What its children have does not count for the owner.
   uint64_t frames = 0;
   uint64_t used = 0;
   for (const Service& other : host_of(process).daemon()->services()) {
-    if (&other.run() != &service.run()) continue;
+    if (process.is_owner ? &other != &service : &other.run() != &service.run()) continue;
     frames += other.frames().allowance();
     used += other.process().memory.mapped() + other.process().in_outbox.size();
   }

@@ -25,6 +25,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .reserve_bytes = settings.get_or<uint64_t>("reserve", 0),
       .limit_bytes = settings.get_or<uint64_t>("limit", 0),
       .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
+      .divide_reservation = static_cast<uint16_t>(settings.flag("divide-reservation")),
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
@@ -71,6 +72,8 @@ Command run_command() {
       {"dir", Type::path, "A local cluster's directory"},
       {"name", Type::name, "The run's name (default: the program's)"},
       {"commit-limit", Type::size, "The most far memory to allocate"},
+      {"divide-reservation", Type::flag,
+       "Its processes divide the reservation by need; otherwise one owns it"},
   };
   return {"run", "Become a program whose memory is far", options + share_options() + socket_options(), run,
           /*takes_program=*/true};

@@ -43,11 +43,12 @@ class OpenRun final : public CacheRun {
     return parts_.books.ledger.change(run_, spec, now);
   }
 
-  Membership join(int pid, uint64_t inherited, std::function<void()> wake, Instant now) override {
+  Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
+                  Instant now) override {
     const std::scoped_lock steering_lock(parts_.steering_mutex);
     Member& member = [&]() -> Member& {
       const std::scoped_lock lock(parts_.books.mutex);
-      return parts_.books.ledger.join(run_, pid, inherited, std::move(wake), now);
+      return parts_.books.ledger.join(run_, pid, inherited, title, std::move(wake), now);
     }();
 
     auto account = std::make_unique<Account>(
@@ -81,10 +82,11 @@ class HostCache final : public Cache {
     return parts_.books.ledger.add_standing(standing.name, standing.bytes);
   }
 
-  Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, Instant now) override {
+  Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, const Applicant& applicant,
+                                             Instant now) override {
     const std::scoped_lock steering_lock(parts_.steering_mutex);
     const std::scoped_lock lock(parts_.books.mutex);
-    const auto run = parts_.books.ledger.open(spec, now);
+    const auto run = parts_.books.ledger.open(spec, applicant, now);
     FARFENCE_TRY(run);
     return std::make_unique<OpenRun>(parts_, parts_.steering.add(**run));
   }

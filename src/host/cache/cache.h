@@ -1,6 +1,7 @@
 // The host's cache: who holds how many frames, and why. Safe for any thread.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -27,12 +28,18 @@ struct CacheOptions {
   bool damping = true;  // Without it, quotas follow each epoch's curves at once. For comparison.
 };
 
+// Whoever opens a run.
+struct Applicant {
+  uint32_t user = 0;
+  uint64_t may_hold_bytes = UINT64_MAX;  // The most that may stay reserved for this user's ended runs.
+};
+
 struct Membership {
   std::unique_ptr<FrameAccount> frames;
   std::unique_ptr<PagePolicy> policy;  // Destroyed first.
 };
 
-// One `farfence run`: a reservation, a limit and a fair share, which its processes divide.
+// One `farfence run`: a reservation, which one of its processes owns, and a limit and a fair share for all.
 // It must outlive its memberships.
 class CacheRun {
  public:
@@ -45,8 +52,10 @@ class CacheRun {
 
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come
-  // free.
-  virtual Membership join(int pid, uint64_t inherited, std::function<void()> wake, Instant now) = 0;
+  // free. `title` is set once the process owns the reservation. After a restart, the process whose title is
+  // set must join first.
+  virtual Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
+                          Instant now) = 0;
 
   // The miss curve, the quota, and the reasons for the last moves.
   [[nodiscard]] virtual nlohmann::json explain() const = 0;
@@ -57,7 +66,9 @@ class Cache {
   static Result<std::unique_ptr<Cache>> create(const CacheOptions& options);
   virtual ~Cache() = default;
 
-  virtual Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, Instant now) = 0;
+  // When the run ends, its reservation is held for a while for the next run of that name and user.
+  virtual Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, const Applicant& applicant,
+                                                     Instant now) = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

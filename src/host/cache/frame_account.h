@@ -26,8 +26,8 @@ class FrameAccount {
   [[nodiscard]] virtual uint64_t allowance() const = 0;
   // The quota that the controller wants.
   [[nodiscard]] virtual uint64_t target() const = 0;
-  // This process's part of its run's reservation. Eviction never takes the mapped pages below its
-  // eviction_floor, and the target leaves eviction_slack above that.
+  // This process's part of its run's reservation: all of it, once it is the owner. Eviction never takes the
+  // mapped pages below its eviction_floor, and the target leaves eviction_slack above that.
   [[nodiscard]] virtual uint64_t reserved() const = 0;
   // Some run's reservation is waiting for the frames that others hold beyond their targets.
   [[nodiscard]] virtual bool reservation_waits() const = 0;

@@ -16,7 +16,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 4;
+inline constexpr uint64_t kStateFormat = 5;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
@@ -76,6 +76,7 @@ struct PartitionRecord {
   ClientRecord client;
   Key key;          // Children of fork inherit the key and the ticket.
   uint64_t ticket;  // See wire::Grant.
+  std::atomic<bool> owns_reservation;
   std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.

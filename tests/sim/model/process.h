@@ -46,6 +46,7 @@ struct Process {
   Instant stopped_until{};
   bool has_exited = false;
   bool has_relatives = false;  // Its run has had other processes.
+  bool is_owner = true;  // It began its run, and had used the reservation by the time that it first forked.
 
   // What the program has been promised. The host's own books are never consulted for these.
   std::bitset<kExtents> committed;

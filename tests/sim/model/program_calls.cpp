@@ -175,6 +175,9 @@ void Program::fork() {
   for (Page word = 0; word < kPages / 64; ++word) {
     child->channel().writable.words[word] = process_.channel().writable.words[word].load();
   }
+  child->is_owner = false;
+  if (!process_.has_relatives)
+    process_.is_owner = process_.memory.mapped() >= process_.run->reserve_bytes / kPageBytes / 2;
   process_.has_relatives = child->has_relatives = true;
   process_.unreported_child = std::move(child);
   process_.memory.forking = true;

@@ -29,7 +29,12 @@ Daemon::Daemon(Stage& shared, HostState& state)
   for (const auto& process : host.processes) {
     require(open_run(process->run) != nullptr, "reservation: {} loses it at a restart", process->name);
   }
-  for (const auto& process : host.processes) resume(*process, *open_run(process->run), true);
+  std::vector<Process*> survivors;
+  for (const auto& process : host.processes) survivors.push_back(process.get());
+  std::ranges::reverse(survivors);  // A real daemon finds them in no particular order.
+  std::ranges::stable_partition(survivors,
+                                [](Process* process) { return process->record->owns_reservation.load(); });
+  for (Process* process : survivors) resume(*process, *open_run(process->run), true);
   fleet_thread_.wake();
   cache_thread_.wake();
 }
@@ -38,7 +43,7 @@ Daemon::~Daemon() = default;
 
 Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   if (const auto open = std::ranges::find(runs_, spec, &Run::spec); open != runs_.end()) return &*open;
-  auto opened = cache_->open_run(*spec, stage.now());
+  auto opened = cache_->open_run(*spec, {}, stage.now());
   if (!opened) return nullptr;
   Run& run = runs_.emplace_back();
   run.spec = spec;

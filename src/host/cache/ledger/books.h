@@ -34,6 +34,7 @@ struct Notice {
   std::atomic<uint64_t> allowance;
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
+  std::atomic<uint64_t> held;   // As it last reported.
   std::atomic<bool> refused;    // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
   std::atomic<bool> gathering;  // Some reservation waits for frames.
@@ -47,6 +48,7 @@ struct Member {
   int pid = 0;
   std::function<void()> wake;
   Notice notice;
+  std::atomic<bool>* title = nullptr;  // Where the next daemon will read that it is its run's owner.
 
   uint64_t allowance = 0;
   uint64_t target = 0;
@@ -70,12 +72,17 @@ struct Member {
   Instant last_complied;
 };
 
+// A run's reservation belongs to one member, its owner: the oldest that has made real use of it. Until there
+// is one, or if the run is `divided`, the members divide the reservation by need.
 struct Run {
   std::string name;
+  uint32_t user = 0;
+  bool divided = false;
   bool latency = false;
   uint64_t limit = kUnlimited;
   uint64_t standing = 0;  // From the host's configuration. Such a record outlives its run.
   bool open = true;
+  Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
   uint64_t granted = 0;      // The reservation that is in hand.
   uint64_t reservation = 0;  // Above `granted` while frames are being gathered.
@@ -86,9 +93,17 @@ struct Run {
   uint64_t quota = 0;      // By the controller. What the run does not use of it goes to others.
   uint64_t allowance = 0;  // Of its members together.
   std::list<Member> members;
+  Member* owner = nullptr;
 
   [[nodiscard]] bool gathering() const { return granted < reservation; }
-  [[nodiscard]] uint64_t charge() const { return std::max(allowance, escrow); }
+  [[nodiscard]] bool is_hold() const { return !open && standing == 0; }
+  [[nodiscard]] bool may_use_escrow(const Member& member) const {
+    return owner == nullptr || owner == &member;
+  }
+  // The allowance of the members that may use the escrow.
+  [[nodiscard]] uint64_t covered() const { return owner != nullptr ? owner->allowance : allowance; }
+  [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
+  [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
 };
 
 }  // namespace farfence::host

@@ -1,5 +1,6 @@
 #include "host/cache/ledger/ledger.h"
 
+#include <ranges>
 #include <utility>
 
 #include "host/cache/ledger/plan.h"
@@ -13,6 +14,8 @@ constexpr Duration kDemandMemory = 1s;
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
+constexpr Duration kHold = 10s;
+constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr uint64_t kLeastOverdraft = 2048;
 
 uint64_t frames_in(uint64_t bytes) { return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0); }
@@ -20,6 +23,21 @@ double mebibytes(uint64_t frames) { return static_cast<double>(frames) * kPageBy
 
 // Never reserved, so that other programs can still run.
 uint64_t kept_back(uint64_t frames) { return std::max(frames / 64, 4 * kWorkingMinimum); }
+
+// A process with fewer pages has barely used the reservation, and may be a wrapper. A shell has under 1 MiB,
+// and a launcher in Python or Node 5 to 10.
+uint64_t enough_to_own(uint64_t reservation) {
+  return std::min(reservation / 2, std::clamp<uint64_t>(reservation / 4, 4096, 16384));
+}
+
+Member* rightful_owner(Run& run) {
+  if (run.reservation == 0 || run.divided) return nullptr;
+  if (run.owner != nullptr) return run.owner;
+  const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
+    return *member.title || member.notice.held >= enough_to_own(run.reservation);
+  });
+  return oldest == run.members.end() ? nullptr : &*oldest;
+}
 
 void raise_demand(Member& member, Instant now) {
   member.growth =
@@ -56,15 +74,21 @@ Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
   return {};
 }
 
-Result<Run*> Ledger::open(const channel::RunSpec& spec, Instant now) {
-  auto run = std::ranges::find_if(runs_, [&](const Run& r) { return !r.open && r.name == spec.name.view(); });
-  if (run == runs_.end()) run = runs_.insert(run, Run{.name = std::string(spec.name.view())});
-  run->open = true;
-  if (auto changed = change(*run, spec, now); !changed) {
-    close(*run);
+Result<Run*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
+  Run& run = find_or_add(spec, applicant.user);
+  run.open = true;
+  if (auto changed = change(run, spec, now); !changed) {
+    run.open = false;
+    if (run.reservation == 0) remove(run);
     return tl::unexpected(changed.error());
   }
-  return &*run;
+  const auto is_users = [&](const Run& other) { return other.is_hold() && other.user == applicant.user; };
+  release_holds([&](const Run& hold) {
+    uint64_t held = 0;
+    for (const Run& other : runs_) held += is_users(other) ? other.reservation : 0;
+    return is_users(hold) && held > frames_in(applicant.may_hold_bytes);
+  });
+  return &run;
 }
 
 Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
@@ -80,8 +104,12 @@ Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
                 mebibytes(reservation));
   }
   FARFENCE_TRY(check_room(run, reservation));
+  release_holds([&](const Run&) {
+    return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
+  });
 
   run.limit = limit;
+  run.divided = spec.divide_reservation != 0;
   run.latency =
       spec.run_class == channel::Class::unstated ? asked > 0 : spec.run_class == channel::Class::latency;
   run.refusal.clear();
@@ -94,15 +122,21 @@ void Ledger::close(Run& run) {
   FARFENCE_CHECK(run.members.empty());
   run.open = false;
   if (run.standing > 0) return;
-  set_reservation(run, 0);
-  runs_.remove_if([&](const Run& other) { return &other == &run; });
+  const bool restarted_already = std::ranges::any_of(runs_, [&](const Run& other) {
+    return other.open && other.gathering() && other.name == run.name && other.user == run.user;
+  });
+  if (run.granted == 0 || restarted_already) return remove(run);
+  run.held_until = now_ + kHold;
+  set_reservation(run, run.granted);
 }
 
-Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::function<void()> wake, Instant now) {
+Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::atomic<bool>& title,
+                     std::function<void()> wake, Instant now) {
   now_ = now;
   Member& member = run.members.emplace_back();
   member.run = &run;
   member.pid = pid;
+  member.title = &title;
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
   if (inherited > 0) member.earned = kWorkingMinimum;
@@ -111,6 +145,7 @@ Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::function<void()
   member.last_complied = now;
   set_allowance(member, kWorkingMinimum);
   if (shared_queue_) shared_queue_->admit(member, 0, 0, kWorkingMinimum);
+  choose_owner(run);
   replan();
   member.wake = std::move(wake);
   return member;
@@ -118,6 +153,7 @@ Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::function<void()
 
 void Ledger::leave(Member& member) {
   set_allowance(member, 0);
+  if (member.run->owner == &member) set_owner(*member.run, nullptr);
   if (shared_queue_) shared_queue_->remove(member);
   member.run->members.remove_if([&](const Member& other) { return &other == &member; });
   replan();
@@ -127,11 +163,12 @@ void Ledger::leave(Member& member) {
 void Ledger::ask(Member& member, uint64_t frames) {
   while (member.allowance + frames > member.target && member.demand <= member.target && !shared_queue_) {
     raise_demand(member, now_);
+    choose_owner(*member.run);
     replan();
   }
   const Run& run = *member.run;
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.allowance));
-  const uint64_t given = std::min(due, available() + minus_or_zero(run.escrow, run.allowance));
+  const uint64_t given = std::min(due, available() + (run.may_use_escrow(member) ? run.unused_escrow() : 0));
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
@@ -170,11 +207,17 @@ void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uin
 
 bool Ledger::tick(Instant now) {
   now_ = now;
+  release_holds([&](const Run& hold) {
+    return now >= hold.held_until || std::ranges::any_of(runs_, [&](const Run& run) {
+             return run.gathering() && now - run.last_gathered > kHoldsYieldAfter;
+           });
+  });
   const Duration patience = std::ranges::any_of(runs_, &Run::gathering) ? kPatienceWhileGathering : kPatience;
   bool moving = false;
   for (Run& run : runs_) {
     if (run.gathering() && now - run.last_gathered > kGatheringTimeout) give_up_gathering(run);
     moving |= run.gathering();
+    choose_owner(run);
     for (Member& member : run.members) {
       watch(member, patience, now);
       moving |= member.shared > 0 || (member.allowance > member.target && !member.stalled);
@@ -192,15 +235,56 @@ uint64_t Ledger::unreserved() const {
 }
 
 Result<> Ledger::check_room(const Run& run, uint64_t reservation) const {
-  const uint64_t room = minus_or_zero(unreserved() + with_slack(run.reservation), kept_back(frames_));
+  uint64_t room = frames_ - kept_back(frames_);
+  for (const Run& other : runs_)
+    room -= &other == &run || other.is_hold() ? 0 : with_slack(other.reservation);
   if (with_slack(reservation) <= room) return {};
   return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
               mebibytes(reservation), mebibytes(without_slack(room)), mebibytes(frames_));
 }
 
+// A standing reservation, or else the user's hold of that name, or else a new record.
+Run& Ledger::find_or_add(const channel::RunSpec& spec, uint32_t user) {
+  auto run = std::ranges::find_if(runs_, [&](const Run& closed) {
+    return !closed.open && closed.name == spec.name.view() &&
+           (closed.standing > 0 || (closed.user == user && spec.reserve_bytes > 0));
+  });
+  if (run == runs_.end()) run = runs_.insert(run, Run{.name = std::string(spec.name.view())});
+  run->user = user;
+  return *run;
+}
+
+void Ledger::remove(Run& run) {
+  set_reservation(run, 0);
+  runs_.remove_if([&](const Run& other) { return &other == &run; });
+}
+
+void Ledger::release_holds(const std::function<bool(const Run&)>& wanted) {
+  for (;;) {
+    auto holds = runs_ | std::views::filter([&](const Run& run) { return run.is_hold() && wanted(run); });
+    if (holds.empty()) return;
+    remove(*std::ranges::min_element(holds, {}, &Run::held_until));
+  }
+}
+
+// Not when a member leaves, which all do in turn if the daemon gives up.
+void Ledger::choose_owner(Run& run) {
+  Member* const owner = rightful_owner(run);
+  if (owner == run.owner) return;
+  for (Member& member : run.members) *member.title = &member == owner;
+  set_owner(run, owner);
+}
+
+void Ledger::set_owner(Run& run, Member* owner) {
+  free_ += static_cast<int64_t>(run.charge());
+  run.owner = owner;
+  free_ -= static_cast<int64_t>(run.charge());
+}
+
 void Ledger::set_reservation(Run& run, uint64_t reservation) {
   run.reservation = reservation;
   run.granted = std::min(run.granted, reservation);
+  choose_owner(run);
   set_escrow(run, std::min(run.escrow, with_slack(reservation)));
   hand_out_free_frames();
   replan();
@@ -216,8 +300,8 @@ void Ledger::set_allowance(Member& member, uint64_t allowance) {
   Run& run = *member.run;
   free_ += static_cast<int64_t>(run.charge());
   run.allowance += allowance - member.allowance;
-  free_ -= static_cast<int64_t>(run.charge());
   member.allowance = allowance;
+  free_ -= static_cast<int64_t>(run.charge());
   member.notice.allowance = allowance + member.shared;
 }
 
@@ -261,7 +345,8 @@ void Ledger::hand_out_free_frames() {
   bool granted = false;
   for (Run& run : runs_) {
     if (!run.gathering()) continue;
-    const uint64_t escrow = std::min(with_slack(run.reservation), run.charge() + available());
+    const uint64_t escrow =
+        std::min(with_slack(run.reservation), std::max(run.covered(), run.escrow) + available());
     if (escrow > run.escrow) run.last_gathered = now_;
     set_escrow(run, escrow);
     if (escrow < with_slack(run.reservation)) continue;
@@ -271,7 +356,7 @@ void Ledger::hand_out_free_frames() {
   if (granted) replan();
 
   for (Run& run : runs_) {
-    if (free_ <= 0 && run.escrow <= run.allowance) continue;
+    if (free_ <= 0 && run.unused_escrow() == 0) continue;
     for (Member& member : run.members) {
       if (member.notice.waiting && member.notice.waiting.exchange(false)) member.wake();
     }

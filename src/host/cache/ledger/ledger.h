@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "channel/attach.h"
+#include "host/cache/cache.h"
 #include "host/cache/ledger/books.h"
 #include "host/cache/ledger/shared_queue.h"
 
@@ -11,20 +12,22 @@ namespace farfence::host {
 
 // Who holds each of the cache's frames. Its owner provides the lock.
 //
-//   free + sum over runs of max(allowance, escrow) == frames
+//   free + sum over runs of (allowance + unused escrow) == frames
 //
-// `free` falls below zero only by working minimums, overdrafts and inherited frames, and the targets then
-// win those back. Frames in escrow are never lent, so a granted reservation depends on no neighbour.
+// `free` falls below zero only by working minimums, overdrafts, inherited frames and what a new owner's
+// relatives hold, and the targets then win those back. Frames in escrow are never lent, so a granted
+// reservation depends on no neighbour, and its owner on no relative.
 class Ledger {
  public:
   Ledger(uint64_t frames, bool fence);
 
   Result<> add_standing(const std::string& name, uint64_t bytes);
-  Result<Run*> open(const channel::RunSpec& spec, Instant now);
+  Result<Run*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(Run& run, const channel::RunSpec& spec, Instant now);
   void close(Run& run);
 
-  Member& join(Run& run, int pid, uint64_t inherited, std::function<void()> wake, Instant now);
+  Member& join(Run& run, int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
+               Instant now);
   void leave(Member& member);
 
   void ask(Member& member, uint64_t frames);
@@ -45,6 +48,12 @@ class Ledger {
   [[nodiscard]] uint64_t unreserved() const;
   [[nodiscard]] uint64_t available() const { return static_cast<uint64_t>(std::max<int64_t>(free_, 0)); }
   [[nodiscard]] Result<> check_room(const Run& run, uint64_t reservation) const;
+  Run& find_or_add(const channel::RunSpec& spec, uint32_t user);
+  void remove(Run& run);
+  // Oldest first, for as long as `wanted` says so of one.
+  void release_holds(const std::function<bool(const Run&)>& wanted);
+  void choose_owner(Run& run);
+  void set_owner(Run& run, Member* owner);
   void set_reservation(Run& run, uint64_t reservation);
   void set_escrow(Run& run, uint64_t escrow);
   void set_allowance(Member& member, uint64_t allowance);

@@ -13,6 +13,10 @@ enum class Stalls : uint8_t { ignored, honoured };
 // may be used again, then to new memory being filled in order, and last to known scans.
 enum class Tier : uint8_t { window, quota, reuse, unproven, rest };
 
+uint64_t owned_by(const Member& member) {
+  return member.run->owner == &member ? with_slack(member.run->reservation) : 0;
+}
+
 class Planner {
  public:
   Planner(uint64_t frames, std::list<Run>& runs, Stalls stalls)
@@ -49,6 +53,12 @@ class Planner {
   }
 
   [[nodiscard]] Claim claim_of(const Member& member, Tier tier) const {
+    const Claim need = need_of(member, tier);
+    const uint64_t owned = owned_by(member);
+    return {std::max(need.floor, owned), std::max(need.ceiling, owned)};
+  }
+
+  [[nodiscard]] Claim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
     if (tier == Tier::rest) return {kWorkingMinimum, member.demand};
     uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
@@ -66,11 +76,14 @@ class Planner {
     }
     // Forking must not multiply the window.
     uint64_t valued = 0;
-    for (const Member& member : run.members) valued += member.valued;
-    if (tier < Tier::unproven) sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
+    for (const Member& member : run.members)
+      valued += std::max(member.valued, run.owner == &member ? run.reservation : 0);
+    if (tier == Tier::quota || tier == Tier::reuse)
+      sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, run.quota);
-    if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_);
     const uint64_t own = with_slack(run.reservation);
+    // An owner leaves its relatives none of the reservation, so their window lies beyond it.
+    if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
     return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit), own)};
   }
 
@@ -95,7 +108,8 @@ class Planner {
 void divide_reservation(Run& run) {
   std::vector<Claim> claims;
   for (const Member& member : run.members) {
-    claims.push_back({0, run.granted == 0 ? 0 : without_slack(member.target)});
+    const bool shares = run.granted != 0 && run.may_use_escrow(member);
+    claims.push_back({0, shares ? without_slack(member.target) : 0});
   }
   const std::vector<uint64_t> parts = split_evenly(run.granted, claims);
   auto part = parts.begin();

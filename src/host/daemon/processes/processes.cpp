@@ -41,8 +41,10 @@ Processes::~Processes() {
 Result<> Processes::restore() {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
-  // Every reservation is opened before any partition starts to take free frames.
+  // Every reservation is opened before any partition starts to take free frames, and its owner joins first.
   std::vector<std::tuple<Mapping, Task, std::shared_ptr<Run>>> survivors;
+  std::ranges::partition(
+      *records, [](Mapping& record) { return record.as<PartitionRecord>()->owns_reservation.load(); });
   for (Mapping& record : *records) {
     ClientRecord& client = record.as<PartitionRecord>()->client;
     auto evictor = Task::find_evictor(client);

@@ -29,7 +29,8 @@ tl::expected<std::shared_ptr<Run>, Refused> Runs::join(const channel::RunToken& 
         Refused{Refusal::limit, fmt::format("this host lets a user reserve {}, and you have {} of that left",
                                             format_size(limits_.user_reserve_bytes), format_size(left))});
   }
-  auto cache = cache_.open_run(spec, clock_now());
+  const uint64_t may_hold_bytes = user == 0 ? UINT64_MAX : left - spec.reserve_bytes;
+  auto cache = cache_.open_run(spec, {user, may_hold_bytes}, clock_now());
   if (!cache) return tl::unexpected(Refused{Refusal::reservation, cache.error()});
   controller_.ring();
 

@@ -20,8 +20,9 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
   uint64_t inherited = 0;
   for (const ResidentRun& run : from.resident) inherited += run.pages.count;
   ServedProcess* const process = self.get();
-  self->membership_ =
-      from.run->cache->join(from.pid, inherited, [process] { process->wake_bulk_lane(); }, clock_now());
+  self->membership_ = from.run->cache->join(
+      from.pid, inherited, from.replicas->record.owns_reservation, [process] { process->wake_bulk_lane(); },
+      clock_now());
   self->partition_.emplace(PartitionParts{.fleet = host.fleet,
                                           .link = host.link,
                                           .run = from.run->terms,
