@@ -5,7 +5,8 @@ add_library(farfence_bench STATIC
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/full_host.cpp scenarios/full_host_verdict.cpp
   scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
-  workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/graph.cpp workloads/options.cpp
+  workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/forker.cpp
+  workloads/graph.cpp workloads/options.cpp
   workloads/random_reader.cpp workloads/scan.cpp workloads/worker.cpp)
 target_compile_options(farfence_bench PRIVATE -fopenmp-simd)
 target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net absl::inlined_vector nlohmann_json::nlohmann_json)

@@ -1,7 +1,7 @@
 #include "bench/flags.h"
 
 #include "base/units.h"
-#include "bench/measure/meter.h"
+#include "bench/workloads/checked_pages.h"
 
 namespace farfence::bench {
 namespace {
@@ -81,7 +81,10 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
     app.add_flag_callback(
            "--rewrite", [&] { workload.writes = 1; }, "The same as --writes 1")
         ->excludes("--writes");
-  } else {
+  } else if (workload.kind != Kind::forker) {
+    app.add_option("--threads", workload.threads, "Each has its own part of the memory")
+        ->check(CLI::Range(1U, kMaxThreads))
+        ->capture_default_str();
     app.add_flag("--hints", workload.hints, "Call farfence_fetch before touching pages");
   }
   if (workload.kind == Kind::graph) {
@@ -91,7 +94,9 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
         ->capture_default_str();
   }
   if (workload.kind == Kind::random) {
-    app.add_option("--threads", workload.threads)->check(CLI::Range(1U, kMaxThreads))->capture_default_str();
+    app.add_option("--batch", workload.batch, "Pages in each query")
+        ->check(CLI::Range(1U, CheckedPages::kQueryPages))
+        ->capture_default_str();
     app.add_option("--ahead", workload.ahead, "Call farfence_prefetch this many queries early")
         ->check(CLI::Range(0U, 8U));
   }

@@ -47,8 +47,9 @@ struct Invocation {
   }
 };
 
-constexpr std::array<const char*, 3> kKindHelp = {
-    "A graph service with open-loop queries", "A scan, pass after pass", "Uniformly random page accesses"};
+constexpr std::array<const char*, 4> kKindHelp = {"A graph service with open-loop queries",
+                                                  "A scan, pass after pass", "Uniformly random page accesses",
+                                                  "A loop of fork and mprotect"};
 
 CLI::App& add_command(CLI::App& parent, Kind kind) {
   const auto index = static_cast<size_t>(kind);
@@ -254,7 +255,8 @@ int parse_and_run(int argc, char** argv) {
   CLI::App& alone =
       *app.add_subcommand("workload", "One workload in this process, under `farfence run` or not");
   alone.require_subcommand(1);
-  WorkloadCommand workloads[] = {{alone, Kind::graph}, {alone, Kind::scan}, {alone, Kind::random}};
+  WorkloadCommand workloads[] = {
+      {alone, Kind::graph}, {alone, Kind::scan}, {alone, Kind::random}, {alone, Kind::forker}};
   CallsCommand calls(alone);
   alone.add_subcommand("play")->group("")->add_option_function<std::string>("program", play)->required();
 

@@ -68,6 +68,18 @@ def fleet(hosts=300, donors=40, donor_mib=512, rate=2, idle_seconds=10):
         return figures | {key: record[key] for key in ("failed", "accesses", "wrong_reads")}
 
 
+def light(hosts=300, donors=40, rate=200, seconds=10):
+    """The cores that a lightly used fleet takes. Each host makes single random accesses, half of them writes."""
+    with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size="1G") as cluster, contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "random", size="16M", writes=0.5,
+                                                batch=1, rate=rate)) for host in range(hosts)]
+        await_warm(programs)
+        status = cluster.status()
+        pids = [node["pid"] for node in status["hosts"] + status["donors"]]
+        pids += [partition["pid"] for partition in cluster.partitions()]
+        return {"cores": cores(pids, seconds), "failed": finish(programs)["failed"]}
+
+
 def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):
     """Links so slow that they, not the cores, are the limit, as in the model. Scans fill them; a donor dies."""
     size = f"{(donor_mib * donors // 2 // hosts - 32) // 2}M"
@@ -214,7 +226,7 @@ def metadata(small_mib=2 << 10, large_mib=8 << 10):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, saturated, repair, throughput, host, metadata:
+    for scenario in fleet, light, saturated, repair, throughput, host, metadata:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):

@@ -33,6 +33,7 @@ def test_the_fence_holds_the_hit_rate_against_scans():
 
 @pytest.mark.parametrize("workload", [
     "graph --hints",
+    "graph --threads 4 --starts 3 --writes 0.3",
     "scan --order backward",
     "scan --order columns --rewrite",
     "scan --order strided --writes 0.3",
@@ -51,6 +52,25 @@ def test_donor_failures_lose_nothing():
     results = bench("failure", "--only", "donors", "--size", "256M", "--duration", "1s", "--seed", "1")
     assert len(results["trials"]) == 6
     assert all(workload["wrong_reads"] == 0 and workload["accesses"] > 0 for workload in workloads_of(results))
+
+
+def test_a_full_host_reports_each_phase_against_its_floor():
+    results = bench("full-host", "--services", "2", "--size", "16M", "--scans", "3", "--scan-size", "64M",
+                    "--duration", "600ms", "--seed", "1")
+    assert [trial["name"] for trial in results["trials"]] == ["alone", "scans", "killed"]
+    assert [trial["scan_gib_per_second"] > 0 for trial in results["trials"]] == [False, True, True]
+    for trial in results["trials"]:
+        services = trial["workloads"][0]
+        assert services["wrong_reads"] == 0 and 0.94 < services["hit_rate"] < 0.99
+        assert 40 < services["accesses"] / services["queries"] < 60
+    floors = {figure["measure"]: figure["value"] for figure in results["figures"] if figure["row"] == "floor"}
+    assert floors["hinted, miss p67"] > 6e-6 < floors["asleep, miss p67"]
+
+
+def test_a_forking_neighbour_reads_right(cluster):
+    output = farfence("run", "--dir", cluster.dir, "--limit", "8M", "--", FARFENCE, "bench", "workload", "forker",
+                      "--size", "16M", "--duration", "1s", "--reread", "--json").stdout
+    assert json.loads(output)["wrong_reads"] == 0
 
 
 def overwrite_middle_of_mapping(pid, size):

@@ -28,6 +28,7 @@ class Job {
 
   // Throws if the workload has read a wrong value, or has ended.
   void check();
+  void rest(bool resting) const { meter_.as<Meter>()->resting = resting; }
   void ask_to_stop() const { process_.terminate(); }
   // Throws unless the workload ends well.
   void await_end();

@@ -28,6 +28,11 @@ struct Figure {
   std::optional<Target> target;  // For value / reference.
   std::optional<double> cores;
 
+  void compare(std::string name, double with, Target goal) {
+    reference_name = std::move(name);
+    reference = with;
+    target = goal;
+  }
   [[nodiscard]] double ratio() const { return value / reference; }
   [[nodiscard]] bool met() const {
     return target->bound == Target::at_most ? ratio() <= target->ratio : ratio() >= target->ratio;

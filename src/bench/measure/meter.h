@@ -37,7 +37,8 @@ struct Meter {
   };
 
   std::atomic<uint32_t> thread_count;
-  std::atomic<bool> warm;  // Filled, and in its steady state.
+  std::atomic<bool> warm;     // Filled, and in its steady state.
+  std::atomic<bool> resting;  // The harness's word that no query is to start.
   std::atomic<uint64_t> wrong_reads;
   std::array<Thread, kMaxThreads> threads;
 

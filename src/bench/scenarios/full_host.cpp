@@ -4,7 +4,6 @@
 
 #include "base/geometry.h"
 #include "base/scheduling.h"
-#include "base/units.h"
 #include "bench/floors/crowd.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
@@ -15,7 +14,7 @@ namespace {
 
 constexpr unsigned kFullCpus = 32;
 constexpr uint64_t kCacheForEachScan = 32 * kMiB;
-constexpr Duration kSettle = 1s;
+constexpr Duration kSettle = 700ms;
 constexpr Duration kGracePeriod = 3s;  // Repair starts only then.
 
 Floors measure_floors(const Setup& setup, const FullHost& host, const Machines& machines) {
@@ -37,21 +36,13 @@ Floors measure_floors(const Setup& setup, const FullHost& host, const Machines& 
   return floors;
 }
 
-std::vector<JobSpec> services_of(const FullHost& host) {
-  std::vector<JobSpec> specs;
-  specs.reserve(host.services);
-  for (unsigned i = 0; i < host.services; ++i) {
-    specs.push_back({fmt::format("graph-{}", i), host.service, host.service.bytes / 4, Session::own});
-  }
-  return specs;
-}
-
-std::vector<JobSpec> scans_of(const FullHost& host) {
+std::vector<JobSpec> jobs_of(const FullHost& host) {
   std::vector<JobSpec> specs = scans(host.scans, host.scan_bytes);
-  for (size_t i = 0; i < specs.size(); ++i) {
-    specs[i].workload.writes = i % 3 == 2 ? 1 : 0;
-    specs[i].session = Session::own;
+  for (size_t i = 0; i < specs.size(); ++i) specs[i].workload.writes = i % 3 == 2 ? 1 : 0;
+  for (unsigned i = 0; i < host.services; ++i) {
+    specs.insert(specs.begin() + i, {fmt::format("graph-{}", i), host.service, host.service.bytes / 4});
   }
+  for (JobSpec& spec : specs) spec.session = Session::own;
   return specs;
 }
 
@@ -82,25 +73,22 @@ Results run_full_host(Setup setup, const FullHost& host) {
   const Machines machines = Machines::divide();
   const Floors floors = host.floor ? measure_floors(setup, host, machines) : Floors();
 
-  show_progress(fmt::format("filling {} services of {} on {} CPUs", host.services,
-                            format_size(host.service.bytes), machines.host.size()));
+  show_progress(fmt::format("filling {} services and {} scans on {} CPUs", host.services, host.scans,
+                            machines.host.size()));
   size_cluster(setup.cluster, host, machines);
   const Confinement on_the_host(machines.host);
   const Cluster cluster(setup.cluster);
   const std::vector<pid_t> donors = cluster.pids("donors");
   for (const pid_t donor : donors) confine_process(donor, machines.donors);
   Jobs jobs(cluster, setup.seed);
-  jobs.start(services_of(host));
+  jobs.start(jobs_of(host));
 
   std::vector<Trial> trials;
   for (const std::string phase : kFullHostPhases) {
     if (std::ranges::count(host.phases, phase) == 0) continue;
-    if (phase != "alone" && jobs.all().size() < host.services + host.scans) {
-      show_progress(fmt::format("filling {} scans of {}", host.scans, format_size(host.scan_bytes)));
-      jobs.start(scans_of(host));
-    }
+    for (const Job& job : jobs.all()) job.rest(phase == "alone" && job.spec().workload.kind == Kind::scan);
+    jobs.run_for(kSettle);
     const bool killing = phase == "killed";
-    if (!killing || trials.empty() || trials.back().name != "scans") jobs.run_for(kSettle);
     show_progress("measuring: " + phase);
     Watch watch(jobs, Grouping::by_kind);
     if (killing) must(kill(donors.front(), SIGKILL), "kill a donor");

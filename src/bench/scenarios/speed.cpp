@@ -78,6 +78,53 @@ class Lab {
          at_least(1), trial.cores()});
   }
 
+  void many_threads() {
+    const double four = misses_a_second(4).value;
+    for (const auto& [threads, ratio] : {std::pair(16U, 2.5), {1000U, 1.0}}) {
+      misses_a_second(threads).compare("4 threads", four, at_least(ratio));
+    }
+  }
+
+  void read_then_write() {
+    const double reads = misses_a_second(16, 0).value;
+    misses_a_second(16, 1).compare("reads", reads, at_least(0.8));
+  }
+
+  void graph_with_writes() {
+    const auto rate = [&](double writes) -> Figure& {
+      JobSpec spec = graph_service();
+      spec.workload.threads = 4;
+      spec.workload.rate = 0;
+      spec.workload.writes = writes;
+      const Trial trial = measure(setup_, spec);
+      const Report& report = trial.subject();
+      return add({.measure = fmt::format("queries, {:.0f}% writes, {:.1f}% hits", writes * 100,
+                                         report.hit_rate() * 100),
+                  .unit = Unit::per_second,
+                  .value = report.per_second(report.queries),
+                  .cores = trial.cores()});
+    };
+    const double none = rate(0).value;
+    rate(0.3).compare("no writes", none, at_least(0.9));
+  }
+
+  void graph_beside_forker() {
+    JobSpec sleeper = graph_service();
+    sleeper.workload.sleep = true;
+    const WorkloadOptions forker = WorkloadOptions::defaults(Kind::forker);
+    Setup setup = setup_;
+    setup.cluster.cache_bytes = (2 * kGiB) + sleeper.reserve_bytes;
+    setup.cluster.donor_bytes = 4 * forker.bytes;
+    const Report before = measure(setup, sleeper).subject();
+    const Trial trial = measure(setup, sleeper, {{"forker", forker}});
+    add_time("query p99", trial, &Report::query_p99, "alone", before.query_p99, at_most(1.5));
+    const Report& neighbour = trial.jobs.back().report;
+    add({.measure = "the neighbour's longest loop", .value = to_seconds(neighbour.longest_write)});
+    add({.measure = "the neighbour's misses",
+         .unit = Unit::per_second,
+         .value = neighbour.per_second(neighbour.misses)});
+  }
+
   void scan(Order order, double writes, double share_of_link, std::optional<uint64_t> link = std::nullopt) {
     Setup setup = small_cache();
     if (link) setup.cluster.link_bits_per_second = *link;
@@ -126,9 +173,20 @@ class Lab {
     return floors_[way];
   }
 
-  void add(Figure figure) {
+  Figure& add(Figure figure) {
     figure.row = row_;
-    results_.figures.push_back(figure);
+    return results_.figures.emplace_back(figure);
+  }
+
+  Figure& misses_a_second(unsigned threads, std::optional<double> writes = std::nullopt) {
+    JobSpec reader = random_reader(threads);
+    reader.workload.writes = writes.value_or(reader.workload.writes);
+    const Trial trial = measure(small_cache(), reader);
+    return add(
+        {.measure = fmt::format("misses, {} threads, {:.0f}% writes", threads, reader.workload.writes * 100),
+         .unit = Unit::per_second,
+         .value = trial.subject().per_second(trial.subject().misses),
+         .cores = trial.cores()});
   }
 
   void add_time(const std::string& measure, const Trial& trial, Duration Report::* field, const char* against,
@@ -168,7 +226,11 @@ constexpr std::array kRows = std::to_array<Row>({
     {"unmodified-scans", [](Lab& lab) { lab.graph_beside_scans(Way::unmodified); }},
     {"hinted-storm", [](Lab& lab) { lab.graph_beside_storm(Way::hinted); }},
     {"unmodified-storm", [](Lab& lab) { lab.graph_beside_storm(Way::unmodified); }},
+    {"forker", [](Lab& lab) { lab.graph_beside_forker(); }},
     {"random", [](Lab& lab) { lab.random(4, Way::unmodified, 100'000); }},
+    {"threads", [](Lab& lab) { lab.many_threads(); }},
+    {"read-write", [](Lab& lab) { lab.read_then_write(); }},
+    {"graph-writes", [](Lab& lab) { lab.graph_with_writes(); }},
     {"batched", [](Lab& lab) { lab.random(1, Way::hinted, 400'000); }},
     {"prefetched", [](Lab& lab) { lab.random(1, Way::hinted, 400'000, 2); }},
     {"forward", [](Lab& lab) { lab.scan(Order::forward, 0, 0.9); }},

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "bench/interrupt.h"
+#include "bench/workloads/forker.h"
 #include "bench/workloads/graph.h"
 #include "bench/workloads/random_reader.h"
 #include "bench/workloads/scan.h"
@@ -81,6 +82,7 @@ class Driver {
     warming_.count_down();
 
     for (Instant arrival = clock_now(); running();) {
+      while (meter_.resting && running()) std::this_thread::sleep_for(kTick);
       arrival = options_.rate > 0 ? arrival + poisson_gap(worker.dice(), options_.rate / options_.threads)
                                   : clock_now();
       wait_until(arrival);
@@ -111,11 +113,15 @@ Report drive(const WorkloadOptions& options, Duration duration, Meter& meter) {
 }  // namespace
 
 Report run_workload(const WorkloadOptions& options, Duration duration, Meter& meter) {
+  if (options.pages_for_each_thread() < 2)
+    give_up("--size must give each of the {} threads two pages", options.threads);
   switch (options.kind) {
     case Kind::graph:
       return drive<Graph>(options, duration, meter);
     case Kind::scan:
       return drive<Scan>(options, duration, meter);
+    case Kind::forker:
+      return drive<Forker>(options, duration, meter);
     case Kind::random:
       break;
   }

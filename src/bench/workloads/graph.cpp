@@ -28,8 +28,9 @@ uint32_t Popularity::draw(Dice& dice) const {
 
 Graph::Graph(const WorkloadOptions& options)
     : options_(options),
-      popularity_(options.bytes / kPageBytes),
-      vertices_(options.bytes / kPageBytes * kPageVertices, Place::under_test),
+      part_vertices_(options.pages_for_each_thread() * kPageVertices),
+      popularity_(options.pages_for_each_thread()),
+      vertices_(size_t{part_vertices_} * options.threads, Place::under_test),
       versions_(vertices_.size(), Place::local) {
   for (uint32_t vertex = 0; vertex < vertices_.size(); ++vertex) vertices_[vertex] = expected(vertex);
 }
@@ -40,7 +41,8 @@ Vertex Graph::expected(uint32_t vertex) const {
   Dice dice(options_.seed, vertex);
   const double degree = std::min<double>(kLeastDegree / (1 - dice.fraction()), Vertex::kMaxDegree);
   Vertex record{.value = value_of(vertex), .degree = static_cast<uint32_t>(degree)};
-  for (uint32_t& edge : record.edges) edge = popularity_.draw(dice);
+  const uint32_t part = vertex - (vertex % part_vertices_);
+  for (uint32_t& edge : record.edges) edge = part + popularity_.draw(dice);
   return record;
 }
 
@@ -72,7 +74,8 @@ void Graph::visit(Worker& worker, uint32_t vertex, Check check) {
 }
 
 void Graph::query(Worker& worker) {
-  for (uint32_t i = 0; i < options_.starts; ++i) expand(worker, popularity_.draw(worker.dice()));
+  const uint32_t part = worker.index() * part_vertices_;
+  for (uint32_t i = 0; i < options_.starts; ++i) expand(worker, part + popularity_.draw(worker.dice()));
 }
 
 void Graph::expand(Worker& worker, uint32_t start) {

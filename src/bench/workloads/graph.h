@@ -1,4 +1,5 @@
 // A graph service: a query reads one vertex and each of its neighbours, and now and then updates one.
+// Each thread has a part of the graph to itself, which no edge leaves.
 #pragma once
 
 #include "base/geometry.h"
@@ -52,7 +53,8 @@ class Graph final : public Workload {
   void visit(Worker& worker, uint32_t vertex, Check check);
 
   WorkloadOptions options_;
-  Popularity popularity_;
+  uint32_t part_vertices_;
+  Popularity popularity_;  // Within a part.
   MappedArray<Vertex> vertices_;
   MappedArray<uint16_t> versions_;
 };

@@ -11,6 +11,8 @@ WorkloadOptions WorkloadOptions::defaults(Kind kind) {
       return {.kind = kind, .bytes = 128 * kMiB, .writes = 0.05, .rate = 5000, .warm_up = 32};
     case Kind::scan:
       return {.kind = kind, .bytes = kGiB, .warm_up = 0.125};
+    case Kind::forker:
+      return {.kind = kind, .bytes = 2304 * kMiB, .threads = 2};
     case Kind::random:
       break;
   }
@@ -29,7 +31,8 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (kind == Kind::scan) {
     words.push_back(fmt::format("--order={}", kOrderNames.at(static_cast<size_t>(order))));
   }
-  if (threads != 1) words.push_back(fmt::format("--threads={}", threads));
+  if (batch != defaults(kind).batch) words.push_back(fmt::format("--batch={}", batch));
+  if (threads != defaults(kind).threads) words.push_back(fmt::format("--threads={}", threads));
   if (starts != 1) words.push_back(fmt::format("--starts={}", starts));
   if (hints) words.emplace_back("--hints");
   if (copies) words.emplace_back("--copies");

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/geometry.h"
 #include "base/time.h"
 
 namespace farfence::bench {
@@ -13,8 +14,8 @@ namespace farfence::bench {
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
 
-enum class Kind : uint8_t { graph, scan, random };
-inline constexpr std::array<std::string_view, 3> kKindNames = {"graph", "scan", "random"};
+enum class Kind : uint8_t { graph, scan, random, forker };
+inline constexpr std::array<std::string_view, 4> kKindNames = {"graph", "scan", "random", "forker"};
 
 enum class Order : uint8_t { forward, backward, columns, strided };
 inline constexpr std::array<std::string_view, 4> kOrderNames = {"forward", "backward", "columns", "strided"};
@@ -27,6 +28,7 @@ struct WorkloadOptions {
   uint32_t threads = 1;
   uint32_t ahead = 0;   // Queries of a random reader that are prefetched.
   uint32_t starts = 1;  // Vertices that a graph query starts from.
+  uint32_t batch = 64;  // Pages in a random reader's query.
   Order order = Order::forward;
   double writes = 0;   // The share of accesses that change what they read.
   double rate = 0;     // Queries a second, over all threads. Zero: each as soon as the last is done.
@@ -38,6 +40,7 @@ struct WorkloadOptions {
   bool timeline = false;  // Print the figures of each second as it ends.
 
   static WorkloadOptions defaults(Kind kind);
+  [[nodiscard]] uint32_t pages_for_each_thread() const { return bytes / kPageBytes / threads; }
   // The words after `farfence bench workload` that give these options.
   [[nodiscard]] std::vector<std::string> arguments() const;
 };

@@ -7,7 +7,7 @@ namespace farfence::bench {
 RandomReader::Batch RandomReader::draw(Worker& worker) const {
   const uint32_t part = pages().size() / options_.threads;
   Batch batch;
-  for (uint32_t i = 0; i < kQueryPages; ++i) {
+  for (uint32_t i = 0; i < options_.batch; ++i) {
     batch.pages[i] = (worker.index() * part) + worker.dice().below(part);
     batch.addresses[i] = &pages()[batch.pages[i]];
     if (worker.draw_intent(options_.writes) == Intent::read) ++batch.reads;
@@ -21,7 +21,7 @@ RandomReader::Batch RandomReader::next_batch(Worker& worker) {
   while (coming.size() <= options_.ahead) {
     const Batch& batch = coming.emplace_back(draw(worker));
     farfence_prefetch(batch.addresses.data(), batch.reads, false);
-    farfence_prefetch(batch.addresses.data() + batch.reads, kQueryPages - batch.reads, true);
+    farfence_prefetch(batch.addresses.data() + batch.reads, options_.batch - batch.reads, true);
   }
   const Batch batch = coming.front();
   coming.pop_front();
@@ -32,11 +32,11 @@ void RandomReader::query(Worker& worker) {
   const Batch batch = next_batch(worker);
   const auto& addresses = batch.addresses;
   const uint32_t reads = batch.reads;
-  for (uint32_t i = 0; i < kQueryPages; ++i) {
+  for (uint32_t i = 0; i < options_.batch; ++i) {
     const Intent intent = i < reads ? Intent::read : Intent::write;
     worker.access(intent, addresses[i], [&] {
       if (options_.hints && i == 0) farfence_fetch(addresses.data(), reads);
-      if (options_.hints && i == reads) farfence_fetch_for_write(&addresses[i], kQueryPages - reads);
+      if (options_.hints && i == reads) farfence_fetch_for_write(&addresses[i], options_.batch - reads);
       return touch(batch.pages[i], intent);
     });
   }

@@ -1,0 +1,29 @@
+#include "bench/workloads/forker.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+namespace farfence::bench {
+
+void Forker::query(Worker& worker) {
+  const Page page = worker.dice().below(pages().size());
+  if (worker.index() == 0) {
+    worker.access(Intent::write, &pages()[page], [&] { return fork_and_protect(page); });
+  } else {
+    worker.access(Intent::read, &pages()[page], [&] { return touch(page, Intent::read); });
+  }
+}
+
+// The child checks the page.
+bool Forker::fork_and_protect(Page page) {
+  const pid_t child = must(fork(), "fork");
+  if (child == 0) _exit(touch(page, Intent::read) ? 0 : 1);
+  int status = 0;
+  must(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)), "wait for a child");
+  for (const int protection : {PROT_READ, PROT_READ | PROT_WRITE}) {
+    must(mprotect(pages().data(), pages().size_bytes(), protection), "protect memory");
+  }
+  return status == 0;
+}
+
+}  // namespace farfence::bench

@@ -1,0 +1,21 @@
+// A neighbour whose address space is nearly always locked, and that needs the pager meanwhile. One thread
+// forks, and then protects and unprotects all of its memory, which counts as one write. Another reads at
+// random.
+#pragma once
+
+#include "bench/workloads/checked_pages.h"
+#include "bench/workloads/options.h"
+
+namespace farfence::bench {
+
+class Forker final : public CheckedPages {
+ public:
+  explicit Forker(const WorkloadOptions& options) : CheckedPages(options.bytes, options.seed) {}
+
+  void query(Worker& worker) override;
+
+ private:
+  bool fork_and_protect(Page page);
+};
+
+}  // namespace farfence::bench
