@@ -81,7 +81,7 @@ def measure(name: str, options: argparse.Namespace) -> str:
     common = {key: getattr(options, key) for key in ("mib", "seed", "threads", "columns", "summed", "batch_rows")}
     argv = [options.python, SCANNERS, program, *flags(**{**common, **shape})]
     cache_mib = options.cache_mib or options.mib // 10
-    with Cluster(cache=f"{cache_mib}M", donor_size=f"{3 * options.mib + 2048}M") as cluster:
+    with Cluster(cache=f"{cache_mib}M", donor_size=f"{3 * options.mib + 8192}M") as cluster:
         native, far = cluster.spawn(argv), cluster.start(argv, name=name)
         scan(native)
         first = scan(far)
