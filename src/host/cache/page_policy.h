@@ -12,7 +12,7 @@ namespace farfence::host {
 enum class Arrival : uint8_t {
   demanded,  // Read from a donor for a thread that waits.
   fresh,     // Zero-filled, inherited, or found resident after a restart.
-  ahead,     // Asked for by read-ahead.
+  ahead,     // Read from a donor by read-ahead.
 };
 
 // Why a page that a thread needs is not mapped.
@@ -29,6 +29,12 @@ struct ReadAhead {
   bool for_write = false;  // The stream rewrites its pages, so spare it their second fault.
 };
 
+// Pages that were read from donors ahead of need. Their sum is counted, and its division is estimated.
+struct ReadAheadTotals {
+  uint64_t used = 0;
+  uint64_t wasted = 0;
+};
+
 // Which of one partition's pages come early and which leave next. Called under the partition's lock, on the
 // fault path. It knows exactly the pages that were admitted and have not since been chosen or forgotten.
 class PagePolicy {
@@ -41,6 +47,7 @@ class PagePolicy {
   virtual void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) = 0;
   // Frames to keep free for the next read-ahead, on top of eviction_slack.
   [[nodiscard]] virtual uint64_t headroom() const = 0;
+  [[nodiscard]] virtual ReadAheadTotals read_ahead_totals() const = 0;
   // A thread writes to a clean page.
   virtual void on_first_write(Page page) = 0;
 

@@ -21,6 +21,8 @@ Json describe(const PartitionReport& report) {
           {"faults", report.faults},
           {"stall_seconds", to_seconds(report.stall)},
           {"pages_read", report.pages_read},
+          {"pages_ahead_used", report.read_ahead.used},
+          {"pages_ahead_wasted", report.read_ahead.wasted},
           {"pages_written", report.pages_written}};
 }
 

@@ -243,6 +243,7 @@ PartitionReport Partition::report() {
                          .faults = context_.faults,
                          .pages_read = context_.pages_read,
                          .pages_written = context_.pages_written,
+                         .read_ahead = context_.policy.read_ahead_totals(),
                          .stall = context_.usage.total_stall,
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),

@@ -20,6 +20,7 @@ struct PartitionReport {
   uint64_t faults = 0;
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;
+  ReadAheadTotals read_ahead;  // Since this daemon started.
   Duration stall{};
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;

@@ -24,7 +24,9 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
   }
-  replacement_.limit_unread(std::min(streams_.most_unread(), account_.target() * 2 / 3));
+  const uint64_t most_unread = std::min(streams_.most_unread(), account_.target() * 2 / 3);
+  replacement_.limit_unread(most_unread);
+  tally_.leave_unjudged(most_unread);
 
   if (absence != Absence::remote || (stream != nullptr && stream->is_scan())) return;
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
@@ -41,11 +43,12 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   // A page that is wanted back before its write-back has finished never counts as absent.
   if (arrival == Arrival::demanded && queues_.set_watched(page, false)) gauge_.on_return(page, now_);
   stop_watching(page);
+  if (arrival == Arrival::ahead) tally_.count_fetched();
   if (!fence_) {
     queues_.move(page, Place::main);
   } else if (const Stream* stream = streams_.expecting(page)) {
     replacement_.admit_unread(page, stream->is_scan());
-  } else if (arrival == Arrival::ahead && streams_.just_scanned(page)) {
+  } else if (arrival != Arrival::demanded && streams_.just_scanned(page)) {
     replacement_.admit_spent(page);  // A page is mapped before it is admitted, so its reader can be first.
   } else {
     replacement_.admit(page, arrival == Arrival::demanded);

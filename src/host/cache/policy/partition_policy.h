@@ -18,6 +18,7 @@ class PartitionPolicy final : public PagePolicy {
   void anticipate(Page page) const override { queues_.anticipate(page); }
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
+  [[nodiscard]] ReadAheadTotals read_ahead_totals() const override { return tally_.totals(); }
   void on_first_write(Page page) override { streams_.note_write(page); }
   void admit(Page page, Arrival arrival) override;
   std::optional<Page> choose_victim() override;
@@ -38,7 +39,8 @@ class PartitionPolicy final : public PagePolicy {
   Dice dice_;
   PageQueues queues_;
   Replacement replacement_{queues_, dice_};
-  Streams streams_{queues_};
+  Tally tally_;
+  Streams streams_{queues_, tally_};
   Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };

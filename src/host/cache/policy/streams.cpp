@@ -72,9 +72,22 @@ std::optional<int64_t> Stream::position_of(Page page, int64_t first, int64_t end
   return distance / step;
 }
 
+// A reader stops somewhere between its last fault and the page that would have been its next.
+template <typename Predicate>
+void Streams::end_if(Predicate has_ended) {
+  std::erase_if(streams_, [&](const Stream& stream) {
+    if (!has_ended(stream)) return false;
+    uint64_t unread = 0;
+    for (int64_t position = (stream.reader + stream.marker + 1) / 2; position < stream.frontier; ++position)
+      unread += queues_.place_of(static_cast<Page>(stream.page_at(position))) == Place::unread ? 1 : 0;
+    if (!stream.fresh) tally_.count_wasted(unread);
+    return true;
+  });
+}
+
 Stream* Streams::follow(Page page, Absence absence, Instant now) {
   // A stream found by chance must end before chance extends it.
-  std::erase_if(streams_, [&](const Stream& stream) {
+  end_if([&](const Stream& stream) {
     return now - stream.last_fault > kStreamLifetime ||
            strays_ - stream.strays_before > kHistory + 8 * stream.window;
   });
@@ -82,15 +95,17 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
   if (stream == streams_.end()) {
     if (absence == Absence::arriving) return nullptr;
     // Faults at random over a small region soon line up. Unlike a reader, they also land ahead of the line.
-    std::erase_if(streams_, [&](const Stream& young) {
+    end_if([&](const Stream& young) {
       return young.window < kLeastMarkedWindow && young.position_of(page, young.frontier + kClearRoad);
     });
     const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
     const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
     history_[strays_++ % kHistory] = static_cast<int32_t>(page);
     if (stride == 0) return nullptr;
-    if (streams_.size() == kMostStreams)
-      streams_.erase(std::ranges::min_element(streams_, {}, &Stream::last_fault));
+    if (streams_.size() == kMostStreams) {
+      const Stream* const stalest = &*std::ranges::min_element(streams_, {}, &Stream::last_fault);
+      end_if([&](const Stream& each) { return &each == stalest; });
+    }
     stream = streams_.insert(streams_.end(),
                              {.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0});
   }

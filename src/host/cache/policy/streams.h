@@ -5,6 +5,7 @@
 
 #include "host/cache/page_policy.h"
 #include "host/cache/policy/page_queues.h"
+#include "host/cache/policy/tally.h"
 
 namespace farfence::host {
 
@@ -41,7 +42,7 @@ struct Stream {
 // Finds the streams among one partition's faults, and reads ahead of them.
 class Streams {
  public:
-  explicit Streams(const PageQueues& queues) : queues_(queues) {
+  Streams(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {
     history_.fill(-static_cast<int32_t>(kArenaPages));
   }
 
@@ -60,12 +61,15 @@ class Streams {
  private:
   static constexpr size_t kHistory = 64;
 
+  template <typename Predicate>
+  void end_if(Predicate has_ended);
   [[nodiscard]] bool advance(Stream& stream, Page page, Absence absence) const;
   [[nodiscard]] int64_t first_absent(const Stream& stream, int64_t from, int64_t end) const;
   [[nodiscard]] int64_t direction_of_fill(Page page) const;
   [[nodiscard]] int64_t stride_ending_at(Page page) const;
 
   const PageQueues& queues_;
+  Tally& tally_;
   std::vector<Stream> streams_;
   std::array<int32_t, kHistory> history_;  // The last strays: faults that belonged to no stream.
   uint64_t strays_ = 0;
