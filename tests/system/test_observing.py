@@ -7,6 +7,7 @@ import re
 import socket
 import subprocess
 import sys
+import time
 import urllib.request
 
 import pytest
@@ -109,6 +110,28 @@ def test_explain_plots_the_miss_curve(cluster):
     source = "import random\nb = bytearray(96 << 20)\nwhile True: b[random.randrange(len(b))] = 1"
     cluster.start([sys.executable, "-c", source], name="random")
     wait_until(lambda: re.search("# <- quota", cluster.cli("explain", "random", check=False).stdout), timeout=60)
+
+
+@pytest.mark.parametrize("workload", [["random", "--size=20M"], ["graph", "--size=96M"], ["scan", "--size=64M"]],
+                         ids=lambda words: words[0])
+def test_explain_agrees_with_the_counters_at_the_quota(cluster, workload):
+    """Each figure must lie within 20% of what the counters showed over some stretch much like its own."""
+    cluster.start([FARFENCE, "bench", "workload", *workload, "--sleep", "--duration=10min"], name="it", limit="17M")
+    wait_until(lambda: [partition for partition in cluster.partitions() if partition["misses"] > 200], timeout=60)
+    counts = []
+    while not counts or counts[-1][0] - counts[0][0] < 4:
+        counts.append((time.monotonic(), cluster.partitions()[0]["misses"]))
+        time.sleep(0.05)
+    run = json.loads(cluster.cli("explain", "it", "--json").stdout)
+    now = time.monotonic()
+    counts.append((now, cluster.partitions()[0]["misses"]))
+    rates = [(last - first) / (end - start) for start, first in counts for end, last in counts
+             if end > now - 1 and 1.5 < end - start < 3]
+    [at_quota] = [point["misses_per_second"] for point in run["curve"] if point["bytes"] == run["quota_bytes"]]
+    assert 0.8 * min(rates) <= at_quota <= 1.2 * max(rates)
+
+    text = cluster.cli("explain", "it").stdout
+    assert re.search(r"Quota (.*?);", text)[1] == re.search(r"(\S+ \S+) .*<- quota", text)[1]
 
 
 def test_doctor_pages_for_real_and_names_remedies(cluster):

@@ -47,7 +47,8 @@ double predicted_misses_per_second(const nlohmann::json& curve, uint64_t frames)
                                   [&](const auto& point) { return point.at("bytes") >= bytes; });
   const nlohmann::json& left = right[-1];
   const double from = left.at("bytes");
-  return std::lerp(left.at("misses_per_second").get<double>(), right->at("misses_per_second").get<double>(),
+  return std::lerp(left.at("estimated_misses_per_second").get<double>(),
+                   right->at("estimated_misses_per_second").get<double>(),
                    (bytes - from) / (right->at("bytes").get<double>() - from));
 }
 

@@ -46,11 +46,9 @@ void plot_curve(const Json& curve, uint64_t quota_bytes) {
   double most = 1;
   for (const Json& point : curve) most = std::max(most, point.at("misses_per_second").get<double>());
   Table table({"CACHE", "SLOWDOWN", "MISSES/s", ""}, 4);
-  bool marked = false;
   for (const Json& point : curve) {
     const double misses = point.at("misses_per_second");
-    const bool at_quota = !marked && (point.at("bytes") >= quota_bytes || &point == &curve.back());
-    marked |= at_quota;
+    const bool at_quota = point.at("bytes") == quota_bytes;
     table.add({size_of(point, "bytes"), fmt::format("{:.2f}x", point.at("slowdown").get<double>()),
                fmt::format("{:.0f}", misses),
                std::string(std::lround(kLongestBar * std::max(misses, 0.0) / most), '#') +

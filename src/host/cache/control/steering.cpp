@@ -1,6 +1,7 @@
 #include "host/cache/control/steering.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 #include "host/cache/ledger/plan.h"
@@ -76,33 +77,38 @@ bool Steering::tick(Instant now) {
 }
 
 void Steering::end_epoch(Instant now) {
-  const Duration elapsed = std::min(now - std::exchange(epoch_start_, now), 2 * controller_.epoch());
-  update_miss_time();
+  const Duration elapsed = now - std::exchange(epoch_start_, now);
+  const std::vector<uint64_t> counted = update_miss_time();
   std::vector<Tenant*> tenants;
   for (SteeredRun& steered : runs_) {
-    measure(steered, now);
+    const double gauged = measure(steered, now) * to_seconds(elapsed);
+    steered.recent.add(elapsed, static_cast<double>(counted[tenants.size()]), gauged);
     tenants.push_back(&steered.tenant);
   }
   controller_.step(tenants, read_terms(), now);
-  schedule_probes(elapsed);
+  schedule_probes(std::min(elapsed, 2 * controller_.epoch()));
 }
 
-void Steering::update_miss_time() {
+std::vector<uint64_t> Steering::update_miss_time() {
+  std::vector<uint64_t> by_run;
   double misses = kMissesRemembered;
   double seconds = kMissesRemembered * seconds_per_miss_;
   for (const SteeredRun& steered : runs_) {
+    by_run.push_back(0);
     for (Account* account : steered.accounts) {
       const Account::Stalls stalls = account->take_stalls();
+      by_run.back() += stalls.misses;
       if (account->gauge().behaviour() == Behaviour::scanning) continue;  // It waits for whole batches.
       misses += static_cast<double>(stalls.misses);
       seconds += to_seconds(stalls.time);
     }
   }
   seconds_per_miss_ = seconds / misses;
+  return by_run;
 }
 
 // A run's processes are taken to grow and shrink in proportion.
-void Steering::measure(SteeredRun& steered, Instant now) {
+double Steering::measure(SteeredRun& steered, Instant now) {
   std::vector<std::pair<Curve, double>> processes;
   double pages = 0;
   double stall = 0;
@@ -121,6 +127,7 @@ void Steering::measure(SteeredRun& steered, Instant now) {
     for (const auto& [curve, own_pages] : processes) misses += curve.at(mapped * own_pages / pages);
     return misses * seconds_per_miss_ / unstalled;
   });
+  return stall / seconds_per_miss_;
 }
 
 uint64_t Steering::read_terms() {
@@ -157,16 +164,29 @@ void Steering::schedule_probes(Duration elapsed) {
   }
 }
 
+// Every other size that the controller compares, and the quota.
+nlohmann::json Steering::describe_curve(const SteeredRun& steered, uint64_t quota) const {
+  std::set<uint64_t> shown{quota};
+  const std::span<const double> sizes = controller_.sizes();
+  for (size_t i = (sizes.size() - 1) % 2; i < sizes.size(); i += 2)
+    shown.insert(static_cast<uint64_t>(sizes[i]));
+  const double stall_per_miss = seconds_per_miss_ / steered.unstalled;
+  const auto estimate_at = [&](uint64_t frames) {
+    return steered.tenant.stall.at(static_cast<double>(frames)) / stall_per_miss;
+  };
+  auto curve = nlohmann::json::array();
+  for (const uint64_t frames : shown) {
+    const double misses = steered.recent.anchor(estimate_at(frames), estimate_at(quota));
+    curve.push_back({{"bytes", frames * kPageBytes},
+                     {"misses_per_second", misses},
+                     {"estimated_misses_per_second", estimate_at(frames)},
+                     {"slowdown", 1 + misses * stall_per_miss}});
+  }
+  return curve;
+}
+
 nlohmann::json Steering::explain(const SteeredRun& steered) const {
   const Tenant& tenant = steered.tenant;
-  auto curve = nlohmann::json::array();
-  const std::span<const double> sizes = controller_.sizes();
-  for (size_t i = (sizes.size() - 1) % 2; i < sizes.size(); i += 2) {
-    const double stall = tenant.stall.at(sizes[i]);
-    curve.push_back({{"bytes", static_cast<uint64_t>(sizes[i]) * kPageBytes},
-                     {"misses_per_second", stall * steered.unstalled / seconds_per_miss_},
-                     {"slowdown", 1 + stall}});
-  }
   auto moves = nlohmann::json::array();
   for (const Move& move : tenant.moves) {
     moves.push_back({{"seconds_ago", to_seconds(now_ - move.time)},
@@ -176,6 +196,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   }
   uint64_t quota = 0;
   for (const Account* account : steered.accounts) quota += account->target();
+  const nlohmann::json curve = describe_curve(steered, quota);
 
   const std::scoped_lock lock(books_.mutex);
   const Run& run = *steered.run;

@@ -5,6 +5,7 @@
 
 #include "host/cache/account.h"
 #include "host/cache/control/controller.h"
+#include "host/cache/control/recent_misses.h"
 
 namespace farfence::host {
 
@@ -14,6 +15,7 @@ struct SteeredRun {
   std::vector<Account*> accounts;
   Tenant tenant;
   double unstalled = 1;  // The part of its time that it ran, smoothed.
+  RecentMisses recent;
 };
 
 // The loop from gauges through the controller to the ledger. Its owner provides a lock, which faults never
@@ -31,11 +33,14 @@ class Steering {
 
  private:
   void end_epoch(Instant now);
-  void update_miss_time();
-  void measure(SteeredRun& steered, Instant now);
+  // Returns each run's misses since the last call.
+  std::vector<uint64_t> update_miss_time();
+  // Returns the misses a second that its curve is about.
+  double measure(SteeredRun& steered, Instant now);
   void schedule_probes(Duration elapsed);
   // Returns the frames that the open runs divide.
   uint64_t read_terms();
+  [[nodiscard]] nlohmann::json describe_curve(const SteeredRun& steered, uint64_t quota) const;
 
   LockedLedger& books_;
   Controller controller_;
