@@ -21,7 +21,7 @@ add_library(farfence_operator STATIC
   terminal.cpp)
 target_link_libraries(farfence_operator
   PUBLIC farfence_admin absl::strings PkgConfig::prometheus
-  PRIVATE tomlplusplus::tomlplusplus)
+  PRIVATE farfence_cache tomlplusplus::tomlplusplus)
 
 farfence_unit_test(cli_test SOURCES fleet/health_test.cpp terminal_test.cpp LIBRARIES farfence_operator)
 
@@ -32,6 +32,7 @@ add_executable(farfence_cli
   commands/maintenance.cpp
   commands/metrics.cpp
   commands/run.cpp
+  commands/start_checks.cpp
   commands/status.cpp
   commands/top.cpp
   commands/up_down.cpp

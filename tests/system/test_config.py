@@ -17,14 +17,60 @@ from local_cluster import FARFENCE, ROOT, MiB, execute, farfence, wait_until
 VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
 
 
+@pytest.fixture
+def tmp_path(tmp_path):
+    """It has a key, and `memory` in it is on tmpfs."""
+    farfence("keygen", tmp_path / "key")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        (tmp_path / "memory").symlink_to(memory)
+        yield tmp_path
+
+
+PLACES = {"host": ["--key-file=key", "--state-dir=memory/state", "--identity-dir=identity", "--socket=socket"],
+          "donor": ["--key-file=key", "--store=memory/store"]}
+
+
 def check(tmp_path, text, *words):
     (tmp_path / "f.toml").write_bytes(text.encode() if isinstance(text, str) else text)
-    return farfence("host", "--config", "f.toml", "--check-config", *words, check=False, cwd=tmp_path)
+    return farfence("host", "--config", "f.toml", "--check-config", *PLACES["host"], *words, check=False, cwd=tmp_path)
 
 
 @pytest.mark.parametrize("daemon", ["host", "donor"])
-def test_the_sample_is_valid(daemon):
-    farfence(daemon, "--config", ROOT / "packaging/farfence.toml", "--check-config")
+def test_the_sample_is_valid_and_checking_it_changes_nothing(tmp_path, daemon):
+    farfence(daemon, "--config", ROOT / "packaging/farfence.toml", "--check-config", "--unbacked", *PLACES[daemon],
+             cwd=tmp_path)
+    assert sorted(os.listdir(tmp_path)) == ["key", "memory"] and not os.listdir(tmp_path / "memory")
+
+
+@pytest.mark.parametrize("daemon, words, message", [
+    ("host", "--cache=64G --unbacked --reservations=a=63.9G", "--reservations: cannot reserve"),
+    ("host", "--cache=1M", "--cache: the cache must be at least"),
+    ("host", "--cache=30T", "--cache: it needs"),
+    ("host", "--state-dir=/etc/farfence-absent/state", "--state-dir: /etc is not on tmpfs"),
+    ("host", "--identity-dir=key/identity", "--identity-dir: cannot write in"),
+    ("host", "--identity-dir=.", "identity.key is not a key file"),
+    ("host", "--socket=" + "s" * 108, "--socket: a socket's path has at most 107"),
+    ("host", "--socket=key", "--socket: key exists"),
+    ("host", "--key-file=absent", "--key-file: cannot read the key file"),
+    ("donor", "--key-file=identity.key", "--key-file: identity.key is not a key file"),
+    ("donor", "--store=/etc/farfence-absent.store", "--store: /etc is not on tmpfs"),
+    ("donor", "--store=memory/absent/store", "--store: cannot reach"),
+    ("donor", "--size=33T --unbacked", "--size: a donor lends at most"),
+], ids=lambda value: value[:24])
+def test_the_check_fails_just_as_a_start_does(tmp_path, daemon, words, message):
+    (tmp_path / "f.toml").write_text(VALID + "[donor]\nsize = '64M'")
+    (tmp_path / "identity.key").write_text("no key")
+    command = [daemon, "--config=f.toml", "--listen=127.0.0.1:0", *PLACES[daemon], *words.split()]
+    checked = farfence(*command, "--check-config", check=False, cwd=tmp_path)
+    assert checked.returncode == 2 and message in checked.stderr
+    started = farfence(*command, check=False, cwd=tmp_path, timeout=10)
+    assert started.returncode != 0 and started.stderr == checked.stderr
+
+
+@pytest.mark.parametrize("words", ["run --reserve 16 true", "set graph --limit 4096", "up --dir x --reservations a=16"])
+def test_a_small_size_without_a_unit_is_a_mistake(tmp_path, words):
+    result = farfence(*words.split(), check=False, cwd=tmp_path)
+    assert result.returncode == 2 and "has no unit" in result.stderr
 
 
 @pytest.mark.parametrize("text", [
@@ -44,7 +90,8 @@ def test_usual_spellings_work(tmp_path, text):
     (VALID + "link = 25Gbit", "quotes"),
     (VALID + "link = ['1G']", "f.toml:4: link: expected one"),
     (VALID + "listen = '0.0.0.0:7401'", "f.toml:4: listen: give the address"),
-    (VALID + "reservations = ['a=32M', 'b=32M']", "f.toml:4: reservations: together they leave nothing"),
+    (VALID + "reservations = ['a=32M', 'b=32M']", "f.toml:4: reservations: cannot reserve"),
+    (VALID + "reservations = ['a=1M', 'a=1M']", "f.toml:4: reservations: there are two"),
     (VALID + "polling-cores = 1\npolling_cores = 2", "set twice"),
     (VALID.replace("127.0.0.1", "192.0.2.1"), "f.toml:1: seeds: 192.0.2.1:7400 cannot be reached"),
     (VALID.encode("utf-16"), "UTF-8"),

@@ -81,13 +81,13 @@ def test_up_does_not_wait_for_a_paused_node(cluster):
 
 @pytest.mark.parametrize("words, cause", [
     (["--cache", "lots"], "--cache: 'lots' is not a size"),
-    (["--cache", "64"], "--cache: 64 B is too small"),
+    (["--cache", "64"], "--cache: '64' has no unit"),
     (["--donor-size", "1,5G"], "not a size"),
     (["--latency", "3"], "with a unit"),
     (["--hosts", "-1"], "--hosts"),
     (["--hosts", "5000"], "at most"),
     (["--donors", "0"], "needs donors"),
-    (["--reservations", "graph=1G"], "leave nothing"),
+    (["--reservations", "graph=1G"], "cannot reserve"),
     (["--host-option", "colour=red"], "no option 'colour'"),
     (["--host-option", "socket=/proc/none/host.sock"], "host0 did not start"),
 ])

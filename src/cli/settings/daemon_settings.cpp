@@ -1,8 +1,7 @@
 #include "cli/settings/daemon_settings.h"
 
+#include <sys/un.h>
 #include <sys/utsname.h>
-
-#include <set>
 
 #include "base/geometry.h"
 #include "base/scheduling.h"
@@ -13,7 +12,7 @@
 namespace farfence::cli {
 namespace {
 
-constexpr uint64_t kLeastCacheBytes = 1 << 20;
+constexpr size_t kLongestSocketPath = sizeof(sockaddr_un::sun_path) - 1;
 constexpr uint64_t kLeastLinkRate = 1'000'000;
 
 Options node_options() {
@@ -74,22 +73,17 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
       name, fmt::format("{} is too small; the least is {}", format_size(bytes), format_size(least)));
 }
 
+// The cache itself is the judge, first of its size alone, so that the right option is blamed.
 Result<host::CacheOptions> cache_from(const Settings& settings) {
-  const auto bytes = required_size(settings, "cache", kLeastCacheBytes);
+  const auto bytes = required_size(settings, "cache", 0);
   FARFENCE_TRY(bytes);
+  if (const auto bare = host::Cache::create({.bytes = *bytes}); !bare)
+    return settings.blame("cache", bare.error());
   host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
                            settings.all<host::StandingReservation>("reservations"),
                            !settings.flag("no-damping")};
-  std::set<std::string> names;
-  uint64_t left = cache.bytes;
-  for (const auto& [name, reserved, user] : cache.standing) {
-    if (!names.insert(name).second) return settings.blame("reservations", name + " is named twice");
-    if (reserved >= left) {
-      return settings.blame("reservations",
-                            "together they leave nothing of the cache of " + format_size(cache.bytes));
-    }
-    left -= reserved;
-  }
+  if (const auto whole = host::Cache::create(cache); !whole)
+    return settings.blame("reservations", whole.error());
   return cache;
 }
 
@@ -157,6 +151,8 @@ Result<host::HostOptions> host_from(const Settings& settings) {
     return settings.blame("seeds", "a host needs the address of at least one donor");
   host->cache = *cache;
   host->socket_path = settings.get("socket");
+  if (host->socket_path.native().size() > kLongestSocketPath)
+    return settings.blame("socket", fmt::format("a socket's path has at most {} bytes", kLongestSocketPath));
   host->state_dir = settings.get("state-dir");
   host->identity_dir = settings.get("identity-dir");
   host->process_commit_limit_bytes = settings.get<uint64_t>("process-commit-limit");

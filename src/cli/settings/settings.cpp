@@ -15,6 +15,7 @@ namespace farfence::cli {
 namespace {
 
 constexpr uint64_t kMaxCount = 1'000'000;
+constexpr uint64_t kLeastBareBytes = 256 << 10;
 
 Result<bool> parse_flag(const std::string& text) {
   bool value = false;
@@ -28,6 +29,15 @@ Result<uint64_t> parse_count(const std::string& text) {
     return fail("'{:.64}' is not a whole number from 0 to {}", text, kMaxCount);
   }
   return value;
+}
+
+// A bare number counts bytes, for scripts. One that is too small for any use was meant in another unit.
+Result<uint64_t> parse_size_option(const std::string& text) {
+  const auto bytes = parse_size(text);
+  if (bytes && *bytes != 0 && *bytes < kLeastBareBytes && std::ranges::none_of(text, absl::ascii_isalpha)) {
+    return fail("'{0}' has no unit; write {0}M or {0}G", std::string(absl::StripAsciiWhitespace(text)));
+  }
+  return bytes;
 }
 
 Result<std::string> parse_name(const std::string& text) {
@@ -53,7 +63,7 @@ Result<host::StandingReservation> parse_reservation(const std::string& text) {
   const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
   FARFENCE_TRY(name);
   const size_t at = std::min(text.find('@', equals), text.size());
-  const auto bytes = parse_size(text.substr(equals + 1, at - equals - 1));
+  const auto bytes = parse_size_option(text.substr(equals + 1, at - equals - 1));
   FARFENCE_TRY(bytes);
   if (at == text.size()) return host::StandingReservation{*name, *bytes};
   const passwd* user = getpwnam(text.c_str() + at + 1);
@@ -74,7 +84,7 @@ Result<Parsed> parse(Type type, const std::string& text) {
     case Type::count:
       return parse_count(text);
     case Type::size:
-      return parse_size(text);
+      return parse_size_option(text);
     case Type::rate:
       return parse_rate(text);
     case Type::duration:

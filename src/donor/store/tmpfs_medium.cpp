@@ -1,7 +1,6 @@
 #include "donor/store/tmpfs_medium.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -10,6 +9,7 @@
 
 #include <csignal>
 
+#include "base/directories.h"
 #include "donor/store/layout.h"
 
 namespace farfence::donor {
@@ -55,15 +55,6 @@ Result<> keep_from_swap(std::span<std::byte> bytes) {
       "(LimitMEMLOCK=infinity, or ulimit -l unlimited), or turn swap off");
 }
 
-Result<> require_tmpfs(const std::filesystem::path& directory) {
-  struct statfs file_system{};
-  if (statfs(directory.c_str(), &file_system) != 0) return fail_errno("cannot reach {}", directory.string());
-  if (file_system.f_type != TMPFS_MAGIC) {
-    return fail("{} is not on tmpfs; choose a place such as /dev/shm", directory.string());
-  }
-  return {};
-}
-
 // Either sign is enough, so a store is known after its header was damaged, or its end was cut off.
 bool is_a_store(int file, size_t size) {
   if (size > sizeof(layout::Front) && (size - sizeof(layout::Front)) % sizeof(layout::Group) == 0)
@@ -76,14 +67,20 @@ bool is_a_store(int file, size_t size) {
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path) {
-  FARFENCE_TRY(require_tmpfs(path.has_parent_path() ? path.parent_path() : "."));
+  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  FARFENCE_TRY(require_tmpfs(directory));
   struct stat status{};
-  if (lstat(path.c_str(), &status) != 0) return errno == ENOENT ? Result<>() : fail_errno("cannot reach it");
-  if (!S_ISREG(status.st_mode)) return fail("it is not a regular file; choose another path");
+  if (lstat(path.c_str(), &status) != 0) {
+    if (errno != ENOENT) return fail_errno("cannot reach {}", path.string());
+    FARFENCE_TRY(writable_directory_for(directory));
+    return {};
+  }
+  if (!S_ISREG(status.st_mode)) return fail("{} is not a regular file; choose another path", path.string());
   const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  if (!file) return fail_errno("cannot open it");
+  if (!file) return fail_errno("cannot open {}", path.string());
   if (status.st_size == 0 || is_a_store(file.get(), status.st_size)) return {};
-  return fail("it is not a donor's store, and is left as it is; choose another path, or remove the file");
+  return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
+              path.string());
 }
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size,

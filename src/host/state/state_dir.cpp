@@ -1,11 +1,9 @@
 #include "host/state/state_dir.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include "crypto/key_file.h"
 
@@ -15,6 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRecordPrefix = "partition-";
+constexpr std::string_view kHostName = "host";
+constexpr std::string_view kKeyName = "identity.key";
 
 Result<Fd> open_directory(const fs::path& path) {
   std::error_code error;
@@ -43,6 +43,30 @@ Result<uint64_t> next_incarnation(const fs::path& path, int directory) {
 
 }  // namespace
 
+Result<> StateDir::check(const fs::path& identity_dir, const fs::path& state_dir) {
+  decltype(HostRecord::format)::value_type format = 0;
+  if (const Fd host(::open((state_dir / kHostName).c_str(), O_RDONLY | O_CLOEXEC));
+      host && pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0) {
+    return fail_errno("cannot read the state in {}", state_dir.string());
+  }
+  const fs::path key_path = identity_dir / kKeyName;
+  const bool known = access(key_path.c_str(), F_OK) == 0;
+  if (format != 0 && format != kStateFormat) {
+    return fail(
+        "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "
+        "programs and remove that directory",
+        state_dir.string(), format, kStateFormat);
+  }
+  if (format != 0 && !known) {
+    return fail(
+        "{} is missing, and donors hold this host's pages under it; restore it, or remove {} to give "
+        "those pages up",
+        key_path.string(), state_dir.string());
+  }
+  if (known) FARFENCE_TRY(read_key_file(key_path));
+  return {};
+}
+
 Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& state_dir) {
   StateDir state;
   state.dir_ = state_dir;
@@ -52,33 +76,15 @@ Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& st
   if (flock(state.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     return fail("another host daemon is using {}", identity_dir.string());
   }
-  const auto directory = open_directory(state_dir);
-  FARFENCE_TRY(directory);
-  struct statfs system{};
-  if (fstatfs(directory->get(), &system) != 0 || system.f_type != TMPFS_MAGIC) {
-    return fail("{} must be on tmpfs, such as under /run or /dev/shm", state_dir.string());
-  }
+  FARFENCE_TRY(open_directory(state_dir));
+  FARFENCE_TRY(check(identity_dir, state_dir));
 
-  auto host = map_backed_file(state_dir / "host", sizeof(HostRecord));
+  auto host = map_backed_file(state_dir / kHostName, sizeof(HostRecord));
   FARFENCE_TRY(host);
   state.host_ = std::move(*host);
   HostRecord& record = state.host();
-  const fs::path key_path = identity_dir / "identity.key";
-  const bool known = access(key_path.c_str(), F_OK) == 0;
-  if (record.format != 0 && record.format != kStateFormat) {
-    return fail(
-        "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "
-        "programs and remove that directory",
-        state_dir.string(), record.format.load(), kStateFormat);
-  }
-  if (record.format != 0 && !known) {
-    return fail(
-        "{} is missing, and donors hold this host's pages under it; restore it, or remove {} to give "
-        "those pages up",
-        key_path.string(), state_dir.string());
-  }
-
-  const auto key = known ? read_key_file(key_path) : create_key_file(key_path);
+  const fs::path key_path = identity_dir / kKeyName;
+  const auto key = access(key_path.c_str(), F_OK) == 0 ? read_key_file(key_path) : create_key_file(key_path);
   FARFENCE_TRY(key);
   state.identity_key_ = *key;
   const auto incarnation = next_incarnation(identity_dir / "incarnation", state.lock_.get());

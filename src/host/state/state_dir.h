@@ -13,7 +13,9 @@ namespace farfence::host {
 // The host's files: its identity on disk, and its records on tmpfs. Locked against a second daemon.
 class StateDir {
  public:
-  // Starts a new incarnation.
+  // Whether this daemon can go on from the files that an earlier one left. Changes nothing.
+  static Result<> check(const std::filesystem::path& identity_dir, const std::filesystem::path& state_dir);
+  // Starts a new incarnation. `state_dir` must be on tmpfs.
   static Result<StateDir> open(const std::filesystem::path& identity_dir,
                                const std::filesystem::path& state_dir);
 

@@ -1,0 +1,31 @@
+// Whether a daemon could keep its files in some place. Nothing is changed, so that settings can be checked.
+#pragma once
+
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace farfence {
+
+// The directory itself, or else the one in which it would be made.
+inline Result<std::filesystem::path> writable_directory_for(const std::filesystem::path& wanted) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(wanted, error);
+  while (path.has_relative_path() && !std::filesystem::exists(path, error) && !error)
+    path = path.parent_path();
+  if (access((path / ".").c_str(), W_OK) != 0) return fail_errno("cannot write in {}", path.string());
+  return path;
+}
+
+inline Result<> require_tmpfs(const std::filesystem::path& directory) {
+  struct statfs file_system{};
+  if (statfs(directory.c_str(), &file_system) != 0) return fail_errno("cannot reach {}", directory.string());
+  if (file_system.f_type == TMPFS_MAGIC) return {};
+  return fail("{} is not on tmpfs; choose a place such as /dev/shm", directory.string());
+}
+
+}  // namespace farfence

@@ -1,0 +1,61 @@
+#include "cli/commands/start_checks.h"
+
+#include "base/directories.h"
+#include "cli/machine.h"
+#include "crypto/key_file.h"
+#include "donor/store/tmpfs_medium.h"
+#include "host/state/state_dir.h"
+#include "net/udp_socket.h"
+
+namespace farfence::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <typename T>
+Result<> of_option(const Settings& settings, std::string_view name, const Result<T>& outcome) {
+  return outcome ? Result<>() : settings.blame(name, outcome.error());
+}
+
+template <typename NodeOptions>
+Result<> prepare_node(const Settings& settings, NodeOptions& options) {
+  const auto key = read_key_file(settings.get("key-file"));
+  if (!key) {
+    return settings.blame(
+        "key-file", key.error() + "; copy the fleet's key there, or make the first with `farfence keygen`");
+  }
+  options.cluster_key = *key;
+  return of_option(settings, "listen", net::UdpSocket::bind({options.listen.ip, 0}));
+}
+
+Result<> check_backing(const Settings& settings, std::string_view name, uint64_t bytes) {
+  return settings.flag("unbacked") ? Result<>() : of_option(settings, name, check_memory(bytes));
+}
+
+Result<> check_socket(const fs::path& path) {
+  FARFENCE_TRY(writable_directory_for(fs::absolute(path).parent_path()));
+  if (fs::exists(path) && !fs::is_socket(path)) return fail("{} exists, and is no socket", path.string());
+  return {};
+}
+
+}  // namespace
+
+Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
+  FARFENCE_TRY(prepare_node(settings, options));
+  FARFENCE_TRY(check_backing(settings, "cache", options.cache.bytes));
+  FARFENCE_TRY(check_kernel());
+  FARFENCE_TRY(check_userfaultfd());
+  FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
+  FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
+  FARFENCE_TRY(
+      of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
+  return host::StateDir::check(options.identity_dir, options.state_dir);
+}
+
+Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {
+  FARFENCE_TRY(prepare_node(settings, options));
+  FARFENCE_TRY(check_backing(settings, "size", donor::memory_needed(options)));
+  return of_option(settings, "store", donor::TmpfsMedium::check(options.store_path));
+}
+
+}  // namespace farfence::cli

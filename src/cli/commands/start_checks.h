@@ -1,0 +1,15 @@
+// What a daemon needs of its machine. A start and --check-config both ask here, so they cannot disagree.
+//
+// Nothing is changed, and a daemon may be running meanwhile. So whether a port or a file is in use is left
+// out.
+#pragma once
+
+#include "cli/settings/daemon_settings.h"
+
+namespace farfence::cli {
+
+// Each also reads the cluster key into the options.
+Result<> prepare_start(const Settings& settings, host::HostOptions& options);
+Result<> prepare_start(const Settings& settings, donor::DonorOptions& options);
+
+}  // namespace farfence::cli
