@@ -1,7 +1,9 @@
 /* Far memory for programs that ask for it. See docs/library.md.
  *
  * Far memory is read and written through ordinary pointers. Every function may be called from any thread.
- * A child of fork() is attached, and has a private snapshot; exec ends the attachment.
+ * As malloc's blocks change only through free, far memory changes only through these functions. It holds
+ * data, not thread stacks or robust or priority-inheriting mutexes. A child of fork() has none of it, and is
+ * not attached. `farfence run --heap local` lifts these limits. exec ends the attachment.
  */
 #ifndef FARFENCE_H
 #define FARFENCE_H
@@ -56,9 +58,9 @@ typedef struct farfence_options {
 } farfence_options;
 
 /* Joins the host daemon, and returns once the reservation is in hand. `options` may be NULL.
- * A process has one attachment, which lasts until it exits. If it already has one, as it does under
- * `farfence run`, this succeeds and `options` is ignored. Otherwise it must come before the process opens an
- * io_uring ring, and installs a seccomp filter that children inherit: see library.md. */
+ * A process has one attachment, which lasts until it exits. If it already has one, this succeeds and
+ * `options` is ignored, as it is under a `farfence run` that makes the heap far or states any of these
+ * options itself. Outside a run it installs a seccomp filter that children inherit: see library.md. */
 farfence_error farfence_attach(const farfence_options* options);
 
 /* Why the latest farfence_attach failed, in more detail than its error. Valid until the next one. */

@@ -1,5 +1,7 @@
 # Calls that the filter cannot attribute
 
+This is how 0.3.0 guarded a library program. [library-contract.md](library-contract.md) says why all of that but the part on Go was removed.
+
 ## The problem
 
 A filter sees registers and an instruction's address, and binds every program that the process starts. Three cases were silent:

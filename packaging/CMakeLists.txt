@@ -1,6 +1,7 @@
 # The programs find the libraries in ../lib, so an installed tree works under any prefix.
 set_target_properties(farfence_cli farfence-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
-install(TARGETS farfence_cli farfence-bench farfence farfence-preload RUNTIME DESTINATION bin LIBRARY DESTINATION lib)
+install(TARGETS farfence_cli farfence-bench farfence farfence_static farfence-preload
+        RUNTIME DESTINATION bin LIBRARY DESTINATION lib ARCHIVE DESTINATION lib)
 install(DIRECTORY ../include/ DESTINATION include)
 install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 

@@ -5,6 +5,7 @@ import math
 import operator
 import os
 import sys
+import warnings
 import weakref
 from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple, SupportsIndex
@@ -18,6 +19,7 @@ __all__ = ["Error", "Statistics", "array", "attach", "fetch", "statistics", "zer
 
 _PAGE_BYTES = 4096
 _CLASSES = {None: 0, "latency": 1, "batch": 2}
+_addresses: set[int] = set()  # Of this process's living arrays.
 
 
 class Error(RuntimeError):
@@ -43,6 +45,21 @@ def _size(name: str, value: SupportsIndex) -> int:
     if not 0 <= size <= sys.maxsize:
         raise ValueError(f"{name} is out of range: {size}")
     return size
+
+
+def _warn_of_fork() -> None:
+    if _addresses:
+        warnings.warn("a child of fork has none of its parent's far arrays, and gets SIGSEGV if it touches one. "
+                      "To give it a snapshot, start Python with `farfence run --heap local`", RuntimeWarning, 2)
+
+
+if "FARFENCE_RUN" not in os.environ:
+    os.register_at_fork(before=_warn_of_fork, after_in_child=_addresses.clear)
+
+
+def _free(address: int, size: int) -> None:
+    _addresses.discard(address)
+    _library.load().farfence_free(address, size)
 
 
 def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int = 0, commit_limit_bytes: int = 0,
@@ -82,7 +99,8 @@ def zeros(shape: SupportsIndex | Sequence[SupportsIndex], dtype: DTypeLike = flo
     assert address.value is not None
     memory = (ctypes.c_char * size).from_address(address.value)
     # Not at exit, when other threads and handlers may still use the array.
-    weakref.finalize(memory, library.farfence_free, address, size).atexit = False
+    weakref.finalize(memory, _free, address.value, size).atexit = False
+    _addresses.add(address.value)
     return numpy.ndarray(lengths, element, buffer=memory)  # type: ignore[arg-type]
 
 

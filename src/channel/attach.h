@@ -7,9 +7,6 @@
 //   adopt      Hello -> Answer + [the child's userfaultfd, channel, doorbell]
 //   then, after attach or adopt:
 //              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
-//   report_forks
-//              Hello -> Answer + [/dev/userfaultfd], then Ready + [two new userfaultfds] -> Answer
-//              The daemon does their UFFDIO_API, and keeps neither. That of release 0.2 refuses, as invalid.
 //
 // After attach the process registers its arena itself, for missing and write-protect faults.
 // The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
@@ -28,6 +25,7 @@ inline constexpr uint32_t kProtocolVersion = 5;
 inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
 
 enum class Class : uint32_t { unstated, latency, batch };
+enum class Heap : uint16_t { far, local };
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -39,10 +37,10 @@ struct RunSpec {
   uint64_t commit_limit_bytes = 0;  // Of far memory. Zero is no limit but the host's.
   Class run_class = Class::unstated;
   uint16_t divide_reservation = 0;  // Nonzero: among its processes, by need. Otherwise one of them owns it.
-  uint16_t unused = 0;
+  Heap heap = Heap::far;            // Only the run's processes read it.
 };
 
-enum class Purpose : uint32_t { open_run = 1, attach, adopt, report_forks };
+enum class Purpose : uint32_t { open_run = 1, attach, adopt };
 
 struct Hello {
   uint32_t version = kProtocolVersion;

@@ -1,105 +1,18 @@
 #include "client/attachment.h"
 
-#include <linux/close_range.h>
-#include <sched.h>
-
 #include <mutex>
 #include <new>
 
-#include "client/evictor/desertion.h"
-#include "client/fork.h"
-#include "client/robust_mutexes.h"
-#include "client/thread_exit.h"
-#include "client/traps/futexes.h"
-#include "client/traps/rings.h"
-#include "client/traps/trapped_calls.h"
-
 namespace farfence::client {
-namespace {
 
-constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,          SYS_mprotect,
-                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,           SYS_mlock2,
-                                  SYS_munlock,       SYS_munlockall, SYS_mincore,         SYS_msync,
-                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction,    SYS_rt_sigprocmask,
-                                  SYS_execve,        SYS_execveat,   SYS_set_robust_list, SYS_unshare,
-                                  SYS_close_range};
+constinit ProcessState farfence_process_4;
 
-// Never destroyed: far memory is in use until the last instruction.
-alignas(Attachment) std::array<std::byte, sizeof(Attachment)> storage;
-Attachment* unfinished = nullptr;
-
-bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
-  return address < arena.address_of(kArenaPages) &&
-         (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
+Attachment& make_attachment() {
+  alignas(Attachment) static std::array<std::byte, sizeof(Attachment)> storage;
+  return *new (&storage) Attachment;
 }
 
-// These two leave the mutex alone for local memory, where a call may block for long on a file.
-
-long handle_mmap(Attachment& attachment, const SystemCall& call) {
-  const auto [address, bytes, third, fourth, fifth, offset] = call.arguments;
-  const auto protection = static_cast<int>(third);
-  const auto flags = static_cast<int>(fourth);
-  const auto fd = static_cast<int>(fifth);
-  if (!may_touch_arena(attachment.arena, address, bytes) &&
-      !attachment.calls.would_place_far(protection, flags)) {
-    return sys_mmap(address, bytes, protection, flags, fd, offset);
-  }
-  const std::lock_guard lock(attachment.host.mutex);
-  return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
-}
-
-long handle_range_call(Attachment& attachment, const SystemCall& call) {
-  const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
-  if (!may_touch_arena(attachment.arena, address, bytes)) {
-    return sys(call.number, address, bytes, third, fourth);
-  }
-  // Allocators repeat this on free blocks, and taking the mutex costs two system calls.
-  if (call.number == SYS_madvise && third == MADV_DONTNEED &&
-      attachment.arena.is_plainly_empty(address, bytes))
-    return 0;
-  const std::lock_guard lock(attachment.host.mutex);
-  MemoryCalls& calls = attachment.calls;
-  const auto option = static_cast<int>(third);
-  switch (call.number) {
-    case SYS_munmap:
-      return calls.munmap(address, bytes);
-    case SYS_pkey_mprotect:
-      if (static_cast<int>(fourth) > 0) return -EINVAL;  // The kernel would not move such pages.
-      [[fallthrough]];
-    case SYS_mprotect:
-      return calls.mprotect(address, bytes, option);
-    case SYS_madvise:
-      return calls.madvise(address, bytes, option);
-    case SYS_mlock:
-      return calls.mlock(address, bytes, 0);
-    case SYS_mlock2:
-      return calls.mlock(address, bytes, option);
-    case SYS_munlock:
-      return calls.munlock(address, bytes);
-    case SYS_msync:
-      return calls.msync(address, bytes, option);
-    default:
-      return calls.mincore(address, bytes, third);
-  }
-}
-
-bool unshares_descriptors(const SystemCall& call) {
-  return call.number == SYS_unshare ? (call.arguments[0] & CLONE_FILES) != 0
-                                    : (call.arguments[2] & CLOSE_RANGE_UNSHARE) != 0;
-}
-
-void handle_exit(Attachment& attachment, const SystemCall& call) {
-  Evictor& evictor = attachment.host.evictor;
-  const int status = exit_status_of(call);
-  if (note_thread_exit(evictor.process_id(), status)) evictor.ring();
-  prepare_thread_exit(attachment.arena, status);
-}
-
-void handle_robust_operation() {
-  if (const Attachment* attachment = current_attachment()) follow_robust_operation(attachment->arena);
-}
-
-MaybeFailure join(Attachment& attachment, const Invitation& invitation, const ProgramFilter* filter) {
+MaybeFailure join(Attachment& attachment, const Invitation& invitation, Filter filter) {
   const std::lock_guard lock(attachment.host.mutex);
   attachment.invitation = invitation;
   attachment.invitation.hello.purpose = channel::Purpose::attach;
@@ -109,94 +22,8 @@ MaybeFailure join(Attachment& attachment, const Invitation& invitation, const Pr
     return failure;
   // The thread is running now, so there can be no second attempt.
   if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_attachment_3.store(&attachment, std::memory_order_release);
+  farfence_process_4.attachment.store(&attachment, std::memory_order_release);
   return std::nullopt;
-}
-
-}  // namespace
-
-constinit std::atomic<Attachment*> farfence_attachment_3 = nullptr;
-
-MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls,
-                    ProgramFilter* filter) {
-  if (unfinished == nullptr) {
-    std::array<int, kServedCalls.size() + 8> numbers{};
-    const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
-    if (auto failure = detour_libc({numbers.begin(), end}, handler, handle_robust_operation)) return failure;
-    unfinished = new (&storage) Attachment;
-  }
-  if (filter != nullptr) filter->locate_sigaction(address_after_call(SYS_rt_sigaction));
-  serve_trapped_calls(handler);
-  if (auto failure = join(*unfinished, invitation, filter)) return failure;
-  serve_trapped_calls(handler);  // Another thread may have set its own meanwhile.
-  return std::nullopt;
-}
-
-std::optional<long> handle_system_call(SystemCall& call) {
-  const Arguments& arguments = call.arguments;
-  // The filter traps these two a moment before the process has attached.
-  if (call.number == SYS_io_uring_enter) return enter_ring(arguments);
-  if (call.number == SYS_io_uring_setup) {
-    unfinished->calls.expect_pins();
-    unfinished->host.evictor.expect_unlisted_descriptors();
-    return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
-  }
-  Attachment* attachment = current_attachment();
-  if (attachment == nullptr) return std::nullopt;
-  switch (call.number) {
-    case SYS_fork:
-      return handle_fork(*attachment, call);
-    case SYS_clone:
-      if ((arguments[0] & CLONE_VM) != 0) keep_childs_tid_word(attachment->arena, call);
-      return handle_fork(*attachment, call);
-    case SYS_unshare:
-    case SYS_close_range:
-      if (!unshares_descriptors(call)) return std::nullopt;
-      attachment->host.evictor.expect_unlisted_descriptors();
-      return own_system_call(call.number, arguments);
-    case SYS_set_tid_address:
-      return handle_set_tid_address(attachment->arena, arguments[0]);
-    case SYS_execve:
-    case SYS_execveat: {
-      const PagesForExec resident(*attachment);
-      const SigsysForExec inherited;
-      return own_system_call(call.number, arguments);
-    }
-    case SYS_exit:
-      handle_exit(*attachment, call);
-      return std::nullopt;
-    case SYS_set_robust_list:
-      return handle_set_robust_list(attachment->arena, call);
-    case SYS_futex:
-      return handle_futex(attachment->arena, call);
-    case SYS_rt_sigaction:
-      return handle_sigaction(*attachment, call);
-    case SYS_rt_sigprocmask:
-      return handle_sigprocmask(call);
-    case SYS_mmap:
-      return handle_mmap(*attachment, call);
-    case SYS_mremap: {
-      const std::lock_guard lock(attachment->host.mutex);
-      return attachment->calls.mremap(arguments[0], arguments[1], arguments[2],
-                                      static_cast<int>(arguments[3]), arguments[4]);
-    }
-    case SYS_munlockall: {
-      const std::lock_guard lock(attachment->host.mutex);
-      return attachment->calls.munlockall();
-    }
-    case SYS_munmap:
-    case SYS_mprotect:
-    case SYS_pkey_mprotect:
-    case SYS_madvise:
-    case SYS_mlock:
-    case SYS_mlock2:
-    case SYS_munlock:
-    case SYS_mincore:
-    case SYS_msync:
-      return handle_range_call(*attachment, call);
-    default:
-      return std::nullopt;
-  }
 }
 
 }  // namespace farfence::client

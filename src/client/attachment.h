@@ -3,30 +3,41 @@
 
 #include "client/evictor/host_link.h"
 #include "client/memory/memory_calls.h"
-#include "client/os/libc_detours.h"
 
 namespace farfence::client {
 
 struct Attachment {
+  // False in a child of vfork.
+  [[nodiscard]] bool is_own_process() const { return sys(SYS_getpid) == process_id; }
+
+  long process_id = sys(SYS_getpid);
   Invitation invitation;
   HostLink host;
   Arena arena{host};
   MemoryCalls calls{arena};
 };
 
-// Null until the process has attached. Both libraries export it, so that the dynamic linker gives a program
-// that has both the preloaded one. The suffix changes with the layout of anything in an Attachment.
-extern "C" [[gnu::visibility("default")]] std::atomic<Attachment*> farfence_attachment_3;
+// It has a page to itself. With the library alone, a child of fork finds that page zeroed, however it forked.
+struct alignas(kPageBytes) ProcessState {
+  std::atomic<Attachment*> attachment = nullptr;  // Once it has joined the daemon.
+  Mutex attaching;
+  bool has_arena = false;  // With the library alone.
+  // Under `farfence run`, what farfence_attach does with the program's options.
+  MaybeFailure (*attach_in_run)(const Invitation&) = nullptr;
+};
 
-inline Attachment* current_attachment() { return farfence_attachment_3.load(std::memory_order_acquire); }
+// Both libraries export it, so that the dynamic linker gives a program that has both the preloaded one. The
+// suffix changes with the layout of anything in it, or in an Attachment.
+extern "C" [[gnu::visibility("default")]] ProcessState farfence_process_4;
 
-// One thread at a time, until it succeeds. From then on libc's memory calls and forks go to `handler`, and so
-// do its `extra_calls` and all trapped calls. `filter` is for a process that has not inherited a run's.
-// unblock_traps must follow, with the thread's signal mask as the program had it.
-MaybeFailure attach(const Invitation& invitation, CallHandler handler, std::span<const int> extra_calls,
-                    ProgramFilter* filter);
+inline Attachment* current_attachment() {
+  return farfence_process_4.attachment.load(std::memory_order_acquire);
+}
 
-// Serves memory calls, forks and what traps need, once the process has attached.
-std::optional<long> handle_system_call(SystemCall& call);
+// In place of any earlier one. It is never destroyed: far memory is in use until the last instruction.
+Attachment& make_attachment();
+
+// Joins the daemon, and makes this the current attachment. After a failure it may be called again.
+MaybeFailure join(Attachment& attachment, const Invitation& invitation, Filter filter);
 
 }  // namespace farfence::client

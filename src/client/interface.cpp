@@ -3,15 +3,12 @@
 #include <mutex>
 
 #include "client/attachment.h"
-#include "client/traps/fork_gate.h"
-#include "client/traps/rings.h"
-#include "client/traps/trapped_calls.h"
+#include "client/standalone.h"
 #include "farfence.h"
 
 namespace farfence::client {
 namespace {
 
-constinit Mutex attaching;
 constinit Message attach_failure;
 
 static_assert(FARFENCE_PAGE_BYTES == kPageBytes);
@@ -36,13 +33,8 @@ MaybeFailure attach_with(const farfence_options& options) {
                               .run_class = run_class};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
-  if (auto failure = check_no_ring_is_open()) return failure;
-  ProgramFilter filter;
-  ForkGate::require_warden();
-  if (auto failure = attach(invitation, handle_system_call, {}, &filter)) return failure;
-  // Another thread may have made one before the filter was in place.
-  if (auto failure = check_no_ring_is_polled()) stop_program({failure->reason.view()});
-  return std::nullopt;
+  const auto attach_in_run = farfence_process_4.attach_in_run;
+  return attach_in_run != nullptr ? attach_in_run(invitation) : attach_standalone(invitation);
 }
 
 uint32_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
@@ -115,15 +107,13 @@ const char* farfence_error_message(farfence_error error) {
 }
 
 farfence_error farfence_attach(const farfence_options* options) {
-  {
-    const std::lock_guard lock(attaching);
-    if (current_attachment() != nullptr) return FARFENCE_OK;
-    const MaybeFailure failure = attach_with(options != nullptr ? *options : farfence_options{});
-    attach_failure = failure ? failure->reason : Message();
-    if (failure) return failure->error;
-  }
-  unblock_traps();
-  return FARFENCE_OK;
+  MaybeFailure failure;
+  if (farfence_process_4.attach_in_run == nullptr) failure = have_children_start_unattached();
+  const std::lock_guard lock(farfence_process_4.attaching);
+  if (current_attachment() != nullptr) return FARFENCE_OK;
+  if (!failure) failure = attach_with(options != nullptr ? *options : farfence_options{});
+  attach_failure = failure ? failure->reason : Message();
+  return failure ? failure->error : FARFENCE_OK;
 }
 
 const char* farfence_attach_failure() { return attach_failure.c_str(); }

@@ -85,10 +85,11 @@ class Recorder:
 
     It uses libfarfence, or with plain=True is an unmodified program under `farfence run`. With `piece`, it allocates
     that much at a time until it has `size` or is refused. `wrapper` starts a plain one inside the run.
+    One that will be told to seal must say so with `seals`.
     """
 
     def __init__(self, record, socket, name, seed, *, spawn=subprocess.Popen, plain=False, roles="rws", size=32 * MiB,
-                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=()):
+                 piece=None, reserve=0, limit=0, commit_limit=0, run_class=None, wrapper=(), seals=False):
         self.name, self.piece = name, piece or size
         self.dir = Path(record) / f"{name}-{seed}"
         self.dir.mkdir(parents=True)
@@ -103,6 +104,8 @@ class Recorder:
         else:
             argv = [CLIENTS / "recorder_library", *work, socket, name, reserve, limit, commit_limit,
                     [None, "latency", "batch"].index(run_class)]
+            if seals or set("fpxvjke") & set(roles):  # These fork, or make memory calls of their own.
+                argv = [FARFENCE, "run", "--heap=local", f"--socket={socket}", "--", *argv]
         self.process = spawn(list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         await_ok(self.process, f"{name} to fill its memory")
         if 0 < reserve <= size and not set("pxvjk") & set(roles):  # Those roles discard and protect their own pages.

@@ -73,7 +73,7 @@ def one_core():
 @pytest.mark.parametrize("plain", [True, False], ids=["plain", "hinted"])
 def test_pages_made_read_only_as_soon_as_they_are_written_can_still_leave(one_core, make_rig, plain):
     rig = make_rig(donors=2)
-    recorder = rig.recorder(plain=plain, roles="w", size=16 * MiB, limit=MiB).do("seal")
+    recorder = rig.recorder(plain=plain, roles="w", size=16 * MiB, limit=MiB, seals=True).do("seal")
     recorder.do("sweep")
     assert recorder.resident_bytes() <= MiB
     rig.verify()
@@ -81,7 +81,7 @@ def test_pages_made_read_only_as_soon_as_they_are_written_can_still_leave(one_co
 
 def test_read_only_pages_that_await_write_back_are_read_and_outlast_the_host_daemon(make_rig):
     rig = make_rig(donors=2)
-    recorder = rig.recorder(roles="w", size=4 * MiB, limit=16 * MiB)
+    recorder = rig.recorder(roles="w", size=4 * MiB, limit=16 * MiB, seals=True)
     rig.kill("donor1")
     recorder.do("seal").do("sweep")
     rig.restart("host0")

@@ -40,7 +40,7 @@ set_target_properties(jvm PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OU
 target_compile_definitions(behaviour PRIVATE STAND_IN_JVM="$<TARGET_FILE:jvm>")
 add_dependencies(behaviour jvm)
 
-# The cases of calls that go round libc, in a program that only links the library.
+# The cases of calls that go round libc, in a program whose far memory comes from the library.
 add_executable(linked_behaviour
   behaviour/support/linked.cpp
   behaviour/support/paged.cpp
@@ -50,11 +50,6 @@ add_executable(linked_behaviour
   behaviour/robust_test.cpp)
 target_link_libraries(linked_behaviour PRIVATE behaviour_support farfence GTest::gtest_main uring)
 target_link_options(linked_behaviour PRIVATE LINKER:--wrap=mmap)
-
-# In one at a fixed address, where other programs lie too.
-add_executable(fixed_behaviour behaviour/support/linked.cpp behaviour/support/paged.cpp behaviour/raw_call_test.cpp)
-target_link_libraries(fixed_behaviour PRIVATE behaviour_support farfence GTest::gtest_main)
-target_link_options(fixed_behaviour PRIVATE -no-pie LINKER:--wrap=mmap)
 
 # And in one that loads it with dlopen.
 add_executable(loaded_behaviour behaviour/support/loaded.cpp behaviour/support/paged.cpp behaviour/robust_test.cpp)
@@ -70,9 +65,6 @@ target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)
 
-add_executable(inline_forker behaviour/inline_forker.cpp)
-target_link_libraries(inline_forker PRIVATE behaviour_support farfence)
-
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 
@@ -81,6 +73,10 @@ target_link_libraries(stray PRIVATE behaviour_support)
 
 add_executable(fuse_server behaviour/fuse_server.cpp)
 target_link_libraries(fuse_server PRIVATE behaviour_support)
+
+add_executable(linked_fuse_server behaviour/fuse_server.cpp behaviour/support/linked.cpp)
+target_link_libraries(linked_fuse_server PRIVATE behaviour_support farfence)
+target_link_options(linked_fuse_server PRIVATE LINKER:--wrap=mmap)
 
 add_executable(faking behaviour/faking.cpp)
 

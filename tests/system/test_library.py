@@ -1,17 +1,20 @@
 """libfarfence, from C, C++ and Python, on a real cluster."""
 
 import errno
+import os
 import re
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, ROOT, MiB, execute, wait_until
+from local_cluster import BUILD, ROOT, execute, wait_until
 
 LIBRARY = BUILD / "lib" / "libfarfence.so"
-CASES = re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", (ROOT / "tests/system/library/library_cases.cpp").read_text(), re.M)
+CASES = [".".join(case) for source in sorted((ROOT / "tests/system/library").glob("*.cpp"))
+         for case in re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", source.read_text(), re.M)]
 
 # Leaves 96 MiB of far memory in `memory`, more than the cache holds.
 PYTHON_PRELUDE = f"""
@@ -30,10 +33,19 @@ def python(script):
     return [sys.executable, "-u", "-c", PYTHON_PRELUDE + script]
 
 
-@pytest.mark.parametrize("case", [".".join(case) for case in CASES])
-def test_case(cluster, case):
-    result = execute([BUILD / "tests" / "library_cases", f"--gtest_filter={case}"], env=cluster.env())
-    assert "PASSED  ] 1 test" in result.stdout
+def assert_passes(command, case, cluster):
+    assert "PASSED  ] 1 test" in execute([*command, f"--gtest_filter={case}"], env=cluster.env()).stdout
+
+
+@pytest.mark.parametrize("program", ["library_cases", "static_library_cases"])
+@pytest.mark.parametrize("case", [case for case in CASES if not case.startswith("InARun")])
+def test_case_with_the_library_alone(cluster, case, program):
+    assert_passes([BUILD / "tests" / program], case, cluster)
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if not case.startswith("Alone")])
+def test_case_in_a_run_with_a_local_heap(cluster, case):
+    assert_passes([*cluster.prefix(heap="local"), BUILD / "tests/library_cases"], case, cluster)
 
 
 def test_examples(cluster):
@@ -46,7 +58,7 @@ def test_examples(cluster):
 def test_needs_only_libc_and_exports_only_its_interface(library, others):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
-    assert needed == ["libc.so.6", "ld-linux-x86-64.so.2"]
+    assert set(needed) - {"ld-linux-x86-64.so.2"} == {"libc.so.6"}
     exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
     assert [name for name in exported if not name.startswith("farfence_")] == others
 
@@ -55,10 +67,30 @@ def test_python_loads_it(cluster):
     execute(python("assert memory[::4096] == marks"), env=cluster.env())
 
 
-def test_one_attachment_under_run(cluster):
-    program = cluster.start(python("print(memory[::4096] == marks); input()"), name="both")
+def test_it_changes_no_code_and_takes_only_its_arenas_addresses(cluster):
+    execute(python("""
+maps = open("/proc/self/smaps").read()
+import re
+[changed] = re.findall(r"r-xp.*/libc\\.so\\.6\\n(?:.*\\n)*?Anonymous: *(\\d+)", maps)
+assert changed == "0" and sum(map(int, re.findall(r"^Size: *(\\d+)", maps, re.M))) < 300 << 20
+"""), env=cluster.env())
+
+
+@pytest.mark.parametrize("heap", ["far", "local"])
+def test_one_attachment_under_run_and_its_options_stand(cluster, heap):
+    program = cluster.start(python("print(memory[::4096] == marks); input()"), name="both", heap=heap)
     assert program.stdout.readline() == "True\n"
     assert [partition["name"] for partition in cluster.partitions()] == ["both"]
+
+
+def test_a_run_refuses_a_second_copy_of_the_library(cluster):
+    result = cluster.run([BUILD / "tests/archived_squares"], check=False)
+    assert result.returncode != 0 and "must link the libfarfence.so" in result.stderr
+
+
+def test_a_heap_is_far_or_local(cluster):
+    result = cluster.run(["true"], check=False, heap="near")
+    assert result.returncode == 2 and "--heap: 'near' is neither far nor local" in result.stderr
 
 
 MAKE_RING = """
@@ -68,64 +100,27 @@ print("ring" if libc.syscall(425, 4, ctypes.create_string_buffer(120)) >= 0 else
 """
 
 
-def test_attaching_is_refused_while_a_ring_is_open(cluster):
-    script = MAKE_RING + f"""
-library = ctypes.CDLL({str(LIBRARY)!r})
-library.farfence_attach_failure.restype = ctypes.c_char_p
-print(library.farfence_attach(None) != 0, library.farfence_attach_failure())
-"""
-    assert re.match("ring\nTrue .*open it later", execute([sys.executable, "-c", script], env=cluster.env()).stdout)
-
-
 def test_a_run_is_refused_a_ring_from_outside(cluster):
     script = MAKE_RING + "import os, sys; os.set_inheritable(3, True); os.execv(sys.argv[1], sys.argv[1:])"
     result = execute([sys.executable, "-c", script, *cluster.prefix(), "true"], check=False)
     assert result.returncode == 125 and "io_uring" in result.stderr
 
 
-def test_the_programs_that_it_starts_are_denied_rings_but_not_killed(cluster):
+def test_it_and_the_programs_that_it_starts_may_make_rings(cluster):
     script = MAKE_RING + f"import subprocess; subprocess.run([sys.executable, '-c', {MAKE_RING!r}], check=True)"
-    assert execute(python(script), env=cluster.env()).stdout.split() == ["ring", str(errno.EPERM)]
+    assert execute(python(script), env=cluster.env()).stdout.split() == ["ring", "ring"]
 
 
-@pytest.mark.parametrize("limit, stack_bytes", [(8 * MiB, 8 * MiB), ("unlimited", 256 * MiB)])
-def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster, limit, stack_bytes):
-    """Unless the two stacks overlap, which only their addresses may show, never the outcome."""
-    shell = 'grep -hF "[stack]" /proc/$PPID/maps /proc/$$/maps; trap "echo caught" SYS; kill -SYS $$'
-    command = ["prlimit", f"--stack={limit}:", *python(f"os.system({shell!r})")]
-    judged = 0
-    for _ in range(10):
-        lines = execute(command, env=cluster.env()).stdout.splitlines()
-        own_top, shells_top = (int(re.split("[- ]", line)[1], 16) for line in lines[:2])
-        if not -MiB < own_top - shells_top < stack_bytes + MiB:
-            assert lines[2:] == ["caught"]
-            judged += 1
-    assert judged, "stacks are not placed at random"
+def test_the_programs_that_it_starts_keep_their_own_sigsys(cluster):
+    """Also where they lie at this program's addresses."""
+    command = ["setarch", "-R", *python("""os.system('trap "echo caught" SYS; kill -SYS $$')""")]
+    assert execute(command, env=cluster.env()).stdout == "caught\n"
 
 
-def statuses_of_children(count, in_second_thread):
-    """A script that starts so many programs, and prints their statuses."""
-    child = f"""import ctypes, os, signal, threading
-libc = ctypes.CDLL(None)
-def work():
-    {in_second_thread}
-threading.Thread(target=work).start()"""
-    return f"import subprocess\nfor _ in range({count}): print(subprocess.call([sys.executable, '-c', {child!r}]))"
-
-
-@pytest.mark.parametrize("limit", [8 * MiB, "unlimited"])
-def test_their_other_threads_may_change_sigsys_too(cluster, limit):
-    """Unless their libraries happen to lie among this program's, as one in 800 do."""
-    script = statuses_of_children(10, "libc.signal(signal.SIGSYS, 1); libc['raise'](signal.SIGSYS); os._exit(7)")
-    statuses = execute(["prlimit", f"--stack={limit}:", "--core=0", *python(script)], env=cluster.env()).stdout.split()
-    assert statuses.count("7") >= 8
-
-
-def test_their_other_threads_may_reset_sigsys_wherever_they_lie(cluster):
-    """As libuv must to spawn. This program's mappings span the addresses of about half the others."""
-    script = "import mmap\nspan = mmap.mmap(-1, 1 << 40, prot=0, flags=mmap.MAP_PRIVATE)\n" + PYTHON_PRELUDE
-    script += statuses_of_children(20, "os._exit(1 if libc.signal(signal.SIGSYS, 0) == -1 else 7)")
-    assert execute([sys.executable, "-c", script], env=cluster.env()).stdout.split() == ["7"] * 20
+def test_it_may_start_a_run(cluster):
+    inner = [*cluster.prefix(limit="8M"), str(BUILD / "tests/programs/sweeper"), "32"]
+    command = python(f"import subprocess; subprocess.run({inner!r}, check=True)")
+    assert execute(command, env=cluster.env(), input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
 
 
 def test_the_programs_that_it_starts_may_map_across_its_addresses(cluster):
@@ -144,7 +139,7 @@ assert libc.madvise(start, size, mmap.MADV_DONTDUMP) == 0
 
 
 def test_forks_are_right_while_the_host_daemon_restarts(cluster):
-    program = cluster.spawn(python("""
+    program = cluster.start(python("""
 import select
 print("ready")
 while not select.select([sys.stdin], [], [], 0)[0]:
@@ -153,12 +148,55 @@ while not select.select([sys.stdin], [], [], 0)[0]:
         os._exit(memory[::4096 * 509] != marks[::509])
     assert os.waitpid(child, 0)[1] == 0
 assert memory[::4096] == marks
-"""), env=cluster.env())
+"""), heap="local")
     assert program.stdout.readline() == "ready\n"
     for _ in range(5):
         cluster.restart("host0")
     program.stdin.close()
     assert program.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize("change", [
+    "os.setuid(65534)",
+    "assert libc.unshare(0x20000000) == 0",  # CLONE_NEWPID
+    "libc.unshare(0x20000) or libc.mount(None, b'/', None, 0x44000, None) or libc.umount2(b'/proc', 2)"],
+    ids=["under another identity", "into a PID namespace", "without /proc"])
+def test_a_program_with_threads_forks(cluster, change):
+    assert cluster.run(python(f"""
+import threading, time
+threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+libc = ctypes.CDLL(None)
+{change}
+print(os.waitstatus_to_exitcode(os.waitpid(os.fork() or os._exit(memory[4096]), 0)[1]))
+"""), heap="local").stdout == "2\n"
+
+
+def test_a_program_can_be_stopped_in_mid_fork(cluster):
+    program = cluster.start(python("""
+import threading
+def fork_for_ever():
+    while True: os.waitpid(os.fork() or os._exit(0), 0)
+library.farfence_free(address, ctypes.c_size_t(size))
+threading.Thread(target=fork_for_ever).start()
+print("ready")
+"""), heap="local")
+    assert program.stdout.readline() == "ready\n"
+    for _ in range(100):
+        time.sleep(0.007)
+        program.send_signal(signal.SIGSTOP)
+        wait_until(lambda: os.waitid(os.P_PID, program.pid, os.WSTOPPED | os.WNOHANG))
+        program.send_signal(signal.SIGCONT)
+
+
+def test_a_fork_at_the_limit_of_processes_fails_as_in_linux(cluster):
+    result = cluster.run(python("""
+import resource
+os.setuid(65534)
+resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+try: os.fork()
+except OSError as error: print(error.errno)
+"""), heap="local")
+    assert (result.stdout, result.stderr) == (f"{errno.EAGAIN}\n", "")
 
 
 def test_counters_outlast_the_host_daemon(cluster):

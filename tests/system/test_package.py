@@ -34,14 +34,18 @@ def test_the_examples_build_and_run(prefix, cluster, tmp_path):
         find_package(farfence 0.1 REQUIRED)
         add_executable(word_count {examples}/word_count.cpp)
         target_link_libraries(word_count farfence::farfence)
+        add_executable(static_word_count {examples}/word_count.cpp)
+        target_link_libraries(static_word_count farfence::static -static)
     """)
     execute(["cmake", "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}", "."], cwd=tmp_path)
     execute(["ninja"], cwd=tmp_path)
-    assert execute([tmp_path / "word_count"], env=env, input="b a b").stdout == "1 a\n2 b\n"
+    for program in "word_count", "static_word_count":
+        assert execute([tmp_path / program], env=env, input="b a b").stdout == "1 a\n2 b\n"
 
-    found = execute(["pkg-config", "--cflags", "--libs", "farfence"], env=env).stdout.split()
-    execute(["cc", "-std=c99", examples / "squares.c", *found, "-o", tmp_path / "squares"])
-    assert execute([tmp_path / "squares"], env=env).stdout == f"{5_000_000 ** 2}\n"
+    for linking in [], ["--static"]:
+        found = execute(["pkg-config", *linking, "--cflags", "--libs", "farfence"], env=env).stdout.split()
+        execute(["cc", *linking, "-std=c99", examples / "squares.c", *found, "-o", tmp_path / "squares"])
+        assert execute([tmp_path / "squares"], env=env).stdout == f"{5_000_000 ** 2}\n"
 
     assert "Every row was right" in execute([sys.executable, examples / "embeddings.py"], env=env).stdout
 

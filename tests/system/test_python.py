@@ -69,3 +69,26 @@ def test_refusals_name_their_cause(python, cluster):
 def test_under_run_the_module_shares_the_attachment(python, cluster):
     python("assert farfence.zeros(9).sum() == 0 and farfence.statistics().reserved_bytes == 32 << 20",
            prefix=cluster.prefix(reserve="32M"))
+
+
+FORK_AND_SUM = """
+    import os, signal, warnings
+    table = farfence.array([1, 2, 3])
+    with warnings.catch_warnings(record=True) as said:
+        child = os.fork() or os._exit(farfence.zeros(3, int).sum() + table.sum())
+    status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+"""
+
+
+def test_a_child_of_fork_has_no_far_arrays_and_python_says_why(python):
+    python(FORK_AND_SUM + """
+    assert status == -signal.SIGSEGV and "run --heap local" in str(said[0].message)
+    del table
+    with warnings.catch_warnings(record=True) as said:
+        os.fork() or os._exit(0)
+    assert not said
+    """, prefix=["prlimit", "--core=0"])
+
+
+def test_under_run_it_has_a_snapshot(python, cluster):
+    python(FORK_AND_SUM + "    assert (status, said) == (6, [])", prefix=cluster.prefix(heap="local"))

@@ -17,6 +17,15 @@ constexpr int kExitRefused = 125;
 constexpr int kExitNotExecutable = 126;
 constexpr int kExitNotFound = 127;
 
+// What farfence_attach can state too.
+Options term_options() {
+  const Options options{
+      {"name", Type::name, "The run's name (default: the program's)"},
+      {"commit-limit", Type::size, "The most far memory to allocate"},
+  };
+  return options + share_options();
+}
+
 channel::RunSpec spec_from(const Invocation& call) {
   const Settings& settings = call.settings;
   channel::RunSpec spec{
@@ -30,12 +39,21 @@ channel::RunSpec spec_from(const Invocation& call) {
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
   }
+  if (settings.get("heap") == "local") {
+    spec.heap = channel::Heap::local;
+    const auto is_given = [&](const Option& option) { return settings.has(option.name); };
+    if (std::ranges::none_of(term_options(), is_given)) spec.name = {};
+  }
   return spec;
 }
 
 Result<int> run(const Invocation& call) {
   if (call.program.empty()) {
     complain("run needs a program: farfence run [OPTIONS] -- COMMAND...");
+    return kExitUsage;
+  }
+  if (const std::string heap = call.settings.get("heap"); heap != "far" && heap != "local") {
+    complain(call.settings.blame("heap", fmt::format("'{:.64}' is neither far nor local", heap)).value());
     return kExitUsage;
   }
   const auto socket = chosen_socket(call.settings);
@@ -70,12 +88,11 @@ Options share_options() {
 Command run_command() {
   const Options options{
       {"dir", Type::path, "A local cluster's directory"},
-      {"name", Type::name, "The run's name (default: the program's)"},
-      {"commit-limit", Type::size, "The most far memory to allocate"},
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
+      {"heap", Type::text, "far, or local: only what the program gets from libfarfence is far", "far"},
   };
-  return {"run", "Become a program whose memory is far", options + share_options() + socket_options(), run,
+  return {"run", "Become a program whose memory is far", options + term_options() + socket_options(), run,
           /*takes_program=*/true};
 }
 

@@ -1,12 +1,12 @@
 #include "client/evictor/evictor.h"
 
 #include <linux/close_range.h>
-#include <linux/kcmp.h>
 #include <sched.h>
 
 #include "base/linux.h"
 #include "client/evictor/desertion.h"
 #include "client/os/seccomp.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 namespace {
@@ -24,7 +24,6 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held/
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  filter.add(SYS_kcmp, SECCOMP_RET_ALLOW, {equals(lower_half(2), KCMP_FILES)});
   for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   // For the end of its handshake. It cannot make another socket.
@@ -46,12 +45,10 @@ bool is_for_this_process(int userfaultfd) {
 
 }  // namespace
 
-MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address,
-                            const ProgramFilter* filter) {
+MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address, Filter filter) {
   invitation_ = invitation;
   filter_ = filter;
   ready_.arena_address = arena_address;
-  process_id_ = sys(SYS_getpid);
   channel_ = nullptr;
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
@@ -118,20 +115,15 @@ MaybeFailure Evictor::join_daemon() {
   DesertionWatch::open();  // Before the descriptors that the thread can do without.
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory()) return failure;
-  if (invitation_.hello.purpose == channel::Purpose::attach && remover_.held_pages().cannot_be_found()) {
-    return Failure{
-        FARFENCE_ERROR_SYSTEM,
-        Message({"mbind is forbidden, but paging needs it on a machine with network file systems, FUSE or "
-                 "kernel TLS, and without /proc or /sys"})};
-  }
+  if (auto failure = HeldPages::check_test_is_allowed()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
-  if (auto failure = filter_ == nullptr ? confine_this_thread() : std::nullopt) return failure;
+  if (auto failure = filter_ == Filter::inherited ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;
   if (const long result = remover_.register_staging(); result < 0)
     return kernel_failure("register the staging area", result);
-  if (filter_ == nullptr) return std::nullopt;
-  if (auto failure = filter_->install()) return failure;
+  if (filter_ == Filter::inherited) return std::nullopt;
+  if (auto failure = filter_library()) return failure;
   return confine_this_thread();
 }
 
@@ -141,7 +133,7 @@ MaybeFailure Evictor::map_memory() {
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  return remover_.open(ready_.arena_address, ready_.userfaultfd, filter_ == nullptr ? 1 : 0);
+  return remover_.open(ready_.arena_address, ready_.userfaultfd, filter_ == Filter::inherited ? 1 : 0);
 }
 
 void Evictor::serve() {

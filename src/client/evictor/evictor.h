@@ -11,17 +11,18 @@
 #include "client/evictor/keepers.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
-#include "client/traps/call_filter.h"
 
 namespace farfence::client {
+
+// Whether the process has farfence's seccomp filter yet.
+enum class Filter : uint8_t { inherited, to_install };
 
 // Its caller blocks all signals, and makes one call at a time.
 class Evictor {
  public:
   // Starts the thread, and waits until it has attached or adopted. After a failure no thread is left.
-  // The thread installs `filter` for all: not before the daemon has agreed, nor after it has its own.
-  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address,
-                     const ProgramFilter* filter = nullptr);
+  // The thread installs any filter for all: not before the daemon has agreed, nor after it has its own.
+  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address, Filter filter);
 
   // An ioctl on the userfaultfd, which only the thread has. It gets a copy, as the caller's stack may be far.
   template <typename Argument>
@@ -43,7 +44,6 @@ class Evictor {
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
   BlankPages& blank_pages() { return remover_.blank_pages(); }
-  [[nodiscard]] long process_id() const { return process_id_; }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };
@@ -63,10 +63,9 @@ class Evictor {
   [[noreturn]] void serve();
 
   channel::Channel* channel_ = nullptr;
-  long process_id_ = 0;
   Word phase_ = ended;  // The kernel sets it to `ended` when the thread has gone.
   Invitation invitation_;
-  const ProgramFilter* filter_ = nullptr;
+  Filter filter_ = Filter::inherited;
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;

@@ -49,8 +49,10 @@ Result<> enter_run(const fs::path& socket_path, const channel::RunSpec& spec) {
   Invitation invitation{.hello = {.purpose = channel::Purpose::open_run}};
   MaybeFailure failure = check_no_ring_is_open();
   if (!failure) failure = invitation.make(socket_path.c_str(), spec);
-  if (!failure) failure = DaemonSocket().greet(invitation, {});
+  const bool has_terms = !spec.name.view().empty();
+  if (!failure && has_terms) failure = DaemonSocket().greet(invitation, {});
   if (failure) return fail("{}", failure->reason.view());
+  if (!has_terms) setenv("FARFENCE_SOCKET", invitation.socket.sun_path, 1);
 
   const char* inherited = std::getenv("LD_PRELOAD");
   std::string preloads = inherited != nullptr ? inherited : "";

@@ -19,8 +19,29 @@ bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || u
 
 }  // namespace
 
-MaybeFailure Arena::claim_addresses() {
+MaybeFailure Arena::claim_addresses(Past parents) {
   if (base_ != 0) return std::nullopt;
+  if (auto failure = parents.base != 0 ? take_place_of(parents) : take_random_place()) return failure;
+
+  // The kernel merges only pieces that share an anon_vma, and makes one at the first touch: so touch it
+  // whole.
+  if (on_pages(SYS_mprotect, {0, 1}, kReadWrite) == 0) *reinterpret_cast<volatile char*>(base_) = 0;
+  on_pages(SYS_madvise, {0, 1}, MADV_DONTNEED);
+  on_pages(SYS_mprotect, {0, 1}, PROT_NONE);
+  return std::nullopt;
+}
+
+// The fence has been inherited.
+MaybeFailure Arena::take_place_of(Past parents) {
+  const long result = sys_mmap(parents.base, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+  if (result < 0) return kernel_failure("reserve the addresses of the parent's far memory", result);
+  lowest_ = first_page_of(extent_of(parents.lowest));
+  base_ = parents.base;
+  regions_.assign({lowest_, kArenaPages - lowest_}, {Usage::Kind::foreign});
+  return std::nullopt;
+}
+
+MaybeFailure Arena::take_random_place() {
   uint32_t random = 0;
   sys(SYS_getrandom, &random, sizeof random, 0);
   constexpr uintptr_t kPlaces = (kWindowBytes - kWindowMarginBytes - kArenaBytes) / kExtentBytes;
@@ -33,12 +54,6 @@ MaybeFailure Arena::claim_addresses() {
     return kernel_failure("seal the page below far memory with mseal", result);
   }
   base_ = address;
-
-  // The kernel merges only pieces that share an anon_vma, and makes one at the first touch: so touch it
-  // whole.
-  if (on_pages(SYS_mprotect, {0, 1}, kReadWrite) == 0) *reinterpret_cast<volatile char*>(base_) = 0;
-  on_pages(SYS_madvise, {0, 1}, MADV_DONTNEED);
-  on_pages(SYS_mprotect, {0, 1}, PROT_NONE);
   return std::nullopt;
 }
 
@@ -51,6 +66,7 @@ MaybeFailure Arena::serve_faults() {
 farfence_error Arena::map(PageRange pages, int protection) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
+  lowest_ = std::min(lowest_, pages.first);
   replace(pages, usage);
   if (on_pages(SYS_mprotect, pages, protection) < 0) {
     unmap(pages);

@@ -19,8 +19,16 @@ class Arena {
  public:
   explicit Arena(HostLink& host) : host_(host), commitment_(host, regions_) {}
 
-  // These two come before and after the evictor's start.
-  MaybeFailure claim_addresses();
+  // What a child of fork needs of an arena that it has not inherited. No far page has been below `lowest`.
+  struct Past {
+    uintptr_t base;
+    Page lowest;
+  };
+  [[nodiscard]] Past past() const { return {base_, lowest_}; }
+
+  // These two come before and after the evictor's start. With a parent's past, the arena takes the same
+  // place, and leaves inaccessible for good all that may have been in use.
+  MaybeFailure claim_addresses(Past parents = {});
   MaybeFailure serve_faults();
 
   [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + (size_t{page} * kPageBytes); }
@@ -76,6 +84,8 @@ class Arena {
   long on_pages(long number, PageRange pages, Args... args) const {
     return sys(number, address_of(pages.first), size_t{pages.count} * kPageBytes, args...);
   }
+  MaybeFailure take_random_place();
+  MaybeFailure take_place_of(Past parents);
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);
   void wall_off(PageRange pages) const;
@@ -84,6 +94,7 @@ class Arena {
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;
+  Page lowest_ = kArenaPages;
   bool has_guards_ = false;               // Any free page may bear a guard mark.
   std::atomic<bool> has_locked_ = false;  // Ever.
   BriefProtections brief_protections_;

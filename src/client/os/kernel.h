@@ -19,8 +19,7 @@
 namespace farfence::client {
 
 // The filter in traps/ lets a call on far memory through only if it bears this mark in bits that the kernel
-// ignores: the upper half of mmap's descriptor, of io_uring_enter's flags, and of every other call's sixth
-// argument.
+// ignores: the upper half of mmap's descriptor, and of every other call's sixth argument.
 inline constexpr uint32_t kOwnCallMark = 0x66617266;
 
 using Arguments = std::array<uint64_t, 6>;
@@ -52,12 +51,8 @@ constexpr uint64_t with_mark(uint64_t argument) {
   return static_cast<uint32_t>(argument) | (uint64_t{kOwnCallMark} << 32);
 }
 
-// For those two, or any call whose sixth argument, if it has one, fits the lower half.
+// For mmap, or any call whose sixth argument, if it has one, fits the lower half.
 inline long own_system_call(long number, Arguments arguments) {
-  if (number == SYS_io_uring_enter) {  // No call that lacks a fourth argument is told apart by this mark.
-    arguments[3] = with_mark(arguments[3]);
-    return raw_system_call(number, arguments);
-  }
   if (number != SYS_mmap) {
     arguments[5] &= UINT32_MAX;
     return raw_system_call<0, kOwnCallMark>(number, arguments);

@@ -8,7 +8,6 @@
 
 #include <cstddef>
 #include <initializer_list>
-#include <span>
 
 #include "client/os/kernel.h"
 
@@ -32,13 +31,9 @@ constexpr Test equals(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
   return {offset, mask, BPF_JEQ, value, true};
 }
 constexpr Test differs(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JEQ, value, false}; }
-constexpr Test at_least(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGE, value, true}; }
 constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGT, value, false}; }
 constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
   return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
-}
-constexpr Test exceeds_by(uint32_t offset, uint32_t other_offset, uint32_t value) {
-  return {other_offset, ~0U, BPF_JEQ, value, true, offset, BPF_SUB};
 }
 constexpr Test is_null(int argument) {
   return {lower_half(argument), ~0U, BPF_JEQ, 0, true, upper_half(argument), BPF_OR};
@@ -59,19 +54,6 @@ class SeccompProgram {
     for (const Test& test : tests) rest += length_of(test);
     check(equals(offsetof(seccomp_data, nr), number), rest);
     for (const Test& test : tests) check(test, rest -= length_of(test));
-    emit(BPF_STMT(BPF_RET | BPF_K, action));
-  }
-
-  // The word at `offset` must also be one of the values, of which there are 240 at most.
-  void add_for_values(int number, uint32_t action, Test test, uint32_t offset,
-                      std::span<const uint32_t> values) {
-    const size_t rest = values.size() + 3;
-    check(equals(offsetof(seccomp_data, nr), number), rest + length_of(test));
-    check(test, rest);
-    emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset));
-    for (auto left = static_cast<uint8_t>(values.size()); const uint32_t value : values)
-      emit(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, left--, 0));
-    emit(BPF_STMT(BPF_JMP | BPF_JA, 1));
     emit(BPF_STMT(BPF_RET | BPF_K, action));
   }
 
@@ -110,7 +92,7 @@ class SeccompProgram {
     code_[size_++] = instruction;
   }
 
-  std::array<sock_filter, 1280> code_{};
+  std::array<sock_filter, 768> code_{};
   uint16_t size_ = 0;
 };
 

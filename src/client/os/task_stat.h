@@ -8,12 +8,11 @@ namespace farfence::client {
 class TaskStat {
  public:
   // As proc(5) numbers them.
-  enum Field : uint8_t { state = 3, flags = 9, threads = 20, first_break = 47, wait_status = 52 };
+  enum Field : uint8_t { state = 3, threads = 20, wait_status = 52 };
 
   // If the file cannot be read, the line is empty.
   explicit TaskStat(long file) { sys(SYS_pread64, file, line_.data(), line_.size() - 1, 0); }
 
-  [[nodiscard]] const char* line() const { return line_.data(); }
   [[nodiscard]] bool is_zombie() const { return *find(state) == 'Z'; }
   [[nodiscard]] uint64_t number(Field field) const {
     uint64_t value = 0;

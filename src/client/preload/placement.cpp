@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "client/preload/heaps.h"
+#include "client/preload/served_calls.h"
 #include "client/traps/go_runtime.h"
 
 namespace farfence::client {
@@ -93,7 +94,7 @@ void divide_arena(Attachment& attachment) {
 
 std::optional<long> place_mapping(Attachment& attachment, SystemCall& call) {
   std::optional<long> result = place_specially(attachment, call.arguments);
-  if (!result) result = handle_system_call(call);
+  if (!result) result = handle_system_call(attachment, call);
   const auto [address, bytes, protection, flags, fd, offset] = call.arguments;
   if (result >= 0)
     notice_if_local(attachment.arena, *result, bytes, static_cast<int>(protection), static_cast<int>(flags));

@@ -1,21 +1,18 @@
-// What `farfence run` adds to the library: it attaches before any other code runs, and from then on new
-// private anonymous mappings and the program break are far. The program keeps its allocator, glibc's or its
-// own.
+// What `farfence run` adds to the library. It starts before any other code runs, and serves the program's own
+// forks and memory calls. Unless the heap is to stay local, it also attaches at once, and from then on new
+// private anonymous mappings and the program break are far. The program keeps its allocator.
 #include <dlfcn.h>
 #include <malloc.h>
 
 #include <cstdarg>
 #include <mutex>
 
-#include "client/attachment.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
 #include "client/preload/placement.h"
+#include "client/preload/served_calls.h"
 #include "client/preload/spared_pages.h"
-#include "client/thread_exit.h"
-#include "client/traps/rings.h"
-#include "client/traps/trapped_calls.h"
 
 namespace farfence::client {
 namespace {
@@ -23,6 +20,9 @@ namespace {
 constexpr std::array kExtraCalls{SYS_brk};
 constexpr size_t kTopPadBytes = 1 << 20;
 
+constinit Attachment* own_attachment = nullptr;
+constinit Invitation runs_invitation;
+constinit bool heap_is_far = false;
 constinit ProgramBreak program_break;
 constinit SparedPages spared_pages;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
@@ -32,41 +32,31 @@ std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
   const size_t bytes = call.arguments[1];
   const uint64_t last_page = attachment.arena.page_of(address + bytes - 1);
   if (last_page >= kArenaPages || call.arguments[2] != kReadWrite || !is_for_libc_itself(call)) {
-    return handle_system_call(call);
+    return handle_system_call(attachment, call);
   }
   return grow_thread_heap(attachment, address, bytes);
 }
 
 std::optional<long> handle_preloaded_call(SystemCall& call) {
-  Attachment* attachment = current_attachment();
+  Attachment* attachment = own_attachment;
   if (attachment == nullptr) return std::nullopt;
+  if (!heap_is_far) return handle_system_call(*attachment, call);
   switch (call.number) {
-    case SYS_execve:
-    case SYS_execveat: {
-      if (!is_exec_readable(call)) return -EFAULT;
-      const PagesForExec resident(*attachment);
-      const SigsysForExec inherited;
-      return handle_exec(call);
-    }
-    case SYS_pidfd_getfd:
-      return take_descriptor(call.arguments);
-    case SYS_io_uring_enter:
-      return std::nullopt;  // A run has no ring but its own.
     case SYS_mmap:
       return place_mapping(*attachment, call);
     case SYS_rt_sigaction:
       notice_go_without_cgo(call);
-      return handle_system_call(call);
+      return handle_system_call(*attachment, call);
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_madvise:
-      return spared_pages.serve(*attachment, call) ? 0 : handle_system_call(call);
+      return spared_pages.serve(*attachment, call) ? 0 : handle_system_call(*attachment, call);
     case SYS_brk: {
       const std::lock_guard lock(attachment->host.mutex);
       return program_break.move(attachment->arena, call.arguments[0]);
     }
     default:
-      return handle_system_call(call);
+      return handle_system_call(*attachment, call);
   }
 }
 
@@ -78,10 +68,10 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
 }
 
 // The daemon answered when the run began, so if it is away now it is being restarted.
-void attach_patiently(const Invitation& invitation) {
+void attach_patiently(Attachment& attachment) {
   constexpr int kSilentAttempts = 30;
   for (int attempt = 0;; ++attempt) {
-    const MaybeFailure failure = attach(invitation, handle_preloaded_call, kExtraCalls, nullptr);
+    const MaybeFailure failure = join(attachment, runs_invitation, Filter::inherited);
     if (!failure) return;
     if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
@@ -95,7 +85,23 @@ void tune_malloc() {
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
   mallopt(M_TOP_PAD, kTopPadBytes);
-  next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
+}
+
+void make_heap_far(Attachment& attachment) {
+  attach_patiently(attachment);
+  divide_arena(attachment);
+  attachment.calls.place_new_mappings_far();
+  heap_is_far = true;
+  const uintptr_t first_break = attachment.arena.address_of(ProgramBreak::kFirstPage);
+  brk(reinterpret_cast<void*>(first_break));  // libc remembers the break.
+  tune_malloc();
+}
+
+// A run that was given no terms has no name, and leaves them to each program.
+MaybeFailure attach_when_asked(const Invitation& programs) {
+  Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
+  chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
+  return join(*own_attachment, chosen, Filter::inherited);
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
@@ -108,13 +114,13 @@ void tune_malloc() {
   Dl_info self{};
   dladdr(&kExtraCalls, &self);
   prepare_for_exec(*environment, self.dli_fname);
-  attach_patiently(*invitation);
-  unblock_traps();
-  divide_arena(*current_attachment());
-  current_attachment()->calls.place_new_mappings_far();
-  const uintptr_t first_break = current_attachment()->arena.address_of(ProgramBreak::kFirstPage);
-  brk(reinterpret_cast<void*>(first_break));  // libc remembers the break.
-  tune_malloc();
+  runs_invitation = *invitation;
+  own_attachment = &make_attachment();
+  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call, kExtraCalls))
+    give_up(failure->reason.view());
+  farfence_process_4.attach_in_run = attach_when_asked;
+  if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
+  next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
 }
 
 }  // namespace
@@ -123,7 +129,7 @@ void tune_malloc() {
 // Without its pad, the heap would have to grow and be filled again at the next allocation.
 extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
   using namespace farfence::client;
-  return next_malloc_trim(std::max(pad, kTopPadBytes));
+  return next_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad);
 }
 
 // The one call of libc's whose number is not fixed, and which so has no detour.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "client/attachment.h"
+#include "client/os/libc_detours.h"
 
 namespace farfence::client {
 

@@ -1,6 +1,6 @@
 #include "client/traps/futexes.h"
 
-#include "client/robust_mutexes.h"
+#include "client/preload/robust_mutexes.h"
 
 namespace farfence::client {
 

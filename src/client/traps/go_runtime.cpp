@@ -1,7 +1,6 @@
 #include "client/traps/go_runtime.h"
 
 #include <cstring>
-#include <span>
 
 #include "base/geometry.h"
 #include "client/os/kernel.h"
@@ -10,7 +9,7 @@
 // kept. Go's stack may have no room, so the signal mask takes the first argument's place.
 asm(R"(
   .text
-  .hidden farfence_go_sigaction, farfence_go_sigaction_end
+  .hidden farfence_go_sigaction
 farfence_go_sigaction:
   mov 8(%rsp), %r8
   xor %r9d, %r9d
@@ -37,11 +36,9 @@ farfence_go_sigaction:
   mov $2, %edi                  # SIG_SETMASK
   change_mask_if_sigsys
   ret
-farfence_go_sigaction_end:
 )");
 
 extern "C" void farfence_go_sigaction();
-extern "C" void farfence_go_sigaction_end();
 
 namespace farfence::client {
 namespace {
@@ -85,19 +82,6 @@ void divert_go_sigaction(uintptr_t handler) {
   std::memcpy(&start, &jump, sizeof jump);
   *reinterpret_cast<volatile __m128i*>(function) = start;  // In one store, as a child may be running.
   sys(SYS_mprotect, page, kPageBytes, PROT_READ | PROT_EXEC);
-}
-
-bool is_go_sigaction(uintptr_t after_call, Addresses code) {
-  constexpr size_t kBytesAfterCall = 5;
-  const auto kept = std::span(kGoSigaction).subspan(sizeof(Jump));
-  const uintptr_t end = after_call + kBytesAfterCall;
-  return end <= code.last && end - kept.size() >= code.first &&
-         std::memcmp(reinterpret_cast<const void*>(end - kept.size()), kept.data(), kept.size()) == 0;
-}
-
-Addresses code_for_go() {
-  return {reinterpret_cast<uintptr_t>(&farfence_go_sigaction),
-          reinterpret_cast<uintptr_t>(&farfence_go_sigaction_end)};
 }
 
 }  // namespace farfence::client

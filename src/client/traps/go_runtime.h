@@ -2,18 +2,12 @@
 // trap would kill them. So Go's function is replaced by one that unblocks SIGSYS for the length of that call.
 #pragma once
 
-#include "client/traps/other_programs.h"
+#include <cstdint>
 
 namespace farfence::client {
 
 bool is_undiverted_go(uintptr_t handler);
 // For a signal's handler. Does nothing unless that is Go's.
 void divert_go_sigaction(uintptr_t handler);
-
-// Whether a system call that ends at this address in `code` is that of Go's function, diverted or not.
-bool is_go_sigaction(uintptr_t after_call, Addresses code);
-
-// The replacement.
-Addresses code_for_go();
 
 }  // namespace farfence::client

@@ -1,11 +1,9 @@
 #include "client/traps/rings.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <linux/io_uring.h>
 
 #include "base/linux.h"
-#include "client/os/task_stat.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 namespace {
@@ -50,43 +48,19 @@ long forbid_madvise(long ring, uint32_t how) {
 
 // Of two operations that an enabled ring has no use for, ours forbid one and allow the other, as nobody else
 // has reason to. Returns zero, EACCES for another ring, or the kernel's error for what is not a usable ring.
-long check_restricted(long ring, uint32_t how) {
+long check_restricted(long ring) {
   const auto attempt = [&](uint32_t operation) {
-    return sys(SYS_io_uring_register, ring, how | operation, nullptr, 1);
+    return sys(SYS_io_uring_register, ring, operation, nullptr, 1);
   };
   const long enabling = attempt(IORING_REGISTER_ENABLE_RINGS);
   if (enabling != -EACCES) return enabling == -EINVAL ? -EACCES : enabling;
   return attempt(IORING_REGISTER_RESTRICTIONS) == -EBADFD ? 0 : -EACCES;
 }
 
-// Fails if `test` holds for an entry of the directory.
-template <typename Test>
-MaybeFailure look_for_ring(const char* path, Test test) {
-  DIR* directory = opendir(path);
-  if (directory == nullptr) return kernel_failure("look for io_uring rings in /proc", -errno);
-  bool found = false;
-  while (const dirent* entry = readdir(directory)) found |= test(dirfd(directory), entry->d_name);
-  closedir(directory);
-  if (!found) return std::nullopt;
-  return Failure{FARFENCE_ERROR_INVALID,
-                 Message({"an io_uring ring is open, and could discard far pages unseen: open it later"})};
-}
-
-bool is_ring(int descriptors, const char* name) {
+bool is_ring(long descriptors, const char* name) {
   std::array<char, 32> target{};
   sys(SYS_readlinkat, descriptors, name, target.data(), target.size() - 1);
   return std::string_view(target.data()) == "anon_inode:[io_uring]";
-}
-
-// Such a thread has its flag from the start, but its name only once it has run.
-bool polls_a_ring(int threads, const char* name) {
-  constexpr unsigned long kIoThread = 0x10;  // PF_IO_WORKER
-  const long file = sys(SYS_openat, threads, Message({name, "/stat"}).c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return false;
-  const TaskStat thread(file);
-  sys(SYS_close, file);
-  return (thread.number(TaskStat::flags) & kIoThread) != 0 &&
-         std::strstr(thread.line(), "(iou-wrk-") == nullptr;
 }
 
 }  // namespace
@@ -108,27 +82,23 @@ long set_up_ring(uint32_t entries, io_uring_params* parameters) {
   return result < 0 ? result : ring;
 }
 
-long enter_ring(const Arguments& arguments) {
-  const bool indexed = (arguments[3] & IORING_ENTER_REGISTERED_RING) != 0;
-  const long result =
-      check_restricted(static_cast<long>(arguments[0]), indexed ? kernel::kRingUseRegisteredRing : 0);
-  return result < 0 ? result : own_system_call(SYS_io_uring_enter, arguments);
-}
-
 long take_descriptor(const Arguments& arguments) {
   const long descriptor = own_system_call(SYS_pidfd_getfd, arguments);
   if (descriptor < 0) return descriptor;
-  const long result = check_restricted(descriptor, 0);
+  const long result = check_restricted(descriptor);
   if (result != -EACCES && result != -EEXIST) return descriptor;  // The second: it is another thread's ring.
   sys(SYS_close, descriptor);
   return -EACCES;
 }
 
 MaybeFailure check_no_ring_is_open() {
-  if (auto failure = look_for_ring("/proc/thread-self/fd", is_ring)) return failure;
-  return check_no_ring_is_polled();
+  const long descriptors = open_in(AT_FDCWD, "/proc/thread-self/fd");
+  if (descriptors < 0) return kernel_failure("look for io_uring rings in /proc", descriptors);
+  const bool found = any_entry(descriptors, [&](const char* name) { return is_ring(descriptors, name); });
+  sys(SYS_close, descriptors);
+  if (!found) return std::nullopt;
+  return Failure{FARFENCE_ERROR_INVALID,
+                 Message({"an io_uring ring is open, and could discard far pages unseen: open it later"})};
 }
-
-MaybeFailure check_no_ring_is_polled() { return look_for_ring("/proc/self/task", polls_a_ring); }
 
 }  // namespace farfence::client

@@ -28,6 +28,7 @@ namespace {
 constexpr int kFromSeccomp = 1;  // SYS_SECCOMP, which glibc does not define.
 constexpr uint64_t kSigsysBit = uint64_t{1} << (SIGSYS - 1);
 
+constinit const Attachment* own_attachment = nullptr;
 constinit CallHandler trap_handler = nullptr;
 constinit SignalAction programs_action;
 // Whether the program holds the signal to be blocked. Only the program's threads come here.
@@ -44,11 +45,8 @@ uint64_t& mask_of(ucontext_t& context) { return context.uc_sigmask.__val[0]; }
 // An inline PTRACE_TRACEME, as in Go's children, comes just before an inline exec. That call's trap would
 // stop the child for a tracer that is still waiting in vfork.
 bool put_off_tracing(uintptr_t caller) {
-  const Attachment* attachment = current_attachment();
-  const long self = sys(SYS_getpid);
-  if (is_in_libc(caller) || attachment == nullptr || self == attachment->host.evictor.process_id())
-    return false;
-  traced_from_exec = self;
+  if (is_in_libc(caller) || own_attachment->is_own_process()) return false;
+  traced_from_exec = sys(SYS_getpid);
   return true;
 }
 
@@ -115,6 +113,11 @@ void stand_in_for(const SignalAction& action) {
 
 bool is_ours(const SignalAction& action) { return action.handler == reinterpret_cast<uintptr_t>(&on_sigsys); }
 
+void unblock_traps() {
+  seems_blocked = (change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) != 0;
+  change_signal_mask(SIG_UNBLOCK, kSigsysBit);
+}
+
 // A child of vfork shares `programs_action`, and may not change it. Without a handler a trap kills it, but
 // one of its own would hide the trap.
 long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous) {
@@ -131,19 +134,13 @@ long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous
 
 }  // namespace
 
-void serve_trapped_calls(CallHandler handler) {
+void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
+  own_attachment = &attachment;
   trap_handler = handler;
-  SignalAction present;
-  // In case other code has since replaced Go's handler for SIGSYS.
-  sys(SYS_rt_sigaction, SIGURG, nullptr, &present, sizeof present.mask);
-  divert_go_sigaction(present.handler);
-  exchange_action(nullptr, &present);
-  if (!is_ours(present)) stand_in_for(present);
-}
-
-void unblock_traps() {
-  seems_blocked = (change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) != 0;
-  change_signal_mask(SIG_UNBLOCK, kSigsysBit);
+  SignalAction inherited;
+  exchange_action(nullptr, &inherited);
+  stand_in_for(inherited);
+  unblock_traps();
 }
 
 SigsysForExec::SigsysForExec() {
@@ -173,8 +170,7 @@ std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& c
   }
   if (const long result = sys(SYS_rt_sigaction, SIGSYS, nullptr, previous, call.arguments[3]); result < 0)
     return result;
-  if (sys(SYS_getpid) != attachment.host.evictor.process_id())
-    return handle_sharers_sigaction(wanted, previous);
+  if (!attachment.is_own_process()) return handle_sharers_sigaction(wanted, previous);
 
   const std::lock_guard lock(attachment.host.mutex);
   const SignalAction before = programs_action;

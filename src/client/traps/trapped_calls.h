@@ -4,13 +4,12 @@
 #pragma once
 
 #include "client/attachment.h"
+#include "client/os/libc_detours.h"
 
 namespace farfence::client {
 
-// May be repeated.
-void serve_trapped_calls(CallHandler handler);
-// For a thread that blocked the signal before libc's calls were served.
-void unblock_traps();
+// Once, on the first thread.
+void serve_trapped_calls(const Attachment& attachment, CallHandler handler);
 
 // While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.
 // It also begins any tracing that was put off for fear of the signal.

@@ -197,7 +197,6 @@ Door::Outcome Door::greet(const Connection& connection) {
   }
   if (!whole) return refuse(Refusal::invalid, "malformed greeting");
   if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
-  if (hello.purpose == channel::Purpose::report_forks) return enable_fork_reports(connection);
 
   auto run = join_run(hello, connection.user());
   FARFENCE_TRY(run);
@@ -242,19 +241,6 @@ Door::Outcome Door::adopt(const Connection& connection, uint64_t ticket) {
   FARFENCE_TRY(client);
   return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready)
       .map_error(blame_host);
-}
-
-Door::Outcome Door::enable_fork_reports(const Connection& connection) const {
-  connection.answer({}, {device_.get()});
-  channel::Ready unused;
-  std::vector<Fd> descriptors;
-  if (!connection.receive(unused, descriptors) || descriptors.size() != 2)
-    return refuse(Refusal::host, "the handshake broke off");
-  for (const Fd& userfaultfd : descriptors) {
-    FARFENCE_TRY(check_userfaultfd(userfaultfd.get()).map_error(blame_client));
-    FARFENCE_TRY(Userfault::enable(userfaultfd.get()).map_error(blame_host));
-  }
-  return {};
 }
 
 }  // namespace farfence::host

@@ -29,7 +29,6 @@ class Door {
   tl::expected<std::shared_ptr<Run>, Refused> join_run(const channel::Hello& hello, uint32_t user);
   Outcome attach(const Connection& connection, std::shared_ptr<Run> run);
   Outcome adopt(const Connection& connection, uint64_t ticket);
-  [[nodiscard]] Outcome enable_fork_reports(const Connection& connection) const;
 
   Fd socket_;
   Fd device_;  // /dev/userfaultfd, which lets an ordinary user's faults inside system calls be served.

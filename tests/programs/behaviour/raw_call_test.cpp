@@ -199,7 +199,7 @@ TEST(OwnSigsysHandler, IsNotSetThroughBadArguments) {
 
 using GeneratedCall = long (*)(long, const void*, void*, size_t);
 
-// Code of which the filter knows nothing: a function that makes the call, at each offset in a page.
+// A function that makes the call, at each offset in a page.
 std::vector<GeneratedCall> generate_calls(uint8_t number, bool in_heap = false) {
   // mov $number, %eax; mov %rcx, %r10; syscall; ret
   const std::array<uint8_t, 11> function{0xb8, number, 0, 0, 0, 0x49, 0x89, 0xca, 0x0f, 0x05, 0xc3};
@@ -217,8 +217,7 @@ std::vector<GeneratedCall> generate_calls(uint8_t number, bool in_heap = false) 
   return calls;
 }
 
-// With the library alone it fails.
-TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCall) {
+TEST(OwnSigsysHandler, SetFromGeneratedCodeGetsItsSignalAndStopsNoInlineCall) {
   const auto check = [](bool in_heap) {
     const Bytes block = map_filled(kBytes, 1);
     const KernelAction action = counting_action();
@@ -227,12 +226,10 @@ TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCal
       for (KernelAction* place_for_old : {&old, static_cast<KernelAction*>(nullptr)}) {
         signal(SIGSYS, SIG_IGN);
         const int before = sigsys_count;
-        const long result = set_action(SIGSYS, &action, place_for_old, sizeof action.mask);
+        ASSERT_EQ(set_action(SIGSYS, &action, place_for_old, sizeof action.mask), 0);
         raise(SIGSYS);
-        ASSERT_TRUE(result == 0 ||
-                    (result == -EINVAL && runs_far() && std::getenv("FARFENCE_RUN") == nullptr));
-        ASSERT_EQ(sigsys_count - before, result == 0 ? 1 : 0);
-        ASSERT_EQ(old.handler, result == 0 ? SIG_IGN : SIG_ERR);
+        ASSERT_EQ(sigsys_count - before, 1);
+        ASSERT_EQ(old.handler, SIG_IGN);
       }
     }
     check_discard(inline_instruction, block);
@@ -243,28 +240,15 @@ TEST(OwnSigsysHandler, SetFromUnknownCodeGetsItsSignalOrFailsAndStopsNoInlineCal
   }
 }
 
-TEST(OwnSigsysHandler, SetFromCodeWhereExecutablesLieStopsNoInlineCall) {
-  const Bytes block = map_filled(kBytes, 1);
-  const KernelAction action = counting_action();
-  for (const uintptr_t address : {uintptr_t{0x3f} << 24, uintptr_t{0x65} << 40}) {
-    void* const code = mmap(reinterpret_cast<void*>(address), kPage, kReadWrite | PROT_EXEC,
-                            kAnonymous | MAP_FIXED_NOREPLACE, -1, 0);
-    if (code == MAP_FAILED) continue;  // The heap is there.
-    std::memcpy(code, reinterpret_cast<void*>(generate_calls(SYS_rt_sigaction).front()), kPage);
-    reinterpret_cast<GeneratedCall>(code)(SIGSYS, &action, nullptr, sizeof action.mask);
-  }
-  check_discard(inline_instruction, block);
-}
-
-TEST(OwnSigsysHandler, SetByASecondCopyOfLibcGetsItsSignalOrFailsAndStopsNoInlineCall) {
+TEST(OwnSigsysHandler, SetByASecondCopyOfLibcGetsItsSignalAndStopsNoInlineCall) {
   const Bytes block = map_filled(kBytes, 1);
   const auto set_handler =
       reinterpret_cast<decltype(&signal)>(dlsym(dlmopen(LM_ID_NEWLM, "libc.so.6", RTLD_NOW), "signal"));
   signal(SIGSYS, SIG_IGN);
-  const bool is_set = set_handler(SIGSYS, counting_action().handler) != SIG_ERR;
+  ASSERT_NE(set_handler(SIGSYS, counting_action().handler), SIG_ERR);
   check_discard(inline_instruction, block);
   raise(SIGSYS);
-  EXPECT_EQ(sigsys_count, is_set ? 1 : 0);
+  EXPECT_EQ(sigsys_count, 1);
 }
 
 TEST(OwnSigsysHandler, IsNotPutInPlaceByAChildThatSharesMemory) {
@@ -422,8 +406,7 @@ TEST(UnusualFork, ByAnInlineCallHasItsSnapshot) {
   check_fork_beside_others([] { return inline_call(SYS_fork); });
 }
 
-// With the library alone it is not served, and its child may be killed. The other forks must not notice.
-TEST(UnusualFork, FromUnknownCodeHasItsSnapshotOrIsKilled) {
+TEST(UnusualFork, FromGeneratedCodeHasItsSnapshot) {
   const Bytes block = map_filled(kBytes, 1);
   evict(block);
   const GeneratedCall fork_call = generate_calls(SYS_fork).front();
@@ -433,9 +416,7 @@ TEST(UnusualFork, FromUnknownCodeHasItsSnapshotOrIsKilled) {
   for (int round = 0; round < 300; ++round) {
     const long child = must(fork_call(0, nullptr, nullptr, 0));
     if (child == 0) inline_call(SYS_exit_group, std::ranges::count(block, std::byte{0}) == kBytes);
-    int status = 0;
-    must(waitpid(static_cast<pid_t>(child), &status, 0));
-    ASSERT_TRUE(status == 0 || WIFSIGNALED(status));
+    ASSERT_TRUE(succeeds(static_cast<pid_t>(child)));
   }
 }
 

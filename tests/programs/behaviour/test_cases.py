@@ -10,7 +10,6 @@ from local_cluster import BUILD, Cluster, MiB, execute
 
 PROGRAM = BUILD / "tests/programs/behaviour"
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
-FIXED_PROGRAM = BUILD / "tests/programs/fixed_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
@@ -69,22 +68,14 @@ def test_case(case, request, tmp_path):
 @pytest.mark.parametrize("case", list_cases(
     "Syscall.*:InlineCall.*:BlockedSignals.*:OwnSigsysHandler.*:LongRange.*:UnusualFork.*:IoUring.Discards*"
     ":EveryKindOfRing.*:WritingFutex*-*/moving"))
-def test_case_with_the_library_alone(case, fast_cluster, tmp_path):
-    assert_passed(run_cases(case, tmp_path, program=LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA),
-                            FARFENCE_SOCKET=str(fast_cluster.socket())))
-
-
-@pytest.mark.parametrize("case", list_cases("OwnSigsysHandler.*"))
-def test_sigsys_in_an_executable_at_a_fixed_address(case, fast_cluster, tmp_path):
-    assert_passed(run_cases(case, tmp_path, program=FIXED_PROGRAM, QUOTA_BYTES=str(QUOTA),
-                            FARFENCE_SOCKET=str(fast_cluster.socket())))
+def test_case_with_a_local_heap(case, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, fast_cluster.prefix(heap="local"), LINKED_PROGRAM, QUOTA_BYTES=str(QUOTA)))
 
 
 @pytest.mark.parametrize("program", [LINKED_PROGRAM, LOADED_PROGRAM], ids=["linked", "loaded"])
 @pytest.mark.parametrize("case", list_cases("OwnersDeath.*:Robust*-*/moving:*/dirty"))
-def test_robust_mutexes_with_the_library_alone(case, program, fast_cluster, tmp_path):
-    assert_passed(run_cases(case, tmp_path, program=program, QUOTA_BYTES=str(QUOTA),
-                            FARFENCE_SOCKET=str(fast_cluster.socket())))
+def test_robust_mutexes_with_a_local_heap(case, program, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, fast_cluster.prefix(heap="local"), program, QUOTA_BYTES=str(QUOTA)))
 
 
 def test_jemalloc_that_purges_at_once(fast_cluster, tmp_path):

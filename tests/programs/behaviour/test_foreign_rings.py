@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import BUILD, execute
+from local_cluster import BUILD
 
 PROGRAM = BUILD / "tests/programs/foreign_ring"
 SYS_IO_URING_SETUP = 425
@@ -31,16 +31,7 @@ def test_the_kernel_sends_no_ring_over_a_socket(ring):
     assert refusal.value.errno == errno.EINVAL
 
 
-@pytest.mark.parametrize("in_a_run", [True, False], ids=["in a run", "with the library alone"])
-def test_a_ring_taken_from_another_process_is_refused(cluster, ring, in_a_run):
-    argv = [*(cluster.prefix(limit="8M") if in_a_run else []), PROGRAM, "taken", str(ring[0])]
-    output = subprocess.check_output(argv, input=ring[1], env=cluster.env(), timeout=60)
-    assert output == b"Permission denied\n"
-
-
-def test_an_earlier_ring_without_a_descriptor_is_refused(cluster):
-    assert execute([PROGRAM, "registered"], env=cluster.env()).stdout == "Permission denied\n"
-
-
-def test_attaching_is_refused_while_the_kernel_polls_a_ring_without_a_descriptor(cluster):
-    assert "open it later" in execute([PROGRAM, "polled"], env=cluster.env()).stdout
+@pytest.mark.parametrize("heap", ["far", "local"])
+def test_a_ring_taken_from_another_process_is_refused(cluster, ring, heap):
+    argv = [*cluster.prefix(limit="8M", heap=heap), PROGRAM, str(ring[0])]
+    assert subprocess.check_output(argv, input=ring[1], timeout=60) == b"Permission denied\n"

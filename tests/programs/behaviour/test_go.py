@@ -1,7 +1,6 @@
 """Go changes signals' actions by inline calls. The variable GO names another compiler than Debian's."""
 
 import os
-import signal
 from pathlib import Path
 
 import pytest
@@ -43,10 +42,7 @@ def test_one_without_cgo_may_be_started_by_a_library_program(cluster, mode, rand
     program = build("plain.go", mode, tmp_path, CGO_ENABLED="0")
     script = "import ctypes, os, sys; ctypes.CDLL(sys.argv[1]).farfence_attach(None) or os.execv(sys.argv[2], ['go'])"
     command = [*([] if randomised else ["setarch", "-R"]), "/usr/bin/python3", "-c", script, LIBRARY, program]
-    result = execute(["prlimit", "--core=0", *command], check=False, env=cluster.env())
-    # It has started its child either way. On its parent's stack, it may not have been let set its handler.
-    outcomes = [(0, "bad system call\n")] + ([] if randomised else [(-signal.SIGSYS, "")])
-    assert (result.returncode, result.stdout) in outcomes
+    assert execute(command, env=cluster.env()).stdout == "bad system call\n"
 
 
 def test_one_that_links_libc_without_cgo_is_told_that_its_heap_is_local(cluster, tmp_path):

@@ -8,11 +8,12 @@ import subprocess
 import pytest
 
 from local_cluster import BUILD, execute
-from machines import KCMP, MBIND, after, faking
+from machines import KCMP, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SERVER = BUILD / "tests/programs/fuse_server"
+LINKED_SERVER = BUILD / "tests/programs/linked_fuse_server"
 
 
 @pytest.fixture
@@ -24,17 +25,13 @@ def test_in_a_server_that_mounts(cluster, tmp_path):
     assert execute(["unshare", "--mount", *cluster.prefix(), SERVER, tmp_path]).stdout == ""
 
 
-def test_in_a_server_whose_device_is_in_a_table_that_cannot_be_compared(cluster, tmp_path):
-    command = ["unshare", "--mount", *faking(KCMP, error=errno.EPERM), *cluster.prefix(), SERVER, tmp_path, "apart"]
-    assert execute(command).stdout == ""
+def test_in_a_server_whose_device_is_in_another_threads_table(cluster, tmp_path):
+    assert execute(["unshare", "--mount", *cluster.prefix(), SERVER, tmp_path, "apart"]).stdout == ""
 
 
-def test_a_container_that_may_not_look_for_them_runs_beside_anothers_mount(cluster, tmp_path):
-    options = "rootmode=40000,user_id=0,group_id=0,fd=9"
-    mounted = after(f"mount --internal-only -t fuse -o {options} server {tmp_path} 9<>/dev/fuse")
-    container = [*faking(KCMP, error=errno.EPERM), *faking(MBIND, error=errno.EPERM)]
-    command = [*mounted, *container, *cluster.prefix(), BUILD / "tests/programs/sweeper", 64]
-    assert execute(command, input="sweep\n").stdout.split() == ["ready", "ok"]
+def test_in_such_a_server_that_has_the_library_alone_and_cannot_compare_tables(cluster, tmp_path):
+    command = ["unshare", "--mount", *faking(KCMP, error=errno.EPERM), LINKED_SERVER, tmp_path, "apart"]
+    assert execute(command, env=cluster.env()).stdout == ""
 
 
 @pytest.mark.parametrize("in_sight", [True, False], ids=["mount in sight", "out of sight"])

@@ -55,11 +55,8 @@ def test_only_the_host_needs_the_device_and_nothing_needs_the_call(machine, dire
     assert execute(command, input="sweep\nfork\n").stdout.split() == ["ready", "ok", "ok"]
 
 
-def test_mbind_is_needed_only_where_pages_may_be_held(make_cluster):
-    cluster = make_cluster(cache="16M", donor_size="1G")
-    without_mbind = faking(MBIND, error=errno.EPERM)
-    assert cluster.run([*without_mbind, SWEEPER, 32], input="sweep\n").stdout.split() == ["ready", "ok"]
-    with_ceph = after("mount -t tmpfs none /sys/class/bdi; mkdir /sys/class/bdi/ceph-1")
-    result = execute([*with_ceph, *without_mbind, BUILD / "examples/squares"],
-                     check=False, env={**os.environ, "FARFENCE_SOCKET": str(cluster.socket())})
-    assert result.returncode != 0 and "mbind is forbidden" in result.stderr
+def test_a_program_that_may_not_look_for_held_pages_is_refused_at_once(cluster):
+    """Whatever the machine has now, it may come to hold some."""
+    for command in [BUILD / "examples/squares"], [*cluster.prefix(), "true"]:
+        result = execute([*faking(MBIND, error=errno.EPERM), *command], check=False, env=cluster.env())
+        assert result.returncode != 0 and "mbind is forbidden" in result.stderr

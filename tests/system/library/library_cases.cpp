@@ -1,74 +1,15 @@
-// libfarfence as a program sees it. Each case runs in a process of its own, on three donors of 1 GiB.
-#include <gtest/gtest.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-
-#include <algorithm>
-#include <csignal>
-#include <functional>
+// libfarfence's functions, which are the same with the library alone and under `farfence run --heap local`.
 #include <numeric>
 #include <random>
-#include <span>
 #include <thread>
 #include <vector>
 
-#include "client/os/kernel.h"
-#include "farfence.hpp"
+#include "cases.h"
 
 namespace farfence {
 namespace {
 
-constexpr size_t kPage = FARFENCE_PAGE_BYTES;
-constexpr size_t kMiB = size_t{1} << 20;
-constexpr size_t kGiB = size_t{1} << 30;
-constexpr size_t kLimit = 8 * kMiB;
-constexpr size_t kBeyondLimit = 8 * kLimit;
-
-using Words = std::span<uint64_t>;
-
-Words words(const Region& region, size_t offset = 0, size_t bytes = 0) {
-  return {region.data<uint64_t>() + (offset / 8), (bytes == 0 ? region.size() - offset : bytes) / 8};
-}
-
-// Version 0 is zeros.
-uint64_t value_of(const uint64_t& word, uint64_t version) {
-  return reinterpret_cast<uintptr_t>(&word) * version;
-}
-
-void fill(Words range, uint64_t version) {
-  for (uint64_t& word : range) word = value_of(word, version);
-}
-
-bool holds(Words range, uint64_t version) {
-  return std::ranges::all_of(range, [&](const uint64_t& word) { return word == value_of(word, version); });
-}
-
-Region filled_region(uint64_t version) {
-  Region region = Region::allocate(kBeyondLimit);
-  fill(words(region), version);
-  return region;
-}
-
-pid_t start_child(const std::function<bool()>& body) {
-  const pid_t child = fork();
-  if (child == 0) _exit(body() ? 0 : 1);
-  return child;
-}
-
-int status_of(pid_t child) {
-  int status = -1;
-  waitpid(child, &status, 0);
-  return status;
-}
-
-bool touch_raises_sigsegv(const void* address) {
-  const int status = status_of(start_child([&] { return *static_cast<const volatile char*>(address) == 0; }));
-  return WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV;
-}
-
-class Library : public testing::Test {
-  void SetUp() override { attach({.name = "cases", .limit_bytes = kLimit}); }
-};
+class Library : public Attached {};
 
 TEST(Unattached, CallsFailAndHintsDoNothing) {
   void* address = nullptr;
@@ -144,13 +85,12 @@ TEST_F(Library, BadArgumentsAreRefused) {
   EXPECT_THROW(region.discard(kPage, 1), Error);
 }
 
-TEST_F(Library, DiscardingByEitherCallGivesZeros) {
+TEST_F(Library, DiscardingGivesZeros) {
   const Region region = filled_region(1);
   region.discard(kPage, kLimit);
-  ASSERT_EQ(madvise(region.data() + kPage + kLimit, kLimit, MADV_DONTNEED), 0);
   EXPECT_TRUE(holds(words(region, 0, kPage), 1));
-  EXPECT_TRUE(holds(words(region, kPage, 2 * kLimit), 0));
-  EXPECT_TRUE(holds(words(region, kPage + (2 * kLimit)), 1));
+  EXPECT_TRUE(holds(words(region, kPage, kLimit), 0));
+  EXPECT_TRUE(holds(words(region, kPage + kLimit), 1));
 }
 
 TEST_F(Library, FreeingGivesBackRoomAndLeavesNoData) {
@@ -242,57 +182,6 @@ TEST_F(Library, WritesAfterHintsAreKept) {
   }
   threads.clear();
   EXPECT_TRUE(holds(words(region), 2));
-}
-
-TEST_F(Library, EachSideOfAForkHasItsOwnMemory) {
-  const Region region = filled_region(1);
-  const pid_t child = start_child([&] {
-    const bool inherited = holds(words(region), 1);
-    fill(words(region), 2);
-    return inherited && holds(words(filled_region(4)), 4) && holds(words(region), 2);
-  });
-  fill(words(region), 3);
-  EXPECT_EQ(status_of(child), 0);
-  EXPECT_TRUE(holds(words(region), 3));
-}
-
-TEST_F(Library, AForkThatCannotBeBackedFails) {
-  const Region region = filled_region(1);
-  std::vector<void*> ballast(1);
-  while (farfence_allocate(kBeyondLimit, &ballast.back()) == FARFENCE_OK) ballast.emplace_back();
-  EXPECT_EQ(start_child([] { return true; }), -1);
-  EXPECT_EQ(errno, ENOMEM);
-  for (void* block : ballast) farfence_free(block, kBeyondLimit);
-  EXPECT_TRUE(holds(words(region), 1));
-}
-
-// As when an inline fork falls in the moment for which another thread's fork has made far memory heritable.
-TEST_F(Library, AChildThatTheDaemonDidNotExpectIsKilled) {
-  const Region region = filled_region(1);
-  ASSERT_EQ(client::sys(SYS_madvise, region.data(), region.size(), MADV_DOFORK), 0);
-  const auto child = static_cast<pid_t>(client::sys(SYS_clone, SIGCHLD, 0, 0, 0, 0));
-  if (child == 0) _exit(holds(words(region), 1) ? 0 : 1);
-  const int status = status_of(child);
-  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
-  EXPECT_TRUE(holds(words(region), 1));
-}
-
-TEST_F(Library, ThreadsOnFarStacksAreJoinedAndTheStacksFreedAtOnce) {
-  const Region ballast = filled_region(1);
-  const std::jthread pressure([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) fill(words(ballast), 1);
-  });
-  for (int i = 0; i < 200; ++i) {
-    const Region stack = Region::allocate(kMiB);
-    pthread_attr_t attributes;
-    pthread_attr_init(&attributes);
-    pthread_attr_setstack(&attributes, stack.data(), stack.size());
-    pthread_t thread{};
-    ASSERT_EQ(pthread_create(&thread, &attributes, [](void* value) { return value; }, &i), 0);
-    void* result = nullptr;
-    ASSERT_EQ(pthread_join(thread, &result), 0);
-    ASSERT_EQ(result, &i);
-  }
 }
 
 TEST_F(Library, ContainersLiveInFarMemory) {

@@ -6,18 +6,24 @@
 
 namespace farfence::client {
 
+MaybeFailure HeldPages::check_test_is_allowed() {
+  if (any_among(0, 0) != Answer::unknown) return std::nullopt;
+  return Failure{
+      FARFENCE_ERROR_SYSTEM,
+      Message({"mbind is forbidden, but paging needs it to find pages that the kernel is writing to: "
+               "allow that call (in a container, add CAP_SYS_NICE)"})};
+}
+
 void HeldPages::open(const char* proc, const char* sysfs) {
   const long proc_directory = open_in(AT_FDCWD, proc, O_PATH);
   holders_.open(proc_directory, open_in(AT_FDCWD, sysfs, O_PATH));
   fuse_servers_.open(proc_directory);
-  may_test_ = any_among(0, 0) != Answer::unknown;
 }
 
 bool HeldPages::are_possible() {
-  constexpr uint32_t kEntriesAsDearAsTest = 256;
   const Holders::Kind kind = holders_.look();
   if (kind != Holders::Kind::fuse_servers) return kind == Holders::Kind::anyone;
-  return fuse_servers_.may_include_this_process(may_test_ ? kEntriesAsDearAsTest : UINT32_MAX);
+  return fuse_servers_.may_include_this_process();
 }
 
 // Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.

@@ -9,6 +9,7 @@
 
 #include "client/evictor/held/fuse_servers.h"
 #include "client/evictor/held/holders.h"
+#include "client/os/failure.h"
 
 namespace farfence::client {
 
@@ -16,13 +17,13 @@ class HeldPages {
  public:
   enum class Answer : uint8_t { no, yes, unknown };
 
+  // Such reads can become possible at any time, and no dirty page could then leave untested.
+  static MaybeFailure check_test_is_allowed();
   // Before the thread is confined.
   void open(const char* proc = "/proc", const char* sysfs = "/sys");
 
   // Whether such a read may be under way. It is cheaper than the test, and errs towards yes.
   bool are_possible();
-  // Whether they are possible, and the test for them is forbidden. Then no dirty page could leave.
-  bool cannot_be_found() { return !may_test_ && are_possible(); }
   // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
   static Answer any_among(uintptr_t address, size_t bytes);
 
@@ -31,7 +32,6 @@ class HeldPages {
  private:
   Holders holders_;
   FuseServers fuse_servers_;
-  bool may_test_ = false;
 };
 
 }  // namespace farfence::client

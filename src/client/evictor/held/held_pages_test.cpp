@@ -2,11 +2,9 @@
 #include "client/evictor/held/held_pages.h"
 
 #include <gtest/gtest.h>
-#include <sched.h>
 
 #include <filesystem>
 #include <fstream>
-#include <thread>
 
 namespace farfence::client {
 namespace {
@@ -20,7 +18,6 @@ class HeldPagesTest : public testing::Test {
     root_ = mkdtemp(name.data());
     for (const char* directory : {"proc/self/fd", "sys/class/bdi", "sys/module/tls/holders"})
       fs::create_directories(root_ / directory);
-    fs::create_symlink("/proc/self/task", root_ / "proc/self/task");
     for (int i = 0; i < 200; ++i) append("proc/self/mountinfo", "30 1 0:520 /nfs /0:52 rw - tmpfs nfs rw\n");
     write("proc/filesystems", "nodev\tnfsd\nnodev\tfuse\n");
     write("sys/module/tls/refcnt", "0\n");
@@ -129,15 +126,6 @@ TEST_F(HeldPagesTest, FuseMayBesideTooManyDescriptors) {
   EXPECT_FALSE(held_.are_possible());
   mount("fuse");
   EXPECT_TRUE(held_.are_possible());
-}
-
-TEST_F(HeldPagesTest, FuseMayBesideAThreadWithDescriptorsOfItsOwn) {
-  mount("fuse");
-  std::thread([&] {
-    EXPECT_FALSE(held_.are_possible());
-    ASSERT_EQ(unshare(CLONE_FILES), 0);
-    EXPECT_TRUE(held_.are_possible());
-  }).join();
 }
 
 TEST_F(HeldPagesTest, TlsMayWhileAnySocketHasIt) {

@@ -1,6 +1,6 @@
-// Gives the cases their new mappings from the library, in place of `farfence run`.
+// Gives the cases their new mappings from the library.
 #include "farfence.hpp"
-#include "support/paged.h"
+#include "support/memory.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names.
 extern "C" void* __real_mmap(void* address, size_t bytes, int protection, int flags, int fd, off_t offset);

@@ -8,6 +8,7 @@
 #include <cinttypes>
 #include <csetjmp>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <system_error>
 #include <vector>
@@ -45,6 +46,11 @@ Bytes map_at(void* address, size_t size, int protection, int flags) {
 }
 
 }  // namespace
+
+size_t quota_bytes() {
+  const char* text = getenv("QUOTA_BYTES");
+  return text == nullptr ? 0 : std::stoul(text);
+}
 
 long must(long result) {
   if (result < 0) throw std::system_error(errno, std::generic_category());

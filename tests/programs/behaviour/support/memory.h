@@ -10,6 +10,9 @@ namespace behaviour {
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
 
+// The run's limit, from QUOTA_BYTES. Zero in a native run.
+size_t quota_bytes();
+
 // Returns `result`, or throws if it is negative. For calls that are not the subject of a case.
 long must(long result);
 

@@ -35,11 +35,6 @@ void read_through(Bytes bytes) {
 
 }  // namespace
 
-size_t quota_bytes() {
-  const char* text = getenv("QUOTA_BYTES");
-  return text == nullptr ? 0 : std::stoul(text);
-}
-
 void evict_all_but(Bytes bytes, size_t pages_left) {
   if (!runs_far()) return;
   const auto count_from = std::chrono::steady_clock::now() + kUncountedTime;

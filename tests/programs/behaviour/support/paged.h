@@ -12,8 +12,6 @@
 
 namespace behaviour {
 
-// The run's limit, from QUOTA_BYTES. Zero in a native run.
-size_t quota_bytes();
 inline bool runs_far() { return quota_bytes() != 0; }
 
 // Four times the limit that the cases are run with.

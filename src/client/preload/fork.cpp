@@ -1,11 +1,10 @@
-#include "client/fork.h"
+#include "client/preload/fork.h"
 
 #include <sched.h>
 #include <sys/wait.h>
 
 #include <mutex>
-
-#include "client/traps/fork_gate.h"
+#include <new>
 
 namespace farfence::client {
 namespace {
@@ -14,27 +13,25 @@ namespace {
 struct Birth {
   enum State : uint32_t { under_way, adopted, failed };
 
-  ForkGate gate;
   Word state = under_way;
   bool door_closed = false;  // A daemon that is starting or stopping serves calls, but admits nobody.
   Message reason = Message({"the child died before it had joined the host daemon"});
 };
 
-void note_failure(const Attachment& attachment, const Failure& failure, Birth& birth) {
-  birth.reason = failure.reason;
-  birth.door_closed = failure.error == FARFENCE_ERROR_UNREACHABLE &&
-                      sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
-  publish(birth.state, Birth::failed);
+void close_far_memory(Arena& arena) {
+  if (const long result = arena.set_inherited(false); result < 0)
+    stop_program({"cannot keep far memory from children: ", cause_of(result)});
 }
 
 void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
   attachment.invitation.hello.purpose = channel::Purpose::adopt;
   attachment.invitation.hello.ticket = ticket;
-  MaybeFailure failure = birth.gate.close_in_child();
-  if (!failure)
-    failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0));
-  if (failure) {
-    note_failure(attachment, *failure, birth);
+  if (const MaybeFailure failure = attachment.host.evictor.start(
+          attachment.invitation, attachment.arena.address_of(0), Filter::inherited)) {
+    birth.reason = failure->reason;
+    birth.door_closed = failure->error == FARFENCE_ERROR_UNREACHABLE &&
+                        sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
+    publish(birth.state, Birth::failed);
     sys(SYS_exit_group, EXIT_FAILURE);
   }
   publish(birth.state, Birth::adopted);
@@ -61,18 +58,13 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
   const uint64_t ticket = host.evictor.channel().mailbox.value;
 
-  if (const MaybeFailure failure = birth.gate.open(attachment)) {
-    note_failure(attachment, *failure, birth);
-    birth.gate.close_in_parent();
-    host.call(channel::Call::fork_end);
-    return failure->error == FARFENCE_ERROR_LIMIT ? std::optional<long>(-EAGAIN) : std::nullopt;
-  }
-  const long child = own_system_call(SYS_clone, arguments);
+  const long opened = attachment.arena.set_inherited(true);
+  const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);
+  close_far_memory(attachment.arena);
   if (child == 0) {
     adopt_or_exit(attachment, ticket, birth);
     return 0;
   }
-  birth.gate.close_in_parent();
   if (child > 0) await_adoption(host, child, birth);
   host.call(channel::Call::fork_end);
   if (child < 0 || birth.state == Birth::adopted) return child;
@@ -86,10 +78,6 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
     const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
     if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth))
       return *child;
-    if (birth.gate.was_crowded()) {
-      attachment.host.mutex.admit_unhandled_signals();
-      continue;
-    }
     if (birth.door_closed) {
       sys(SYS_nanosleep, &kPatience, nullptr);
       attachment.host.mutex.admit_unhandled_signals();
@@ -99,6 +87,14 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
   }
   complain({"cannot fork: ", birth.reason.view()});
   return -ENOMEM;
+}
+
+long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
+  const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  if (shared < 0) return shared;
+  const long child = fork_persistently(attachment, arguments, *reinterpret_cast<Birth*>(shared));
+  sys(SYS_munmap, shared, sizeof(Birth));
+  return child;
 }
 
 // A child with descriptors of its own may read into far memory from them, unless it is one of vfork.
@@ -117,13 +113,14 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
-  const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
-  if (shared < 0) return shared;
   const std::lock_guard lock(attachment.host.mutex);
-  const long child = fork_persistently(attachment, arguments, *reinterpret_cast<Birth*>(shared));
-  sys(SYS_munmap, shared, sizeof(Birth));
-  if (child == 0 && childs_stack != 0) call.stack = childs_stack;
-  return child;
+  const long child = current_attachment() != nullptr ? fork_with_snapshot(attachment, arguments)
+                                                     : own_system_call(SYS_clone, arguments);
+  if (child != 0) return child;
+  attachment.process_id = sys(SYS_getpid);
+  new (&farfence_process_4.attaching) Mutex;  // Another thread may have held it.
+  if (childs_stack != 0) call.stack = childs_stack;
+  return 0;
 }
 
 }  // namespace farfence::client

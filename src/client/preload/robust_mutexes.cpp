@@ -1,4 +1,4 @@
-#include "client/robust_mutexes.h"
+#include "client/preload/robust_mutexes.h"
 
 #include <asm/prctl.h>
 #include <pthread.h>

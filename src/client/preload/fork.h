@@ -10,12 +10,11 @@
 // this happens inside the system call as libc sees it, so such a child has run none of the program's code: it
 // exits, and the parent forks again once a daemon is back.
 //
-// A fork that is not served has no far memory, unless it falls in another's step 2: then its child's absent
-// pages are poisoned (traps/fork_gate.h), and the daemon kills it. So a fork that cannot be served is
-// refused, wherever the filter can tell that it is this process's.
+// A fork that is not served could fall in another's step 2, so the filter traps or refuses every one.
 #pragma once
 
 #include "client/attachment.h"
+#include "client/os/libc_detours.h"
 
 namespace farfence::client {
 

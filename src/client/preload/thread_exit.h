@@ -3,7 +3,7 @@
 #pragma once
 
 #include "client/attachment.h"
-#include "client/robust_mutexes.h"
+#include "client/preload/robust_mutexes.h"
 
 namespace farfence::client {
 

@@ -1,4 +1,4 @@
-#include "client/thread_exit.h"
+#include "client/preload/thread_exit.h"
 
 #include <sched.h>
 #include <sys/prctl.h>
@@ -56,7 +56,7 @@ void prepare_thread_exit(const Arena& arena, int status) {
 
 // A child that shares the memory kills no evictor, and could not let the pages go afterwards.
 PagesForExec::PagesForExec(const Attachment& attachment)
-    : arena_(attachment.arena), needed_(sys(SYS_getpid) == attachment.host.evictor.process_id()) {
+    : arena_(attachment.arena), needed_(current_attachment() != nullptr && attachment.is_own_process()) {
   visit_all(bring_in_to_stay);
 }
 
