@@ -96,6 +96,11 @@ Status Donor::serve(Exchange& exchange) {
       return serve_heartbeat(exchange);
     case Kind::read:
       return serve_read(exchange);
+    case Kind::survey:
+    case Kind::rescue:
+      return serve_for_absentee(exchange);
+    case Kind::list_rescues:
+      return if_joined(&Donor::serve_list_rescues);
     case Kind::grant:
       return if_joined(&Donor::serve_grant);
     case Kind::free:
@@ -121,8 +126,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   if (beat->role == wire::Role::host) {
     const Status status = store_.join(caller, beat->name, beat->boot, exchange.header.stamp);
     if (status != Status::ok) return status;
-    const std::lock_guard lock(sightings_mutex_);
-    sightings_[caller] = {address, exchange.now};
+    sightings_.note(caller, {address, exchange.now});
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
   } else {
@@ -137,7 +141,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .capacity_extents = store_.capacity_extents(),
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
-                             .draining = store_.draining() ? 1U : 0U};
+                             .draining = store_.draining() ? 1U : 0U,
+                             .callers_rescues = store_.rescues_entered(caller)};
   return exchange.send(
       exchange.begin_reply(listing.addresses.size()).put(info).put_all<Address>(listing.addresses));
 }
@@ -165,6 +170,28 @@ Status Donor::serve_list(Exchange& exchange) {
   if (list == nullptr || !exchange.at_end()) return Status::malformed;
   const auto copies = store_.list(exchange.request.caller, list->after, wire::kMaxCopiesPerMessage);
   return exchange.send(exchange.begin_reply(copies.size()).put_all<wire::CopyId>(copies));
+}
+
+Status Donor::serve_list_rescues(Exchange& exchange) {
+  const auto* list = exchange.rest.take<wire::List>();
+  if (list == nullptr || !exchange.at_end()) return Status::malformed;
+  const auto rescues =
+      store_.holdings_after({exchange.request.caller, std::max(list->after, wire::kFirstRescue - 1)});
+  return exchange.send(exchange.begin_reply(rescues.size()).put_all<wire::Holding>(rescues));
+}
+
+Status Donor::serve_for_absentee(Exchange& exchange) {
+  const auto* host = exchange.rest.take<wire::Absentee>();
+  const auto tickets = exchange.take_counted<uint64_t>(wire::kMaxTicketsPerMessage);
+  if (host == nullptr || !tickets || !exchange.at_end()) return Status::malformed;
+  if (exchange.header.kind == Kind::rescue) {
+    rescuer_.take(*host, *tickets, exchange.now);
+    return exchange.send(exchange.begin_reply(0));
+  }
+  const wire::Surveyed surveyed = rescuer_.describe(*host, exchange.now);
+  std::vector<wire::Holding> holdings;
+  if (surveyed.hears_host == 0) holdings = store_.holdings_with(host->id, *tickets);
+  return exchange.send(exchange.begin_reply(holdings.size()).put(surveyed).put_all<wire::Holding>(holdings));
 }
 
 Status Donor::serve_read(Exchange& exchange) {
@@ -220,6 +247,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   const auto* header = reader.take<wire::Header>();
   if (header == nullptr) return;
   if (header->kind == Kind::read) syncer_.on_reply(from, *header, reader, now);
+  if (header->kind == Kind::survey) rescuer_.on_reply(from, *header, reader);
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
       directory_.on_reply({from, info->name}, info->directory_digest, reader.take<Address>(header->count),
@@ -230,10 +258,12 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
 
 Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
   send_heartbeats(now, sender);
+  sightings_.listen_from(now);
+  const Instant rescue_due = rescuer_.tick(now, sender);
   const Instant sync_due = pull(now, sender, responder);
   if (now >= upkeep_due_) keep_up(now);
   if (store_.reclaim_one()) return now;
-  return std::min({sync_due, directory_.next_due(), upkeep_due_});
+  return std::min({sync_due, rescue_due, directory_.next_due(), upkeep_due_});
 }
 
 void Donor::send_heartbeats(Instant now, Sender& sender) {
@@ -267,10 +297,9 @@ DonorReport Donor::report() const {
   for (const OwnerSummary& owner : store_.owners()) {
     HostReport& host =
         report.hosts.emplace_back(HostReport{.id = owner.id, .name = owner.name, .copies = owner.copies});
-    const std::lock_guard lock(sightings_mutex_);
-    if (const auto seen = sightings_.find(owner.id); seen != sightings_.end()) {
-      host.address = seen->second.address;
-      host.heard = seen->second.at;
+    if (const auto seen = sightings_.find(owner.id)) {
+      host.address = seen->address;
+      host.heard = seen->at;
     }
   }
   return report;
@@ -278,8 +307,7 @@ DonorReport Donor::report() const {
 
 void Donor::forget_host(const CallerId& id) {
   store_.forget(id);
-  const std::lock_guard lock(sightings_mutex_);
-  sightings_.erase(id);
+  sightings_.forget(id);
 }
 
 }  // namespace farfence::donor

@@ -1,8 +1,7 @@
 // Everything that a donor decides, without sockets, threads or a clock. It serves wire/messages.h.
 #pragma once
 
-#include "donor/directory.h"
-#include "donor/syncer.h"
+#include "donor/rescuer.h"
 
 namespace farfence::donor {
 
@@ -61,17 +60,14 @@ class Donor {
  private:
   class Exchange;
 
-  struct Sighting {
-    Address address;
-    Instant at;
-  };
-
   // Each answers, and returns ok, or returns the status to refuse the request with.
   wire::Status serve(Exchange& exchange);
   wire::Status serve_heartbeat(Exchange& exchange);
   wire::Status serve_grant(Exchange& exchange);
   wire::Status serve_free(Exchange& exchange);
   wire::Status serve_list(Exchange& exchange);
+  wire::Status serve_list_rescues(Exchange& exchange);
+  wire::Status serve_for_absentee(Exchange& exchange);
   wire::Status serve_read(Exchange& exchange);
   wire::Status serve_write(Exchange& exchange);
   wire::Status serve_sync(Exchange& exchange);
@@ -85,10 +81,9 @@ class Donor {
   CreditPool outbound_;
   Directory directory_;
   Syncer syncer_;
+  Sightings sightings_;
+  Rescuer rescuer_{config_.failure_domain, store_, directory_, sightings_, syncer_};
   Instant upkeep_due_{};
-
-  mutable std::mutex sightings_mutex_;
-  std::map<CallerId, Sighting> sightings_;
 
   std::atomic<uint64_t> pages_read_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;

@@ -68,7 +68,7 @@ class Session : Sender, Responder {
   // Well formed, and about a few copies, so that requests meet. Otherwise no page would pass its checksum.
   Bytes make_request() {
     const wire::Header header{
-        .kind = static_cast<Kind>(small(8)), .count = small(), .id = small(), .stamp = small()};
+        .kind = static_cast<Kind>(small(12)), .count = small(), .id = small(), .stamp = small()};
     writer_.clear().put(header);
     const auto repeat = [&](auto make) {
       for (int i = 0; i < header.count; ++i) writer_.put(make());
@@ -93,6 +93,9 @@ class Session : Sender, Responder {
                              .rank = static_cast<wire::SyncRank>(small(4)),
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
+    } else if (header.kind == Kind::survey || header.kind == Kind::rescue) {
+      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
+      repeat([&] { return uint64_t{small()}; });
     } else {
       repeat([&] { return wire::CopyId{small(9)}; });
     }

@@ -45,7 +45,11 @@ class DonorTest : public testing::Test {
     Node(DonorTest& owner, uint32_t index)
         : test(owner),
           address(address_of(index)),
-          donor({Name::from(fmt::format("donor-{}", index)), {}, address, {address_of(0)}, 25'000'000'000},
+          donor({Name::from(fmt::format("donor-{}", index)),
+                 Name::from(std::to_string(index)),
+                 address,
+                 {address_of(0)},
+                 25'000'000'000},
                 *store) {}
 
     void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
@@ -305,6 +309,72 @@ TEST_F(DonorTest, OnlyAnOperatorFreesASilentHostsCopies) {
   EXPECT_EQ(command(0, {{"command", "forget"}, {"host", identity}})["forgotten"], true);
   EXPECT_EQ(command(0, {{"command", "status"}})["committed_bytes"], 0);
   EXPECT_NE(nodes[0]->store->generation(), generation);
+}
+
+// Donor 0 alone holds an extent of a host that has fallen silent.
+class RescueTest : public DonorTest {
+ protected:
+  void strand(uint64_t ticket) {
+    ask(0, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = 1});
+    write(0, 1, 5, 9);
+  }
+
+  // The donors that hold one, and its id.
+  std::vector<std::pair<uint32_t, CopyId>> rescues() {
+    std::vector<std::pair<uint32_t, CopyId>> found;
+    for (uint32_t node = 0; node < kDonors; ++node) {
+      for (const CopyId copy : nodes[node]->store->list(caller, wire::kFirstRescue - 1, 9))
+        found.emplace_back(node, copy);
+    }
+    return found;
+  }
+
+  void fill_up(uint32_t node, uint32_t slots_left) {
+    for (CopyId copy = 100; nodes[node]->store->committed_extents() + slots_left < 40; ++copy) {
+      wire::GrantItem item{.copy = copy};
+      nodes[node]->store->join({1}, {}, 1, 1);
+      nodes[node]->store->grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});
+    }
+  }
+};
+
+TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
+  strand(wire::kTicketsOfProcess);
+  run_for(60s);
+  ASSERT_EQ(rescues().size(), 1);
+  EXPECT_EQ(read(rescues()[0].first, rescues()[0].second, 5).version, 9);
+}
+
+TEST_F(RescueTest, AHostThatAnyDonorHearsIsLeftToItself) {
+  strand(wire::kTicketsOfProcess);
+  for (int beats = 0; beats < 10; ++beats) {
+    ask(2, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1});
+    run_for(6s);
+  }
+  EXPECT_TRUE(rescues().empty());
+}
+
+TEST_F(RescueTest, CopiesFromBeforeTicketsNamedExtentsAreLeftAlone) {
+  strand(kTicket);
+  run_for(60s);
+  EXPECT_TRUE(rescues().empty());
+  EXPECT_EQ(read(0, 1, 5).version, 9);
+}
+
+TEST_F(RescueTest, YieldsItsRoomToHostsUnlessItIsTheLastCopy) {
+  strand(wire::kTicketsOfProcess);
+  for (const uint32_t node : {1, 2}) fill_up(node, 2);
+  run_for(20s);
+  const uint32_t first = rescues().at(0).first;
+  fill_up(first, 0);
+  run_for(20s);
+  ASSERT_EQ(rescues().size(), 1);
+  EXPECT_EQ(rescues()[0].first, 3 - first);
+
+  nodes[0]->dead = true;
+  fill_up(3 - first, 0);
+  run_for(60s);
+  EXPECT_EQ(read(3 - first, rescues().at(0).second, 5).version, 9);
 }
 
 }  // namespace

@@ -85,13 +85,35 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
   }
   drop_job(key);
   working(id).send(request.path, responder);
-  const auto rank = static_cast<size_t>(sync.rank);
+  return add_job({.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
+}
+
+bool Syncer::catch_up(const CopyKey& rescue, uint64_t state, uint64_t ticket,
+                      std::span<const wire::SyncSource> sources) {
+  std::unique_lock lock(mutex_);
+  if (jobs_.contains(rescue)) return false;
+  const auto known = outcomes_.find(rescue);
+  if (known != outcomes_.end() && known->second.header.id == state && known->second.result.conclusive != 0)
+    return true;
+  lock.unlock();
+  wire::Sync sync{.copy = rescue.copy,
+                  .ticket = ticket,
+                  .rank = wire::SyncRank::rescue,
+                  .wanted = store_.versions(rescue)};
+  for (wire::Version& version : sync.wanted) ++version;
+  std::copy_n(sources.begin(), std::min(sources.size(), wire::kMaxSources), sync.sources.begin());
+  lock.lock();
+  if (!jobs_.contains(rescue)) add_job({.key = rescue, .id = state, .sync = sync});
+  return false;
+}
+
+bool Syncer::add_job(Job job) {
+  const auto rank = static_cast<size_t>(job.sync.rank);
   if (jobs_.size() >= kMaxJobs * (wire::kSyncRanks - rank)) return false;
   // Not make_shared: the queue's weak pointer would keep a dropped job's memory.
-  const std::shared_ptr<Job> job(
-      new Job{.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
-  jobs_[key] = job;
-  unaudited_[rank].push_back(job);
+  const std::shared_ptr<Job> added(new Job(std::move(job)));
+  jobs_[added->key] = added;
+  unaudited_[rank].push_back(added);
   return true;
 }
 
@@ -104,7 +126,7 @@ void Syncer::drop_job(const CopyKey& key) {
 
 void Syncer::finish(const Job& job, Outcome outcome, Responder& responder) {
   outcome.incarnation = job.incarnation;
-  outcome.send(job.path, responder);
+  if (job.path) outcome.send(*job.path, responder);
   jobs_.erase(job.key);
   if (outcomes_.insert_or_assign(job.key, outcome).second) outcome_order_.push_back(job.key);
   if (outcome_order_.size() > kMaxOutcomes) {
@@ -272,7 +294,8 @@ void Syncer::take_pages(const Pull& pull, wire::Reader rest, std::unique_lock<st
     if (items[i].version < job.sync.wanted[offset]) return;
     writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});
   }
-  if (job.dropped || writes.size() != pages.size() || !store_.joined(job.key.owner, job.incarnation)) return;
+  if (job.dropped || writes.size() != pages.size()) return;
+  if (job.path && !store_.joined(job.key.owner, job.incarnation)) return;
   lock.unlock();
   store_.write(job.key.owner, writes, pages);
   lock.lock();

@@ -20,6 +20,10 @@ class Syncer {
   // Always answers. True if there is new work for `tick`.
   bool on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
                   Responder& responder);
+  // Has a rescue pull every page of which a source holds a later version. `state` stands for what they all
+  // hold. Returns whether that has been done, for this state.
+  bool catch_up(const CopyKey& rescue, uint64_t state, uint64_t ticket,
+                std::span<const wire::SyncSource> sources);
   // `rest` follows the header of a reply to a read.
   void on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now);
   // Returns when to call it again, short of a request or a reply.
@@ -32,8 +36,8 @@ class Syncer {
   struct Job {
     CopyKey key;
     uint64_t id = 0;
-    uint64_t incarnation = 0;  // A host that reboots may use the names of copies and syncs again.
-    net::ReturnPath path;
+    uint64_t incarnation = 0;             // A host that reboots may use the names of copies and syncs again.
+    std::optional<net::ReturnPath> path;  // To the host, if it asked for this.
     wire::Sync sync;
     bool dropped = false;  // Replaced by a newer sync of the same copy.
     size_t sources_tried = 0;
@@ -63,6 +67,7 @@ class Syncer {
   [[nodiscard]] Outcome outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
                                    const PageSet& denied) const;
   [[nodiscard]] Outcome working(uint64_t id) const;
+  bool add_job(Job job);
   void drop_job(const CopyKey& key);
   void finish(const Job& job, Outcome outcome, Responder& responder);
 

@@ -21,6 +21,7 @@ add_library(farfence_pager STATIC
   replicas/copy_register.cpp
   replicas/extent_map.cpp
   replicas/fleet.cpp
+  replicas/fleet_rescues.cpp
   replicas/fleet_watch.cpp
   replicas/grants.cpp
   replicas/placement.cpp

@@ -2,6 +2,9 @@
 //
 // A *copy* is one donor's replica of one extent. Its host names it, and never uses a name twice, so a late
 // request cannot hit a newer copy. A donor keeps the copies of each host apart, by CallerId.
+//
+// All copies of one extent bear the same *ticket*. It lets donors find each other's, and read them.
+// A *rescue* is a copy that a donor made, and named, while the host was away.
 #pragma once
 
 #include <array>
@@ -9,12 +12,30 @@
 
 #include "base/geometry.h"
 #include "base/text.h"
+#include "base/time.h"
 #include "wire/transport.h"
 
 namespace farfence::wire {
 
 using CopyId = uint64_t;
 using Version = uint64_t;  // Unique on its host, and rising. Zero means "no page".
+
+// A donor that is silent for this long has its copies made again elsewhere. An upgrade takes less.
+inline constexpr Duration kDonorDownAfter = 3s;
+// Donors look after the copies of a host that none of them has heard for this long.
+inline constexpr Duration kHostAwayAfter = 10s;
+
+inline constexpr CopyId kFirstRescue = CopyId{1} << 47;  // Rescues' ids are below twice this.
+constexpr bool is_rescue(CopyId copy) { return copy >= kFirstRescue; }
+
+// A process's first ticket is a multiple of kTicketsOfProcess. A store may also hold odd tickets, which
+// releases before 0.4.0 gave to many extents at once.
+inline constexpr uint64_t kTicketStep = 2;
+inline constexpr uint64_t kTicketsOfProcess = kTicketStep * kArenaExtents;
+constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
+  return first_ticket + kTicketStep * extent;
+}
+constexpr bool names_one_extent(uint64_t ticket) { return ticket % kTicketStep == 0; }
 
 enum class Kind : uint8_t {
   heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count]
@@ -25,6 +46,9 @@ enum class Kind : uint8_t {
   write,          // PageItem[count], SealedPage[count] -> PageItem[count]
   sync,           // Sync                       -> SyncResult
   admin,          // An operator's query or command; see src/admin.
+  survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
+  rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
+  list_rescues,   // List                       -> Holding[count], ascending
 };
 
 enum class Status : uint8_t {
@@ -72,13 +96,14 @@ struct DonorInfo {
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;
+  uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
 };
 
 inline constexpr uint32_t kFullCeiling = 1'000'000;
 inline constexpr size_t kMaxCopiesPerMessage = 1024;
 
 struct Grant {
-  uint64_t ticket = 0;              // Lets the bearer read these copies. Never zero.
+  uint64_t ticket = 0;              // The process's first. Never zero.
   uint32_t ceiling_millionths = 0;  // Refuse a copy that would commit more than this part of the capacity.
   uint32_t unused = 0;
 };
@@ -87,13 +112,33 @@ struct Grant {
 struct GrantItem {
   CopyId copy = 0;
   CopyId clone_of = 0;  // If not zero, the new copy starts as a snapshot of this one.
-  uint32_t tag = 0;     // Echoed.
+  Extent tag = 0;       // Decides the copy's ticket, and is echoed.
   Status status = Status::ok;
   std::array<uint8_t, 3> unused{};
 };
 
 struct List {
-  CopyId after = 0;  // A reply with fewer than kMaxCopiesPerMessage ids is the last.
+  CopyId after = 0;  // A reply that is not full is the last.
+};
+
+inline constexpr size_t kMaxTicketsPerMessage = 256;  // Also the holdings in a full reply to list_rescues.
+
+struct Absentee {
+  CallerId id{};
+  Name name;
+  uint64_t boot = 0;
+};
+
+struct Surveyed {
+  Name failure_domain;
+  uint32_t room_extents = 0;  // For rescues.
+  uint32_t hears_host = 0;
+};
+
+struct Holding {
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  uint64_t digest = 0;  // Of its pages' versions. Zero if it has no page.
 };
 
 inline constexpr size_t kMaxPagesPerMessage = 15;
@@ -132,9 +177,10 @@ struct SyncSource {
 enum class SyncRank : uint32_t {
   awaited,  // By a read.
   repair,
-  move,  // The extent has two complete copies meanwhile.
+  rescue,  // A donor's own.
+  move,    // The extent has two complete copies meanwhile.
 };
-inline constexpr size_t kSyncRanks = 3;
+inline constexpr size_t kSyncRanks = 4;
 
 // Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
 // from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once,

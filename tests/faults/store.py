@@ -15,14 +15,30 @@ BODY_BYTES = 1024 * (LABEL_BYTES + PAGE)
 GROUP_BYTES = PAGE + 64 * BODY_BYTES
 
 
+def records(file):
+    """(ticket, check word) of each copy."""
+    for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
+        yield from (record for record in struct.iter_unpack("48xQQ", os.pread(file.fileno(), PAGE, group)) if record[1])
+
+
+def extents(path):
+    """By ticket, the versions in each copy that has been written."""
+    found = {}
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        for ticket, check in records(file):
+            group, body = divmod(check & 0xffffffff, 64)
+            labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, BODIES + group * GROUP_BYTES + body * BODY_BYTES)
+            if any(labels):
+                found[ticket] = memoryview(labels).cast("Q")[::LABEL_BYTES // 8].tolist()
+    return found
+
+
 def holdings(path):
-    """Whether it is draining, and how many copies bear each ticket. A process shares its ticket with its children."""
+    """Whether it is draining, and how many copies each family has. Relatives' tickets differ in the low bits only."""
     draining, copies = False, collections.Counter()
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         draining = os.pread(file.fileno(), 8, 32) == b"draining"
-        for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
-            records = struct.iter_unpack("48xQQ", os.pread(file.fileno(), PAGE, group))
-            copies.update(str(ticket) for ticket, check in records if check)
+        copies.update(str(ticket >> 44) for ticket, _ in records(file))
     return {"draining": draining, "copies": copies}
 
 

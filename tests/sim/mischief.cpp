@@ -54,6 +54,8 @@ void Mischief::strike() {
     cut(donor.plan().id);
   } else if (choice < 68) {
     cut(host.state().id);
+  } else if (choice < 70) {
+    send_away(host, stage_.draw(8s, 20s));
   } else if (choice < 80) {
     kill_daemon(host);
   } else if (choice < 83) {
@@ -125,9 +127,7 @@ void Mischief::damage(DonorNode& donor) {
     return later(stage_.draw(1ms, longest_), [this, &donor] { damage(donor); });
   }
 
-  damaged.set(donor.plan().id);
-  if (damaged.count() > 1) stage_.note(donor.name(), "two donors are damaged at once");
-  damage_hidden_until_ = std::max(damage_hidden_until_, stage_.now() + Conditions::kLongestDelay);
+  mark_damaged(donor);
   if (donor.has_snapshot()) {
     stage_.note(donor.name(), "a donor restarts with old pages");
     restart_donor(donor);
@@ -144,12 +144,25 @@ void Mischief::damage(DonorNode& donor) {
     restart_donor(donor);
     donor.corrupt_anything();
   } else {
-    if (choice == 3 && can_do_without(donor)) dead_ = &donor;
-    stage_.note(donor.name(), dead_ == &donor ? "a donor dies for good" : "a donor restarts empty");
-    restart_donor(donor);
-    donor.wipe();
+    return destroy(donor, choice == 3);
   }
   world_.promises.check_everything();
+}
+
+void Mischief::destroy(DonorNode& donor, bool for_good) {
+  mark_damaged(donor);
+  if (for_good && can_do_without(donor)) dead_ = &donor;
+  stage_.note(donor.name(), dead_ == &donor ? "a donor dies for good" : "a donor restarts empty");
+  restart_donor(donor);
+  donor.wipe();
+  world_.promises.check_everything();
+}
+
+void Mischief::mark_damaged(const DonorNode& donor) {
+  Promises::DonorSet& damaged = world_.promises.damaged;
+  if (damaged.any() && !damaged[donor.plan().id]) stage_.note(donor.name(), "two donors are damaged at once");
+  damaged.set(donor.plan().id);
+  damage_hidden_until_ = std::max(damage_hidden_until_, stage_.now() + Conditions::kLongestDelay);
 }
 
 void Mischief::review_damage() {
@@ -172,17 +185,25 @@ void Mischief::drain(DonorNode& donor) {
   });
 }
 
-void Mischief::kill_daemon(HostNode& host) {
+void Mischief::send_away(HostNode& host, Duration absence) {
+  stage_.note(host.state().name, "a daemon stays away");
+  if (stage_.dice.chance(0.7)) return kill_daemon(host, absence);
+  host.state().paused_until = std::max(host.state().paused_until, stage_.now() + absence);
+  later(absence, [] {});
+}
+
+void Mischief::kill_daemon(HostNode& host, std::optional<Duration> absence) {
   if (host.daemon() == nullptr) return;
   stage_.note(host.state().name, "a daemon is killed");
   host.daemon()->doom(stage_.dice.below(40));
-  later(stage_.draw(100us, 3ms), [this, &host] {
+  later(stage_.draw(100us, 3ms), [this, &host, absence] {
     host.kill_daemon();
-    for_a_while([this, &host] {
+    const auto start = [this, &host] {
       stage_.trace("{} starts", host.state().name);
       host.reap();
       host.start_daemon();
-    });
+    };
+    absence ? later(*absence, start) : for_a_while(start);
   });
 }
 

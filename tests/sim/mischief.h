@@ -15,6 +15,10 @@ class Mischief {
   void strike();
   // Kills, pauses or cuts off one donor.
   void fail_one_donor();
+  // Kills or pauses its daemon, for long enough that donors may step in.
+  void send_away(HostNode& host, Duration absence);
+  // It comes back empty, unless this is for good and the fleet can do without it.
+  void destroy(DonorNode& donor, bool for_good);
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
   void review_damage();
   [[nodiscard]] bool is_over() const { return under_way_ == 0; }
@@ -29,10 +33,11 @@ class Mischief {
 
   void restart_donor(DonorNode& donor);
   void damage(DonorNode& donor);
+  void mark_damaged(const DonorNode& donor);
   void pause(DonorNode& donor);
   void stop_a_process();
   void drain(DonorNode& donor);
-  void kill_daemon(HostNode& host);
+  void kill_daemon(HostNode& host, std::optional<Duration> absence = {});
   void cut(NodeId node);
   void spoil_network();
   [[nodiscard]] bool can_do_without(const DonorNode& lost) const;

@@ -54,6 +54,13 @@ BUGS = {
     "the daemon does not wait for the process's turn to end": [
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
+    "a returning host calls pages lost before it has looked for rescues": [
+        Edit("src/host/replicas/fleet_rescues.cpp", "now - in_touch_at_ > kLongestUnnoticedGap ||",
+             "now > Instant()) return true; if ("),
+    ],
+    "a host that was paused trusts its copies over a rescue": [
+        Edit("src/host/replicas/extent_map.cpp", "set_complete(extent, known.id(), false);", "std::ignore = known;"),
+    ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
     ],

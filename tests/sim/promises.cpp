@@ -41,6 +41,12 @@ Promises::NamedCopies Promises::copies_of(const Process& process, Extent extent)
         copies.push_back({&donor, donor.body_of(*copy)});
     }
   }
+  for (const DonorNode& donor : donors_) {
+    if (damaged.count() < 2) break;  // Rescues cannot stand in for a host's own two copies.
+    if (const auto* rescue =
+            donor.find_rescue(process.host, wire::ticket_of(process.record->first_ticket(), extent)))
+      copies.push_back({&donor, donor.body_of(*rescue)});
+  }
   return copies;
 }
 
@@ -62,7 +68,7 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
             "two copies: page {} of {} is given up while a donor holds it", page, process.name);
     DonorSet holders;
     for (const auto [donor, body] : copies) {
-      holders[donor->plan().id] = body != nullptr && holds(*body, sealer, process, page);
+      if (body != nullptr && holds(*body, sealer, process, page)) holders.set(donor->plan().id);
     }
     if (damaged.count() > 1) {
       process.beyond_saving[page] = holders.none();

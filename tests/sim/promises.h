@@ -1,5 +1,6 @@
 // Checks the five promises against what programs wrote and what the donors' stores hold. Of the host's books
-// it reads only the key, and which copies and versions it names, since any other is as good as gone.
+// it reads only the key, and which copies and versions it names, since any other but a rescue is as good as
+// gone.
 //
 // A donor is *damaged* from when it loses data until the hosts have made good the loss. Hosts cannot know
 // at once, so meanwhile it counts as holding everything. With two damaged, pages may be lost, but only those

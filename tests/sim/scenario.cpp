@@ -17,6 +17,8 @@ class Scenario {
   void run() {
     if (world_.is_roomy && stage_.dice.chance(0.15)) {
       serve_through_one_failure();
+    } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
+      lose_donors_while_a_daemon_is_away();
     } else {
       for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
     }
@@ -63,6 +65,27 @@ class Scenario {
                                    : "one donor fails alone, and no read waits over 10 ms");
     require(std::max(read, write) < kLongestStall, "repair: with one donor failed, an access waits {:.3f} s",
             to_seconds(std::max(read, write)));
+  }
+
+  // The last one may be destroyed at any time before the daemon returns.
+  void lose_donors_while_a_daemon_is_away() {
+    constexpr Duration kApart = 25s;
+    world_.stir(200);
+    stage_.schedule.run_for(stage_.draw(1ms, 20ms));
+    const uint32_t losses = stage_.between(2, 3);
+    mischief_.send_away(world_.hosts.front(), (losses - 1) * kApart + stage_.draw(5ms, 10s));
+    for (uint32_t loss = 0; loss < losses; ++loss) {
+      if (loss != 0) stage_.schedule.run_for(kApart);
+      auto& donor = *std::next(world_.donors.begin(), stage_.dice.below(world_.donors.size()));
+      // Of three donors, the two that are left would have nowhere to copy to.
+      mischief_.destroy(donor, world_.donors.size() > 3 && stage_.dice.chance(0.7));
+    }
+    stage_.note("all", "donors are destroyed in turn while a daemon is away");
+    FARFENCE_CHECK(wait_until([&] { return mischief_.is_over(); }));
+    recover();
+    world_.for_each_process([](const Process& process) {
+      require(process.beyond_saving.none(), "repair: {} lost pages while its daemon was away", process.name);
+    });
   }
 
   bool wait_until(const std::function<bool()>& done) {
@@ -114,7 +137,8 @@ class Scenario {
     stage_.schedule.run_for(1s);  // A donor that was down is missed until its next heartbeat.
     world_.for_each_process([&](Process& process) {
       process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
-        require(refusal == channel::Refusal::none || copies_held() > kLargestCapacity / 2,
+        require(refusal == channel::Refusal::none ||
+                    std::max(copies_held(), copies_placed()) > kLargestCapacity / 2,
                 "progress: {} is refused ({}) though there is room", process.name, static_cast<int>(refusal));
       });
     });
@@ -143,6 +167,15 @@ class Scenario {
     size_t copies = 0;
     for (const DonorNode& donor : world_.donors) {
       if (donor.store() != nullptr) copies += donor.store()->committed_extents();
+    }
+    return copies;
+  }
+
+  // Including those whose grants are on their way.
+  [[nodiscard]] size_t copies_placed() const {
+    size_t copies = 0;
+    for (const HostNode& host : world_.hosts) {
+      for (const host::DonorReport& donor : host.daemon()->fleet.report()) copies += donor.copies;
     }
     return copies;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/dice.h"
 #include "crypto/page_seal.h"
 
 namespace farfence::donor {
@@ -38,6 +39,7 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
     }
   }
   label.version = 0;
+  digest_is_stale_ = true;
   for (auto& word : seen_intact_) word = 0;  // Damage seldom stops at one page.
   ++pool_.damaged_pages_;
   pool_.note_loss();
@@ -61,6 +63,14 @@ Version Body::version(uint32_t offset) {
   return labelled != 0 && seen_intact(offset) ? labelled : read_locked(offset, page);
 }
 
+uint64_t Body::digest() {
+  const std::lock_guard lock(lock_of(0));
+  if (!digest_is_stale_.exchange(false)) return digest_;
+  digest_ = 0;
+  for (layout::PageLabel& label : data_.labels) digest_ += scramble(std::atomic_ref(label.version).load());
+  return digest_;
+}
+
 bool Body::back(uint32_t first, uint32_t count) {
   for (; count > 0 && seen_intact(first); --count) ++first;
   return count == 0 ||
@@ -76,6 +86,7 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   label.seal = page.seal;
   label.placed_checksum = page.checksum + offset;
   layout::store_in_order(label.version, version);
+  digest_is_stale_.store(true, std::memory_order_release);
   mark_intact(offset);
 }
 

@@ -1,5 +1,5 @@
 // A body holds the pages of one copy, or of several clones that have not been written since they parted.
-// Everything here is safe for any thread, and no lock is held for longer than one page takes.
+// Everything here is safe for any thread, and no lock is held for longer than one page, or the labels, take.
 #pragma once
 
 #include <memory>
@@ -30,6 +30,9 @@ class Body {
   // Skips the checksum of a page that this process has already seen intact.
   wire::Version version(uint32_t offset);
 
+  // Equal for bodies whose labels have the same versions, and zero if those are all zero.
+  uint64_t digest();
+
   // Must succeed before those pages are written.
   [[nodiscard]] bool back(uint32_t first, uint32_t count);
   // Keeps an intact page of that version or a later one instead.
@@ -50,6 +53,8 @@ class Body {
   layout::Body& data_;
   uint32_t slot_;
   std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
+  std::atomic<bool> digest_is_stale_ = true;
+  uint64_t digest_ = 0;  // Under the first page's lock.
 };
 
 // Hands out empty bodies. Returning one is quick; its memory is given up later, by reclaim_one.

@@ -65,8 +65,15 @@ bool Catalog::adopt(uint32_t slot) {
   if (record.check == 0 || record.check != layout::check_of(record, record.body())) return false;
   Owner& owner = owners_[record.owner];
   if (!owner.slot) owner.record = {.id = record.owner, .boot = std::max(owner.record.boot, record.boot)};
-  if (record.boot < owner.record.boot) return false;
-  return owner.copies.try_emplace(record.copy, Copy{.slot = slot, .ticket = record.ticket}).second;
+  if (record.boot < owner.record.boot || owner.copies.contains(record.copy)) return false;
+  enter(owner, record.copy, {.slot = slot, .ticket = record.ticket});
+  return true;
+}
+
+Catalog::Copy& Catalog::enter(Owner& owner, wire::CopyId id, Copy copy) {
+  owner.by_ticket.emplace(copy.ticket, id);
+  if (wire::is_rescue(id)) ++owner.rescues_entered;
+  return owner.copies[id] = std::move(copy);
 }
 
 const Catalog::Owner* Catalog::find(const CallerId& id) const {
@@ -115,7 +122,7 @@ void Catalog::remove_owner(const CallerId& id) {
 
 void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
   Owner& owner = owners_.at(key.owner);
-  Copy& copy = owner.copies[key.copy] = {.slot = pop(free_copy_slots_), .ticket = ticket};
+  Copy& copy = enter(owner, key.copy, {.slot = pop(free_copy_slots_), .ticket = ticket});
   attach(key, copy, std::move(body));
 }
 
@@ -127,7 +134,9 @@ void Catalog::remove_copy(const CopyKey& key) {
   const Copy* copy = find(key);
   if (copy == nullptr) return;
   erase_record(*copy);
-  owners_.at(key.owner).copies.erase(key.copy);
+  Owner& owner = owners_.at(key.owner);
+  owner.by_ticket.erase({copy->ticket, key.copy});
+  owner.copies.erase(key.copy);
 }
 
 // The record lets go of the old body before the pool can hand that out again.
@@ -156,6 +165,7 @@ void Catalog::erase_record(Owner& owner) {
 void Catalog::remove_copies(Owner& owner) {
   for (const auto& [id, copy] : owner.copies) erase_record(copy);
   owner.copies.clear();
+  owner.by_ticket.clear();
 }
 
 }  // namespace farfence::donor

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 
@@ -29,6 +30,8 @@ class Catalog {
     layout::OwnerRecord record;    // Incarnation zero: known only from its copies, and not joined.
     std::optional<uint32_t> slot;  // Of the record.
     absl::btree_map<wire::CopyId, Copy> copies;
+    absl::btree_set<std::pair<uint64_t, wire::CopyId>> by_ticket;
+    uint64_t rescues_entered = 0;
   };
 
   // Keeps the intact records, and erases the rest.
@@ -54,6 +57,7 @@ class Catalog {
   void load_owners();
   void load_copies(BodyPool& pool);
   bool adopt(uint32_t slot);
+  static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
   void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);

@@ -98,9 +98,16 @@ std::vector<OwnerSummary> Store::owners() const {
   const std::shared_lock lock(catalog_mutex_);
   std::vector<OwnerSummary> summaries;
   for (const auto& [id, owner] : catalog_.owners()) {
-    summaries.push_back({id, owner.record.name, static_cast<uint32_t>(owner.copies.size())});
+    summaries.push_back(
+        {id, owner.record.name, owner.record.boot, static_cast<uint32_t>(owner.copies.size())});
   }
   return summaries;
+}
+
+std::optional<uint64_t> Store::boot_of(const CallerId& owner) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* known = catalog_.find(owner);
+  return known == nullptr ? std::nullopt : std::optional(known->record.boot);
 }
 
 void Store::forget(const CallerId& owner) {
@@ -138,7 +145,8 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint32_t room = claim(wanted);
   if (room < wanted) capacity_ = std::min(std::max(room, committed), lendable_);
   for (wire::GrantItem& item : items) {
-    item.status = grant_one(owner, grant.ticket, item, std::min<uint64_t>(allowed, room));
+    item.status =
+        grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, std::min<uint64_t>(allowed, room));
   }
   if (committed_extents() < wanted) claim(committed_extents());
 }
@@ -184,6 +192,55 @@ std::vector<wire::CopyId> Store::list(const CallerId& owner, wire::CopyId after,
     }
   }
   return ids;
+}
+
+bool Store::add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket) {
+  if (!boot_of(host.id)) join(host.id, host.name, host.boot, 0);
+  if (boot_of(host.id) != host.boot || !holdings_with(host.id, {&ticket, 1}).empty()) return false;
+  wire::GrantItem item{.copy = copy};
+  grant(host.id, {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});
+  return item.status == Status::ok;
+}
+
+uint64_t Store::rescues_entered(const CallerId& owner) const {
+  const std::shared_lock lock(catalog_mutex_);
+  const auto* known = catalog_.find(owner);
+  return known == nullptr ? 0 : known->rescues_entered;
+}
+
+std::vector<wire::Holding> Store::holdings_after(const CopyKey& key) const {
+  std::vector<wire::Holding> holdings;
+  if (const std::shared_lock lock(catalog_mutex_); const auto* known = catalog_.find(key.owner)) {
+    for (auto it = known->copies.upper_bound(key.copy);
+         it != known->copies.end() && holdings.size() < wire::kMaxTicketsPerMessage; ++it) {
+      holdings.push_back({.copy = it->first, .ticket = it->second.ticket});
+    }
+  }
+  return with_digests(key.owner, std::move(holdings));
+}
+
+std::vector<wire::Holding> Store::holdings_with(const CallerId& owner,
+                                                std::span<const uint64_t> tickets) const {
+  std::vector<wire::Holding> holdings;
+  if (const std::shared_lock lock(catalog_mutex_); const auto* known = catalog_.find(owner)) {
+    for (const uint64_t ticket : tickets) {
+      for (auto it = known->by_ticket.lower_bound({ticket, 0});
+           it != known->by_ticket.end() && it->first == ticket &&
+           holdings.size() < wire::kMaxCopiesPerMessage;
+           ++it) {
+        holdings.push_back({.copy = it->second, .ticket = ticket});
+      }
+    }
+  }
+  return with_digests(owner, std::move(holdings));
+}
+
+std::vector<wire::Holding> Store::with_digests(const CallerId& owner,
+                                               std::vector<wire::Holding> holdings) const {
+  for (wire::Holding& holding : holdings) {
+    if (const auto body = binding_of({owner, holding.copy}).body) holding.digest = body->digest();
+  }
+  return holdings;
 }
 
 // The catalog stays locked throughout: once this copy has left a shared body, a clone may write there.
@@ -268,6 +325,14 @@ std::optional<PageSet> Store::lacking(const CopyKey& key,
     }
     if (binding_of(key).body == binding.body) return lacking;
   }
+}
+
+std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) const {
+  std::array<wire::Version, kExtentPages> versions{};
+  if (const auto body = binding_of(key).body) {
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) versions[offset] = body->version(offset);
+  }
+  return versions;
 }
 
 void Store::scrub_next() {

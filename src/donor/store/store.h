@@ -16,6 +16,7 @@ using PageSet = std::bitset<kExtentPages>;
 struct OwnerSummary {
   CallerId id{};
   Name name;
+  uint64_t boot = 0;
   uint32_t copies = 0;
 };
 
@@ -42,6 +43,7 @@ class Store {
   wire::Status join(const CallerId& owner, const Name& name, uint64_t boot, uint64_t incarnation);
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
   [[nodiscard]] std::vector<OwnerSummary> owners() const;
+  [[nodiscard]] std::optional<uint64_t> boot_of(const CallerId& owner) const;
   void forget(const CallerId& owner);
 
   // Sets each item's status.
@@ -50,6 +52,15 @@ class Store {
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
   [[nodiscard]] std::vector<wire::CopyId> list(const CallerId& owner, wire::CopyId after, size_t limit) const;
 
+  // Adds an empty copy, unless one has that ticket, there is no room, or the host is known by another boot.
+  bool add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket);
+  [[nodiscard]] uint64_t rescues_entered(const CallerId& owner) const;
+  // The owner's next copies, up to wire::kMaxTicketsPerMessage.
+  [[nodiscard]] std::vector<wire::Holding> holdings_after(const CopyKey& key) const;
+  // Up to wire::kMaxCopiesPerMessage.
+  [[nodiscard]] std::vector<wire::Holding> holdings_with(const CallerId& owner,
+                                                         std::span<const uint64_t> tickets) const;
+
   // Sets the item's status, and its version if that is ok. A ticket of zero stands for the owner itself.
   void read(const CallerId& owner, uint64_t ticket, wire::PageItem& item, wire::SealedPage& page) const;
   // Sets each item's status. There is a page for each item.
@@ -57,6 +68,9 @@ class Store {
   // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
                                                std::span<const wire::Version, kExtentPages> wanted) const;
+
+  // Of the intact pages.
+  [[nodiscard]] std::array<wire::Version, kExtentPages> versions(const CopyKey& key) const;
 
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.
   void scrub_next();
@@ -78,6 +92,8 @@ class Store {
   uint32_t claim(uint32_t extents);
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;
+  [[nodiscard]] std::vector<wire::Holding> with_digests(const CallerId& owner,
+                                                        std::vector<wire::Holding> holdings) const;
   wire::Status write_run(const CopyKey& key, std::span<const wire::PageItem> items,
                          std::span<const wire::SealedPage> pages);
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);

@@ -14,8 +14,7 @@ constexpr Duration kLongestFreeze = 1s;
 
 Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
                      Instant now)
-    : context_(parts),
-      repair_(context_.map, parts.replicas.grants, parts.fleet, *this, parts.replicas.record.ticket) {
+    : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
   if (taking_over) {
     eviction_.restore();

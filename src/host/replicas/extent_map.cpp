@@ -33,15 +33,17 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
     }
   }
   changed_ = open_;
+  if (!open_.empty()) fleet.enrol(first_ticket());
   refresh();
 }
 
 bool ExtentMap::refresh() {
   const uint64_t fleet_revision = fleet_.revision();
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
+  const bool rescued = take_rescues();  // First, so that the view has their donors.
   FleetView before = std::exchange(view_, fleet_.view());
   before.resize(view_.size());
-  if (std::ranges::equal(before, view_, same_but_for_load)) return false;
+  if (std::ranges::equal(before, view_, same_but_for_load)) return rescued;
   for (const Extent extent : open_) {
     for (const Copy& copy : copies(extent)) {
       const DonorView& was = before[copy.donor()];
@@ -59,6 +61,52 @@ bool ExtentMap::refresh() {
   return true;
 }
 
+bool ExtentMap::take_rescues() {
+  if (open_.empty()) return false;
+  const std::vector<Rescue> rescues = fleet_.take_rescues(first_ticket());
+  for (const auto& [extent, copy] : rescues) {
+    spares_.emplace(extent, copy);
+    changed_.insert(extent);
+    if (!committed(extent)) {
+      release_spares(extent);
+      continue;
+    }
+    // A host that was paused may not have noticed yet what made donors take this rescue.
+    for (const Copy& known : copies(extent)) set_complete(extent, known.id(), false);
+  }
+  return !rescues.empty();
+}
+
+void ExtentMap::adopt_spares(Extent extent) {
+  for (auto [spare, end] = spares_.equal_range(extent); spare != end;) {
+    const CopyRef copy = spare->second;
+    const Copies held = copies(extent);
+    if (view_[copy.donor].health == Health::gone) {
+      fleet_.release_copy(copy);
+    } else if (held.size() < kMaxCopies &&
+               std::ranges::count(held, static_cast<DonorIndex>(copy.donor), &Copy::donor) == 0) {
+      enter(extent, {.ref = copy, .granted = true, .complete = false});
+      ++revision_;
+    } else {
+      ++spare;
+      continue;
+    }
+    spare = spares_.erase(spare);
+  }
+}
+
+Copies ExtentMap::spares(Extent extent) const {
+  Copies found;
+  for (auto [spare, end] = spares_.equal_range(extent); spare != end; ++spare)
+    found.push_back({.ref = spare->second, .granted = true, .complete = false});
+  return found;
+}
+
+void ExtentMap::release_spares(Extent extent) {
+  for (const Copy& spare : spares(extent)) fleet_.release_copy(spare.ref);
+  spares_.erase(extent);
+}
+
 bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
   if (reply.stamp == view_[donor].generation && reply.status != wire::Status::not_joined) return true;
   fleet_.suspect(donor);
@@ -67,6 +115,7 @@ bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
 
 void ExtentMap::open(Extent extent) {
   record_.groups_used[extent / kGroupExtents] = true;
+  if (open_.empty()) fleet_.enrol(first_ticket());
   open_.insert(extent);
 }
 
@@ -81,7 +130,8 @@ void ExtentMap::close(Extent extent) {
   record_.extents[extent].written = false;
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());
   states()[extent] = {};
-  open_.erase(extent);
+  release_spares(extent);
+  if (open_.erase(extent) != 0 && open_.empty()) fleet_.withdraw(first_ticket());
 }
 
 Copies ExtentMap::copies(Extent extent) const {
@@ -143,11 +193,15 @@ bool ExtentMap::safe(Extent extent) const {
   return span_two_domains(complete);
 }
 
-void ExtentMap::add(Extent extent, CopyRef copy) {
+void ExtentMap::enter(Extent extent, const Copy& copy) {
   const size_t slot = slot_of(extent, 0);
-  record_.extents[extent].copies.at(slot) = copy;
-  states()[extent].copies[slot] = {.ref = copy, .granted = false, .complete = false};
+  record_.extents[extent].copies.at(slot) = copy.ref;
+  states()[extent].copies[slot] = copy;
   states()[extent].setbacks[slot] = 0;
+}
+
+void ExtentMap::add(Extent extent, CopyRef copy) {
+  enter(extent, {.ref = copy, .granted = false, .complete = false});
   refresh();  // The fleet chose the donor from a view that may be newer than this one.
 }
 

@@ -38,6 +38,9 @@ class ExtentMap {
   // Whether a reply is from the generation of the donor that this map knows. If not, it proves nothing.
   [[nodiscard]] bool is_current(DonorIndex donor, const wire::Header& reply) const;
 
+  // Fixed while any extent is open.
+  [[nodiscard]] uint64_t first_ticket() const { return record_.first_ticket(); }
+
   // An extent is open from its first grant, and committed once a whole call has succeeded.
   [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
@@ -57,6 +60,16 @@ class ExtentMap {
   // Safe, with no third copy.
   [[nodiscard]] bool settled(Extent extent) const { return safe(extent) && copies(extent).size() == 2; }
   [[nodiscard]] bool span_two_domains(const Copies& copies) const;
+
+  // A rescue becomes an incomplete copy, unless its donor has one already or the extent has all that it can.
+  // Then it is a *spare*: a source for syncs and no more.
+  void adopt_spares(Extent extent);
+  [[nodiscard]] Copies spares(Extent extent) const;
+  void release_spares(Extent extent);
+  // No donor can hold a page of this process, but in the copies and spares.
+  [[nodiscard]] bool knows_all_holders(Instant now) const {
+    return fleet_.knows_all_rescues(first_ticket(), now);
+  }
 
   void add(Extent extent, CopyRef copy);
   void remove(Extent extent, wire::CopyId id);
@@ -92,12 +105,15 @@ class ExtentMap {
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
   [[nodiscard]] Copies copies_up(Extent extent) const;
+  bool take_rescues();
+  void enter(Extent extent, const Copy& copy);
 
   PartitionRecord& record_;
   Fleet& fleet_;
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;
   absl::btree_set<Extent> changed_;
+  std::multimap<Extent, CopyRef> spares_;
   FleetView view_;
   uint64_t fleet_revision_ = 0;
   uint64_t revision_ = 0;

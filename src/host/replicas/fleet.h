@@ -30,6 +30,12 @@ struct DonorReport {
   Duration round_trip{};
 };
 
+// A copy that a donor made while this host was away. It is this host's until it is released.
+struct Rescue {
+  Extent extent = 0;
+  CopyRef copy{};
+};
+
 // The donors as this host knows them: found from seeds, watched by heartbeat, and chosen for new copies.
 // One thread calls tick and on_reply; the rest is safe for any thread.
 class Fleet {
@@ -74,6 +80,14 @@ class Fleet {
   [[nodiscard]] std::vector<Move> moves() const;
   [[nodiscard]] bool claim_move(DonorIndex from);
 
+  // A process is enrolled while it has extents. The rescues of any other are freed as they are found.
+  void enrol(uint64_t first_ticket);
+  void withdraw(uint64_t first_ticket);
+  // The revision rises when there are some.
+  std::vector<Rescue> take_rescues(uint64_t first_ticket);
+  // Every donor has listed its rescues since this host was last away, and the process has taken its own.
+  [[nodiscard]] bool knows_all_rescues(uint64_t first_ticket, Instant now) const;
+
   // Bounds the repairs that the whole host has under way.
   [[nodiscard]] bool begin_repair();
   void end_repair() { --repairs_; }
@@ -81,6 +95,7 @@ class Fleet {
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
   wire::Version next_version() { return ++record_.last_version; }
+  uint64_t next_fork() { return ++record_.last_fork; }
 
  private:
   struct Donor {
@@ -104,6 +119,8 @@ class Fleet {
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   Instant watch(DonorIndex donor, Instant now);
+  void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
+  void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
   Instant balance(Instant now);
   void update(DonorIndex donor, const DonorView& view);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
@@ -125,6 +142,9 @@ class Fleet {
   std::set<Address> aliases_;  // Further addresses of donors that are known by another.
   std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
+  std::map<uint64_t, std::vector<Rescue>> rescues_;  // By the first ticket of an enrolled process.
+  Instant in_touch_at_{};                            // When the latest heartbeat that was answered left.
+  Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
   uint64_t last_heartbeat_ = 0;

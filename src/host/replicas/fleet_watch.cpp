@@ -9,8 +9,7 @@
 namespace farfence::host {
 namespace {
 
-// Long enough for a donor process to restart, so that an upgrade copies nothing.
-constexpr Duration kGrace = 3s;
+constexpr Duration kGrace = wire::kDonorDownAfter;
 // Hosts add a part of this, each its own, or all their sync requests would reach the donors in one burst.
 constexpr Duration kGraceSpread = 250ms;
 // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
@@ -71,6 +70,8 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
     on_heartbeat(*donor, *header, reader, now);
   } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
     donors_[*donor].copies.on_list(reader.take<wire::CopyId>(header->count));
+  } else if (header->kind == wire::Kind::list_rescues && header->stamp == view_[*donor].generation) {
+    on_rescues(*donor, *header, reader);
   } else if (header->kind == wire::Kind::free) {
     donors_[*donor].copies.on_freed(now);
   }
@@ -97,6 +98,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
   donors_[asked].copies.on_count(info->callers_copies);
+  look_for_rescues(asked, info->callers_rescues);
   donors_[asked].directory_digest = info->directory_digest;
   for (const Address address : reader.take<Address>(header.count)) {
     if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);

@@ -11,7 +11,7 @@ namespace farfence::host {
 // A copy that is refused, or whose donor falls silent first, leaves the map again.
 class Grants {
  public:
-  Grants(ExtentMap& map, Fleet& fleet, const uint64_t& ticket) : map_(map), fleet_(fleet), ticket_(ticket) {}
+  Grants(ExtentMap& map, Fleet& fleet) : map_(map), fleet_(fleet) {}
 
   // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
   channel::Refusal add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now);
@@ -35,7 +35,6 @@ class Grants {
 
   ExtentMap& map_;
   Fleet& fleet_;
-  const uint64_t& ticket_;
   std::map<wire::CopyId, Pending> pending_;
   Instant due_ = kNever;
 };

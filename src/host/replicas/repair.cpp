@@ -64,16 +64,18 @@ Copies Repair::keepers(Extent extent) const {
 void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
   if (!map_.committed(extent)) return end_job(extent);
+  map_.adopt_spares(extent);
   const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
   if (std::ranges::count(kept, true, &Copy::complete) == 2) {
     for (const Copy& copy : copies) {
       if (std::ranges::count(kept, copy.id(), &Copy::id) == 0) map_.remove(extent, copy.id());
     }
+    map_.release_spares(extent);
     map_.clear_waiters(extent);
     return end_job(extent);
   }
-  if (std::ranges::none_of(copies, &Copy::granted)) lose_all(extent);
+  if (std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
   // A write needs only a second place to go. The copying can wait to see whether the donor comes back.
   if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty()) add_copies(extent, now);
@@ -164,23 +166,34 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   job.sync = std::make_unique<Sync>();
   Sync& sync = *job.sync;
   sync.request.copy = target.id();
-  sync.request.ticket = ticket_;
+  sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
   pages_.relied_on(extent, sync.request.wanted);
-  sync.asks_everyone = true;
-  size_t sources = 0;
-  for (const Copy& copy : map_.read_order(extent)) {
+  std::vector<wire::SyncSource> sources;
+  for (const Copy& copy : holders(extent)) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (copy.id() == target.id()) continue;
-    if (donor.up()) {
-      sync.request.sources[sources++] = {.address = donor.address, .copy = copy.id()};
-    } else {
-      sync.asks_everyone = false;
-    }
+    if (copy.id() != target.id() && donor.up())
+      sources.push_back({.address = donor.address, .copy = copy.id()});
   }
+  // Spares can make them more than one sync names. Then they take turns.
+  if (sources.size() > wire::kMaxSources) std::ranges::shuffle(sources, std::minstd_rand(turn_ + 1));
+  std::copy_n(sources.begin(), std::min(sources.size(), wire::kMaxSources), sync.request.sources.begin());
   sync.donor = target.donor();
   sync.id = fleet_.next_version();  // Never repeated, even by the next daemon.
   sync.setbacks = map_.setbacks(extent, target.id());
   sync.started = sync.due = now;
+}
+
+Copies Repair::holders(Extent extent) const {
+  Copies holders = map_.read_order(extent);
+  std::ranges::copy(map_.spares(extent), std::back_inserter(holders));
+  return holders;
+}
+
+bool Repair::asked_everyone(Extent extent, const wire::Sync& request, Instant now) const {
+  return map_.knows_all_holders(now) && std::ranges::all_of(holders(extent), [&](const Copy& copy) {
+           return copy.id() == request.copy ||
+                  std::ranges::count(request.sources, copy.id(), &wire::SyncSource::copy) != 0;
+         });
 }
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
@@ -225,7 +238,7 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
 
 void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now) {
   const bool undisturbed = map_.setbacks(extent, sync.request.copy) == sync.setbacks;
-  const bool conclusive = undisturbed && sync.asks_everyone && result.conclusive != 0;
+  const bool conclusive = undisturbed && result.conclusive != 0 && asked_everyone(extent, sync.request, now);
   bool complete = undisturbed;
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const wire::Version wanted = sync.request.wanted[offset];
@@ -254,7 +267,8 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   }
 }
 
-void Repair::lose_all(Extent extent) {
+void Repair::lose_all(Extent extent, Instant now) {
+  if (!map_.spares(extent).empty() || !map_.knows_all_holders(now)) return retry_later(extent, now);
   ExtentVersions versions{};
   pages_.relied_on(extent, versions);
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {

@@ -24,8 +24,8 @@ class StoredPages {
 // No copy is given up before two others are complete.
 class Repair {
  public:
-  Repair(ExtentMap& map, Grants& grants, Fleet& fleet, StoredPages& pages, uint64_t ticket)
-      : map_(map), grants_(grants), fleet_(fleet), pages_(pages), ticket_(ticket) {}
+  Repair(ExtentMap& map, Grants& grants, Fleet& fleet, StoredPages& pages)
+      : map_(map), grants_(grants), fleet_(fleet), pages_(pages) {}
   Repair(const Repair&) = delete;
   ~Repair();
 
@@ -40,8 +40,7 @@ class Repair {
     wire::Sync request;
     DonorIndex donor = 0;
     uint64_t id = 0;
-    uint32_t setbacks = 0;       // Of the copy, when the wanted versions were noted.
-    bool asks_everyone = false;  // No other copy of the extent is out of reach.
+    uint32_t setbacks = 0;  // Of the copy, when the wanted versions were noted.
     Instant started;
     Instant due;
     bool answered = true;
@@ -59,11 +58,13 @@ class Repair {
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
+  [[nodiscard]] Copies holders(Extent extent) const;
+  [[nodiscard]] bool asked_everyone(Extent extent, const wire::Sync& request, Instant now) const;
   [[nodiscard]] wire::SyncRank rank_of(Extent extent) const;
   Instant send_syncs(Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
-  void lose_all(Extent extent);
+  void lose_all(Extent extent, Instant now);
   void end_job(Extent extent);
   void retry_later(Extent extent, Instant now);
 
@@ -71,7 +72,6 @@ class Repair {
   Grants& grants_;
   Fleet& fleet_;
   StoredPages& pages_;
-  uint64_t ticket_;
 
   std::map<Extent, Job> jobs_;
   absl::btree_set<Extent> queued_;  // For a job.

@@ -13,7 +13,7 @@ struct Replicas {
         unnamed_file(std::move(descriptor)),
         record(*mapping.as<PartitionRecord>()),
         map(record, fleet),
-        grants(map, fleet, record.ticket) {}
+        grants(map, fleet) {}
 
   // For a process that has ended. A daemon that merely stops must leave the copies alone.
   void release_all() {

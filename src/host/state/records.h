@@ -36,6 +36,7 @@ struct HostRecord {
   uint64_t boot;
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
+  std::atomic<uint64_t> last_fork;
   std::atomic<uint32_t> donor_count;
   std::array<DonorRecord, kMaxDonors> donors;
 };
@@ -75,12 +76,17 @@ inline constexpr size_t kGroupExtents = 64;
 struct PartitionRecord {
   ClientRecord client;
   Key key;          // Children of fork inherit the key and the ticket.
-  uint64_t ticket;  // See wire::Grant.
+  uint64_t ticket;  // A secret from which its extents' tickets derive.
+  uint64_t fork;    // Tells it from its relatives. Zero unless it is a child.
   std::atomic<bool> owns_reservation;
   std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
+
+  [[nodiscard]] uint64_t first_ticket() const {
+    return (ticket / wire::kTicketsOfProcess + fork + 1) * wire::kTicketsOfProcess;
+  }
 };
 
 // False if the file system is full.

@@ -16,7 +16,7 @@ Process::Process(HostNode& host, uint32_t extents)
       fleet_(host.fleet),
       extents_(extents),
       replicas_(Mapping::zeroed(sizeof(host::PartitionRecord)), Fd(), host.fleet),
-      repair_(replicas_.map, replicas_.grants, host.fleet, *this, kTicket) {
+      repair_(replicas_.map, replicas_.grants, host.fleet, *this) {
   replicas_.record.ticket = kTicket;
   wake();
 }

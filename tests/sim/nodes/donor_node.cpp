@@ -123,15 +123,25 @@ void DonorNode::roll_back() {
   }
 }
 
-const layout::CopyRecord* DonorNode::find_copy(NodeId host, wire::CopyId copy) const {
+template <typename Test>
+const layout::CopyRecord* DonorNode::find_record(NodeId host, Test test) const {
   if (view_.front().header.check != layout::check_of(view_.front().header)) return nullptr;
   for (const layout::CopyRecord& record : view_.groups().front().copies) {
-    if (record.copy == copy && record.owner == caller_id_of(host) &&
+    if (test(record) && record.owner == caller_id_of(host) &&
         record.check == layout::check_of(record, record.body())) {
       return &record;
     }
   }
   return nullptr;
+}
+
+const layout::CopyRecord* DonorNode::find_copy(NodeId host, wire::CopyId copy) const {
+  return find_record(host, [&](const auto& record) { return record.copy == copy; });
+}
+
+const layout::CopyRecord* DonorNode::find_rescue(NodeId host, uint64_t ticket) const {
+  return find_record(
+      host, [&](const auto& record) { return wire::is_rescue(record.copy) && record.ticket == ticket; });
 }
 
 const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {

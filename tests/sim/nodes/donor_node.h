@@ -43,6 +43,7 @@ class DonorNode final : private donor::Responder {
 
   // These look at the store's bytes, so they disturb nothing and work while the process is down.
   [[nodiscard]] const donor::layout::CopyRecord* find_copy(NodeId host, wire::CopyId copy) const;
+  [[nodiscard]] const donor::layout::CopyRecord* find_rescue(NodeId host, uint64_t ticket) const;
   [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
 
  private:
@@ -57,6 +58,8 @@ class DonorNode final : private donor::Responder {
 
   void receive(const net::Request& request, Traffic traffic);
   Instant keep();
+  template <typename Test>
+  const donor::layout::CopyRecord* find_record(NodeId host, Test test) const;
   void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override;
 
   Stage& stage_;

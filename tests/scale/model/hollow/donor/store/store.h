@@ -26,6 +26,7 @@ struct CopyKey {
 struct OwnerSummary {
   CallerId id{};
   Name name;
+  uint64_t boot = 0;
   uint32_t copies = 0;
 };
 
@@ -119,7 +120,18 @@ class Store {
     return present == nullptr ? PageSet() : ~*present;
   }
 
-  // No operator and no upkeep are modelled.
+  // No operator, no upkeep and no absent host are modelled.
+  static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return {}; }
+  static bool add_rescue(const wire::Absentee& /*host*/, wire::CopyId /*copy*/, uint64_t /*ticket*/) {
+    return false;
+  }
+  static uint64_t rescues_entered(const CallerId& /*owner*/) { return 0; }
+  static std::vector<wire::Holding> holdings_after(const CopyKey& /*key*/) { return {}; }
+  static std::vector<wire::Holding> holdings_with(const CallerId& /*owner*/,
+                                                  std::span<const uint64_t> /*tickets*/) {
+    return {};
+  }
+  static std::array<wire::Version, kExtentPages> versions(const CopyKey& /*key*/) { return {}; }
   static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
