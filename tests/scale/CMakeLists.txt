@@ -8,4 +8,6 @@ target_link_libraries(fleet_model PRIVATE farfence_pager farfence_net ${XXHASH_L
 
 add_executable(spread spread.cpp)
 target_link_libraries(spread PRIVATE farfence_base)
-set_target_properties(fleet_model spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+add_executable(snapshotter snapshotter.cpp)
+target_link_libraries(snapshotter PRIVATE farfence_base)
+set_target_properties(fleet_model snapshotter spread PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)

@@ -223,10 +223,11 @@ def metadata(small_mib=2 << 10, large_mib=8 << 10):
             "percent_of_cache": round(100 * (cached - large) / (many - few), 3)}
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_scenario(description, *scenarios):
+    """The one that the command line names, with its parameters as options."""
+    parser = argparse.ArgumentParser(description=description)
     commands = parser.add_subparsers(required=True)
-    for scenario in fleet, light, saturated, repair, throughput, host, metadata:
+    for scenario in scenarios:
         command = commands.add_parser(scenario.__name__, description=scenario.__doc__)
         command.set_defaults(scenario=scenario)
         for name, default in zip(scenario.__code__.co_varnames, scenario.__defaults__):
@@ -238,4 +239,4 @@ def main():
 
 
 if __name__ == "__main__":
-    raise SystemExit(main())
+    raise SystemExit(run_scenario(__doc__, fleet, light, saturated, repair, throughput, host, metadata))

@@ -21,12 +21,13 @@ namespace {
 void print_second(const Report& second) {
   const auto micros = [](Duration time) { return 1e6 * to_seconds(time); };
   fmt::memory_buffer line;
-  fmt::format_to(std::back_inserter(line),
-                 R"({{"ended":{:.3f},"seconds":{:.3f},"accesses":{},"misses":{},"access_p99_us":{:.1f},)"
-                 R"("miss_p99_us":{:.1f},"longest_read_us":{:.1f},"longest_write_us":{:.1f}}}{})",
-                 to_seconds(std::chrono::system_clock::now().time_since_epoch()), to_seconds(second.duration),
-                 second.accesses, second.misses, micros(second.access_p99), micros(second.miss_p99),
-                 micros(second.longest_read), micros(second.longest_write), '\n');
+  fmt::format_to(
+      std::back_inserter(line),
+      R"({{"ended":{:.3f},"seconds":{:.3f},"accesses":{},"misses":{},"access_p99_us":{:.1f},)"
+      R"("miss_p99_us":{:.1f},"query_p99_us":{:.1f},"longest_read_us":{:.1f},"longest_write_us":{:.1f}}}{})",
+      to_seconds(std::chrono::system_clock::now().time_since_epoch()), to_seconds(second.duration),
+      second.accesses, second.misses, micros(second.access_p99), micros(second.miss_p99),
+      micros(second.query_p99), micros(second.longest_read), micros(second.longest_write), '\n');
   std::ignore = write(STDOUT_FILENO, line.data(), line.size());
 }
 

@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Times a service through snapshots, restarts and monitoring, and prints the figures as JSON. See docs/scale.md."""
+
+import contextlib
+import json
+import signal
+import statistics
+import time
+
+from crowd import Program, await_warm, finish
+from local_cluster import BUILD, Cluster, MiB
+from one_machine import Spread, run_scenario
+
+
+def start_service(cluster, host=0, mib=128, rate=1000):
+    """A graph service that writes half its accesses."""
+    quota = f"{mib // 4}M"
+    return Program(cluster.socket(host), {"reserve": quota, "limit": quota}, "graph", size=f"{mib}M", rate=rate,
+                   writes=0.5)
+
+
+def tail(programs, start, end):
+    """Of the seconds that ended in between."""
+    seconds = [line for program in programs for line in program.lines() if start + 1 < line.get("ended", 0) <= end]
+    p99s = [line["query_p99_us"] for line in seconds]
+    return {"median_query_p99_us": round(statistics.median(p99s)), "mean_query_p99_us": round(statistics.mean(p99s)),
+            "worst_query_p99_us": round(max(p99s)),
+            **{f"longest_{access}_ms": round(max(line[f"longest_{access}_us"] for line in seconds) / 1e3, 1)
+               for access in ("read", "write")}}
+
+
+def watch(programs, seconds, meanwhile=lambda: None):
+    """Calls `meanwhile` at the start of each second."""
+    start = time.time()
+    for second in range(seconds):
+        meanwhile()
+        time.sleep(max(0, start + second + 1 - time.time()))
+    return tail(programs, start, time.time())
+
+
+def snapshots(writers=4, writer_mib=1024, period="3s", seconds=12):
+    """A service beside random writers, which first do not fork and then do."""
+    with Cluster(donors=3, cache=f"{64 + 64 * writers}M", donor_size=f"{4 * writers * writer_mib + 512}M") as cluster, \
+            start_service(cluster) as service:
+        await_warm([service])
+        figures = {}
+        for name, every in ("no_forks", "0s"), ("forks", period):
+            neighbours = [cluster.start([BUILD / "tests" / "snapshotter", f"{writer_mib}M", every])
+                          for _ in range(writers)]
+            assert all(neighbour.stdout.readline() == "full\n" for neighbour in neighbours)
+            figures[name] = watch([service], seconds)
+            rates = [json.loads(neighbour.communicate()[0])["writes_per_second"] for neighbour in neighbours]
+            assert not any(neighbour.returncode for neighbour in neighbours)
+            figures[name]["writes_per_second"] = sum(rates)
+        return figures | {"failed": finish([service])["failed"]}
+
+
+def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
+    """A service among processes that have committed far more than they wrote. Status is polled; the daemon restarts."""
+    with Cluster(donors=4, cache=f"{8 * processes + 128}M", donor_size=f"{processes * space_mib + 1024}M",
+                 unbacked=True) as cluster, start_service(cluster) as service:
+        neighbours = [Spread(cluster, space_mib * MiB, written_mib * MiB, 4 * MiB) for _ in range(processes)]
+        for neighbour in neighbours:
+            neighbour.answer()
+        await_warm([service])
+        times = []
+
+        def poll():
+            asked = time.monotonic()
+            cluster.status()
+            times.append(time.monotonic() - asked)
+
+        figures = {"steady": watch([service], seconds), "polled": watch([service], seconds, poll),
+                   "status_ms": round(1e3 * statistics.median(times))}
+        killed = time.time()
+        cluster.restart("host0")
+        with contextlib.suppress(AssertionError):
+            cluster.wait_for(lambda status: status["hosts"][0]["state"] == "up" and not status["single_copy_bytes"],
+                             timeout=max(10 * seconds, 30))
+            figures["two_copies_seconds"] = round(time.time() - killed, 2)
+        time.sleep(2)
+        figures["restart"] = tail([service], killed - 1, time.time())
+        for neighbour in neighbours:
+            neighbour.ask("scan")
+        return figures | {"failed": finish([service])["failed"]}
+
+
+def donor_restarts(hosts=8, donors=6, services=6, service_mib=64, away=0.7, apart=2.0):
+    """Each donor in turn is stopped, and started again `away` seconds later, with no regard for ok-to-stop."""
+    with Cluster(hosts=hosts, donors=donors, cache=f"{services * service_mib // 2}M",
+                 donor_size=f"{8 * hosts * services * service_mib // donors}M") as cluster, \
+            contextlib.ExitStack() as stack:
+        programs = [stack.enter_context(start_service(cluster, host, service_mib, rate=100))
+                    for host in range(hosts) for _ in range(services)]
+        await_warm(programs)
+        figures = {"steady": watch(programs, 5)}
+        cluster.status()
+        began = time.time()
+        for donor in range(donors):
+            cluster.kill(f"donor{donor}", signal.SIGTERM)
+            time.sleep(away)
+            cluster.up()
+            time.sleep(max(0, began + (donor + 1) * apart - time.time()))
+        time.sleep(2)
+        return figures | {"restarts": tail(programs, began - 1, time.time()), "failed": finish(programs)["failed"]}
+
+
+if __name__ == "__main__":
+    raise SystemExit(run_scenario(__doc__, snapshots, large_host, donor_restarts))
