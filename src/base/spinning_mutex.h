@@ -19,6 +19,8 @@ class SpinningMutex {
 
   bool try_lock() { return !held_.load(std::memory_order_relaxed) && mutex_.try_lock(); }
 
+  [[nodiscard]] bool is_held() const { return held_.load(std::memory_order_relaxed); }
+
   void unlock() {
     held_.store(false, std::memory_order_relaxed);
     mutex_.unlock();

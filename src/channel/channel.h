@@ -140,25 +140,6 @@ struct Previews {
   alignas(64) std::array<std::array<std::byte, kPageBytes>, kPreviewSlots> bytes;
 };
 
-// ---- Keepers. A CPU that goes idle takes longer to wake than a page takes to fetch. So a thread that faults
-// often gets a keeper: a thread of idle priority in its own process, and so in its own scheduling group,
-// which spins on its CPU while it waits, and wakes it from there. The daemon sets a keeper's priority and
-// CPU.
-
-inline constexpr uint32_t kMostKeepers = 8;
-
-struct Keeper {
-  alignas(64) std::atomic<int> tid;
-  std::atomic<uint32_t> awake;    // A shared futex. The daemon sets it, and a keeper with no work clears it.
-  std::atomic<uint32_t> arrived;  // A page plus one. Whoever takes it out wakes that page's waiters.
-  std::atomic<uint32_t> astray;   // It seems not to be on its thread's CPU. The daemon clears it.
-};
-
-struct Keepers {
-  alignas(64) std::atomic<uint32_t> wanted;  // By the daemon. The evictor starts them.
-  std::array<Keeper, kMostKeepers> each;
-};
-
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -206,7 +187,6 @@ struct Channel {
   Drops drops;
   Hints hints;
   Previews previews;
-  Keepers keepers;
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

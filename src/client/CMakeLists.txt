@@ -18,7 +18,7 @@ farfence_loaded_code(farfence_door)
 
 add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
-  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/keepers.cpp evictor/kept_pages.cpp
+  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/kept_pages.cpp
   evictor/memory_tie.cpp evictor/page_remover.cpp
   evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp os/mutex.cpp)

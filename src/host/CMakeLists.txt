@@ -15,6 +15,11 @@ add_library(farfence_pager STATIC
   paging/fetching/prefetch.cpp
   paging/page_table.cpp
   paging/partition.cpp
+  pools/pool.cpp
+  pools/pooled_partition.cpp
+  pools/pools.cpp
+  pools/roster.cpp
+  pools/turn_queue.cpp
   replicas/balance.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
@@ -28,23 +33,19 @@ add_library(farfence_pager STATIC
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
-  farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector)
+  farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
+  absl::node_hash_map)
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/fetching/faults_test.cpp LIBRARIES farfence_pager)
-farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
-  daemon/arena/keepers.cpp
   daemon/arena/kernel_trial.cpp
   daemon/arena/userfault.cpp
   daemon/commands.cpp
   daemon/door.cpp
   daemon/host_daemon.cpp
   daemon/log_writer.cpp
-  daemon/lanes/assistant.cpp
-  daemon/lanes/bulk_lanes.cpp
-  daemon/lanes/demand_lanes.cpp
-  daemon/lanes/lane_thread.cpp
+  daemon/pool_threads.cpp
   daemon/processes/client.cpp
   daemon/processes/orphans.cpp
   daemon/processes/processes.cpp

@@ -1,7 +1,7 @@
 add_library(farfence_sim STATIC
   engine/network.cpp engine/schedule.cpp
   model/evictor.cpp model/memory.cpp model/process.cpp model/program.cpp model/program_calls.cpp
-  nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp
+  nodes/daemon.cpp nodes/donor_node.cpp nodes/host_node.cpp nodes/service.cpp nodes/workers.cpp
   mischief.cpp promises.cpp scenario.cpp world.cpp)
 target_include_directories(farfence_sim PUBLIC ..)
 target_link_libraries(farfence_sim PUBLIC farfence_donor farfence_pager)

@@ -14,9 +14,9 @@ constinit long stat_file = -1;  // In the evictor's table.
 constinit Word exits = 0;       // From the first thread's on: until then none can be the last.
 constinit std::atomic<int> last_status = 0;
 
-void end_if_deserted(uint32_t library_threads) {
+void end_if_deserted() {
   const TaskStat first_thread(stat_file);
-  if (!first_thread.is_zombie() || first_thread.number(TaskStat::threads) != library_threads + 1) return;
+  if (!first_thread.is_zombie() || first_thread.number(TaskStat::threads) != 2) return;
   constexpr int kSignalled = 128;  // As shells report it.
   const auto status = static_cast<int>(first_thread.number(TaskStat::wait_status));
   if (exits != 0) sys(SYS_exit_group, last_status.load());
@@ -38,12 +38,12 @@ void DesertionWatch::open() {
   stat_file = sys(SYS_open, "/proc/self/stat", O_RDONLY | O_CLOEXEC);
 }
 
-void DesertionWatch::sleep_while(const Word& bell, uint32_t value, uint32_t library_threads) {
+void DesertionWatch::sleep_while(const Word& bell, uint32_t value) {
   if (const uint32_t count = exits; std::exchange(exits_seen_, count) != count)
     nanoseconds_ = kShortestNanoseconds;
   const timespec timeout{.tv_sec = 0, .tv_nsec = nanoseconds_};
   if (client::sleep_while(bell, value, &timeout)) return;
-  end_if_deserted(library_threads);
+  end_if_deserted();
   nanoseconds_ = std::min(2 * nanoseconds_, kLongestNanoseconds);
 }
 

@@ -1,4 +1,4 @@
-// A process ends with its last thread, but the library's threads never end. So when the program's last one
+// A process ends with its last thread, but the evictor never ends. So when the program's last one
 // leaves without exit_group, as a child of `clone` does by returning, the evictor ends the process.
 //
 // Not every way out is seen: an inline call, or a seccomp filter that kills the thread. Hence it also looks
@@ -19,7 +19,7 @@ class DesertionWatch {
   static void open();
 
   // As sleep_while, but it may return early, or end the process.
-  void sleep_while(const Word& bell, uint32_t value, uint32_t library_threads);
+  void sleep_while(const Word& bell, uint32_t value);
 
  private:
   static constexpr long kShortestNanoseconds = 200'000;

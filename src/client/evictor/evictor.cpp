@@ -29,8 +29,6 @@ MaybeFailure confine_this_thread() {
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), PR_SET_NAME)});
-  filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), Keepers::kCloneFlags)});
   const long result = filter.install(failing_with(EPERM), 0);
   return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
 }
@@ -143,7 +141,6 @@ void Evictor::serve() {
     sys(SYS_write, ready_.doorbell, &one, sizeof one);
   };
   uint32_t announced = channel.mailbox.answered;
-  uint32_t keepers = 0;
   DesertionWatch watch;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
@@ -160,9 +157,8 @@ void Evictor::serve() {
       errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
       publish(phase_, serving);
     }
-    keepers += keepers_.start_wanted(channel.keepers, ready_.userfaultfd, ready_.arena_address);
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
-    if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell, 1 + keepers);
+    if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);
   }
 }
 

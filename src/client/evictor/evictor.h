@@ -8,7 +8,6 @@
 #include <new>
 
 #include "client/evictor/daemon_socket.h"
-#include "client/evictor/keepers.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
 
@@ -70,7 +69,6 @@ class Evictor {
   MaybeFailure failure_;
   Errand errand_;
   PageRemover remover_;
-  Keepers keepers_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };
 

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include "admin/server.h"
+#include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "crypto/key_agreement.h"
@@ -52,12 +53,15 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .seeds = options.seeds,
                              .random_seed = random_value<uint64_t>(),
                              .wake = [&] { fleet_bell.ring(); }});
-  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0, usable_cores());
+  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
   Runs runs(
       cache, controller_bell,
       {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},
       options.cache.standing);
-  Processes processes(state, runs, fleet, link, caller, options.polling_cores);
+  const auto threads = PoolThreads::start(caller, state.incarnation(),
+                                          {.all = usable_cores(), .polling = options.polling_cores});
+  FARFENCE_TRY(threads);
+  Processes processes(state, runs, fleet, link, **threads);
   FARFENCE_TRY(processes.restore());
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);

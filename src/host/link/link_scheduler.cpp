@@ -15,12 +15,11 @@ constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::
 // A demand read waits behind one bulk message at most.
 constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_message = 4};
 
-constexpr Duration kLongestQueue = 1ms;     // The lanes' own included.
+constexpr Duration kLongestQueue = 1ms;     // The workers' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
 constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
 constexpr Duration kUrgentReadMemory = 20ms;
-constexpr Duration kScansCountedFor = 50ms;
 constexpr double kLatencyClassShare = 0.5;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
 
@@ -30,8 +29,8 @@ Duration time_for(double bytes, double bytes_per_second) {
 
 }  // namespace
 
-LinkScheduler::LinkScheduler(uint64_t bits_per_second, unsigned cores)
-    : bytes_per_second_(static_cast<double>(bits_per_second) / 8), cores_(cores) {}
+LinkScheduler::LinkScheduler(uint64_t bits_per_second)
+    : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
 
 Instant LinkScheduler::Queue::book(Duration cost, Instant earliest) {
   Instant before = free_at.load(std::memory_order_relaxed);
@@ -84,20 +83,6 @@ size_t LinkScheduler::pages_per_message(Instant now) const {
   if (bytes_per_second_ == 0) return kAlone.pages_per_message;
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
   return std::clamp(pages_in(kLongestMessage), kBesideUrgentReads.pages_per_message, pace.pages_per_message);
-}
-
-unsigned LinkScheduler::lanes_for_scan(int64_t& counted_in, Instant now) {
-  if (!urgent_reads_about(now)) return UINT_MAX;
-  if (const int64_t period = now.time_since_epoch() / kScansCountedFor; period > counted_in) {
-    counted_in = period;
-    if (period_.exchange(period) < period) scans_in_last_period_ = scans_in_period_.exchange(0);
-    ++scans_in_period_;
-  }
-  return std::max(1U, cores_ / 2 / std::max(1U, scans_in_last_period_.load(std::memory_order_relaxed)));
-}
-
-Duration LinkScheduler::leeway(Instant now) const {
-  return (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).burst;
 }
 
 size_t LinkScheduler::pages_per_turn(Instant now) const {

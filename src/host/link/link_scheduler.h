@@ -2,7 +2,6 @@
 
 #include <array>
 #include <atomic>
-#include <climits>
 #include <vector>
 
 #include "base/time.h"
@@ -19,7 +18,7 @@ enum class Direction : uint8_t { in, out };
 class LinkScheduler {
  public:
   // A rate of zero schedules nothing.
-  explicit LinkScheduler(uint64_t bits_per_second, unsigned cores = UINT_MAX);
+  explicit LinkScheduler(uint64_t bits_per_second);
 
   // Returns when the flow may send its next message, which is for this donor again or for `next`.
   [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
@@ -34,12 +33,8 @@ class LinkScheduler {
 
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
+  [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Instant now) const;
-  // How many lanes a busy scan may use. Beside urgent reads, all of them divide half of the cores.
-  // `counted_in` is the scan's own, so that it is counted once.
-  [[nodiscard]] unsigned lanes_for_scan(int64_t& counted_in, Instant now);
-  // How late a turn may be taken, before the link's time is lost.
-  [[nodiscard]] Duration leeway(Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.
   [[nodiscard]] size_t pages_per_turn(Instant now) const;
   // How many pages the link carries in this time.
@@ -47,7 +42,6 @@ class LinkScheduler {
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
   // slower than it is said to be.
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
-  [[nodiscard]] unsigned cores() const { return cores_; }
 
  private:
   // The time at which everything booked so far has passed.
@@ -65,16 +59,10 @@ class LinkScheduler {
     std::vector<DonorShare> donors{kMaxDonors};
   };
 
-  [[nodiscard]] bool urgent_reads_about(Instant now) const;
-
   double bytes_per_second_;
-  unsigned cores_;
   std::atomic<double> framing_ = 1;
   std::array<Side, 2> sides_;
   std::atomic<Instant> last_urgent_read_{};
-  std::atomic<int64_t> period_ = 0;
-  std::atomic<unsigned> scans_in_period_ = 0;
-  std::atomic<unsigned> scans_in_last_period_ = 0;
 };
 
 }  // namespace farfence::host

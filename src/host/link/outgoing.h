@@ -7,10 +7,24 @@
 
 namespace farfence::host {
 
+// Many processes share a socket. So the top of a request's id, which the reply echoes, says who asks.
+inline constexpr int kOwnIdBits = 40;
+inline constexpr uint32_t kLastAsker = (1U << (64 - kOwnIdBits)) - 1;
+
+constexpr uint64_t own_part_of(uint64_t id) { return id % (uint64_t{1} << kOwnIdBits); }
+
+// Zero if the reply is malformed.
+inline uint32_t asker_of(Bytes reply) {
+  const auto* header = wire::Reader(reply).take<wire::Header>();
+  return header != nullptr ? header->id >> kOwnIdBits : 0;
+}
+
 // Requests that are composed under a lock, and sent once it is released.
 class Outgoing {
  public:
   explicit Outgoing(uint64_t incarnation) : incarnation_(incarnation) {}
+
+  void set_asker(uint32_t asker) { asker_ = asker; }
 
   // Starts a request, for the caller to complete. `payload` must stay valid until the flush.
   wire::Writer& add(Address to, Traffic traffic, wire::Header header, Bytes payload = {}) {
@@ -20,6 +34,7 @@ class Outgoing {
     request.traffic = traffic;
     request.payload = payload;
     header.stamp = incarnation_;
+    header.id |= asker_ << kOwnIdBits;
     return request.head.clear().put(header);
   }
 
@@ -39,6 +54,7 @@ class Outgoing {
   };
 
   uint64_t incarnation_;
+  uint64_t asker_ = 0;
   std::vector<Request> requests_;
   size_t used_ = 0;
 };

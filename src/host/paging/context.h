@@ -3,23 +3,10 @@
 #include "host/cache/cache.h"
 #include "host/link/link_scheduler.h"
 #include "host/paging/calls/drops.h"
+#include "host/paging/calls/fork_stage.h"
+#include "host/paging/run_terms.h"
 
 namespace farfence::host {
-
-// What the runs of one user have in common.
-struct UserTerms {
-  uint64_t limit_extents = UINT64_MAX;
-  std::atomic<uint64_t> committed_extents = 0;
-};
-
-// What the processes of one run have in common, outside the cache.
-struct RunTerms {
-  std::atomic<bool> latency_class = false;
-  std::atomic<uint64_t> process_limit_extents = kArenaExtents;
-  std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
-  std::atomic<uint64_t> committed_extents = 0;
-  std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
-};
 
 // What a partition is given. All of it outlives the partition.
 struct PartitionParts {
@@ -47,6 +34,7 @@ struct Context : PartitionParts {
   [[nodiscard]] bool giving_way() const {
     return frames.reservation_waits() && table.held() > frames.target();
   }
+  [[nodiscard]] bool frozen() const { return is_frozen(fork); }
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && map.committed(extent_of(page));
   }
@@ -58,11 +46,11 @@ struct Context : PartitionParts {
     ++usage.total_admitted;
   }
 
-  // Takes note of what a reply to a read or write says of its donor, whose index is the low half of the id.
-  // False if there is no such donor.
+  // Takes note of what a reply to a read or write says of its donor, whose index is the low 16 bits of the
+  // id. False if there is no such donor.
   bool hear(const wire::Header& header, Direction direction) {
-    if (static_cast<uint32_t>(header.id) >= map.view().size()) return false;
     const auto donor = static_cast<DonorIndex>(header.id);
+    if (donor >= map.view().size()) return false;
     if (header.status == wire::Status::not_joined) fleet.suspect(donor);
     link.set_credit(direction, donor, header.credit_kib_per_s);
     return true;
@@ -86,10 +74,7 @@ struct Context : PartitionParts {
   bool answer_to_announce = false;
 
   PageRange discarding;  // Faults here wait, and nothing is loaded.
-  bool cloning = false;  // No page leaves until the donors answer, and one of them may have failed.
-  // Between the answer to fork_begin and the kernel's report of the fork, only the demand lane changes
-  // what is mapped. So the table, when that lane reads the report, is exactly what the child got.
-  bool frozen = false;
+  ForkStage fork = ForkStage::none;
   bool poisoned = false;  // Some absent page may bear a poison mark.
 };
 

@@ -25,7 +25,7 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
   }
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
-  publish();
+  publish(now);
 }
 
 void Partition::restore_outbox(Instant now) {
@@ -63,38 +63,33 @@ void Partition::take_over() {
   context_.surroundings.wake_caller();
 }
 
-Instant Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
+void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   Lock lock(mutex_);
   Delivery zeros;
   const Instant retry_faults = faults_.serve(faults, zeros, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
-  const Instant due = std::min(retry_faults, retry_reads);
-  demand_due_.store(due, std::memory_order_relaxed);
-  const bool bulk_work =
-      prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever;
-  const bool wake = bulk_work && !std::exchange(bulk_lane_woken_, true);
+  demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
+  const bool upkeep =
+      needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
   const EarlyWakes::Pages early = faults_.take_early_wakes();
   lock.unlock();
   lane.outgoing.flush(lane.sender);
-  for (const Page page : early) context_.space.wake_early(page);
-  if (wake) context_.surroundings.wake_bulk_lane();
-  loader_.deliver(zeros);
+  for (const Page page : early) context_.space.wake({page, 1});
+  if (upkeep) context_.surroundings.wake_for_upkeep();
   lock.lock();
-  finish(zeros, now);
-  if (!zeros.items.empty() && calls_.in_progress()) context_.surroundings.wake_bulk_lane();
-  publish();
-  return due;
+  deliver(zeros, lock, now);
+  publish(now);
 }
 
 std::optional<Inheritance> Partition::on_fork() {
   const Lock lock(mutex_);
-  context_.surroundings.wake_bulk_lane();
+  context_.surroundings.wake_for_upkeep();
   return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
 }
 
-Instant Partition::maintain(Lane& lane, Instant now) {
+void Partition::maintain(Lane& lane, Instant now) {
   Lock lock(mutex_);
-  bulk_lane_woken_ = false;
+  upkeep_asked_ = false;
   const auto progress = [&] {
     return std::tuple(context_.free_frames(), eviction_.busy(), calls_.in_progress());
   };
@@ -102,7 +97,7 @@ Instant Partition::maintain(Lane& lane, Instant now) {
 
   context_.map.refresh();
   const bool settled = eviction_.settle(now);
-  if (!calls_.in_progress() && context_.frozen && faults_.starved_since() < now - kLongestFreeze) {
+  if (!calls_.in_progress() && context_.frozen() && faults_.starved_since() < now - kLongestFreeze) {
     calls_.abandon_fork();
   }
   if (faults_.starved_since() == kNever) prefetch_.resume();
@@ -113,113 +108,105 @@ Instant Partition::maintain(Lane& lane, Instant now) {
     due = calls_.step(lane.outgoing, now);
     if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
   });
-  Delivery delivery;
-  claim_replies(lane, delivery, now);
-  loader_.claim_fresh(delivery);
+  Delivery zeros;
+  loader_.claim_fresh(zeros);
   due = std::min({due, loader_.expire_read_ahead(now), outbox_.review(now)});
   Shipment shipment;
-  const unsigned lanes = lanes_allowed(now);
-  if (lane.rank < lanes) due = std::min(due, take_turns(lane, shipment, now));
+  due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
-  const bool backlog = has_backlog(now);
+  upkeep_due_.store(zeros.items.empty() ? due : now, std::memory_order_relaxed);
+  // This worker is about to be busy, so what is left is offered to another.
+  const bool more = loader_.has_fresh() || (!shipment.items.empty() && due <= now);
   const bool unblocked = faults_.any_waiting() && (settled || progress() != before);
   const bool ordered = std::exchange(context_.order_to_announce, false);
   const bool answered = std::exchange(context_.answer_to_announce, false);
-  publish();
+  publish(now);
   lock.unlock();
 
+  lane.outgoing.flush(lane.sender);
   if (ordered) context_.surroundings.ring_evictor();
   if (answered) context_.surroundings.wake_caller();
-  if (unblocked) context_.surroundings.wake_demand_lane();
-  lane.outgoing.flush(lane.sender);
-  if (backlog) context_.surroundings.call_in_bulk_lane(lanes);
-  if (shipment.items.empty() && delivery.items.empty()) return due;
-  loader_.deliver(delivery);
+  if (unblocked) context_.surroundings.wake_for_faults();
+  if (more) context_.surroundings.wake_for_upkeep();
+  if (shipment.items.empty() && zeros.items.empty()) return;
   outbox_.send(shipment, lane);
   lock.lock();
   outbox_.finish(shipment);
-  finish(delivery, now);
-  return now;
+  deliver(zeros, lock, now);
 }
 
-// A host short of cores is always behind its link, so each scan would call in every lane and crowd out
-// services. More lanes than cores only take each other's time.
-unsigned Partition::lanes_allowed(Instant now) {
-  const unsigned most = std::min<unsigned>(kMostBulkLanes, context_.link.cores());
-  const bool batch_scan = !context_.run.latency_class && context_.policy.headroom() != 0;
-  if (!batch_scan || context_.giving_way()) return most;
-  return std::min(most, context_.link.lanes_for_scan(counted_as_scan_in_, now));
+// One turn each way, if the link's pace allows. Returns when the next is due.
+Instant Partition::use_link(Lane& lane, Shipment& shipment, Instant now) {
+  if (loader_.next_turn() <= now) loader_.take_turn(lane, now);
+  if (outbox_.next_turn() <= now) shipment = outbox_.claim(now);
+  return std::min(loader_.next_turn(), outbox_.next_turn());
 }
 
-// Lanes that work side by side slow each other, so each leaves a turn for a while to those of lower rank.
-// Returns when this one should take its next.
-Instant Partition::take_turns(Lane& lane, Shipment& shipment, Instant now) {
-  const Duration patience = context_.link.leeway(now) * lane.rank / (2 * kMostBulkLanes);
-  while (loader_.next_turn(lane) <= now - patience) loader_.take_turn(lane, now);
-  if (outbox_.next_turn() <= now - patience) shipment = outbox_.claim(now);
-  const Instant next = std::min(loader_.next_turn(lane), outbox_.next_turn());
-  return next == kNever ? kNever : next + patience;
-}
-
-// Whether there is work that even the most patient lane would take.
-bool Partition::has_backlog(Instant now) const {
-  return loader_.has_fresh() ||
-         std::min(loader_.next_turn(), outbox_.next_turn()) <= now - context_.link.leeway(now) / 2;
-}
-
-void Partition::on_reply(Bytes message, Lane& lane, Instant now) {
+void Partition::open_reply(Bytes message, Lane& lane) const {
   wire::Reader reader(message);
   const auto* header = reader.take<wire::Header>();
-  if (header == nullptr) return;
-  if (header->kind == wire::Kind::read) {
-    if (lane.reads_unanswered != 0) --lane.reads_unanswered;
-    loader_.open(*header, reader, lane);
-    if (lane.traffic == Traffic::urgent) receive(lane, now);
-    return;
-  }
-  const Lock lock(mutex_);
-  if (header->kind == wire::Kind::write) {
-    outbox_.on_reply(*header, reader);
-    if (faults_.any_waiting() && context_.free_frames() != 0) context_.surroundings.wake_demand_lane();
-  } else if (header->kind == wire::Kind::grant) {
-    context_.replicas.grants.on_reply(*header, reader);
-    if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(*header, reader);
-  } else if (header->kind == wire::Kind::sync) {
-    repair_.on_reply(*header, reader, now);
+  lane.header = header != nullptr ? *header : wire::Header{};
+  lane.header.id = own_part_of(lane.header.id);
+  if (lane.header.kind == wire::Kind::read) return loader_.open(reader, lane);
+  lane.rest.assign(reader.rest().begin(), reader.rest().end());
+}
+
+void Partition::take_reply(Lane& lane, Instant now) {
+  if (lane.header.kind == wire::Kind::read) return take_pages(lane, now);
+  Lock lock(mutex_);
+  take_answer(lane.header, wire::Reader(lane.rest), now);
+  const bool unblocked = faults_.any_waiting() && context_.free_frames() != 0;
+  const bool upkeep = needs_waking(true);
+  lock.unlock();
+  if (unblocked) context_.surroundings.wake_for_faults();
+  if (upkeep) context_.surroundings.wake_for_upkeep();
+}
+
+void Partition::take_answer(const wire::Header& header, wire::Reader reader, Instant now) {
+  if (header.kind == wire::Kind::write) {
+    outbox_.on_reply(header, reader);
+  } else if (header.kind == wire::Kind::grant) {
+    context_.replicas.grants.on_reply(header, reader);
+    if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(header, reader);
+  } else if (header.kind == wire::Kind::sync) {
+    repair_.on_reply(header, reader, now);
   }
 }
 
-// A demand lane maps each reply at once. A bulk lane leaves them for maintain, to map several with one call.
-void Partition::receive(Lane& lane, Instant now) {
+void Partition::take_pages(Lane& lane, Instant now) {
   Delivery delivery;
   Lock lock(mutex_);
-  claim_replies(lane, delivery, now);
+  const Instant next_turn = loader_.next_turn();
+  loader_.claim(lane, delivery, now);
+  const bool retry = loader_.take_retry();
+  const bool window_opened = loader_.next_turn() < next_turn;
+  deliver(delivery, lock, now);
+  if (!loader_.any_awaited() && !faults_.any_waiting()) demand_due_.store(kNever, std::memory_order_relaxed);
+  const bool upkeep = needs_waking(window_opened || context_.map.has_changed() || eviction_.is_due(now));
+  lock.unlock();
+  if (retry) context_.surroundings.wake_for_faults();
+  if (upkeep) context_.surroundings.wake_for_upkeep();
+}
+
+// Maps the pages, with the lock released meanwhile.
+void Partition::deliver(Delivery& delivery, Lock& lock, Instant now) {
   if (delivery.items.empty()) return;
   lock.unlock();
   loader_.deliver(delivery);
   lock.lock();
-  finish(delivery, now);
-  if (calls_.in_progress()) context_.surroundings.wake_bulk_lane();
-}
-
-void Partition::claim_replies(Lane& lane, Delivery& delivery, Instant now) {
-  if (lane.replies.empty()) return;
-  loader_.claim(lane, delivery, now);
-  if (loader_.take_retry()) context_.surroundings.wake_demand_lane();
-  if (context_.map.has_changed()) context_.surroundings.wake_bulk_lane();
-}
-
-void Partition::finish(const Delivery& delivery, Instant now) {
   loader_.finish(delivery, now);
-  if (!delivery.items.empty() && faults_.any_waiting()) context_.surroundings.wake_demand_lane();
+  if (faults_.any_waiting()) context_.surroundings.wake_for_faults();
+  if (calls_.in_progress()) context_.surroundings.wake_for_upkeep();
 }
 
-void Partition::publish() {
+void Partition::publish(Instant now) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   context_.usage.held = context_.table.held();
   context_.frames.report(context_.usage);
-  giving_way_.store(context_.giving_way(), kRelaxed);
+  scanning_.store(
+      !context_.run.latency_class && context_.policy.headroom() != 0 && context_.link.urgent_reads_about(now),
+      kRelaxed);
   channel::Statistics& statistics = context_.channel.statistics;
   statistics.misses.store(context_.misses(), kRelaxed);
   statistics.faults.store(context_.faults, kRelaxed);
@@ -233,7 +220,7 @@ void Partition::publish() {
 PartitionReport Partition::report() {
   const Lock lock(mutex_);
   ExtentMap& map = context_.map;
-  if (map.refresh() || context_.drops.pending()) context_.surroundings.wake_bulk_lane();
+  if (map.refresh() || context_.drops.pending()) context_.surroundings.wake_for_upkeep();
   PartitionReport report{.resident_pages = context_.table.held(),
                          .quota_pages = context_.frames.target(),
                          .reserved_pages = context_.frames.reserved(),
@@ -277,7 +264,7 @@ void Partition::lose(Page page, wire::Version version) {
   }
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
-    if (context_.frozen || !context_.space.unprotect(page)) return;
+    if (context_.frozen() || !context_.space.unprotect(page)) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;
   }

@@ -29,8 +29,8 @@ struct PartitionReport {
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
 
-// One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no thread
-// with any other, so nothing that its process does can make a neighbour's fault wait.
+// One process's far memory: its frames, faults, write-backs and replicas. It shares no queue and no lock with
+// any other, so nothing that its process does can make a neighbour's fault wait.
 //
 // Safe for any thread, each with a lane of its own. It reads no clock and opens no socket.
 class Partition final : private StoredPages {
@@ -39,25 +39,26 @@ class Partition final : private StoredPages {
   Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
             Instant now);
 
-  // The demand lane. Serves faults, hints and overdue reads, and returns when to call again.
-  Instant serve(std::span<const Fault> faults, Lane& lane, Instant now);
-  // What the latest call to serve returned, on whichever lane.
-  [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
-  // A reservation waits for its frames, and each thread of the process that is awake slows their leaving.
-  [[nodiscard]] bool giving_way() const { return giving_way_.load(std::memory_order_relaxed); }
-  [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
-  // The demand lane has read the kernel's report of a fork, and has done nothing else since.
+  // Serves faults, hints and overdue reads.
+  void serve(std::span<const Fault> faults, Lane& lane, Instant now);
+  // Does everything else, a little at a time.
+  void maintain(Lane& lane, Instant now);
+  // Copies or opens a reply into the lane. Unlike the rest it takes no lock, and cannot block.
+  void open_reply(Bytes message, Lane& lane) const;
+  void take_reply(Lane& lane, Instant now);
+  // The caller has read the kernel's report of a fork, and has done nothing else since.
   // Nothing, unless the process prepared for it.
   std::optional<Inheritance> on_fork();
 
-  // A bulk lane. Does everything else, a little at a time, and returns when to call again. Call it after any
-  // reply on that lane.
-  Instant maintain(Lane& lane, Instant now);
-
-  // Any lane.
-  void on_reply(Bytes message, Lane& lane, Instant now);
+  // These four take no lock. The first two say when to call serve and maintain again.
+  [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Instant upkeep_due() const { return upkeep_due_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
+  [[nodiscard]] bool scans_beside_a_service() const { return scanning_.load(std::memory_order_relaxed); }
 
   PartitionReport report();
+  // For the simulator, whose threads take turns on one stack, and so must never wait for a lock.
+  [[nodiscard]] bool is_locked() const { return mutex_.is_held(); }
 
  private:
   using Lock = std::unique_lock<SpinningMutex>;
@@ -65,13 +66,12 @@ class Partition final : private StoredPages {
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
   void take_over();
-  unsigned lanes_allowed(Instant now);
-  Instant take_turns(Lane& lane, Shipment& shipment, Instant now);
-  [[nodiscard]] bool has_backlog(Instant now) const;
-  void receive(Lane& lane, Instant now);
-  void claim_replies(Lane& lane, Delivery& delivery, Instant now);
-  void finish(const Delivery& delivery, Instant now);
-  void publish();
+  Instant use_link(Lane& lane, Shipment& shipment, Instant now);
+  void take_pages(Lane& lane, Instant now);
+  void take_answer(const wire::Header& header, wire::Reader reader, Instant now);
+  void deliver(Delivery& delivery, Lock& lock, Instant now);
+  [[nodiscard]] bool needs_waking(bool has_work) { return has_work && !std::exchange(upkeep_asked_, true); }
+  void publish(Instant now);
   void relied_on(Extent extent, ExtentVersions& versions) const override;
   void lose(Page page, wire::Version version) override;
 
@@ -85,10 +85,10 @@ class Partition final : private StoredPages {
   Repair repair_;
   Calls calls_{context_, loader_, outbox_, eviction_, repair_};
   std::atomic<Instant> demand_due_{};
-  std::atomic<bool> giving_way_ = false;
+  std::atomic<Instant> upkeep_due_{};
+  std::atomic<bool> scanning_ = false;
   Backoff turn_backoff_{200us};  // While the process has the turn to drop pages.
-  bool bulk_lane_woken_ = false;
-  int64_t counted_as_scan_in_ = 0;
+  bool upkeep_asked_ = false;    // Since the last call of maintain.
 };
 
 }  // namespace farfence::host

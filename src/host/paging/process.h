@@ -26,7 +26,8 @@ struct ResidentRun {
   bool dirty = false;
 };
 
-// Calls on the address space. Each may block while the process forks, so only its own threads make them.
+// Calls on the address space. Each may block for tens of milliseconds while the process forks or changes
+// its mappings.
 class AddressSpace {
  public:
   enum class Stop : uint8_t {
@@ -50,8 +51,6 @@ class AddressSpace {
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
   virtual void wake(PageRange pages) = 0;
-  // For a page that is on its way. It need do nothing.
-  virtual void wake_early(Page page) { wake({page, 1}); }
 };
 
 struct ChildRecord {
@@ -64,10 +63,8 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
 
-  virtual void wake_demand_lane() = 0;  // To call serve.
-  virtual void wake_bulk_lane() = 0;    // To call maintain.
-  // There is more work than those that are awake can take. Only the first `lanes` may help.
-  virtual void call_in_bulk_lane(unsigned lanes) = 0;
+  virtual void wake_for_faults() = 0;  // To call serve.
+  virtual void wake_for_upkeep() = 0;  // To call maintain.
   virtual void ring_evictor() = 0;
   virtual void wake_caller() = 0;  // The mailbox has an answer.
   virtual void stop_process(std::string_view reason) = 0;
@@ -75,8 +72,8 @@ class Surroundings {
   // Some process has ended whose copies may not have been released yet.
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   virtual Result<ChildRecord> expect_child() = 0;
-  // While a child is expected: only the lane that will read the report of the fork is serving faults.
-  [[nodiscard]] virtual bool one_demand_lane() const { return true; }
+  // While a child is expected: from now on, only one thread at a time is in the partition.
+  [[nodiscard]] virtual bool has_one_visitor() { return true; }
   // No child will adopt with this ticket from now on.
   virtual void stop_expecting_child(uint64_t ticket) = 0;
 };

@@ -178,7 +178,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   if (sources.size() > wire::kMaxSources) std::ranges::shuffle(sources, std::minstd_rand(turn_ + 1));
   std::copy_n(sources.begin(), std::min(sources.size(), wire::kMaxSources), sync.request.sources.begin());
   sync.donor = target.donor();
-  sync.id = fleet_.next_version();  // Never repeated, even by the next daemon.
+  sync.id = own_part_of(fleet_.next_version());  // Never repeated, even by the next daemon.
   sync.setbacks = map_.setbacks(extent, target.id());
   sync.started = sync.due = now;
 }

@@ -129,18 +129,13 @@ void make_calls(Memory memory, Dice& dice) {
   }
 }
 
-// Poses as its own keepers, which it says are its parent, and swallows the wake-ups that are left to them.
+// Asks for previews that make no sense.
 void meddle(Memory memory, Dice& dice) {
   channel::Channel& channel = find_channel();
   const std::jthread faulting([memory, own = Dice(dice.next())]() mutable {
     for (;;) touch_some(memory, own);
   });
-  for (const pid_t parent = getppid();;) {
-    for (channel::Keeper& keeper : channel.keepers.each) {
-      keeper.tid = parent;
-      keeper.awake = 1;
-      keeper.arrived = 0;
-    }
+  for (;;) {
     channel.previews.slots.at(dice.below(channel::kPreviewSlots)) =
         std::bit_cast<channel::Previews::Slot>(dice.next() << 32 | dice.below(memory.size() / kPageBytes));
   }

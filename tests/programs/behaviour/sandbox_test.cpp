@@ -2,7 +2,6 @@
 #include <sched.h>
 #include <unistd.h>
 
-#include <filesystem>
 #include <random>
 
 #include "client/os/seccomp.h"
@@ -21,18 +20,14 @@ long forbid_other_clones_than_glibcs() {
   return filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC);
 }
 
-long thread_count() { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); }
-
-TEST(Sandbox, KeeperStartsLikeAnyThread) {
+TEST(Sandbox, PagingGoesOnUnderAFilterOnClone) {
   constexpr uid_t kNobody = 65534;
   if (getuid() == 0) must(setuid(kNobody));  // Root's evictor has a filter that the other threads lack.
   EXPECT_TRUE(succeeds(start_child([] {
-    const long threads = thread_count();
     ASSERT_EQ(forbid_other_clones_than_glibcs(), 0);
     const Bytes block = map_filled(kBeyondQuota, 1);
     std::minstd_rand random;
-    // A host that is short of cores asks for no keeper.
-    for (int touches = 0; touches < 20'000 && thread_count() == threads; ++touches)
+    for (int touches = 0; touches < 5'000; ++touches)
       ASSERT_HOLDS(pages(block, random() % page_count(block)), 1);
   })));
 }

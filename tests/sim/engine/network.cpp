@@ -41,6 +41,13 @@ Port::Port(Network& network, NodeId node, Actor& reader, Task on_sent)
   network_.ports_[id_] = this;
 }
 
+std::optional<Port::Reply> Port::take_reply() {
+  if (replies_.empty()) return std::nullopt;
+  Reply reply = std::move(replies_.front());
+  replies_.pop_front();
+  return reply;
+}
+
 void Port::send(Address to, Traffic traffic, Bytes head, Bytes payload) {
   if (const auto listener = network_.listeners_.find(to); listener != network_.listeners_.end()) {
     network_.carry(address_of(node_), to, false, head, payload,

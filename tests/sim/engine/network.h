@@ -1,6 +1,7 @@
 // Carries messages between nodes, and loses, delays, repeats and reorders them.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <utility>
@@ -72,7 +73,8 @@ class Port : public Sender {
   ~Port() override { network_.ports_.erase(id_); }
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override;
-  std::vector<Reply> take_replies() { return std::exchange(replies_, {}); }
+  std::deque<Reply> take_replies() { return std::exchange(replies_, {}); }
+  std::optional<Reply> take_reply();
 
  private:
   friend class Network;
@@ -82,7 +84,7 @@ class Port : public Sender {
   uint64_t id_;
   Actor& reader_;
   Task on_sent_;
-  std::vector<Reply> replies_;
+  std::deque<Reply> replies_;
 };
 
 inline CallerId caller_id_of(NodeId node) { return {static_cast<uint8_t>(node + 1)}; }

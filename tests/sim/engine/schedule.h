@@ -27,6 +27,7 @@ class Schedule {
   void run_for(Duration duration);
   // From inside a step: the rest of the world runs on while this thread is off its core.
   void preempt_for(Duration duration);
+  [[nodiscard]] bool any_preempted() const { return preempted_ != 0; }
 
  private:
   struct Event {

@@ -89,7 +89,7 @@ Instant Daemon::keep_fleet() {
   for (const auto& [from, message] : fleet_port_.take_replies()) fleet.on_reply(from, message, stage.now());
   const Instant due = fleet.tick(fleet_port_, stage.now());
   if (std::exchange(announced_revision_, fleet.revision()) != fleet.revision()) {
-    for (Service& service : services_) service.wake_bulk_lane();
+    for (Service& service : services_) service.wake_for_upkeep();
   }
   return due;
 }
@@ -110,8 +110,10 @@ Instant Daemon::run_step(const std::function<Instant()>& step) {
 
 void Daemon::checkpoint(bool lock_held) {
   if (steps_under_way_ == 0) return;
-  if (!lock_held && calls_left_ != 0U && stage.dice.chance(0.03))
+  if (!lock_held && calls_left_ != 0U && stage.dice.chance(0.03)) {
+    workers.on_preemption();
     stage.schedule.preempt_for(stage.draw(5us, 2ms));
+  }
   if (calls_left_ && (*calls_left_ == 0 || --*calls_left_ == 0)) throw Killed();
 }
 

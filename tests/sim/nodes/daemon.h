@@ -3,8 +3,8 @@
 
 #include <list>
 
-#include "host/paging/partition.h"
 #include "sim/model/process.h"
+#include "sim/nodes/workers.h"
 
 namespace farfence::sim {
 
@@ -50,6 +50,7 @@ class Daemon {
   HostState& host;
   host::Fleet fleet;
   host::LinkScheduler link{25'000'000'000};
+  Workers workers{*this};
 
   [[nodiscard]] const std::list<Service>& services() const { return services_; }
 
@@ -69,15 +70,14 @@ class Daemon {
   std::list<Service> services_;
 };
 
-// Serves one process: a demand lane and two bulk lanes around its partition.
-class Service final : private host::AddressSpace, private host::Surroundings {
+// Ties one process to its partition, and that to the pools.
+class Service final : private host::AddressSpace, private host::Surroundings, private host::FaultSource {
  public:
   Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique_ptr<host::Replicas> replicas,
           std::span<const host::ResidentRun> resident, bool taking_over);
   ~Service() override;
 
-  void wake_bulk_lane() override { bulk_.actor.wake(); }
-  void call_in_bulk_lane(unsigned /*lanes*/) override { helper_.actor.wake(); }
+  void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
   void release_copies();
 
   [[nodiscard]] Process& process() const { return process_; }
@@ -86,38 +86,32 @@ class Service final : private host::AddressSpace, private host::Surroundings {
   [[nodiscard]] host::PartitionReport report() const { return partition_->report(); }
 
  private:
-  struct Thread {
-    Thread(Service& service, Traffic traffic);
-
-    Actor actor;
-    Port port;
-    host::Lane lane;
-  };
-
-  Instant step(Thread& thread);
-  Instant serve_faults();
+  void leave_pools();
   void report_fork();
+
+  bool read_faults(std::vector<host::Fault>& faults, bool signalled) override;
+  [[nodiscard]] uint64_t hint_mark() const override { return process_.channel().hints.claimed; }
+  void set_watched(bool /*watched*/) override {}
+  void signal(const host::Pool& pool) override;
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(Page page) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 
-  void wake_demand_lane() override;
+  void wake_for_faults() override { pooled_.wake_for_faults(); }
   void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
   Result<host::ChildRecord> expect_child() override;
-  void stop_expecting_child(uint64_t /*ticket*/) override {}
+  void stop_expecting_child(uint64_t /*ticket*/) override { pooled_.set_forking(false); }
+  bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 
   Daemon& daemon_;
   Process& process_;
   Daemon::Run& run_;
-  Thread demand_{*this, Traffic::urgent};
-  Thread bulk_{*this, Traffic::bulk};
-  Thread helper_{*this, Traffic::bulk};
-  Instant serve_at_{};
-  bool serving_faults_ = false;  // Then the partition may install a page under its lock.
+  host::PooledPartition pooled_{daemon_.workers.pools, run_.terms};
+  const host::Pool* signalled_pool_ = nullptr;
   std::unique_ptr<host::Replicas> replicas_;
   host::Membership membership_;
   std::unique_ptr<host::Partition> partition_;

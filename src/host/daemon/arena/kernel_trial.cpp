@@ -58,7 +58,7 @@ class Trial {
   bool reports(Fault expected) {
     pollfd readable{.fd = space_.fd(), .events = POLLIN};
     std::vector<Fault> faults;
-    if (TEMP_FAILURE_RETRY(poll(&readable, 1, kPatienceMilliseconds)) > 0) space_.read_reports(faults, 1);
+    if (TEMP_FAILURE_RETRY(poll(&readable, 1, kPatienceMilliseconds)) > 0) space_.read_reports(faults);
     return faults == std::vector{expected};
   }
   // Whether this is all that is mapped.

@@ -43,23 +43,21 @@ Result<> Userfault::enable(int fd) {
   return {};
 }
 
-bool Userfault::has_reports() const { return fd_.readable(); }
-
-void Userfault::read_reports(std::vector<Fault>& faults, size_t most) {
+bool Userfault::read_reports(std::vector<Fault>& faults) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
-  std::array<uffd_msg, 32> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
-  const ssize_t size = read(fd_.get(), messages.data(), std::min(most, messages.size()) * sizeof(uffd_msg));
+  std::array<uffd_msg, 8> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
+  const ssize_t size = read(fd_.get(), messages.data(), sizeof messages);
   for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
     if (message.event == UFFD_EVENT_FORK)
       on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
     const auto& fault = message.arg.pagefault;
     const uint64_t page = (fault.address - arena_) / kPageBytes;
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
-    if (keepers_ != nullptr) keepers_->on_fault(static_cast<int>(fault.feat.ptid), page);
     faults.push_back({.page = static_cast<Page>(page),
                       .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
   }
+  return std::cmp_equal(size, sizeof messages);
 }
 
 // Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and
@@ -98,14 +96,12 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
-  channel::Keeper* const keeper = pages.count == 1 ? keeper_for(pages.first) : nullptr;
   uint32_t done = 0;
   for (uint32_t most = pages.count; done < pages.count;) {
-    uffdio_copy copy{
-        .dst = address_of(pages.first + done),
-        .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
-        .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
-        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (keeper != nullptr ? UFFDIO_COPY_MODE_DONTWAKE : 0)};
+    uffdio_copy copy{.dst = address_of(pages.first + done),
+                     .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
+                     .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
+                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
     ioctl(fd_.get(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       done += static_cast<uint32_t>(copy.copy / kPageBytes);
@@ -115,26 +111,12 @@ AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* con
       return {.pages = done, .stop = errno == EEXIST ? Stop::present : Stop::refused};
     }
   }
-  wake_through(keeper, pages.first);
   return {.pages = done};
 }
 
-channel::Keeper* Userfault::keeper_for(Page page) const {
-  return keepers_ != nullptr ? keepers_->keeper_for(page) : nullptr;
-}
-
-void Userfault::wake_through(channel::Keeper* keeper, Page page) {
-  if (keeper != nullptr && !keepers_->hand_over(*keeper, page)) wake({page, 1});
-}
-
 bool Userfault::unprotect(Page page) {
-  channel::Keeper* const keeper = keeper_for(page);
-  uffdio_writeprotect request{.range = {address_of(page), kPageBytes},
-                              .mode = keeper != nullptr ? UFFDIO_WRITEPROTECT_MODE_DONTWAKE : 0};
-  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) {
-    wake_through(keeper, page);
-    return true;
-  }
+  uffdio_writeprotect request{.range = {address_of(page), kPageBytes}};
+  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
   if (errno == EAGAIN) return false;
   wake({page, 1});  // The mapping is gone, as the thread will find.
   return true;
@@ -143,10 +125,6 @@ bool Userfault::unprotect(Page page) {
 bool Userfault::poison(Page page) {
   kernel::UffdioPoison request{.range = {address_of(page), kPageBytes}};
   return ioctl(fd_.get(), kernel::kUffdioPoison, &request) == 0;
-}
-
-void Userfault::wake_early(Page page) {
-  if (keeper_for(page) == nullptr) wake({page, 1});
 }
 
 void Userfault::wake(PageRange pages) {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/fd.h"
-#include "host/daemon/arena/keepers.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -23,11 +22,8 @@ class Userfault final : public AddressSpace {
   // The handshake that a new descriptor needs. The fork event makes it a privileged one.
   static Result<> enable(int fd);
 
-  // While no lane runs.
-  void set_waiters(Keepers* keepers, channel::Previews* previews) {
-    keepers_ = keepers;
-    previews_ = previews;
-  }
+  // While no worker visits.
+  void set_previews(channel::Previews* previews) { previews_ = previews; }
   void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
@@ -36,11 +32,10 @@ class Userfault final : public AddressSpace {
   // No fork that began before this call is reported with the ticket.
   void expect_fork(uint64_t ticket) { expected_fork_ = probe() == EAGAIN ? 0 : ticket; }
 
-  // Unlike a read, this takes no lock that a faulting thread needs.
-  [[nodiscard]] bool has_reports() const;
-  // Appends waiting faults, and gives forks to the handler. It blocks if the client has cleared O_NONBLOCK;
-  // a descriptor made by fork refuses RWF_NOWAIT.
-  void read_reports(std::vector<Fault>& faults, size_t most);
+  [[nodiscard]] bool has_reports() const { return fd_.readable(); }
+  // Appends a few faults, gives forks to the handler, and returns whether there may be more. It blocks if the
+  // client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
+  bool read_reports(std::vector<Fault>& faults);
 
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const { return probe() != ESRCH; }
@@ -53,11 +48,8 @@ class Userfault final : public AddressSpace {
   bool unprotect(Page page) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
-  void wake_early(Page page) override;
 
  private:
-  [[nodiscard]] channel::Keeper* keeper_for(Page page) const;
-  void wake_through(channel::Keeper* keeper, Page page);
   [[nodiscard]] int probe() const;
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
 
@@ -65,7 +57,6 @@ class Userfault final : public AddressSpace {
   uint64_t arena_;
   ForkHandler on_fork_;
   std::atomic<uint64_t> expected_fork_ = 0;
-  Keepers* keepers_ = nullptr;
   channel::Previews* previews_ = nullptr;
 };
 

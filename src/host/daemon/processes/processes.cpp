@@ -20,10 +20,10 @@ void add_to_epoll(int events, int fd) {
 }  // namespace
 
 Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
-                     net::Caller& caller, unsigned polling_cores)
+                     PoolThreads& threads)
     : state_(state),
       runs_(runs),
-      services_{fleet, link, caller, CoreBudget(polling_cores), *this, strays_},
+      services_{fleet, link, threads, *this, strays_},
       events_(epoll_create1(EPOLL_CLOEXEC)),
       children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   add_to_epoll(events_.get(), children_changed_.get());

@@ -14,8 +14,7 @@ namespace farfence::host {
 // Starting and ending a partition can take milliseconds, so neither is done under the lock.
 class Processes final : private Nursery {
  public:
-  Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, net::Caller& caller,
-            unsigned polling_cores);
+  Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
   ~Processes() override;
 
   // Takes over the processes that the last daemon served.

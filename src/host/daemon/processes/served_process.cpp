@@ -10,7 +10,7 @@ namespace farfence::host {
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
-  origin_.arena->set_waiters(&keepers_, &origin_.link.channel().previews);
+  origin_.arena->set_previews(&origin_.link.channel().previews);
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
@@ -21,7 +21,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
   for (const ResidentRun& run : from.resident) inherited += run.pages.count;
   ServedProcess* const process = self.get();
   self->membership_ = from.run->cache->join(
-      from.pid, inherited, from.replicas->record.owns_reservation, [process] { process->wake_bulk_lane(); },
+      from.pid, inherited, from.replicas->record.owns_reservation, [process] { process->wake_for_upkeep(); },
       clock_now());
   self->partition_.emplace(PartitionParts{.fleet = host.fleet,
                                           .link = host.link,
@@ -33,19 +33,17 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                                           .frames = *self->membership_.frames,
                                           .policy = *self->membership_.policy},
                            std::exchange(from.resident, {}), from.taking_over, clock_now());
-  const LaneSetting& setting = self->setting_.emplace(
-      LaneSetting{*self->partition_, *from.arena, from.run->terms, host.caller, host.fleet.incarnation()});
-  FARFENCE_TRY(self->demand_.start(setting, {.polling = host.polling,
-                                             .polling_flag = from.link.channel().hints.polling,
-                                             .keepers = self->keepers_}));
-  FARFENCE_TRY(self->bulk_.start(setting, from.link.doorbell.get()));
+  self->set_watched(false);  // The last daemon may have left it otherwise.
+  self->pooled_.start(*self->partition_, *self);
+  host.threads.listen(host.threads.pools().bulk, from.link.doorbell.get(), self->pooled_.number());
   return self;
 }
 
 ServedProcess::~ServedProcess() {
-  demand_.stop();
-  bulk_.stop();
+  PoolThreads::withdraw(pooled_);
   partition_.reset();
+  host_.threads.stop_listening(origin_.arena->fd());
+  host_.threads.stop_listening(origin_.link.doorbell.get());
   if (!ended_) return;
   // With no extent, zeros are right. That spares a process that failed to attach, and may try again.
   if (!origin_.replicas->map.open_extents().empty()) host_.strays.add(origin_.arena, pid_);
@@ -60,14 +58,14 @@ void ServedProcess::set_process(int pid, Fd pidfd) {
 
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();
-  demand_.set_forking(child.has_value());
+  pooled_.set_forking(child.has_value());
   if (child) origin_.arena->expect_fork(child->ticket);
   return child;
 }
 
 void ServedProcess::stop_expecting_child(uint64_t ticket) {
   origin_.arena->expect_fork(0);
-  demand_.set_forking(false);
+  pooled_.set_forking(false);
   host_.nursery.stop_expecting_child(ticket);
 }
 
@@ -80,6 +78,19 @@ void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
   }
   host_.strays.add(std::move(child));
   if (inheritance) inheritance->record.replicas->release_all();
+}
+
+bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled) {
+  return signalled && origin_.arena->read_reports(faults);
+}
+
+uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed; }
+
+void ServedProcess::set_watched(bool watched) { origin_.link.channel().hints.polling = watched ? 1 : 0; }
+
+void ServedProcess::signal(const Pool& pool) {
+  host_.threads.stop_listening(origin_.arena->fd());
+  host_.threads.listen(pool, origin_.arena->fd(), pooled_.number());
 }
 
 void ServedProcess::ring_evictor() {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "host/daemon/lanes/bulk_lanes.h"
-#include "host/daemon/lanes/demand_lanes.h"
+#include "host/daemon/arena/userfault.h"
+#include "host/daemon/pool_threads.h"
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/runs.h"
 #include "host/daemon/processes/strays.h"
@@ -30,14 +30,13 @@ class Nursery {
 struct HostServices {
   Fleet& fleet;
   LinkScheduler& link;
-  net::Caller& caller;
-  CoreBudget polling;
+  PoolThreads& threads;
   Nursery& nursery;
   Strays& strays;
 };
 
-// One process's partition, and the threads that drive it. Only they ever make calls on its address space.
-class ServedProcess final : private Surroundings {
+// One process's partition, tied to its descriptors and to the pools.
+class ServedProcess final : private Surroundings, private FaultSource {
  public:
   struct Origin {
     std::shared_ptr<Run> run;
@@ -57,7 +56,7 @@ class ServedProcess final : private Surroundings {
   // Once, when the process has shown its evictor.
   void set_process(int pid, Fd pidfd);
   void mark_ended() { ended_ = true; }
-  void on_fleet_change() { wake_bulk_lane(); }
+  void on_fleet_change() { wake_for_upkeep(); }
 
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] const Origin& origin() const { return origin_; }
@@ -68,28 +67,29 @@ class ServedProcess final : private Surroundings {
   ServedProcess(HostServices& host, Origin origin);
   void on_fork(std::shared_ptr<Userfault> child, uint64_t ticket);
 
-  void wake_demand_lane() override { demand_.wake(); }
-  void wake_bulk_lane() override { bulk_.wake(); }
-  void call_in_bulk_lane(unsigned lanes) override { bulk_.call_in(lanes); }
+  bool read_faults(std::vector<Fault>& faults, bool signalled) override;
+  [[nodiscard]] uint64_t hint_mark() const override;
+  void set_watched(bool watched) override;
+  void signal(const Pool& pool) override;
+
+  void wake_for_faults() override { pooled_.wake_for_faults(); }
+  void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
   void ring_evictor() override;
   void wake_caller() override;
   void stop_process(std::string_view reason) override;
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
-  [[nodiscard]] bool one_demand_lane() const override { return demand_.assistants_idle(); }
+  [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 
   HostServices& host_;
   Origin origin_;
   std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
-  Keepers keepers_{origin_.link.channel(), pid_};
-  DemandLanes demand_;
-  BulkLanes bulk_;
+  PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};
   Membership membership_;
   std::optional<Partition> partition_;
-  std::optional<LaneSetting> setting_;
 };
 
 }  // namespace farfence::host

@@ -16,7 +16,7 @@ constexpr Duration kBetweenLooks = 5ms;
 // For the owner, which is not killed. In exec the kernel walks its robust mutexes, and would wait for ever.
 void refuse_faults(Userfault& arena) {
   std::vector<Fault> faults;
-  if (arena.has_reports()) arena.read_reports(faults, SIZE_MAX);
+  if (arena.has_reports()) arena.read_reports(faults);
   for (const Fault& fault : faults) {
     if (!(fault.protection ? arena.unprotect(fault.page) : arena.poison(fault.page)))
       arena.wake({fault.page, 1});
@@ -27,7 +27,7 @@ void refuse_faults(Userfault& arena) {
 
 void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
   if (!arena->address_space_lives()) return;
-  arena->set_waiters(nullptr, nullptr);  // They have gone with the partition.
+  arena->set_previews(nullptr);  // They have gone with the partition.
   arena->set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
@@ -68,7 +68,7 @@ bool Strays::mark(Stray& stray) {
   constexpr size_t kMarks = 2;
   Userfault& arena = *stray.arena;
   // No page can be marked while a fork waits for its report to be read.
-  if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved, SIZE_MAX);
+  if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved);
 
   // A child may have inherited only part of the arena.
   for (const Page random : random_value<std::array<Page, 1024>>()) {

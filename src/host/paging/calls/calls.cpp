@@ -37,7 +37,7 @@ void Calls::accept() {
   const uint32_t asked = mailbox.asked.load(std::memory_order_acquire);
   if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
   call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
-  if (context_.frozen) snapshot_.reset();
+  if (context_.frozen()) snapshot_.reset();
   if ((call_->kind == Kind::discard || call_->kind == Kind::release) && call_->pages.within_arena()) {
     context_.discarding = call_->pages;
   }
@@ -63,7 +63,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
 
 bool Calls::holds_orders() const {
   return context_.discarding.count != 0 || (call_ && call_->kind == Kind::flush && outbox_.has_room()) ||
-         (snapshot_ && snapshot_->holds_orders());
+         host::holds_orders(context_.fork);
 }
 
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {

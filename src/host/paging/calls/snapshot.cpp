@@ -17,12 +17,13 @@ Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, const R
       child_(std::move(child)),
       claim_(claim),
       hopeful_at_(now) {
+  stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
 }
 
 Snapshot::~Snapshot() {
-  context_.cloning = context_.frozen = false;
+  stage_ = ForkStage::none;
   if (child_.replicas) child_.replicas->release_all();
   context_.surroundings.stop_expecting_child(child_.ticket);
 }
@@ -30,8 +31,8 @@ Snapshot::~Snapshot() {
 std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  if (stage_ != Stage::repairing && !all_safe()) start_again(now);
-  if (stage_ == Stage::repairing) {
+  if (stage_ != ForkStage::repairing && !all_safe()) start_again(now);
+  if (stage_ == ForkStage::repairing) {
     if (room_) {
       if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
       room_.reset();
@@ -41,31 +42,29 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
       if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
       return now - hopeful_at_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
     }
-    stage_ = Stage::draining;
+    stage_ = ForkStage::draining;
   }
-  if (stage_ == Stage::draining) {
+  if (stage_ == ForkStage::draining) {
     if (eviction_.busy() || context_.table.count(PageState::outbox) != 0) return std::nullopt;
     start_cloning();
     // The clones count as complete only if the originals are, by a view no older than the child's.
     context_.map.refresh();
     if (!all_safe()) start_again(now);
   }
-  if (stage_ == Stage::cloning) {
+  if (stage_ == ForkStage::cloning) {
     child_.replicas->grants.send(outgoing, now);
     if (!child_.replicas->grants.idle()) return std::nullopt;
     if (!std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); })) {
       return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
-    context_.cloning = false;
-    context_.frozen = true;
-    stage_ = Stage::freezing;
+    stage_ = ForkStage::freezing;
   }
-  if (stage_ != Stage::freezing || context_.table.count(PageState::installing) != 0 ||
-      !context_.surroundings.one_demand_lane())
+  if (stage_ != ForkStage::freezing || context_.table.count(PageState::installing) != 0 ||
+      !context_.surroundings.has_one_visitor())
     return std::nullopt;
   for (const Extent extent : clones.open_extents()) clones.commit(extent);
-  stage_ = Stage::ready;
+  stage_ = ForkStage::frozen;
   return Refusal::none;
 }
 
@@ -114,28 +113,25 @@ void Snapshot::start_cloning() {
     }
   }
   revision_at_cloning_ = context_.map.revision();
-  context_.cloning = true;
-  stage_ = Stage::cloning;
+  stage_ = ForkStage::cloning;
 }
 
 void Snapshot::start_again(Instant now) {
   hopeful_at_ = now;
   child_.replicas->release_all();
-  context_.cloning = context_.frozen = false;
-  stage_ = Stage::repairing;
+  stage_ = ForkStage::repairing;
 }
 
 void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
-  if (stage_ == Stage::cloning) child_.replicas->grants.on_reply(header, reader);
+  if (stage_ == ForkStage::cloning) child_.replicas->grants.on_reply(header, reader);
 }
 
 std::optional<Inheritance> Snapshot::hand_over() {
-  if (stage_ != Stage::ready) return std::nullopt;
+  if (stage_ != ForkStage::frozen) return std::nullopt;
   Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
   for (const Extent extent : context_.map.open_extents())
     context_.table.list_resident(extent, inheritance.resident);
-  context_.frozen = false;
-  stage_ = Stage::handed_over;
+  stage_ = ForkStage::handed_over;
   return inheritance;
 }
 

@@ -28,16 +28,11 @@ class Snapshot {
   std::optional<channel::Refusal> step(Outgoing& outgoing, Instant now);
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
-  [[nodiscard]] bool holds_orders() const {
-    return stage_ != Stage::repairing && stage_ != Stage::handed_over;
-  }
 
   // The kernel has reported a fork. Nothing, unless it is the one prepared for.
   std::optional<Inheritance> hand_over();
 
  private:
-  enum class Stage : uint8_t { repairing, draining, cloning, freezing, ready, handed_over };
-
   [[nodiscard]] bool all_safe() const;
   [[nodiscard]] bool hasten_repair();
   std::optional<channel::Refusal> on_clones_missing(Instant now);
@@ -50,7 +45,7 @@ class Snapshot {
   const Repair& repair_;
   ChildRecord child_;
   Claim claim_;
-  Stage stage_ = Stage::repairing;
+  ForkStage& stage_ = context_.fork;
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
   Instant hopeful_at_;         // When repair last had somewhere to copy to.
   uint64_t revision_at_cloning_ = 0;

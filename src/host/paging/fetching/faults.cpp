@@ -198,7 +198,7 @@ void Faults::refuse(Page page) {
 }
 
 bool Faults::writes_must_wait() const {
-  if (context_.frozen || !eviction_.short_of_replicas()) return false;
+  if (context_.frozen() || !eviction_.short_of_replicas()) return false;
   const PageTable& table = context_.table;
   const uint64_t allowance = context_.frames.allowance();
   const uint64_t overdrawn =
@@ -211,11 +211,11 @@ bool Faults::find_frame(bool write, Instant now) {
   if ((write && writes_must_wait()) || !eviction_.admits_fault(now)) return false;
   if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
   if (context_.free_frames() != 0) return true;
-  const bool forking = context_.frozen || (context_.cloning && !write);
+  const bool forking = context_.frozen() || (context_.fork == ForkStage::cloning && !write);
   if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
   // A read does not wait for write-backs that are getting no answer.
   const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
-  if (!context_.frozen && stuck && !(write && eviction_.short_of_replicas())) {
+  if (!context_.frozen() && stuck && !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep)) {
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;

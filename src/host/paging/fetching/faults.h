@@ -9,7 +9,7 @@
 
 namespace farfence::host {
 
-// Decides what each fault and hint needs. Runs on the demand lane only.
+// Decides what each fault and hint needs.
 // A fault that cannot be served yet waits here; one on a page that is loading waits in the kernel.
 class Faults {
  public:

@@ -34,9 +34,8 @@ struct NotingSpace : AddressSpace {
 };
 
 struct Solitude : Surroundings, Sender {
-  void wake_demand_lane() override { demand_lane_woken = true; }
-  void wake_bulk_lane() override { bulk_lane_woken = true; }
-  void call_in_bulk_lane(unsigned /*lanes*/) override {}
+  void wake_for_faults() override { woken_for_faults = true; }
+  void wake_for_upkeep() override { woken_for_upkeep = true; }
   void ring_evictor() override {}
   void wake_caller() override {}
   void stop_process(std::string_view reason) override { ADD_FAILURE() << reason; }
@@ -46,8 +45,8 @@ struct Solitude : Surroundings, Sender {
     ADD_FAILURE() << "zeros need no donor";
   }
 
-  bool demand_lane_woken = false;
-  bool bulk_lane_woken = false;
+  bool woken_for_faults = false;
+  bool woken_for_upkeep = false;
 };
 
 class LoneProcess : public testing::Test {
@@ -71,7 +70,7 @@ class LoneProcess : public testing::Test {
   Membership member = run->join(1, 0, replicas.record.owns_reservation, [] {}, now);
   const PartitionParts parts{fleet, link,     terms,          replicas,      channel,
                              space, solitude, *member.frames, *member.policy};
-  Lane bulk_lane{solitude, Traffic::bulk, 1};
+  Lane bulk_lane{solitude, 1};
 };
 
 class FirstTouch : public LoneProcess {
@@ -85,7 +84,7 @@ class FirstTouch : public LoneProcess {
 
   // These return what was mapped meanwhile.
   Pages serve(std::initializer_list<Fault> faults) {
-    Lane lane(solitude, Traffic::urgent, 1);
+    Lane lane(solitude, 1);
     partition.serve(faults, lane, now);
     return std::exchange(space.installed, {});
   }
@@ -137,7 +136,7 @@ TEST_F(FirstTouch, WakesEveryWaiterIfThePagesWereThere) {
 TEST_F(FirstTouch, ServesAProtectionFaultOnceThePageIsEntered) {
   space.meanwhile = [&] { serve({{.page = 20, .write = true, .protection = true}}); };
   touch(17);
-  EXPECT_TRUE(solitude.demand_lane_woken);
+  EXPECT_TRUE(solitude.woken_for_faults);
   serve({});
   EXPECT_EQ(space.woken, std::vector<Page>{20});
 }
@@ -150,10 +149,10 @@ TEST_F(FirstTouch, HoldsUpADiscardUntilThePagesAreEntered) {
     partition.maintain(bulk_lane, now);
     EXPECT_EQ(channel.mailbox.answered, 0);
     EXPECT_EQ(channel.order.issued, 0);
-    solitude.bulk_lane_woken = false;
+    solitude.woken_for_upkeep = false;
   };
   touch(17);
-  EXPECT_TRUE(solitude.bulk_lane_woken);
+  EXPECT_TRUE(solitude.woken_for_upkeep);
   partition.maintain(bulk_lane, now);
   EXPECT_EQ(channel.order.issued, 1);
   EXPECT_TRUE(channel.resident.all(false, {20, 2}));

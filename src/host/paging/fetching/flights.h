@@ -17,35 +17,43 @@ struct AheadPage {
 
 // One message of read-ahead that has been asked for.
 struct Flight {
-  Lane* lane = nullptr;  // Where the reply will come.
   DonorIndex donor = 0;
   Instant sent_at;
   Instant due;
   absl::InlinedVector<AheadPage, wire::kMaxPagesPerMessage> pages;
 };
 
-// The flights that have had no answer, in the order of their sending. Keeps each lane's `pages_awaited`.
+// The flights that have had no answer, in the order of their sending.
 class Flights {
  public:
+  using Number = uint16_t;
+
+  // The id of a read: the donor, then for read-ahead the flight's number and a flag.
+  static constexpr uint64_t id_of(DonorIndex donor, std::optional<Number> flight) {
+    return donor | (flight ? uint64_t{*flight} << 16 | uint64_t{1} << 32 : 0);
+  }
+  static constexpr std::optional<Number> number_in(uint64_t id) {
+    return id >> 32 != 0 ? std::optional(static_cast<Number>(id >> 16)) : std::nullopt;
+  }
+
   // Returns the flight's number. It must have pages.
-  uint32_t add(Flight flight) {
-    flight.lane->pages_awaited += flight.pages.size();
+  Number add(Flight flight) {
     pages_ += flight.pages.size();
     flights_.emplace_back(std::move(flight));
     return first_number_ + flights_.size() - 1;
   }
 
-  std::optional<Flight> remove(uint32_t number) {
-    const uint32_t index = number - first_number_;
+  std::optional<Flight> remove(Number number) {
+    const Number index = number - first_number_;
     if (index >= flights_.size()) return std::nullopt;
     std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
     if (!flight) return std::nullopt;
-    flight->lane->pages_awaited -= flight->pages.size();
     pages_ -= flight->pages.size();
     for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
     return flight;
   }
 
+  [[nodiscard]] bool numbers_left() const { return flights_.size() < UINT16_MAX / 2; }
   [[nodiscard]] size_t pages() const { return pages_; }
   [[nodiscard]] Instant oldest_due() const { return flights_.empty() ? kNever : flights_.front()->due; }
   std::optional<Flight> remove_oldest() { return remove(first_number_); }
@@ -59,7 +67,7 @@ class Flights {
 
  private:
   std::deque<std::optional<Flight>> flights_;  // The first is never empty.
-  uint32_t first_number_ = 0;
+  Number first_number_ = 0;
   size_t pages_ = 0;
 };
 

@@ -107,15 +107,15 @@ void Loader::ask(const Copy& copy, Page page) {
                      .offset = static_cast<uint16_t>(page % kExtentPages)}});
 }
 
-void Loader::send_asked(Lane& lane, uint32_t flight) {
+void Loader::send_asked(Lane& lane, std::optional<Flights::Number> flight) {
+  const Traffic traffic = flight ? Traffic::bulk : Traffic::urgent;
   for (std::span rest(asked_); !rest.empty();) {
     const DonorIndex donor = rest.front().donor;
     uint16_t count = 1;
     while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
-    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = uint64_t{flight} << 32 | donor};
+    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = Flights::id_of(donor, flight)};
     if (const Address address = context_.map.view()[donor].address; address != Address{}) {
-      ++lane.reads_unanswered;
-      wire::Writer& writer = lane.outgoing.add(address, lane.traffic, header).put(wire::Read{});
+      wire::Writer& writer = lane.outgoing.add(address, traffic, header).put(wire::Read{});
       for (const Asked& asked : rest.first(count)) writer.put(asked.item);
     }
     rest = rest.subspan(count);

@@ -24,8 +24,8 @@ struct Delivery {
 // Brings pages in. A page that is `loading` or `installing` has a Load here if a thread waits for it.
 // Otherwise it is read-ahead, which is queued, in a flight or in a delivery.
 //
-// A demand read goes out at once on the demand lane, and is hedged to each copy in turn for as long as it
-// takes. Read-ahead goes out on a bulk lane at the link's pace, once, unless a thread comes to wait for it.
+// A demand read goes out at once, and is hedged to each copy in turn for as long as it
+// takes. Read-ahead goes out at the link's pace, once, unless a thread comes to wait for it.
 class Loader {
  public:
   explicit Loader(Context& context) : context_(context) {}
@@ -47,17 +47,16 @@ class Loader {
   void cancel_read_ahead();
 
   Instant send_demands(Lane& lane, Instant now);
-  // When more read-ahead may be asked for: by any lane, and by this one.
+  // When more read-ahead may be asked for.
   [[nodiscard]] Instant next_turn() const;
-  [[nodiscard]] Instant next_turn(const Lane& lane) const;
   void take_turn(Lane& lane, Instant now);
   // Gives up on flights that are overdue. Returns when to call again.
   Instant expire_read_ahead(Instant now);
   [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
 
   // open outside the lock, claim, deliver outside the lock, finish.
-  void open(const wire::Header& header, wire::Reader reader, Lane& lane) const;
-  // Takes the lane's replies. The delivery is good until that lane opens another.
+  void open(wire::Reader reader, Lane& lane) const;
+  // Takes the lane's reply. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);
   // For a thread that has overtaken the bulk lanes: this fresh page, and the next few that are queued.
@@ -65,6 +64,7 @@ class Loader {
   void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);
 
+  [[nodiscard]] bool any_awaited() const { return !loads_.empty(); }
   // Some thread has waited for a page for a second or so, and no copy has supplied it.
   [[nodiscard]] bool blocked() const;
 
@@ -96,7 +96,7 @@ class Loader {
   void follow(const Flight& flight, Load& load) const;
   void retry(Page page, Load& load, Instant now);
   void ask(const Copy& copy, Page page);
-  void send_asked(Lane& lane, uint32_t flight = 0);
+  void send_asked(Lane& lane, std::optional<Flights::Number> flight = {});
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
   }

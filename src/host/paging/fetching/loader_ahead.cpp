@@ -7,9 +7,6 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kAbandonAfter = 50ms;
-// A lane that awaits more pages than this, and than its part of what a round trip holds, leaves the next turn
-// to another.
-constexpr size_t kLeastWindow = 60;
 
 }  // namespace
 
@@ -40,13 +37,9 @@ void Loader::abandon(Page page) {
 }
 
 Instant Loader::next_turn() const {
-  const bool has_room = flights_.pages() < context_.link.most_in_flight(least_round_trip_);
+  const bool has_room =
+      flights_.pages() < context_.link.most_in_flight(least_round_trip_) && flights_.numbers_left();
   return !ahead_.empty() && has_room ? next_turn_ : kNever;
-}
-
-Instant Loader::next_turn(const Lane& lane) const {
-  const size_t window = kLeastWindow + context_.link.pages_in(least_round_trip_ / kMostBulkLanes);
-  return lane.pages_awaited <= window ? next_turn() : kNever;
 }
 
 void Loader::take_turn(Lane& lane, Instant now) {
@@ -74,7 +67,7 @@ std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, I
 
 // Sends one message's worth, and returns how many pages that was.
 size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
-  Flight flight{.lane = &lane, .sent_at = now};
+  Flight flight{.sent_at = now};
   const size_t most = context_.link.pages_per_message(now);
   Copies order;
   for (Extent extent = kArenaExtents; !ahead_.empty() && asked_.size() < most; ahead_.pop_front()) {

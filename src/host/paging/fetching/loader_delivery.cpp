@@ -34,46 +34,39 @@ void install_run(AddressSpace& space, std::span<Delivery::Item> run) {
 
 }  // namespace
 
-void Loader::open(const wire::Header& header, wire::Reader reader, Lane& lane) const {
-  size_t offset = 0;
-  for (const OpenedReply& earlier : lane.replies) offset += earlier.items.size() * kPageBytes;
-  const auto items = reader.take<wire::PageItem>(std::min<size_t>(header.count, wire::kMaxPagesPerMessage));
-  lane.plain.resize(std::max(lane.plain.size(), offset + items.size() * kPageBytes));
-  OpenedReply& reply = lane.replies.emplace_back(header);
-  for (const wire::PageItem& item : items) {
+void Loader::open(wire::Reader reader, Lane& lane) const {
+  OpenedReply& reply = lane.read;
+  reply.items.clear();
+  const size_t count = std::min<size_t>(lane.header.count, wire::kMaxPagesPerMessage);
+  for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
     const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
-    reply.items.push_back({item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed,
-                                                                           &lane.plain[offset])});
-    offset += kPageBytes;
+    std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
+    reply.items.push_back(
+        {item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain)});
   }
 }
 
 void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
-  const bool bulk = lane.traffic == Traffic::bulk;
-  size_t pages = 0;
-  for (const auto& [header, items] : lane.replies) {
-    const size_t first = std::exchange(pages, pages + items.size());
-    if (!context_.hear(header, Direction::in)) continue;
-    const std::optional<Flight> flight = bulk ? flights_.remove(header.id >> 32) : std::nullopt;
-    if (bulk && context_.frozen) continue;
-    for (size_t index = 0; index < items.size(); ++index) {
-      const OpenedReply::Item& item = items[index];
-      if (!is_loading(item.tag)) continue;
-      if (item.status != wire::Status::ok) {
-        on_refusal(header, item, now);
-      } else if (item.version != context_.table.version(item.tag)) {
-        continue;
-      } else if (!item.genuine) {
-        on_forgery(item.tag);
-      } else {
-        const bool write = flight && index < flight->pages.size() && flight->pages[index].write;
-        claim_page({item.tag, write}, &lane.plain[(first + index) * kPageBytes], delivery);
-      }
+  if (!context_.hear(lane.header, Direction::in)) return;
+  const std::optional<Flights::Number> number = Flights::number_in(lane.header.id);
+  const std::optional<Flight> flight = number ? flights_.remove(*number) : std::nullopt;
+  if (number && context_.frozen()) return;
+  for (size_t index = 0; index < lane.read.items.size(); ++index) {
+    const OpenedReply::Item& item = lane.read.items[index];
+    if (!is_loading(item.tag)) continue;
+    if (item.status != wire::Status::ok) {
+      on_refusal(lane.header, item, now);
+    } else if (item.version != context_.table.version(item.tag)) {
+      continue;
+    } else if (!item.genuine) {
+      on_forgery(item.tag);
+    } else {
+      const bool write = flight && index < flight->pages.size() && flight->pages[index].write;
+      claim_page({item.tag, write}, &lane.read.plain[index * kPageBytes], delivery);
     }
-    if (!flight) continue;
-    for (const AheadPage ahead : flight->pages) abandon(ahead.page);  // The donor did not supply these.
   }
-  lane.replies.clear();
+  if (!flight) return;
+  for (const AheadPage ahead : flight->pages) abandon(ahead.page);  // The donor did not supply these.
 }
 
 // A refusal only sets repair going. Whether the page is lost is for repair to say.

@@ -32,7 +32,7 @@ void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant 
 }
 
 void Prefetch::start(const ReadAhead& ahead) {
-  if (ahead.ranges.empty() || context_.frozen) return;
+  if (ahead.ranges.empty() || context_.frozen()) return;
   uint64_t pages = 0;
   for (const PageRange range : ahead.ranges) pages += range.count;
   ask_for_frames(pages);
@@ -47,7 +47,7 @@ void Prefetch::start(const ReadAhead& ahead) {
 }
 
 void Prefetch::resume() {
-  if (context_.frozen) waiting_.clear();
+  if (context_.frozen()) waiting_.clear();
   if (context_.free_frames() >= kFramesLeftForDemand + std::min(waiting_.size(), kFramesWorthResuming))
     grant_waiting();
   queued_ = false;  // The caller is a bulk lane.

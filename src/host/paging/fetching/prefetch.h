@@ -19,7 +19,7 @@ class Prefetch {
 
   // Whether the fault that led to `ahead` is for start_batch.
   [[nodiscard]] bool is_batch(const ReadAhead& ahead) const {
-    return ahead.batch_end && !context_.run.latency_class && !context_.frozen;
+    return ahead.batch_end && !context_.run.latency_class && !context_.frozen();
   }
   // Takes a frame for the marker.
   void start_batch(const Fault& marker, const ReadAhead& ahead, Instant now);

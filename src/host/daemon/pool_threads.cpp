@@ -1,0 +1,184 @@
+#include "host/daemon/pool_threads.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "base/scheduling.h"
+#include "base/spinner.h"
+#include "net/waiter.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kOfferCoreAfter = 30us;  // Until then a reply is likely to be on its way.
+
+// Each look costs the standby a wake-up. So it looks about once in every few visits, within these bounds.
+constexpr Duration kLeastGap = 100us;
+constexpr Duration kGapBesidePollers = 1ms;  // Two of them look after each other, and after the bulk pool.
+constexpr Duration kLongestGap = 8ms;
+constexpr uint64_t kVisitsPerLook = 4;
+constexpr Duration kDozeAfter = 100ms;
+
+}  // namespace
+
+class PoolThreads::Thread final : public Worker {
+ public:
+  Thread(PoolThreads& owner, Pool& pool, std::unique_ptr<net::CallerPort> port)
+      : Worker(owner.incarnation_), owner_(owner), pool_(pool), port_(std::move(port)) {}
+
+  [[nodiscard]] bool usable() const { return bell_.usable(); }
+  void start() {
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  }
+  void stop() { thread_ = {}; }
+  // Gets the thread out of a read that its client has made a blocking one.
+  void interrupt() { pthread_kill(thread_.native_handle(), SIGURG); }
+
+ private:
+  void run(const std::stop_token& stop) {
+    const bool urgent = &pool_ == &owner_.pools_.urgent;
+    pthread_setname_np(pthread_self(), urgent ? "urgent" : "bulk");
+    set_precedence(urgent ? Precedence::serves_waiters : Precedence::serves_waiters_soon);
+    const std::stop_callback wake(stop, [&] { ring(); });
+    pool_.add(*this);
+    Spinner spinner;
+    for (Instant idle_since = kNever; !stop.stop_requested();) {
+      if (pool_.step(*this)) {
+        idle_since = kNever;
+        continue;
+      }
+      const Instant now = clock_now();
+      idle_since = std::min(idle_since, now);
+      spinner.spin_for(1s, now);
+      if (const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now)); rest.sleep) {
+        sleep(rest);
+      } else if (now - idle_since > kOfferCoreAfter) {
+        if (urgent) owner_.pools_.bulk.supervise(now);
+        spinner.spin_once();
+      }
+    }
+  }
+
+  void sleep(const Pool::Rest& rest) {
+    std::unique_lock lock(socket_mutex_);
+    const Instant until = std::min(rest.until, port_->next_due());
+    lock.unlock();
+    const int signals = rest.listen ? owner_.signals_of(pool_).epoll.get() : -1;
+    bell_.sleep([&] { net::wait_readable({port_->fd(), bell_.fd(), signals}, until); });
+    bell_.take();
+    if (owner_.standby_dozes_ && owner_.standby_dozes_.exchange(false)) owner_.standby_bell_.ring();
+  }
+
+  std::optional<Bytes> receive() override {
+    const std::optional<net::Reply> reply = port_->receive();
+    return reply ? std::optional(reply->message) : std::nullopt;
+  }
+  void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
+    port_->send(to, traffic, head, payload);
+  }
+  void ring() override { bell_.ring(); }
+
+  PoolThreads& owner_;
+  Pool& pool_;
+  const std::unique_ptr<net::CallerPort> port_;
+  Bell bell_;
+  std::jthread thread_;
+};
+
+PoolThreads::PoolThreads(net::Caller& caller, uint64_t incarnation, Pools::Cores cores)
+    : caller_(caller), incarnation_(incarnation), pools_(cores, urgent_, bulk_) {}
+
+Result<std::unique_ptr<PoolThreads>> PoolThreads::start(net::Caller& caller, uint64_t incarnation,
+                                                        Pools::Cores cores) {
+  struct sigaction interruption{};
+  interruption.sa_handler = [](int) {};
+  sigaction(SIGURG, &interruption, nullptr);
+  std::unique_ptr<PoolThreads> self(new PoolThreads(caller, incarnation, cores));
+  FARFENCE_TRY(self->hire(self->pools_.urgent));
+  FARFENCE_TRY(self->hire(self->pools_.bulk));
+  self->standby_ = std::jthread([owner = self.get()](const std::stop_token& stop) { owner->stand_by(stop); });
+  return self;
+}
+
+PoolThreads::~PoolThreads() {
+  standby_ = {};
+  for (Thread& thread : threads_) thread.stop();
+}
+
+Result<> PoolThreads::hire(Pool& pool) {
+  auto port = caller_.open_port();
+  FARFENCE_TRY(port);
+  std::list<Thread> hired;
+  Thread& thread = hired.emplace_back(*this, pool, std::move(*port));
+  if (!thread.usable()) return fail("the daemon is out of file descriptors");
+  const size_t before = pool.workers();
+  try {
+    thread.start();
+  } catch (const std::system_error& error) {
+    return fail("cannot start a thread: {}", error.what());
+  }
+  threads_.splice(threads_.end(), hired);
+  while (pool.workers() == before) std::this_thread::sleep_for(20us);
+  return {};
+}
+
+void PoolThreads::stand_by(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "standby");
+  set_precedence(Precedence::serves_waiters);
+  const std::stop_callback wake(stop, [&] { standby_bell_.ring(); });
+  Duration gap = kLongestGap;
+  uint64_t visits = 0;
+  Instant active_at = clock_now();
+  while (!stop.stop_requested()) {
+    const Instant now = clock_now();
+    if (standby_bell_.take()) active_at = now;
+    for (Pool* pool : {&pools_.urgent, &pools_.bulk}) {
+      pool->supervise(now);
+      if (!pool->needs_worker(now)) continue;
+      if (const auto hired = hire(*pool); !hired) {
+        spdlog::warn("making do with fewer threads: {}", hired.error());
+        std::this_thread::sleep_for(1s);
+      }
+    }
+    const uint64_t before = std::exchange(visits, pools_.urgent.visits() + pools_.bulk.visits());
+    if (visits != before) active_at = now;
+    const unsigned polling = pools_.urgent.polling();
+    gap = std::clamp(visits - before >= kVisitsPerLook ? gap / 2 : gap * 2, kLeastGap, kLongestGap);
+    if (polling != 0) gap = polling == 1 ? kLeastGap : kGapBesidePollers;
+    // A worker that wakes after this store rings, and one that woke before it is seen to be awake.
+    standby_dozes_ = now - active_at > kDozeAfter;
+    const bool dozes = standby_dozes_ && pools_.urgent.is_asleep() && pools_.bulk.is_asleep();
+    standby_bell_.sleep([&] { net::wait_readable({standby_bell_.fd()}, dozes ? kNever : now + gap); });
+  }
+}
+
+Pool::Numbers PoolThreads::Signals::take_signals() {
+  std::array<epoll_event, 16> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): the call fills it.
+  Pool::Numbers numbers;
+  const int count = epoll_wait(epoll.get(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0)))
+    numbers.push_back(uint32_t{event.data.u32});
+  return numbers;
+}
+
+void PoolThreads::listen(const Pool& pool, int fd, uint32_t number) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u32 = number}};
+  if (epoll_ctl(signals_of(pool).epoll.get(), EPOLL_CTL_ADD, fd, &event) != 0)
+    spdlog::error("a process will wait, since its descriptor cannot be watched: {}", strerror(errno));
+}
+
+void PoolThreads::stop_listening(int fd) {
+  for (const Signals* signals : {&urgent_, &bulk_})
+    epoll_ctl(signals->epoll.get(), EPOLL_CTL_DEL, fd, nullptr);
+}
+
+void PoolThreads::withdraw(PooledPartition& partition) {
+  for (std::vector<Worker*> visitors; !(visitors = partition.close()).empty();) {
+    for (Worker* visitor : visitors) static_cast<Thread*>(visitor)->interrupt();
+    std::this_thread::sleep_for(50us);
+  }
+  partition.stop();
+}
+
+}  // namespace farfence::host

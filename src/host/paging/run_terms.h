@@ -1,0 +1,25 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/geometry.h"
+
+namespace farfence::host {
+
+// What the runs of one user have in common.
+struct UserTerms {
+  uint64_t limit_extents = UINT64_MAX;
+  std::atomic<uint64_t> committed_extents = 0;
+};
+
+// What the processes of one run have in common, outside the cache.
+struct RunTerms {
+  std::atomic<bool> latency_class = false;
+  std::atomic<uint64_t> process_limit_extents = kArenaExtents;
+  std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
+  std::atomic<uint64_t> committed_extents = 0;
+  std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <climits>
+
+#include "host/paging/lane.h"
+#include "host/pools/turn_queue.h"
+
+namespace farfence::host {
+
+// One process, as one pool sees it. Several workers may visit it at once.
+class Member : public TurnQueue::Place {
+ public:
+  using Place::Place;
+  Member(const Member&) = delete;
+  virtual ~Member() = default;
+
+  // A thread polls hint_mark, so the process need not fault to be served.
+  [[nodiscard]] bool watched() const { return watched_; }
+
+ private:
+  friend class Pool;
+  friend class WatchList;
+
+  // These two may block for as long as the process likes. `signalled` says that a descriptor of the process
+  // has become readable.
+  virtual void take_turn(Lane& lane, bool signalled, Instant now) = 0;
+  virtual void take_reply(Lane& lane, Instant now) = 0;
+
+  // The rest never block.
+  // Copies a reply into the lane, for take_reply.
+  virtual void open_reply(Bytes reply, Lane& lane) = 0;
+  // For a reply that comes while no worker may visit.
+  virtual void keep_reply(Bytes reply) = 0;
+  // When the next turn is wanted, if nothing else happens.
+  [[nodiscard]] virtual Instant due() const = 0;
+  // Changes whenever the process posts a hint.
+  [[nodiscard]] virtual uint64_t hint_mark() const { return 0; }
+  // The visit that is about to end has held its worker up for this long.
+  virtual void on_long_visit(Duration length, Instant now) = 0;
+
+  // Under the pool's lock.
+  uint32_t number_ = 0;
+  unsigned visitors_ = 0;
+  unsigned most_visitors_ = UINT_MAX;
+  unsigned held_up_visitors_ = 0;  // While there is one, nobody else enters.
+  bool turn_owed_ = false;         // One was due while nobody could enter.
+  bool signalled_ = false;
+  Instant visited_at_{};
+
+  alignas(64) std::atomic<bool> watched_ = false;
+  std::atomic<uint64_t> seen_mark_ = 0;
+};
+
+}  // namespace farfence::host

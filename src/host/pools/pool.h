@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "host/pools/load.h"
+#include "host/pools/roster.h"
+#include "host/pools/watch_list.h"
+
+namespace farfence::host {
+
+// A few threads that serve every process: docs/architecture.md, "The pools". Safe for any thread.
+//
+// A worker *visits* a process, to take a reply or a turn. A visit can block for as long as that process
+// likes. So a worker that has not been seen for a while is *held up*: another takes its duty, the others read
+// its socket, and nobody else visits that process until it is back. It keeps its lane, and its claim on the
+// pages that it was mapping.
+class Pool {
+ public:
+  struct Settings {
+    unsigned most_on_duty = 1;
+    double margin = 0;    // For Load::threads_needed.
+    Duration memory{};    // Of the load.
+    Duration patience{};  // With a worker that is not seen.
+    Duration linger{};    // How long a worker on duty stays awake after its last work.
+    bool polls = false;   // Whether it stays awake for as long as the load is worth a core.
+  };
+
+  using Numbers = absl::InlinedVector<uint32_t, 16>;
+
+  // What a pool needs of the system. No call blocks.
+  class System {
+   public:
+    virtual ~System() = default;
+    virtual Instant now() = 0;
+    // The members whose descriptors have become readable since the last call.
+    virtual Numbers take_signals() = 0;
+    // Somebody should call needs_worker soon.
+    virtual void on_short_handed() = 0;
+  };
+
+  // What a worker does when it has found no work. Asleep, it also wakes for its socket and for a ring.
+  struct Rest {
+    bool sleep = false;
+    bool listen = false;  // Whether it wakes for the processes' descriptors too.
+    Instant until = kNever;
+  };
+
+  Pool(const Settings& settings, System& system) : settings_(settings), system_(system) {}
+
+  // The worker's own thread calls these two. A step makes one visit, and is false if there was none to make.
+  bool step(Worker& worker);
+  Rest rest(Worker& worker, bool may_spin);
+
+  // Relieves the workers that are held up. Those on duty do so too, but they may all be held up.
+  void supervise(Instant now);
+  [[nodiscard]] bool needs_worker(Instant now);
+  // A worker stays for as long as the pool does. It starts asleep.
+  void add(Worker& worker);
+  [[nodiscard]] size_t workers() const { return roster_.workers().size(); }
+  [[nodiscard]] bool is_asleep() const;
+  [[nodiscard]] uint64_t visits() const { return visits_.load(std::memory_order_relaxed); }
+  [[nodiscard]] unsigned polling() const { return roster_.polling(); }
+
+  // `number` is that of the process in its requests and signals.
+  void add(Member& member, uint32_t number);
+  // Closes the member, and returns the workers that may still be using it. Repeat it until there are none.
+  std::vector<Worker*> close(Member& member);
+  void remove(Member& member);
+
+  // Gives the member a turn soon.
+  void wake(Member& member, bool signalled = false);
+  void limit_visitors(Member& member, unsigned most);
+  [[nodiscard]] unsigned visitors(const Member& member);
+
+ private:
+  using Rings = Roster::Rings;
+
+  void report_for_work(Worker& worker, Instant now);
+  bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
+  void look_for_work(Worker& worker, Instant now);
+  void make_ready(const Numbers& numbers, bool signalled);
+  bool take_turn(Worker& worker, Instant now);
+  void end_visit(Worker& worker, Member& member, Instant began);
+
+  // Under the lock.
+  [[nodiscard]] static bool admits(const Member& member);
+  void begin_visit(Worker& worker, Member& member, Instant now, Rings& rings);
+  void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
+  void make_ready(Member& member, bool signalled);
+  void settle_debt(Member& member);
+  void follow_load(Instant now, Rings& rings);
+  template <typename Predicate>
+  void stop_watching(Predicate&& unwanted);
+  [[nodiscard]] Instant next_look_at_sockets(Instant now) const;
+  void publish();
+
+  const Settings settings_;
+  System& system_;
+  WatchList watched_;
+
+  // What idle workers read, over and over.
+  alignas(64) std::atomic<Instant> next_due_ = kNever;
+  alignas(64) std::atomic<Instant> window_ends_{};
+  std::atomic<bool> worth_polling_ = false;
+  alignas(64) std::atomic<Instant> supervise_at_{};
+  alignas(64) Roster roster_;
+
+  alignas(64) SpinningMutex mutex_;
+  std::atomic<uint64_t> visits_ = 0;
+  TurnQueue queue_;
+  Load load_{settings_.memory};
+  absl::flat_hash_map<uint32_t, Member*> members_;
+};
+
+}  // namespace farfence::host

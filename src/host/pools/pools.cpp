@@ -1,0 +1,44 @@
+#include "host/pools/pools.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr unsigned kMostBulkWorkers = 10;  // Then the kernel's mapping of pages is the bound.
+constexpr Duration kWakeUp = 50us;         // Staying awake for longer than this would save nothing.
+
+Pool::Settings urgent_settings(Pools::Cores cores) {
+  return {.most_on_duty = std::max({cores.polling, cores.all / 8, 1U}),
+          .margin = 1.5,
+          .memory = 20ms,
+          .patience = 100us,
+          .linger = cores.polling != 0 ? kWakeUp : Duration(),
+          .polls = cores.polling != 0};
+}
+
+Pool::Settings bulk_settings(Pools::Cores cores) {
+  return {.most_on_duty = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers),
+          .margin = 0.35,
+          .memory = 5ms,
+          .patience = 300us,  // An ordinary visit can take 200.
+          .linger = cores.polling != 0 ? kWakeUp : Duration()};
+}
+
+}  // namespace
+
+Pools::Pools(Cores cores, Pool::System& for_urgent, Pool::System& for_bulk)
+    : urgent(urgent_settings(cores), for_urgent), bulk(bulk_settings(cores), for_bulk) {}
+
+uint32_t Pools::take_number() {
+  const std::lock_guard lock(mutex_);
+  do {
+    last_number_ = last_number_ % kLastAsker + 1;
+  } while (!numbers_.insert(last_number_).second);
+  return last_number_;
+}
+
+void Pools::release_number(uint32_t number) {
+  const std::lock_guard lock(mutex_);
+  numbers_.erase(number);
+}
+
+}  // namespace farfence::host

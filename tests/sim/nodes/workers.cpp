@@ -1,0 +1,82 @@
+#include "sim/nodes/workers.h"
+
+#include "sim/nodes/daemon.h"
+#include "sim/promises.h"
+
+namespace farfence::sim {
+
+class Workers::Thread final : public host::Worker {
+ public:
+  Thread(Daemon& daemon, host::Pool& served)
+      : Worker(daemon.fleet.incarnation()),
+        pool(served),
+        daemon_(daemon),
+        actor_(daemon.stage.schedule, daemon.stage.dice, [this] { return run(); }),
+        port_(daemon.stage.network, daemon.host.id, actor_, [&daemon] { daemon.checkpoint(false); }) {
+    pool.add(*this);
+  }
+
+  void ring() override { actor_.wake(); }
+
+  host::Pool& pool;
+  bool listening = false;
+
+ private:
+  Instant run() {
+    const Instant due = daemon_.run_step([this] { return step(); });
+    for (const Service& service : daemon_.services()) service.process().promises.after_daemon_step(service);
+    return due;
+  }
+
+  Instant step() {
+    listening = false;
+    if (pool.step(*this)) return daemon_.stage.now();
+    const host::Pool::Rest rest = pool.rest(*this, false);
+    listening = rest.listen;
+    return rest.sleep ? rest.until : daemon_.stage.now();
+  }
+
+  std::optional<Bytes> receive() override {
+    reply_ = port_.take_reply();
+    return reply_ ? std::optional<Bytes>(reply_->message) : std::nullopt;
+  }
+  void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
+    port_.send(to, traffic, head, payload);
+  }
+
+  Daemon& daemon_;
+  Actor actor_;
+  Port port_;
+  std::optional<Port::Reply> reply_;
+};
+
+Instant Workers::Signals::now() { return owner.daemon_.stage.now(); }
+
+Workers::Workers(Daemon& daemon)
+    : daemon_(daemon), standby_(daemon.stage.schedule, daemon.stage.dice, [this] {
+        return daemon_.run_step([this] { return stand_by(); });
+      }) {
+  standby_.wake();
+}
+
+Workers::~Workers() = default;
+
+void Workers::signal(const host::Pool& pool, uint32_t number) {
+  (&pool == &pools.urgent ? urgent_ : bulk_).raised.push_back(number);
+  for (Thread& thread : threads_) {
+    if (&thread.pool == &pool && thread.listening) thread.ring();
+  }
+}
+
+void Workers::on_preemption() { standby_.wake_at(daemon_.stage.now() + kLookEvery); }
+
+Instant Workers::stand_by() {
+  const Instant now = daemon_.stage.now();
+  for (host::Pool* pool : {&pools.urgent, &pools.bulk}) {
+    pool->supervise(now);
+    while (pool->needs_worker(now)) threads_.emplace_back(daemon_, *pool);
+  }
+  return daemon_.stage.schedule.any_preempted() ? now + kLookEvery : kNever;
+}
+
+}  // namespace farfence::sim
