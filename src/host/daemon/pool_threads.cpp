@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <latch>
 
 #include "base/scheduling.h"
 #include "base/spinner.h"
@@ -24,24 +25,48 @@ constexpr Duration kDozeAfter = 100ms;
 
 class PoolThreads::Thread final : public Worker {
  public:
-  Thread(PoolThreads& owner, Pool& pool, std::unique_ptr<net::CallerPort> port)
-      : Worker(owner.incarnation_), owner_(owner), pool_(pool), port_(std::move(port)) {}
+  Thread(PoolThreads& owner, Pool& pool) : Worker(owner.incarnation_), owner_(owner), pool_(pool) {}
 
-  [[nodiscard]] bool usable() const { return bell_.usable(); }
-  void start() {
-    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  [[nodiscard]] bool can_start_in(const Pool& pool) const { return &pool == &pool_ && !running_; }
+  Result<> start() try {
+    thread_ = {};
+    auto port = owner_.caller_.open_port();
+    FARFENCE_TRY(port);
+    auto bell = std::make_unique<Bell>();
+    if (!bell->usable()) return fail("the daemon is out of file descriptors");
+    equip(std::move(*port), std::move(bell));
+    std::latch added(1);
+    thread_ = std::jthread([this, &added](const std::stop_token& stop) {
+      running_ = true;
+      tid_ = gettid();
+      pool_.add(*this);
+      added.count_down();
+      run(stop);
+      equip(nullptr, nullptr);
+      running_ = false;
+    });
+    added.wait();
+    return {};
+  } catch (const std::system_error& error) {
+    return fail("cannot start a thread: {}", error.what());
   }
   void stop() { thread_ = {}; }
   // Gets the thread out of a read that its client has made a blocking one.
-  void interrupt() { pthread_kill(thread_.native_handle(), SIGURG); }
+  void interrupt() const { tgkill(getpid(), tid_, SIGURG); }
 
  private:
+  // A thread that has retired holds no descriptor.
+  void equip(std::unique_ptr<net::CallerPort> port, std::unique_ptr<Bell> bell) {
+    const std::scoped_lock lock(socket_mutex_, bell_mutex_);
+    port_ = std::move(port);
+    bell_ = std::move(bell);
+  }
+
   void run(const std::stop_token& stop) {
     const bool urgent = &pool_ == &owner_.pools_.urgent;
     pthread_setname_np(pthread_self(), urgent ? "urgent" : "bulk");
     set_precedence(urgent ? Precedence::serves_waiters : Precedence::serves_waiters_soon);
     const std::stop_callback wake(stop, [&] { ring(); });
-    pool_.add(*this);
     Spinner spinner;
     for (Instant idle_since = kNever; !stop.stop_requested();) {
       if (pool_.step(*this)) {
@@ -51,7 +76,9 @@ class PoolThreads::Thread final : public Worker {
       const Instant now = clock_now();
       idle_since = std::min(idle_since, now);
       spinner.spin_for(1s, now);
-      if (const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now)); rest.sleep) {
+      const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now));
+      if (rest.retire) return;
+      if (rest.sleep) {
         sleep(rest);
       } else if (now - idle_since > kOfferCoreAfter) {
         if (urgent) owner_.pools_.bulk.supervise(now);
@@ -65,24 +92,30 @@ class PoolThreads::Thread final : public Worker {
     const Instant until = std::min(rest.until, port_->next_due());
     lock.unlock();
     const int signals = rest.listen ? owner_.signals_of(pool_).epoll.get() : -1;
-    bell_.sleep([&] { net::wait_readable({port_->fd(), bell_.fd(), signals}, until); });
-    bell_.take();
+    bell_->sleep([&] { net::wait_readable({port_->fd(), bell_->fd(), signals}, until); });
+    bell_->take();
     if (owner_.standby_dozes_ && owner_.standby_dozes_.exchange(false)) owner_.standby_bell_.ring();
   }
 
   std::optional<Bytes> receive() override {
-    const std::optional<net::Reply> reply = port_->receive();
+    const std::optional<net::Reply> reply = port_ ? port_->receive() : std::nullopt;
     return reply ? std::optional(reply->message) : std::nullopt;
   }
   void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     port_->send(to, traffic, head, payload);
   }
-  void ring() override { bell_.ring(); }
+  void ring() override {
+    const std::lock_guard lock(bell_mutex_);
+    if (bell_) bell_->ring();
+  }
 
   PoolThreads& owner_;
   Pool& pool_;
-  const std::unique_ptr<net::CallerPort> port_;
-  Bell bell_;
+  std::unique_ptr<net::CallerPort> port_;
+  SpinningMutex bell_mutex_;
+  std::unique_ptr<Bell> bell_;
+  std::atomic<int> tid_ = 0;
+  std::atomic<bool> running_ = false;
   std::jthread thread_;
 };
 
@@ -107,20 +140,9 @@ PoolThreads::~PoolThreads() {
 }
 
 Result<> PoolThreads::hire(Pool& pool) {
-  auto port = caller_.open_port();
-  FARFENCE_TRY(port);
-  std::list<Thread> hired;
-  Thread& thread = hired.emplace_back(*this, pool, std::move(*port));
-  if (!thread.usable()) return fail("the daemon is out of file descriptors");
-  const size_t before = pool.workers();
-  try {
-    thread.start();
-  } catch (const std::system_error& error) {
-    return fail("cannot start a thread: {}", error.what());
-  }
-  threads_.splice(threads_.end(), hired);
-  while (pool.workers() == before) std::this_thread::sleep_for(20us);
-  return {};
+  const auto idle = std::ranges::find_if(threads_, [&](const Thread& one) { return one.can_start_in(pool); });
+  if (idle != threads_.end()) return idle->start();
+  return threads_.emplace_back(*this, pool).start();
 }
 
 void PoolThreads::stand_by(const std::stop_token& stop) {

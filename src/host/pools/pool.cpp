@@ -6,6 +6,7 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kWatchIdleFor = 1s;
+constexpr Duration kRetireAfter = 3s;        // Off duty.
 constexpr Duration kLongestDeafness = 10us;  // To signals, while hints keep coming.
 // On a host that is short of cores every worker is held up now and then, and more threads would not help.
 // So beyond these spares, one is added only for a worker that has been away for long.
@@ -150,7 +151,10 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   if (!worker.on_duty_) {
     roster_.set_asleep(worker, true);
     if (roster_.all_asleep() && queue_.next_due() != kNever) roster_.wake_one(now, rings);
-    return {.sleep = true};
+    const Instant retire_at = worker.duty_changed_at_ + kRetireAfter;
+    if (now < retire_at) return {.sleep = true, .until = retire_at};
+    roster_.retire(worker);
+    return {.retire = true};
   }
   if (roster_.polling() == 0) stop_watching([](const Member&) { return true; });
   if (queue_.next_due() <= now) return {};
@@ -215,8 +219,7 @@ bool Pool::needs_worker(Instant now) {
   const size_t blocked = std::ranges::count_if(roster_.workers(), [&](const Worker* worker) {
     return worker->held_up_ && now - worker->seen_at_.load() > kSurelyBlockedAfter;
   });
-  return roster_.workers().size() <
-         std::min(roster_.wanted() + kSpareWorkers + blocked, Roster::kMostWorkers);
+  return roster_.employed() < std::min(roster_.wanted() + kSpareWorkers + blocked, Roster::kMostWorkers / 2);
 }
 
 bool Pool::is_asleep() const {

@@ -41,6 +41,7 @@ class Pool {
   // What a worker does when it has found no work. Asleep, it also wakes for its socket and for a ring.
   struct Rest {
     bool sleep = false;
+    bool retire = false;  // It is no longer needed, and must not call again unless it is added again.
     bool listen = false;  // Whether it wakes for the processes' descriptors too.
     Instant until = kNever;
   };
@@ -54,9 +55,8 @@ class Pool {
   // Relieves the workers that are held up. Those on duty do so too, but they may all be held up.
   void supervise(Instant now);
   [[nodiscard]] bool needs_worker(Instant now);
-  // A worker stays for as long as the pool does. It starts asleep.
+  // It starts asleep. Even after it has retired, it must last as long as the pool.
   void add(Worker& worker);
-  [[nodiscard]] size_t workers() const { return roster_.workers().size(); }
   [[nodiscard]] bool is_asleep() const;
   [[nodiscard]] uint64_t visits() const { return visits_.load(std::memory_order_relaxed); }
   [[nodiscard]] unsigned polling() const { return roster_.polling(); }

@@ -1,5 +1,7 @@
 #include "host/pools/roster.h"
 
+#include <algorithm>
+
 namespace farfence::host {
 namespace {
 
@@ -9,9 +11,19 @@ constexpr Duration kTimeToWake = 300us;  // Until then, one that was rung does n
 
 void Roster::add(Worker& worker, Instant now, Rings& rings) {
   worker.asleep_ = true;
-  workers_.at(count_) = &worker;
-  ++count_;
+  worker.retired_ = false;
+  worker.duty_changed_at_ = now;
+  ++employed_;
+  if (std::ranges::count(workers(), &worker) == 0) {
+    workers_.at(count_) = &worker;
+    ++count_;
+  }
   assign_duty(now, rings);
+}
+
+void Roster::retire(Worker& worker) {
+  worker.retired_ = true;
+  --employed_;
 }
 
 void Roster::want(unsigned workers, Instant now, Rings& rings) {
@@ -43,11 +55,12 @@ void Roster::wake_one(Instant now, Rings& rings) {
 void Roster::assign_duty(Instant now, Rings& rings) {
   on_duty_ = 0;
   for (Worker* worker : workers()) {
-    const bool on_duty = on_duty_ < wanted_ && !worker->held_up_;
+    const bool on_duty = on_duty_ < wanted_ && !worker->held_up_ && !worker->retired_;
     on_duty_ += on_duty ? 1 : 0;
     if (on_duty == worker->on_duty_) continue;
     if (worker->asleep_) wake(*worker, now, rings);
     worker->on_duty_ = on_duty;
+    worker->duty_changed_at_ = now;
   }
 }
 

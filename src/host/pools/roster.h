@@ -26,19 +26,21 @@ class Roster {
     absl::InlinedVector<Worker*, 4> workers_;
   };
 
-  static constexpr size_t kMostWorkers = 256;
+  static constexpr size_t kMostWorkers = 256;  // With the retired, some of whom may be slow to leave.
 
-  // Without the lock too.
+  // Without the lock too. The retired stay listed, as sleepers, until they are added again.
   [[nodiscard]] std::span<Worker* const> workers() const { return std::span(workers_).first(count_); }
   [[nodiscard]] bool any_held_up() const { return held_up_ != 0; }
   [[nodiscard]] bool any_asleep_on_duty() const { return asleep_on_duty_ != 0; }
   [[nodiscard]] unsigned polling() const { return polling_; }
 
+  [[nodiscard]] unsigned employed() const { return employed_; }
   [[nodiscard]] unsigned wanted() const { return wanted_; }
   [[nodiscard]] bool short_handed() const { return on_duty_ < wanted_; }
   [[nodiscard]] bool all_asleep() const { return asleep_on_duty_ == on_duty_; }
 
   void add(Worker& worker, Instant now, Rings& rings);
+  void retire(Worker& worker);
   void want(unsigned workers, Instant now, Rings& rings);
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
   void set_asleep(Worker& worker, bool asleep);
@@ -52,6 +54,7 @@ class Roster {
 
   std::array<Worker*, kMostWorkers> workers_{};
   std::atomic<size_t> count_ = 0;
+  unsigned employed_ = 0;
   unsigned wanted_ = 1;
   unsigned on_duty_ = 0;
   std::atomic<unsigned> asleep_on_duty_ = 0;

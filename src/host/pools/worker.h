@@ -49,6 +49,8 @@ class Worker : private Sender {
   std::atomic<bool> asleep_ = false;
   std::atomic<bool> held_up_ = false;  // Blocked or preempted for longer than the pool's patience.
   std::atomic<bool> polling_ = false;
+  bool retired_ = true;
+  Instant duty_changed_at_{};
   Member* visiting_ = nullptr;
 };
 

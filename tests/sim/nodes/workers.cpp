@@ -12,14 +12,17 @@ class Workers::Thread final : public host::Worker {
         pool(served),
         daemon_(daemon),
         actor_(daemon.stage.schedule, daemon.stage.dice, [this] { return run(); }),
-        port_(daemon.stage.network, daemon.host.id, actor_, [&daemon] { daemon.checkpoint(false); }) {
+        port_(daemon.stage.network, daemon.host.id, actor_, [&daemon] { daemon.checkpoint(false); }) {}
+
+  void start() {
+    retired = false;
     pool.add(*this);
   }
-
   void ring() override { actor_.wake(); }
 
   host::Pool& pool;
   bool listening = false;
+  bool retired = true;
 
  private:
   Instant run() {
@@ -29,10 +32,12 @@ class Workers::Thread final : public host::Worker {
   }
 
   Instant step() {
+    if (retired) return kNever;
     listening = false;
     if (pool.step(*this)) return daemon_.stage.now();
     const host::Pool::Rest rest = pool.rest(*this, false);
     listening = rest.listen;
+    retired = rest.retire;
     return rest.sleep ? rest.until : daemon_.stage.now();
   }
 
@@ -74,7 +79,11 @@ Instant Workers::stand_by() {
   const Instant now = daemon_.stage.now();
   for (host::Pool* pool : {&pools.urgent, &pools.bulk}) {
     pool->supervise(now);
-    while (pool->needs_worker(now)) threads_.emplace_back(daemon_, *pool);
+    while (pool->needs_worker(now)) {
+      const auto idle =
+          std::ranges::find_if(threads_, [&](const Thread& one) { return &one.pool == pool && one.retired; });
+      (idle != threads_.end() ? *idle : threads_.emplace_back(daemon_, *pool)).start();
+    }
   }
   return daemon_.stage.schedule.any_preempted() ? now + kLookEvery : kNever;
 }
