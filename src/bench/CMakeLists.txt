@@ -5,6 +5,8 @@ add_library(farfence_bench STATIC
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/full_host.cpp scenarios/full_host_verdict.cpp
   scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
+  scenarios/graph_store.cpp
+  stores/adjacency.cpp stores/clients.cpp stores/connection.cpp stores/memcached.cpp stores/redis.cpp stores/store.cpp
   workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/forker.cpp
   workloads/graph.cpp workloads/options.cpp
   workloads/random_reader.cpp workloads/scan.cpp workloads/worker.cpp)

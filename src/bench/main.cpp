@@ -16,6 +16,7 @@
 #include "bench/quotas/player.h"
 #include "bench/scenarios/failure.h"
 #include "bench/scenarios/full_host.h"
+#include "bench/scenarios/graph_store.h"
 #include "bench/scenarios/speed.h"
 #include "bench/workloads/calls.h"
 #include "bench/workloads/driver.h"
@@ -126,6 +127,37 @@ class FullHostCommand {
  private:
   Invocation invocation_;
   FullHost host_ = FullHost::for_this_machine();
+};
+
+class StoreCommand {
+ public:
+  explicit StoreCommand(CLI::App& parent) {
+    CLI::App& app =
+        *parent.add_subcommand("store", "A graph in memcached, Redis or Valkey, against a native twin");
+    app.add_option("server", store_.server, "memcached, redis-server or valkey-server, or a path to one")
+        ->required();
+    invocation_.add_options(app, 2s);
+    add_size(app, "--size", store_.bytes, "Of the graph in the server, roughly", 16 * kMiB);
+    app.add_option("--local", store_.local_share, "The share of its memory that is reserved")
+        ->check(CLI::Range(0.01, 2.0))
+        ->capture_default_str();
+    app.add_option("--rate", store_.rate, "Queries a second")
+        ->check(CLI::Range(1.0, 1e9))
+        ->capture_default_str();
+    app.add_option("--rounds", store_.rounds, "Turns that each twin takes")
+        ->check(CLI::Range(1, 1000))
+        ->capture_default_str();
+    add_time(app, "--snapshot-for", store_.save_patience, "How long a snapshot is followed", 100ms);
+    app.add_option("--only", store_.phases, "These phases")
+        ->delimiter(',')
+        ->check(CLI::IsMember(kGraphStorePhases));
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this] { invocation_.print(run_graph_store(invocation_.setup, store_)); });
+  }
+
+ private:
+  Invocation invocation_;
+  GraphStore store_;
 };
 
 class DemoCommand {
@@ -244,6 +276,7 @@ int parse_and_run(int argc, char** argv) {
   CLI::App app("Benchmarks that check every value they read.", "farfence bench");
   app.require_subcommand(1);
   FullHostCommand full_host(app);
+  StoreCommand store(app);
   DemoCommand demo(app);
   TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
   SpeedCommand speed(app);

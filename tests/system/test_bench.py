@@ -73,6 +73,23 @@ def test_a_forking_neighbour_reads_right(cluster):
     assert json.loads(output)["wrong_reads"] == 0
 
 
+@pytest.mark.parametrize("server, phases", [("memcached", "most,paced"), ("redis-server", "paced,snapshot")])
+def test_a_store_answers_as_its_native_twin_does(server, phases):
+    figures = bench("store", server, "--size", "32M", "--only", phases, "--rate", "500", "--rounds", "1",
+                    "--duration", "500ms", "--snapshot-for", "2s", "--seed", "1")["figures"]
+    assert {figure["row"] for figure in figures} == set(phases.split(","))
+    assert next(figure["value"] for figure in figures if figure["measure"] == "misses a query") > 0
+
+
+def test_a_store_that_answers_wrongly_fails_the_run(tmp_path):
+    server = tmp_path / "redis-server"
+    server.write_text('#!/bin/sh\nexec redis-server "$@" --set-max-intset-entries 1\n')  # Its members lose their order.
+    server.chmod(0o755)
+    result = farfence("bench", "store", server, "--size", "16M", check=False)
+    assert result.returncode == 1
+    assert "WRONG ANSWER" in result.stderr
+
+
 def overwrite_middle_of_mapping(pid, size):
     with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "wb", buffering=0) as memory:
         bounds = ([int(bound, 16) for bound in line.split()[0].split("-")] for line in maps)

@@ -1,6 +1,5 @@
 #include "bench/harness/cluster.h"
 
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "bench/harness/pace.h"
@@ -11,9 +10,7 @@ namespace farfence::bench {
 Cluster::Cluster(ClusterOptions options)
     : options_(std::move(options)), own_(options_.dir.empty() && options_.socket.empty()) {
   if (!own_) return;
-  options_.dir = std::filesystem::temp_directory_path() / "farfence-bench-XXXXXX";
-  if (mkdtemp(options_.dir.data()) == nullptr)
-    give_up("{}", fail_errno("cannot make {}", options_.dir).value());
+  options_.dir = new_temporary_folder();
   try {
     start();
   } catch (...) {
@@ -68,13 +65,12 @@ std::vector<pid_t> Cluster::pids(const std::string& role) const {
   return found;
 }
 
-Command Cluster::run(const std::string& name, uint64_t reserve_bytes) const {
+Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes) const {
   Command words = command("run") + Command{"--name=" + name};
   if (!options_.dir.empty()) words.push_back(fmt::format("--host={}", options_.host));
-  if (reserve_bytes > 0) {
-    words.push_back(fmt::format("--reserve={}", reserve_bytes));
-    words.push_back(fmt::format("--limit={}", reserve_bytes));
-  }
+  if (limit_bytes == 0) limit_bytes = reserve_bytes;
+  if (reserve_bytes > 0) words.push_back(fmt::format("--reserve={}", reserve_bytes));
+  if (limit_bytes > 0) words.push_back(fmt::format("--limit={}", limit_bytes));
   words.emplace_back("--");
   return words;
 }

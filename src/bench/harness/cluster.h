@@ -37,9 +37,9 @@ class Cluster {
   [[nodiscard]] nlohmann::json status() const;
   // The processes of the "hosts" or the "donors" that answer. None for a cluster known only by its socket.
   [[nodiscard]] std::vector<pid_t> pids(const std::string& role) const;
-  // `farfence run`, for the command to follow. A reservation is also the limit, or a service alone on its
-  // host would get the whole cache.
-  [[nodiscard]] Command run(const std::string& name, uint64_t reserve_bytes) const;
+  // `farfence run`, for the command to follow. A reservation is also the limit unless another is given, or a
+  // service alone on its host would get the whole cache.
+  [[nodiscard]] Command run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes = 0) const;
 
  private:
   void remove() const noexcept;

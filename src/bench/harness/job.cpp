@@ -1,8 +1,5 @@
 #include "bench/harness/job.h"
 
-#include <fstream>
-
-#include "base/geometry.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
 
@@ -12,8 +9,9 @@ namespace {
 constexpr int kChildMeterFd = 3;
 
 Command command_for(const Cluster& cluster, const JobSpec& spec) {
-  return cluster.run(spec.name, spec.reserve_bytes) + Command{sibling_program("farfence-bench"), "workload"} +
-         spec.workload.arguments() + Command{fmt::format("--meter-fd={}", kChildMeterFd)};
+  return cluster.run(spec.name, spec.reserve_bytes, spec.limit_bytes) +
+         Command{sibling_program("farfence-bench"), "workload"} + spec.workload.arguments() +
+         Command{fmt::format("--meter-fd={}", kChildMeterFd)};
 }
 
 }  // namespace
@@ -23,14 +21,6 @@ Job::Job(const Cluster& cluster, JobSpec spec)
       meter_file_(new_shared_file(sizeof(Meter))),
       meter_(must(Mapping::shared(meter_file_.get(), sizeof(Meter)))),
       process_(command_for(cluster, spec_), meter_file_.get(), kChildMeterFd, spec_.session) {}
-
-uint64_t Job::resident_bytes() const {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  uint64_t shared = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process_.pid())) >> mapped >> resident >> shared;
-  return (resident - shared) * kPageBytes;
-}
 
 bool Job::has_ended() {
   const auto ending = process_.wait(0s);

@@ -13,6 +13,7 @@ struct JobSpec {
   WorkloadOptions workload;
   uint64_t reserve_bytes = 0;
   Session session = Session::inherited;
+  uint64_t limit_bytes = 0;
 };
 
 // One workload, in a process of its own under `farfence run`, and the meter that it writes.
@@ -23,8 +24,7 @@ class Job {
   [[nodiscard]] const JobSpec& spec() const { return spec_; }
   [[nodiscard]] const Meter& meter() const { return *meter_.as<Meter>(); }
   [[nodiscard]] pid_t pid() const { return process_.pid(); }
-  // Anonymous memory, as the kernel counts it.
-  [[nodiscard]] uint64_t resident_bytes() const;
+  [[nodiscard]] uint64_t resident_bytes() const { return resident_bytes_of(pid()); }
 
   // Throws if the workload has read a wrong value, or has ended.
   void check();

@@ -7,7 +7,9 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 
+#include "base/geometry.h"
 #include "bench/must.h"
 #include "net/waiter.h"
 
@@ -46,7 +48,7 @@ Process::Process(const Command& command, int fd, int child_fd, Session session) 
 
 Process::~Process() {
   if (ending_) return;
-  kill(pid_, SIGKILL);
+  kill(-pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
 
@@ -102,6 +104,25 @@ std::vector<pid_t> threads_of(pid_t pid) {
     threads.push_back(std::stoi(entry.path().filename()));
   }
   return threads;
+}
+
+uint64_t resident_bytes_of(pid_t pid) {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped >> resident >> shared;
+  return (resident - shared) * kPageBytes;
+}
+
+std::filesystem::path new_temporary_folder() {
+  std::string path = std::filesystem::temp_directory_path() / "farfence-bench-XXXXXX";
+  if (mkdtemp(path.data()) == nullptr) give_up("{}", fail_errno("cannot make {}", path).value());
+  return path;
+}
+
+ScratchFolder::~ScratchFolder() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
 }
 
 Fd new_shared_file(size_t bytes) {

@@ -23,7 +23,7 @@ inline Command operator+(Command first, const Command& rest) {
 // The scheduler shares the processor among sessions first, and then among a session's threads.
 enum class Session : bool { inherited, own };
 
-// A child, killed with this object. It has its own process group, so Ctrl-C reaches only the benchmark.
+// A child in its own process group, which is killed with this object. Ctrl-C reaches only the benchmark.
 class Process {
  public:
   // The child has `fd` under the number `child_fd`.
@@ -54,6 +54,25 @@ void kill_together(const std::vector<pid_t>& pids);
 
 // None if it has ended.
 std::vector<pid_t> threads_of(pid_t pid);
+
+// Anonymous memory, as the kernel counts it.
+uint64_t resident_bytes_of(pid_t pid);
+
+std::filesystem::path new_temporary_folder();
+
+// A new temporary folder, removed with this object.
+class ScratchFolder {
+ public:
+  ScratchFolder() : path_(new_temporary_folder()) {}
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+  ~ScratchFolder();
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
 
 // Zeroed memory for a child to map.
 Fd new_shared_file(size_t bytes);

@@ -7,7 +7,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, 4> kUnitNames = {"seconds", "per_second", "gib_per_second", "cores"};
+constexpr std::array<std::string_view, 5> kUnitNames = {"seconds", "per_second", "gib_per_second", "cores",
+                                                        "count"};
 
 Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
 

@@ -39,6 +39,8 @@ std::string quantity(double value, Unit unit) {
       return fmt::format("{:.1f}k/s", value / 1000);
     case Unit::gib_per_second:
       return fmt::format("{:.2f} GiB/s", value);
+    case Unit::count:
+      return decimal(value);
     case Unit::cores:
       break;
   }

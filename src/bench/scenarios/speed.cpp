@@ -113,16 +113,16 @@ class Lab {
     sleeper.workload.sleep = true;
     const WorkloadOptions forker = WorkloadOptions::defaults(Kind::forker);
     Setup setup = setup_;
-    setup.cluster.cache_bytes = (2 * kGiB) + sleeper.reserve_bytes;
+    setup.cluster.cache_bytes = (2 * forker.bytes) + (256 * kMiB);  // A child starts with its parent's pages.
     setup.cluster.donor_bytes = 4 * forker.bytes;
     const Report before = measure(setup, sleeper).subject();
     const Trial trial = measure(setup, sleeper, {{"forker", forker}});
     add_time("query p99", trial, &Report::query_p99, "alone", before.query_p99, at_most(1.5));
     const Report& neighbour = trial.jobs.back().report;
     add({.measure = "the neighbour's longest loop", .value = to_seconds(neighbour.longest_write)});
-    add({.measure = "the neighbour's misses",
+    add({.measure = "the neighbour's faults",
          .unit = Unit::per_second,
-         .value = neighbour.per_second(neighbour.misses)});
+         .value = neighbour.per_second(neighbour.accesses)});
   }
 
   void scan(Order order, double writes, double share_of_link, std::optional<uint64_t> link = std::nullopt) {

@@ -10,7 +10,7 @@ void Forker::query(Worker& worker) {
   if (worker.index() == 0) {
     worker.access(Intent::write, &pages()[page], [&] { return fork_and_protect(page); });
   } else {
-    worker.access(Intent::read, &pages()[page], [&] { return touch(page, Intent::read); });
+    worker.access(Intent::read, scratch_.data(), [&] { return fault(); });
   }
 }
 
@@ -24,6 +24,11 @@ bool Forker::fork_and_protect(Page page) {
     must(mprotect(pages().data(), pages().size_bytes(), protection), "protect memory");
   }
   return status == 0;
+}
+
+bool Forker::fault() {
+  madvise(scratch_.data(), scratch_.size_bytes(), MADV_DONTNEED);
+  return std::exchange(scratch_[0][0], 1) == 0;
 }
 
 }  // namespace farfence::bench

@@ -1,6 +1,6 @@
 // A neighbour whose address space is nearly always locked, and that needs the pager meanwhile. One thread
-// forks, and then protects and unprotects all of its memory, which counts as one write. Another reads at
-// random.
+// forks, and then protects and unprotects all of its memory, which counts as one write. Another discards a
+// page of its own and touches it, again and again.
 #pragma once
 
 #include "bench/workloads/checked_pages.h"
@@ -16,6 +16,9 @@ class Forker final : public CheckedPages {
 
  private:
   bool fork_and_protect(Page page);
+  bool fault();
+
+  MappedArray<Words> scratch_{1, Place::under_test};
 };
 
 }  // namespace farfence::bench

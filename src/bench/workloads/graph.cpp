@@ -20,8 +20,7 @@ Popularity::Popularity(uint32_t pages)
 }
 
 uint32_t Popularity::draw(Dice& dice) const {
-  const double above = dice.fraction();
-  const double position = kHeadShare * above / (1 + kHeadShare - above);  // The inverse distribution.
+  const double position = draw_position(dice, kHeadShare);
   const auto rank = static_cast<uint64_t>(position * pages_ * kPageVertices);
   return ((rank / kPageVertices * scatter_ % pages_) * kPageVertices) + (rank % kPageVertices);
 }

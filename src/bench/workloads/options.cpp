@@ -12,7 +12,7 @@ WorkloadOptions WorkloadOptions::defaults(Kind kind) {
     case Kind::scan:
       return {.kind = kind, .bytes = kGiB, .warm_up = 0.125};
     case Kind::forker:
-      return {.kind = kind, .bytes = 2304 * kMiB, .threads = 2};
+      return {.kind = kind, .bytes = 2 * kGiB, .threads = 2};
     case Kind::random:
       break;
   }

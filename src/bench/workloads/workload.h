@@ -16,6 +16,12 @@ inline Duration poisson_gap(Dice& dice, double rate) {
   return std::chrono::duration_cast<Duration>(std::min<decltype(gap)>(gap, 24h));
 }
 
+// A position from 0 to 1, drawn in proportion to 1 / (position + head)^2: a power law with a flat top.
+inline double draw_position(Dice& dice, double head) {
+  const double above = dice.fraction();
+  return head * above / (1 + head - above);  // The inverse distribution.
+}
+
 // Filled with known contents when constructed. It keeps the version of each item in local memory, so a stale
 // copy fails its check like any other wrong value.
 class Workload {

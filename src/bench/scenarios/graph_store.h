@@ -1,0 +1,23 @@
+// A packaged server holds a graph in far memory, and its twin holds the same graph natively. They are
+// measured in turn.
+#pragma once
+
+#include "bench/scenarios/mix.h"
+
+namespace farfence::bench {
+
+inline constexpr std::array<const char*, 4> kGraphStorePhases = {"paced", "most", "scans", "snapshot"};
+
+struct GraphStore {
+  std::string server;  // A program: memcached, or one that speaks as Redis does.
+  uint64_t bytes = 1536 * kMiB;
+  double local_share = 0.25;  // Of the twin's resident memory.
+  double rate = 3000;
+  unsigned rounds = 3;
+  Duration save_patience = 20s;
+  std::vector<std::string> phases{kGraphStorePhases.begin(), kGraphStorePhases.end()};
+};
+
+Results run_graph_store(const Setup& setup, const GraphStore& options);
+
+}  // namespace farfence::bench

@@ -1,0 +1,43 @@
+#include "bench/stores/adjacency.h"
+
+#include <algorithm>
+#include <cmath>
+#include <thread>
+
+#include "base/scheduling.h"
+#include "bench/workloads/workload.h"
+
+namespace farfence::bench {
+namespace {
+
+constexpr double kLeastDegree = 28;
+// Half of all accesses go to this share of the vertices. With a quarter cached, a query then misses about
+// once.
+constexpr double kHeadShare = 1.0 / 2000;
+constexpr double kMostDegree = 500;  // Redis keeps sets of up to 512 integers compact, and in order.
+constexpr double kDegreeExponent = 1.5;
+constexpr uint64_t kScatter = 2'654'435'761;  // A prime above any size.
+
+}  // namespace
+
+Adjacency::Adjacency(VertexId vertices, uint64_t seed) : lists_(vertices) {
+  const auto make_part = [&](uint64_t part, uint64_t parts) {
+    for (VertexId vertex = vertices * part / parts; vertex < vertices * (part + 1) / parts; ++vertex) {
+      Dice dice(seed, vertex);
+      const double degree = kLeastDegree / std::pow(1 - dice.fraction(), 1 / kDegreeExponent);
+      std::vector<VertexId>& list = lists_[vertex];
+      list.resize(static_cast<size_t>(std::min(degree, kMostDegree)));
+      std::ranges::generate(list, [&] { return draw(dice); });
+      std::ranges::sort(list);
+      list.erase(std::ranges::unique(list).begin(), list.end());
+    }
+  };
+  std::vector<std::jthread> threads(usable_cores());
+  for (size_t i = 0; i < threads.size(); ++i) threads[i] = std::jthread(make_part, i, threads.size());
+}
+
+VertexId Adjacency::draw(Dice& dice) const {
+  return static_cast<uint64_t>(draw_position(dice, kHeadShare) * size()) * kScatter % size();
+}
+
+}  // namespace farfence::bench
