@@ -1,6 +1,7 @@
 // The malloc family and new. These cases also run beside jemalloc, mimalloc and tcmalloc.
 #include <malloc.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <random>

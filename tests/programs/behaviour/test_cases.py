@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+from ctypes.util import find_library
 
 import pytest
 
@@ -12,7 +13,7 @@ PROGRAM = BUILD / "tests/programs/behaviour"
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
-ALLOCATORS = ["libjemalloc.so.2", "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
+ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
 
 
 def list_cases(pattern="*"):

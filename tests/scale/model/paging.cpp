@@ -91,7 +91,7 @@ Instant Scan::step(Instant now) {
     const auto count =
         std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
     in_flight_ += count;
-    send(begin(process_, {next_page_, count}, now), now);
+    send_request(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
   }
   return in_flight_ < window_ ? std::min(next_turn_, first_due_) : first_due_;
@@ -104,7 +104,7 @@ Instant Scan::repeat_overdue(Instant now) {
     if (now >= request.due && now >= next_turn_) {
       timed_out |= !request.asked.empty();
       suspect_silent(request);
-      send(request, now);
+      send_request(request, now);
     }
     first = std::min(first, request.due);
   }
@@ -122,7 +122,7 @@ host::Copies Scan::missing(const Request& request) const {
   return targets;
 }
 
-void Scan::send(Request& request, Instant now) {
+void Scan::send_request(Request& request, Instant now) {
   request.asked.clear();
   request.due = now + kBlockedPoll;
   for (const Copy& copy : missing(request)) {

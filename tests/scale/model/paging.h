@@ -61,7 +61,7 @@ class Scan final : public Flow {
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
   Instant repeat_overdue(Instant now);
-  void send(Request& request, Instant now);
+  void send_request(Request& request, Instant now);
   [[nodiscard]] host::Copies missing(const Request& request) const;
 
   Process& process_;
