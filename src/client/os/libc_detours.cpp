@@ -1,21 +1,16 @@
-// libc makes a system call with `mov $number, %eax; syscall`. The five-byte `mov` becomes a jump to a thunk,
-// which repeats it and enters farfence_detour. Only one whole instruction changes, in one store, so other
-// threads may be running. The detour comes back to the `syscall` if the handler declines, or else after it.
-//
-// A thread ends in a loop that keeps the number in %edx. That `mov` is diverted likewise, and its handler
-// either declines or never returns. Where a `lea` into %rsi comes between `mov` and `syscall`, it is the
-// `lea`.
+// The instructions just before a `syscall` become a jump to a thunk, which repeats them and enters
+// farfence_detour. That comes back to the `syscall` if the handler declines, or else after it.
 //
 // A store to the pending robust mutex is diverted to a thunk that makes it and calls farfence_after_store.
 #include "client/os/libc_detours.h"
 
 #include <gnu/libc-version.h>
-#include <link.h>
 
 #include <algorithm>
-#include <cstring>
+#include <new>
 
 #include "base/geometry.h"
+#include "client/os/instructions.h"
 
 // In: the call's registers, and the address of its `syscall` in %rcx. Like that instruction, it changes only
 // %rax, %rcx and %r11, and spares the red zone.
@@ -94,26 +89,16 @@ extern "C" void farfence_after_store();
 namespace farfence::client {
 namespace {
 
-constexpr uint8_t kJump = 0xe9;
-constexpr uint8_t kMoveToEax = 0xb8;
-constexpr uint8_t kMoveToEdx = 0xba;
-constexpr uint8_t kMoveToEsi = 0xbe;
-constexpr size_t kLeaBytes = 7;
-constexpr uint8_t kRipToRsi = 0x35;  // As the third byte of a `lea`.
-constexpr uint8_t kRbxToRsi = 0xb3;
-constexpr std::array<uint8_t, 2> kSyscall{0x0f, 0x05};
-constexpr size_t kMaxPadding = 16;  // Before a loop.
+constexpr size_t kSyscallBytes = 2;
 
-// A `mov` of a constant, or a jump.
-struct [[gnu::packed, gnu::may_alias]] Instruction {
-  uint8_t opcode;
-  int32_t operand;
+// A jump or a call.
+struct [[gnu::packed, gnu::may_alias]] Jump {
+  uint8_t opcode = 0xe9;
+  int32_t distance;
 };
 
-struct [[gnu::packed]] Thunk {
-  std::array<uint8_t, kLeaBytes> displaced{0, 0, 0, 0, 0, 0x66, 0x90};  // After a `mov`, a `nop`.
-  uint8_t move_to_eax = kMoveToEax;
-  int32_t number;
+// What follows the displaced instructions in each kind of thunk.
+struct [[gnu::packed]] AfterCallSite {
   uint16_t move_to_rcx = 0xb948;
   uint8_t* instruction;
   uint16_t move_to_r11 = 0xbb49;
@@ -121,116 +106,22 @@ struct [[gnu::packed]] Thunk {
   std::array<uint8_t, 3> jump_to_r11{0x41, 0xff, 0xe3};
 };
 
-struct [[gnu::packed]] StoreThunk {
-  std::array<uint8_t, 13> displaced{0, 0, 0,    0,    0,    0, 0,
-                                    0, 0, 0x0f, 0x1f, 0x40, 0};  // After a short one, a `nop`.
+struct [[gnu::packed]] AfterStore {
   std::array<uint8_t, 5> below_red_zone{0x48, 0x8d, 0x64, 0x24, 0x80};
   uint16_t call_through = 0x15ff;
   int32_t distance_to_callee = sizeof back_up + sizeof back;
   std::array<uint8_t, 8> back_up{0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0};
-  Instruction back;
+  Jump back;
   void (*callee)() = farfence_after_store;
 };
 
-struct Site {
-  std::span<uint8_t> displaced;
-  int32_t number = 0;
-};
-
-constexpr size_t kMaxSites = kPageBytes / std::max(sizeof(Thunk), sizeof(StoreThunk));  // Of each kind.
-constexpr size_t kThunksBytes = 2 * kPageBytes;
+constexpr size_t kThunkBytes = 64;
+constexpr size_t kThunksBytes = 2 * Sites::kMost * kThunkBytes;
+static_assert(Site::kMostBytes + std::max(sizeof(AfterCallSite), sizeof(AfterStore)) <= kThunkBytes);
 
 constinit CallHandler installed_handler = nullptr;
 constinit StoreHandler installed_store_handler = nullptr;
-constinit std::span<uint8_t> detoured_code;
-constinit std::span<const Thunk> installed_thunks;
-
-std::span<uint8_t> libc_code() {
-  std::span<uint8_t> code;
-  const auto look_in_library = [](dl_phdr_info* library, size_t, void* found) {
-    const auto landmark = reinterpret_cast<uintptr_t>(&gnu_get_libc_version);
-    for (const ElfW(Phdr) & segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
-      const uintptr_t start = library->dlpi_addr + segment.p_vaddr;
-      if (segment.p_type != PT_LOAD || landmark - start >= segment.p_memsz) continue;
-      *static_cast<std::span<uint8_t>*>(found) = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
-      return 1;
-    }
-    return 0;
-  };
-  dl_iterate_phdr(look_in_library, &code);
-  return code;
-}
-
-Instruction& ending_at(uint8_t* end) { return *(reinterpret_cast<Instruction*>(end) - 1); }
-
-Site site_of_move(uint8_t* end) { return {{end - sizeof(Instruction), end}, ending_at(end).operand}; }
-
-// For the `syscall` at this address, if its number is in one of the known places.
-std::optional<Site> site_for(uint8_t* instruction) {
-  if (ending_at(instruction).opcode == kMoveToEax) return site_of_move(instruction);
-
-  uint8_t* lea = instruction - kLeaBytes;
-  if (lea[0] == 0x48 && lea[1] == 0x8d && (lea[2] == kRipToRsi || lea[2] == kRbxToRsi) &&
-      ending_at(lea).opcode == kMoveToEax) {
-    return Site{{lea, instruction}, ending_at(lea).operand};
-  }
-
-  constexpr std::array<uint8_t, 4> kLoopStart{0x31, 0xff, 0x89, 0xd0};  // xor %edi, %edi; mov %edx, %eax
-  uint8_t* loop = instruction - kLoopStart.size();
-  if (std::memcmp(loop, kLoopStart.data(), kLoopStart.size()) != 0) return std::nullopt;
-  for (uint8_t* end = loop; end > loop - kMaxPadding; --end) {
-    if (ending_at(end).opcode == kMoveToEdx && ending_at(end).operand == SYS_exit) return site_of_move(end);
-  }
-  return std::nullopt;
-}
-
-// Of libc's many futex calls, those that have just taken such a command: by `mov` to %esi, or by `xor` with
-// the flag for a private word. Any that this misses is trapped.
-bool inherits_priority(const Site& site) {
-  for (const uint8_t* at = site.displaced.data() - kMaxPadding; at < site.displaced.data(); ++at) {
-    const auto& move = *reinterpret_cast<const Instruction*>(at);
-    if (move.opcode == kMoveToEsi && (move.operand == FUTEX_UNLOCK_PI || move.operand == FUTEX_TRYLOCK_PI))
-      return true;
-    const bool is_xor = at[0] == 0x80 && (at[1] & 0xf8) == 0xf0;
-    if (is_xor && (at[2] == FUTEX_LOCK_PI_PRIVATE || at[2] == FUTEX_UNLOCK_PI_PRIVATE)) return true;
-  }
-  return false;
-}
-
-// For a `mov` of a register or a constant to %fs:kPendingMutexOffset, whose offset would be at this address.
-std::optional<Site> site_of_store(uint8_t* offset) {
-  constexpr uint8_t kFs = 0x64;
-  constexpr uint8_t kAbsolute = 0x25;
-  uint8_t* start = offset - 5;
-  uint8_t* end = offset + sizeof kPendingMutexOffset;
-  if (start[0] != kFs || (start[1] & ~4) != 0x48 || (start[3] & 0xc7) != 4 || start[4] != kAbsolute ||
-      std::memcmp(offset, &kPendingMutexOffset, sizeof kPendingMutexOffset) != 0)
-    return std::nullopt;
-  if (start[2] == 0x89) return Site{{start, end}};
-  if (start[2] == 0xc7) return Site{{start, end + sizeof(int32_t)}};
-  return std::nullopt;
-}
-
-// Asks `site_at` about each place that has these two bytes. Returns none if they do not all fit.
-template <typename SiteAt>
-std::span<Site> find_sites(std::span<uint8_t> code, std::array<uint8_t, 2> pair, std::span<Site> room,
-                           SiteAt site_at) {
-  const auto matches = [](const uint8_t* at, uint8_t byte) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(at)),
-                          _mm_set1_epi8(static_cast<char>(byte)));
-  };
-  constexpr size_t kMargin = 2 * kMaxPadding;
-  size_t count = 0;
-  for (uint8_t* at = &code[kMargin]; at < &code[code.size() - kMargin]; at += sizeof(__m128i)) {
-    unsigned places = _mm_movemask_epi8(_mm_and_si128(matches(at, pair[0]), matches(at + 1, pair[1])));
-    for (; places != 0; places &= places - 1) {
-      const std::optional<Site> site = site_at(at + std::countr_zero(places));
-      if (site && count == room.size()) return {};
-      if (site) room[count++] = *site;
-    }
-  }
-  return room.first(count);
-}
+constinit Code detoured_code;
 
 // Pages that a 32-bit jump from anywhere in `code` reaches.
 long map_thunks_near(std::span<uint8_t> code) {
@@ -245,39 +136,52 @@ long map_thunks_near(std::span<uint8_t> code) {
   return -ENOMEM;
 }
 
-// Each kind is in order.
-long protect_sites(std::span<Site> calls, std::span<Site> stores, int protection) {
-  const uint8_t* first = std::min(calls.front().displaced.data(), stores.front().displaced.data());
-  const uint8_t* last = std::max(calls.back().displaced.data(), stores.back().displaced.data());
+long protect_sites(const Sites& calls, const Sites& stores, int protection) {
+  const uint8_t* first =
+      std::min(calls.all().front().displaced.data(), stores.all().front().displaced.data());
+  const uint8_t* last = std::max(calls.all().back().displaced.data(), stores.all().back().displaced.data());
   const uintptr_t start = reinterpret_cast<uintptr_t>(first) / kPageBytes * kPageBytes;
-  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(uint64_t) - start, protection);
+  return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(Jump) - start, protection);
 }
 
-Instruction jump_at(const void* place, const void* target) {
-  const auto after = reinterpret_cast<intptr_t>(place) + static_cast<intptr_t>(sizeof(Instruction));
-  return {kJump, static_cast<int32_t>(reinterpret_cast<intptr_t>(target) - after)};
+Jump jump_at(const void* place, const void* target) {
+  const auto after = reinterpret_cast<intptr_t>(place) + static_cast<intptr_t>(sizeof(Jump));
+  return {.distance = static_cast<int32_t>(reinterpret_cast<intptr_t>(target) - after)};
 }
 
-void write_thunk(const Site& site, StoreThunk& thunk) {
-  thunk = {.back = jump_at(&thunk.back, std::to_address(site.displaced.end()))};
-  std::ranges::copy(site.displaced, thunk.displaced.begin());
+// Copies the site's instructions so that they name the same addresses, and returns their end.
+uint8_t* repeat(const Site& site, uint8_t* thunk) {
+  uint8_t* const end = std::ranges::copy(site.displaced, thunk).out;
+  for (uint8_t* at = thunk; at < end;) {
+    const Instruction instruction = decode(at).value_or(Instruction{.end = end});
+    if (instruction.rip_offset != 0) {
+      reinterpret_cast<Jump*>(at + instruction.rip_offset - 1)->distance +=
+          static_cast<int32_t>(site.displaced.data() - thunk);
+    }
+    at = instruction.end;
+  }
+  return end;
 }
 
-void write_thunk(const Site& site, Thunk& thunk) {
-  thunk = {.number = site.number, .instruction = std::to_address(site.displaced.end())};
-  std::ranges::copy(site.displaced, thunk.displaced.begin());
-  if (site.displaced.size() == kLeaBytes && site.displaced[2] == kRipToRsi) {
-    ending_at(thunk.displaced.end()).operand +=
-        static_cast<int32_t>(site.displaced.data() - thunk.displaced.data());
+void write_thunks(const Sites& calls, const Sites& stores, uint8_t* thunk) {
+  for (const Site& site : calls.all()) {
+    new (repeat(site, thunk)) AfterCallSite{.instruction = std::to_address(site.displaced.end())};
+    thunk += kThunkBytes;
+  }
+  for (const Site& site : stores.all()) {
+    auto* rest = new (repeat(site, thunk)) AfterStore{};
+    rest->back = jump_at(&rest->back, std::to_address(site.displaced.end()));
+    thunk += kThunkBytes;
   }
 }
 
-void divert(uint8_t* displaced, const void* thunk) {
-  const Instruction jump = jump_at(displaced, thunk);
-  uint64_t bytes = 0;
-  std::memcpy(&bytes, displaced, sizeof bytes);
-  std::memcpy(&bytes, &jump, sizeof jump);
-  asm volatile("movq %1, (%0)" : : "r"(displaced), "r"(bytes) : "memory");
+void divert(const Sites& calls, const Sites& stores, const uint8_t* thunk) {
+  for (const Sites* sites : {&calls, &stores}) {
+    for (const Site& site : sites->all()) {
+      *reinterpret_cast<Jump*>(site.displaced.data()) = jump_at(site.displaced.data(), thunk);
+      thunk += kThunkBytes;
+    }
+  }
 }
 
 }  // namespace
@@ -285,7 +189,7 @@ void divert(uint8_t* displaced, const void* thunk) {
 extern "C" [[gnu::used]] void farfence_handle_detour(SystemCall* call) {
   if (const std::optional<long> result = installed_handler(*call)) {
     call->number = *result;
-    call->instruction += kSyscall.size();
+    call->instruction += kSyscallBytes;
   }
 }
 
@@ -306,17 +210,16 @@ bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object) 
     return at >= object.data() && at + bytes <= object.data() + object.size();
   };
   const auto starts_function = [&](const uint8_t* at) {
-    return call.instruction - reinterpret_cast<uintptr_t>(at) <= kEndbr.size() + sizeof(Instruction);
+    return call.instruction - reinterpret_cast<uintptr_t>(at) <= kEndbr.size() + sizeof(Jump);
   };
   // Of the instruction that ends here.
   const auto target_of = [](const uint8_t* end) {
-    return end + (reinterpret_cast<const Instruction*>(end) - 1)->operand;
+    return end + (reinterpret_cast<const Jump*>(end) - 1)->distance;
   };
 
   if (call.instruction == 0) return false;
   const auto* after = reinterpret_cast<const uint8_t*>(caller_of(call));
-  if (!holds(after - sizeof(Instruction), sizeof(Instruction)) || *(after - sizeof(Instruction)) != kCall)
-    return false;
+  if (!holds(after - sizeof(Jump), sizeof(Jump)) || *(after - sizeof(Jump)) != kCall) return false;
   const uint8_t* target = target_of(after);
   if (starts_function(target)) return true;
 
@@ -335,42 +238,25 @@ bool is_in_libc(uintptr_t instruction) {
   return instruction - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
-// libc's loop has yet to clear the argument.
-int exit_status_of(const SystemCall& call) {
-  const auto* next = reinterpret_cast<const uint8_t*>(call.instruction);
-  return next == nullptr || *next == kSyscall[0] ? static_cast<int>(call.arguments[0]) : 0;
-}
-
-uintptr_t address_after_call(int number) {
-  const auto thunk =
-      std::ranges::find_if(installed_thunks, [&](const Thunk& one) { return one.number == number; });
-  return reinterpret_cast<uintptr_t>(thunk->instruction) + kSyscall.size();
-}
-
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending) {
-  const std::span<uint8_t> code = libc_code();
-  std::array<std::array<Site, kMaxSites>, 2> room{};
-  const std::span<Site> calls = find_sites(code, kSyscall, room[0], [&](uint8_t* instruction) {
-    const std::optional<Site> site = site_for(instruction);
-    if (site && site->number == SYS_futex) return inherits_priority(*site) ? site : std::nullopt;
-    return site && std::ranges::count(numbers, site->number) != 0 ? site : std::nullopt;
-  });
-  const std::span<Site> stores =
-      find_sites(code, {kPendingMutexOffset % 256, kPendingMutexOffset / 256}, room[1], site_of_store);
-  const auto is_found = [&](int number) { return std::ranges::count(calls, number, &Site::number) != 0; };
-  if (stores.empty() || !std::ranges::all_of(numbers, is_found)) {
+  const Libc libc = Libc::loaded();
+  Sites calls;
+  Sites stores;
+  const auto is_found = [&](int number) {
+    return std::ranges::count(calls.all(), number, &Site::number) != 0;
+  };
+  if (!find_calls(libc, numbers, calls) || !std::ranges::all_of(numbers, is_found) ||
+      !find_pending_stores(libc, stores) || stores.all().empty()) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
         Message({"this build of glibc ", gnu_get_libc_version(),
-                 " is not supported: its memory system calls and robust mutexes were not all found"})};
+                 " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
-  const long pages = map_thunks_near(code);
+  const long pages = map_thunks_near(libc.code);
   if (pages < 0) return kernel_failure("map a page near the C library", pages);
-  auto* thunks = reinterpret_cast<Thunk*>(pages);
-  auto* store_thunks = reinterpret_cast<StoreThunk*>(thunks + calls.size());
-  for (size_t i = 0; i < calls.size(); ++i) write_thunk(calls[i], thunks[i]);
-  for (size_t i = 0; i < stores.size(); ++i) write_thunk(stores[i], store_thunks[i]);
+  auto* thunks = reinterpret_cast<uint8_t*>(pages);
+  write_thunks(calls, stores, thunks);
   long result = sys(SYS_mprotect, pages, kThunksBytes, PROT_READ | PROT_EXEC);
   if (result == 0) result = protect_sites(calls, stores, kReadWrite | PROT_EXEC);
   if (result < 0)
@@ -378,10 +264,8 @@ MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, Stor
 
   installed_handler = handler;
   installed_store_handler = after_pending;
-  detoured_code = code;
-  installed_thunks = {thunks, calls.size()};
-  for (size_t i = 0; i < calls.size(); ++i) divert(calls[i].displaced.data(), &thunks[i]);
-  for (size_t i = 0; i < stores.size(); ++i) divert(stores[i].displaced.data(), &store_thunks[i]);
+  detoured_code = libc.code;
+  divert(calls, stores, thunks);
   protect_sites(calls, stores, PROT_READ | PROT_EXEC);
   return std::nullopt;
 }

@@ -9,6 +9,7 @@
 
 #include "client/os/failure.h"
 #include "client/os/kernel.h"
+#include "client/os/libc_sites.h"
 
 namespace farfence::client {
 
@@ -32,18 +33,10 @@ bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object);
 bool is_for_libc_itself(const SystemCall& call);
 bool is_in_libc(uintptr_t instruction);
 
-// Of a call to SYS_exit.
-int exit_status_of(const SystemCall& call);
-
-// From the thread pointer: where libc names the robust mutex that it is locking or unlocking.
-inline constexpr uint32_t kPendingMutexOffset = 0x2f0;
-
-// libc's futex calls for priority inheritance are diverted too.
-// Once for a process. Fails, changing nothing, unless libc makes every one of these calls in the usual way.
-// `after_pending` follows each of libc's stores to that word. Other kinds of mutex never come to it.
+// Once for a process, while it has one thread. Fails, changing nothing, unless libc makes each of these
+// calls, and every place where it does can be diverted. The handler also sees futex calls for priority
+// inheritance, and may see others. `after_pending` follows each of libc's stores to the word at
+// kPendingMutexOffset, which other kinds of mutex never come to.
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending);
-
-// Where libc goes on after a call that has a detour.
-uintptr_t address_after_call(int number);
 
 }  // namespace farfence::client

@@ -1,7 +1,9 @@
 #include "client/preload/served_calls.h"
 
 #include <linux/close_range.h>
+#include <pthread.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -17,12 +19,11 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{SYS_mmap,          SYS_munmap,     SYS_mremap,          SYS_mprotect,
-                                  SYS_pkey_mprotect, SYS_madvise,    SYS_mlock,           SYS_mlock2,
-                                  SYS_munlock,       SYS_munlockall, SYS_mincore,         SYS_msync,
-                                  SYS_clone,         SYS_exit,       SYS_rt_sigaction,    SYS_rt_sigprocmask,
-                                  SYS_execve,        SYS_execveat,   SYS_set_robust_list, SYS_unshare,
-                                  SYS_close_range};
+constexpr std::array kServedCalls{
+    SYS_mmap,    SYS_munmap,       SYS_mremap,         SYS_mprotect,   SYS_pkey_mprotect, SYS_madvise,
+    SYS_mlock,   SYS_mlock2,       SYS_munlock,        SYS_munlockall, SYS_mincore,       SYS_clone,
+    SYS_exit,    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_execve,     SYS_execveat,      SYS_set_robust_list,
+    SYS_unshare, SYS_close_range};
 
 bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
   return address < arena.address_of(kArenaPages) &&
@@ -85,7 +86,7 @@ bool unshares_descriptors(const SystemCall& call) {
 }
 
 void handle_exit(Attachment& attachment, const SystemCall& call) {
-  const int status = exit_status_of(call);
+  const auto status = static_cast<int>(call.arguments[0]);
   if (note_thread_exit(attachment.process_id, status)) attachment.host.evictor.ring();
   prepare_thread_exit(attachment.arena, status);
 }
@@ -180,3 +181,10 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
 }
 
 }  // namespace farfence::client
+
+// Since glibc 2.41, the calls that can be cancelled share one instruction, which has no detour. So this one
+// goes by the preload's own `syscall`.
+extern "C" [[gnu::visibility("default")]] int msync(void* address, size_t bytes, int flags) {
+  pthread_testcancel();
+  return static_cast<int>(syscall(SYS_msync, address, bytes, flags));
+}

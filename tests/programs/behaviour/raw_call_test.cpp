@@ -1,4 +1,5 @@
 // Mapping calls that go round libc's wrappers.
+#include <aio.h>
 #include <dlfcn.h>
 #include <linux/io_uring.h>
 #include <linux/sched.h>
@@ -111,6 +112,19 @@ TEST(BlockedSignals, StopNoInlineCallOnThisThreadOrANewOne) {
 volatile sig_atomic_t sigsys_count = 0;
 
 TEST(BlockedSignals, AreNoneOnceAttached) {
+  sigset_t blocked;
+  must(sigprocmask(SIG_BLOCK, nullptr, &blocked));
+  EXPECT_FALSE(sigismember(&blocked, SIGSYS));
+}
+
+// libc blocks every signal while it starts its helper, by calls whose number is kept in a register.
+TEST(BlockedSignals, AreNoneAfterAsynchronousIo) {
+  char byte = 0;
+  aiocb request{.aio_fildes = file_holding(map_filled(kPage, 1)), .aio_buf = &byte, .aio_nbytes = 1};
+  request.aio_sigevent.sigev_notify = SIGEV_NONE;
+  const aiocb* const pending = &request;
+  must(aio_read(&request));
+  must(aio_suspend(&pending, 1, nullptr));
   sigset_t blocked;
   must(sigprocmask(SIG_BLOCK, nullptr, &blocked));
   EXPECT_FALSE(sigismember(&blocked, SIGSYS));

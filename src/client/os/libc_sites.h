@@ -1,0 +1,68 @@
+// Finds the places in the C library's code that libc_detours.h diverts.
+//
+// Functions that have a `syscall` are decoded. A call is wanted if its number may be one of those asked
+// for, however the compiler brought that number to %eax. If a function cannot be decoded, or a wanted call
+// leaves no room for a jump, the search fails: libc is never diverted in part.
+//
+// Three kinds of call take their number from outside their function. `syscall` is replaced by name. So is
+// `msync`, our only call among those that can be cancelled. The third kind only changes identities.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace farfence::client {
+
+using Code = std::span<uint8_t>;
+
+// From the thread pointer: where libc names the robust mutex that it is locking or unlocking.
+inline constexpr uint32_t kPendingMutexOffset = 0x2f0;
+
+// Whole instructions that can run elsewhere. They have room for a jump, and only the first is ever jumped to.
+struct Site {
+  static constexpr size_t kLeastBytes = 5;
+  static constexpr size_t kMostBytes = 19;
+
+  Code displaced;
+  int number = -1;  // Of the call that follows, where that is known. The handler sees the real one.
+};
+
+class Sites {
+ public:
+  static constexpr size_t kMost = 128;
+
+  // Returns false if there is no room.
+  bool add(Site site);
+  [[nodiscard]] std::span<const Site> all() const { return std::span(sites_).first(count_); }
+
+ private:
+  std::array<Site, kMost> sites_{};
+  size_t count_ = 0;
+};
+
+struct Libc {
+  // Empty if it has no table for unwinding, which tells where its functions start.
+  static Libc loaded();
+
+  // The function that holds this address, with any padding after it.
+  [[nodiscard]] Code function_at(const uint8_t* address) const;
+
+  struct Function {
+    int32_t start;  // From `origin`.
+    int32_t unwinding;
+  };
+
+  Code code;
+  uint8_t* origin = nullptr;
+  std::span<const Function> functions;
+};
+
+// Each site ends at a `syscall`. Futex calls for priority inheritance are always wanted. These return false
+// on failure, and add their sites in order.
+bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites);
+
+// Each site is one store to the pending robust mutex.
+bool find_pending_stores(const Libc& libc, Sites& sites);
+
+}  // namespace farfence::client
