@@ -5,7 +5,6 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 
-#include <array>
 #include <cstdint>
 
 namespace farfence::kernel {
@@ -15,6 +14,7 @@ inline constexpr uint64_t kUffdFeatureMove = 1 << 16;    // 6.8
 inline constexpr unsigned kPidfdThread = O_EXCL;         // 6.9
 inline constexpr int kMadvGuardInstall = 102;            // 6.13
 inline constexpr int kMadvGuardRemove = 103;
+inline constexpr int kPrSetMemoryMerge = 67;                   // 6.4
 inline constexpr int kSysMseal = 462;                          // 6.10
 inline constexpr uint32_t kVhostScsiSetEndpoint = 0x40e8af40;  // Its header is not valid C++.
 inline constexpr uint32_t kRingRegisteredFdOnly = 1U << 15;    // 6.5
@@ -34,15 +34,6 @@ struct UffdioPoison {
   int64_t updated;
 };
 
-struct PidfdInfo {    // 6.13
-  uint64_t mask = 1;  // PIDFD_INFO_PID
-  uint64_t cgroupid = 0;
-  int32_t pid = 0;
-  int32_t tgid = 0;
-  std::array<uint32_t, 10> rest{};
-};
-
-inline constexpr unsigned long kPidfdGetInfo = _IOWR(0xff, 11, PidfdInfo);
 inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 0x05, UffdioMove);
 inline constexpr unsigned long kUffdioPoison = _IOWR(UFFDIO, 0x08, UffdioPoison);
 

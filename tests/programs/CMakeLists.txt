@@ -11,6 +11,7 @@ add_library(jemalloc_stand_in SHARED behaviour/support/allocator.cpp)
 
 add_executable(behaviour
   behaviour/support/paged.cpp
+  behaviour/break_test.cpp
   behaviour/ending_test.cpp
   behaviour/fork_test.cpp
   behaviour/futex_test.cpp
@@ -61,6 +62,9 @@ add_dependencies(loaded_behaviour farfence)
 
 add_executable(late_exec behaviour/late_exec.cpp behaviour/support/paged.cpp)
 target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)
+
+add_executable(clean_pages behaviour/clean_pages.cpp behaviour/support/paged.cpp)
+target_link_libraries(clean_pages PRIVATE behaviour_support GTest::gtest)
 
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)

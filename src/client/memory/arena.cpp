@@ -82,8 +82,10 @@ void Arena::unmap(PageRange pages) {
   const bool own_mapping = regions_.size() <= kMostRegionsAsMappings || hole.count >= kExtentPages;
   if (own_mapping && on_pages(SYS_mprotect, hole, PROT_NONE) == 0) return;
   has_guards_ = true;
-  if (const long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall); result < 0)
-    stop_program({"cannot unmap far memory: ", cause_of(result)});
+  long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall);
+  if (result == -EINVAL) result = on_pages(SYS_mprotect, hole, PROT_NONE);  // Linux 6.12 has no guard marks.
+  if (result < 0)
+    stop_program({"cannot unmap far memory (is vm.max_map_count too low?): ", cause_of(result)});
 }
 
 void Arena::cede(PageRange pages) {
@@ -284,6 +286,9 @@ void Arena::wall_off(PageRange pages) const {
 long Arena::enrol(PageRange pages) {
   on_pages(SYS_madvise, pages, MADV_NOHUGEPAGE);
   on_pages(SYS_madvise, pages, MADV_DONTDUMP);  // A core file would show absent pages as zeros.
+  // Same-page merging takes a clean page's write protection away. A kernel without it answers EINVAL.
+  if (const long result = on_pages(SYS_madvise, pages, MADV_UNMERGEABLE); result < 0 && result != -EINVAL)
+    return result;
   if (const long result = on_pages(SYS_madvise, pages, MADV_DONTFORK); result < 0) return result;
   uffdio_register request{.range = {address_of(pages.first), size_t{pages.count} * kPageBytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};

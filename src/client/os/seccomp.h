@@ -38,6 +38,11 @@ constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t val
 constexpr Test is_null(int argument) {
   return {lower_half(argument), ~0U, BPF_JEQ, 0, true, upper_half(argument), BPF_OR};
 }
+constexpr Test is_not_null(int argument) {
+  Test test = is_null(argument);
+  test.outcome = false;
+  return test;
+}
 
 constexpr uint32_t failing_with(int error) { return SECCOMP_RET_ERRNO | error; }
 

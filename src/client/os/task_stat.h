@@ -8,7 +8,20 @@ namespace farfence::client {
 class TaskStat {
  public:
   // As proc(5) numbers them.
-  enum Field : uint8_t { state = 3, threads = 20, wait_status = 52 };
+  enum Field : uint8_t {
+    state = 3,
+    threads = 20,
+    code_start = 26,
+    code_end,
+    stack_start,
+    data_start = 45,
+    data_end,
+    arguments_start = 48,
+    arguments_end,
+    environment_start,
+    environment_end,
+    wait_status
+  };
 
   // If the file cannot be read, the line is empty.
   explicit TaskStat(long file) { sys(SYS_pread64, file, line_.data(), line_.size() - 1, 0); }

@@ -1,6 +1,10 @@
 #include "client/preload/heaps.h"
 
+#include <fcntl.h>
+
 #include <mutex>
+
+#include "client/os/task_stat.h"
 
 namespace farfence::client {
 namespace {
@@ -65,7 +69,30 @@ void fill_thread_heap_ahead(Arena& arena, Page end, uint32_t lead) {
     arena.fill_ahead_as_writable({ready, std::min(end + lead, next.pages.end()) - ready});
 }
 
+prctl_mm_map read_layout() {
+  const long file = sys(SYS_open, "/proc/self/stat", O_RDONLY | O_CLOEXEC);
+  const TaskStat stat(file);
+  sys(SYS_close, file);
+  return {.start_code = stat.number(TaskStat::code_start),
+          .end_code = stat.number(TaskStat::code_end),
+          .start_data = stat.number(TaskStat::data_start),
+          .end_data = stat.number(TaskStat::data_end),
+          .start_stack = stat.number(TaskStat::stack_start),
+          .arg_start = stat.number(TaskStat::arguments_start),
+          .arg_end = stat.number(TaskStat::arguments_end),
+          .env_start = stat.number(TaskStat::environment_start),
+          .env_end = stat.number(TaskStat::environment_end),
+          .exe_fd = ~0U};
+}
+
 }  // namespace
+
+void ProgramBreak::tell_kernel(uintptr_t bottom) {
+  if (layout_.start_brk == 0) layout_ = read_layout();
+  layout_.start_brk = bottom;
+  layout_.brk = bottom + offset_;
+  sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &layout_, sizeof layout_, 0);
+}
 
 long ProgramBreak::move(Arena& arena, uintptr_t address) {
   const uintptr_t bottom = arena.address_of(kFirstPage);
@@ -77,6 +104,7 @@ long ProgramBreak::move(Arena& arena, uintptr_t address) {
       shrunk_to_ = new_end;
     }
     if (new_end <= end || grow_break(arena, end, new_end, new_end - shrunk_to_)) offset_ = address - bottom;
+    tell_kernel(bottom);
   }
   return static_cast<long>(bottom + offset_);
 }

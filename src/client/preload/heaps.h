@@ -4,21 +4,27 @@
 // has grown large, that is further than the heap's end, so its pages are filled while the program computes.
 #pragma once
 
+#include <sys/prctl.h>
+
 #include "client/attachment.h"
 
 namespace farfence::client {
 
-// Used under the host link's mutex.
+// An inline brk(0) cannot be trapped, since the loader makes that call before there is a handler. So the
+// kernel is told where the break is, and answers it. Used under the host link's mutex.
 class ProgramBreak {
  public:
   static constexpr Page kFirstPage = kArenaPages / 32;  // See placement.h.
 
-  // brk.
+  // brk. The first call comes before the program starts.
   long move(Arena& arena, uintptr_t address);
 
  private:
+  void tell_kernel(uintptr_t bottom);
+
   size_t offset_ = 0;  // From the first page.
   Page shrunk_to_ = kFirstPage;
+  prctl_mm_map layout_{};  // The kernel takes the break only together with all of this.
 };
 
 // glibc's mprotect that opens more of a thread's heap, which is far. Most need no mutex.

@@ -66,6 +66,9 @@ void guard_window(SeccompProgram& filter, uint32_t action) {
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
   filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});
+  // It would undo MADV_UNMERGEABLE. A kernel without same-page merging gives this error too.
+  filter.add(SYS_prctl, failing_with(EINVAL),
+             {equals(lower_half(0), kernel::kPrSetMemoryMerge), is_not_null(1)});
   // The kernel would decrypt into pages that it has not pinned. TLS libraries then do it themselves.
   filter.add(SYS_setsockopt, failing_with(ENOPROTOOPT),
              {equals(lower_half(1), SOL_TLS), equals(lower_half(2), TLS_RX)});
@@ -92,6 +95,7 @@ MaybeFailure filter_run() {
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_futexes(filter, kTrap);
   guard_window(filter, kTrap);
+  filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
   for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, CLONE_VM), unmarked()});

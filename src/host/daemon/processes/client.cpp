@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/linux.h"
 #include "base/process.h"
@@ -22,6 +23,16 @@ Result<> check_kind(int fd, std::string_view kind) {
   if (target != fmt::format("anon_inode:[{}]", kind))
     return fail("a descriptor is not the {} expected", kind);
   return {};
+}
+
+// Negative once it has ended.
+int task_named_by(const Fd& pidfd) {
+  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", pidfd.get()));
+  int tid = -1;
+  for (std::string word; facts >> word;) {
+    if (word == "Pid:") facts >> tid;
+  }
+  return tid;
 }
 
 struct stat status_of(int fd) {
@@ -59,12 +70,12 @@ Result<> check_userfaultfd(int fd) { return check_kind(fd, "userfaultfd"); }
 
 Result<Task> Task::thread_of(int pid, Fd pidfd) {
   FARFENCE_TRY(check_kind(pidfd.get(), "pidfd"));
-  kernel::PidfdInfo info;
-  if (ioctl(pidfd.get(), kernel::kPidfdGetInfo, &info) != 0 || info.tgid != pid) {
+  const int tid = task_named_by(pidfd);
+  if (access(fmt::format("/proc/{}/task/{}", pid, tid).c_str(), F_OK) != 0) {
     return fail("the evictor is not a thread of the process that attaches");
   }
   const uint64_t inode = status_of(pidfd.get()).st_ino;
-  return Task{.pidfd = std::move(pidfd), .tid = info.pid, .inode = inode};
+  return Task{.pidfd = std::move(pidfd), .tid = tid, .inode = inode};
 }
 
 Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
