@@ -11,15 +11,25 @@
 
 namespace farfence::cli {
 
-Result<> check_kernel() {
+Result<std::string> check_kernel() {
   utsname machine{};
   uname(&machine);
   std::pair<int, int> version;
   char dot = 0;
   std::istringstream(machine.release) >> version.first >> dot >> version.second;
-  if (version >= std::pair(6, 13)) return {};
-  return fail("this is Linux {}, and a host needs 6.13 or later: install a newer kernel and reboot",
-              machine.release);
+  if (version < std::pair(6, 12)) {
+    return fail("this is Linux {}, and a host needs 6.12 or later: install a newer kernel and reboot",
+                machine.release);
+  }
+  std::string verdict = fmt::format("Linux {} is new enough", machine.release);
+  if (version < std::pair(6, 16)) {
+    verdict +=
+        ". Before 6.16, evicting scattered pages interrupts a program's CPUs for each page instead of each "
+        "batch, so programs that miss often at random are slower";
+  }
+  if (version < std::pair(6, 13))
+    verdict += ". Before 6.13, each hole that munmap leaves in far memory counts towards vm.max_map_count";
+  return verdict;
 }
 
 Result<> check_userfaultfd() {

@@ -5,7 +5,8 @@
 
 namespace farfence::cli {
 
-Result<> check_kernel();
+// Tells what this kernel costs, if it is not the best.
+Result<std::string> check_kernel();
 Result<> check_userfaultfd();
 // Whether this machine, and this process's cgroups, allow that much memory.
 Result<> check_memory(uint64_t bytes);

@@ -154,4 +154,4 @@ def test_an_ordinary_user_can_run_but_not_administer(cluster):
 
 def test_an_old_kernel_is_named(tmp_path):
     result = execute(["setarch", "--uname-2.6", FARFENCE, "up", "--dir", tmp_path / "c"], check=False)
-    assert result.returncode == 1 and "needs 6.13 or later" in result.stderr
+    assert result.returncode == 1 and "needs 6.12 or later" in result.stderr

@@ -95,7 +95,7 @@ Result<int> doctor(const Invocation& call) {
     if (!call.settings.flag("json"))
       say(fmt::format("{:<5} {:<12} {}", outcome ? "ok" : "FAIL", name, detail));
   };
-  record("kernel", check_kernel().map([] { return std::string("new enough"); }));
+  record("kernel", check_kernel());
   record("userfaultfd", check_userfaultfd().map([] { return std::string("this user can start a host"); }));
   record("fleet", check_fleet(call.settings));
   record("paging", check_paging(call.settings));

@@ -23,6 +23,16 @@ void report(std::span<channel::OrderedPage> pages, Outcome outcome) {
   for (channel::OrderedPage& page : pages) page.outcome = outcome;
 }
 
+void drop_range(uintptr_t address, std::span<channel::OrderedPage> pages) {
+  if (sys(SYS_madvise, address, pages.size() * kPageBytes, MADV_DONTNEED) == 0)
+    return report(pages, Outcome::gone);
+  for (channel::OrderedPage& page : pages) {
+    page.outcome =
+        sys(SYS_madvise, address, kPageBytes, MADV_DONTNEED) == 0 ? Outcome::gone : Outcome::stayed;
+    address += kPageBytes;
+  }
+}
+
 // Old contents must not come back where zeros are due. This thread has no stderr, so it can only trap.
 void empty_or_trap(uintptr_t address, size_t bytes) {
   if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
@@ -43,6 +53,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   staging_ = staging;
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
+  sys(SYS_madvise, staging_, kStagingBytes, MADV_UNMERGEABLE);  // A merged page could not be put back.
   if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
   held_pages_.open();  // Last, as it can do without its descriptors.
   return std::nullopt;
@@ -133,8 +144,8 @@ Moved PageRemover::move_run(uintptr_t to, uintptr_t from, size_t pages) const {
   });
 }
 
-// One call, and so one TLB flush, for all the ranges and the staging area. It stops at a range that holds a
-// locked page.
+// One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
+// that holds a locked page, and in Linux 6.12 at every range.
 void PageRemover::drop(size_t range_count, size_t staged_bytes) {
   drops_[range_count] = {reinterpret_cast<void*>(staging_), staged_bytes};
   const auto pages_of = [&](size_t i) { return Pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes); };
@@ -149,12 +160,8 @@ void PageRemover::drop(size_t range_count, size_t staged_bytes) {
     if (next == range_count && dropped == static_cast<long>(staged_bytes)) return;
     if (next == range_count) break;
 
-    auto address = reinterpret_cast<uintptr_t>(drops_[next].iov_base);
-    for (channel::OrderedPage& page : pages_of(next++)) {
-      const bool gone = sys(SYS_madvise, address, kPageBytes, MADV_DONTNEED) == 0;
-      page.outcome = gone ? Outcome::gone : Outcome::stayed;
-      address += kPageBytes;
-    }
+    drop_range(reinterpret_cast<uintptr_t>(drops_[next].iov_base), pages_of(next));
+    ++next;
   }
   if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
 }

@@ -2,7 +2,10 @@
 
 import errno
 import os
+import re
 import shutil
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -35,12 +38,12 @@ def up(machine, directory):
     (faking(IOCTL, UFFDIO_COPY), "cannot install a write-protected page"),
     (faking(IOCTL, UFFDIO_WRITEPROTECT), "cannot lift protection"),
     (faking(IOCTL, UFFDIO_MOVE), "cannot move a page"),
-    (faking(PROCESS_MADVISE, error=errno.EINVAL), "cannot drop pages"),
     (faking(PIDFD_GETFD, error=errno.EPERM), "cannot take descriptors with pidfd_getfd"),
     (WITHOUT_DEVICE, "pass the device into this container"),
     (after("mount --bind /dev/null /dev/userfaultfd"), "pass the real device in"),
     (["setpriv", "--bounding-set=-sys_ptrace"], "needs CAP_SYS_PTRACE"),
-], ids=["copy", "protection", "move", "drop", "takeover", "no device", "wrong device", "no capability"])
+    (["setpriv", "--bounding-set=-sys_admin"], "needs CAP_SYS_ADMIN"),
+], ids=["copy", "protection", "move", "takeover", "no device", "wrong device", "no tracing", "no page maps"])
 def test_a_host_does_not_start(machine, words, directory):
     result = up(machine, directory)
     assert result.returncode == 1 and words in result.stderr
@@ -60,3 +63,22 @@ def test_a_program_that_may_not_look_for_held_pages_is_refused_at_once(cluster):
     for command in [BUILD / "examples/squares"], [*cluster.prefix(), "true"]:
         result = execute([*faking(MBIND, error=errno.EPERM), *command], check=False, env=cluster.env())
         assert result.returncode != 0 and "mbind is forbidden" in result.stderr
+
+
+def test_pages_leave_without_process_madvise(cluster):
+    """As in Linux 6.12."""
+    result = cluster.run([*faking(PROCESS_MADVISE, error=errno.EINVAL), SWEEPER, 32], input="sweep\n", limit="8M")
+    assert result.stdout.split() == ["ready", "ok"]
+
+
+@pytest.mark.skipif(not Path("/sys/kernel/mm/ksm").exists(), reason="the kernel merges no pages")
+@pytest.mark.parametrize("inherited", [True, False])
+def test_far_memory_is_never_mergeable(inherited, cluster):
+    """tests/guest shows the writes that would be lost."""
+    merge = "import ctypes, os, sys; ctypes.CDLL(None).prctl(67, 1, 0, 0, 0);"
+    before = [sys.executable, "-c", merge + "os.execv(sys.argv[1], sys.argv[1:])"] if inherited else []
+    show = ("" if inherited else merge) + "print(open('/proc/self/smaps').read())"
+    flags = re.findall("VmFlags:(.*)", execute([*before, *cluster.prefix(), sys.executable, "-c", show]).stdout)
+    far = [line.split() for line in flags if "uw" in line.split()]
+    assert far and not any("mg" in words for words in far)
+    assert not inherited or any("mg" in line.split() for line in flags)

@@ -2,8 +2,6 @@
 
 #include <poll.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <thread>
 
@@ -44,7 +42,10 @@ class Trial {
     FARFENCE_TRY(require(move() && holds({.pages = {1, 1}, .dirty = true}) &&
                              memory_.as<std::byte>()[kPageBytes] == kContents[0],
                          "move a page"));
-    return require(install() && drop_both() && holds({}), "drop pages with process_madvise");
+    FARFENCE_TRY(require(space_.poison(0), "poison a page"));
+    if (space_.is_poisoned_in(getpid(), 0)) return {};
+    // After a restart it would take such marks for resident pages.
+    return fail("the host needs CAP_SYS_ADMIN, without which page maps hide what their entries are");
   }
 
  private:
@@ -72,10 +73,6 @@ class Trial {
   [[nodiscard]] bool move() const {
     kernel::UffdioMove request{.dst = address_of(1), .src = address_of(0), .len = kPageBytes};
     return TEMP_FAILURE_RETRY(ioctl(space_.fd(), kernel::kUffdioMove, &request)) == 0;
-  }
-  [[nodiscard]] bool drop_both() const {
-    const iovec both{memory_.as<char>(), 2 * kPageBytes};
-    return syscall(SYS_process_madvise, open_pidfd(getpid()).get(), &both, 1, MADV_DONTNEED, 0) > 0;
   }
 
   Mapping memory_ = Mapping::zeroed(kExtentBytes);

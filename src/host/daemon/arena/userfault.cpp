@@ -30,7 +30,7 @@ Fd open_pagemap(int tid) {
 
 Result<Fd> Userfault::open_device() {
   if (Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)); device) return device;
-  return fail_errno("a host must run as root on Linux 6.13 or later: cannot open /dev/userfaultfd");
+  return fail_errno("a host must run as root on Linux 6.12 or later: cannot open /dev/userfaultfd");
 }
 
 Result<> Userfault::enable(int fd) {
@@ -38,7 +38,7 @@ Result<> Userfault::enable(int fd) {
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
                              kernel::kUffdFeaturePoison};
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
-    return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.13 or later");
+    return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.12 or later");
   }
   return {};
 }
