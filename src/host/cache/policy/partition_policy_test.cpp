@@ -88,6 +88,15 @@ TEST_F(PartitionPolicyTest, AScanThatStopsWritingStopsComingInDirty) {
   EXPECT_LT(dirty_.size(), 1000);
 }
 
+TEST_F(PartitionPolicyTest, AReaderThatPassesWhereAWriterStoppedComesInClean) {
+  scan(2000, 2000);
+  for (const Page page : std::exchange(mapped_, {})) policy_.forget(page);
+  dirty_.clear();
+  now_ += 300ms;
+  scan(4000);
+  EXPECT_EQ(dirty_.size(), 0);
+}
+
 TEST_F(PartitionPolicyTest, ThePagesThatMissedFirstDoNotAllLeaveTogether) {
   constexpr Page kApart = 4099;  // Too far for a stream.
   for (Page rank = 0; rank < 4000; ++rank) miss(rank * kApart);

@@ -111,9 +111,12 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
   }
   stream->last_fault = now;
   stream->strays_before = strays_;
-  // A reader that has stopped leaves the budget to those that have not.
+  // A reader that has stopped leaves the budget to those that have not. Whoever passes there next may not
+  // write.
   for (Stream& other : streams_) {
-    if (now - other.last_fault > kStoppedAfter) other.window = std::min(other.window, kLeastMarkedWindow);
+    if (now - other.last_fault <= kStoppedAfter) continue;
+    other.window = std::min(other.window, kLeastMarkedWindow);
+    other.batches_to_write = 0;
   }
   return &*stream;
 }
