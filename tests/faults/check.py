@@ -17,8 +17,6 @@ import history
 from history import Kind
 from room import Room
 
-PAGE = 4096
-MOST_EXCUSED_PAGES = 96
 REGAIN_SECONDS = 0.1
 REPAIR_SECONDS = 600
 
@@ -32,24 +30,6 @@ def spells(samples):
         since = (time if since is None else since) if bad else None
     if since is not None:
         yield time - since
-
-
-def shortfalls(samples, frees):
-    """The bytes that each sample lacks of what is due. `frees` are one thread's `gave_up` events.
-
-    The whole reservation is due, less exactly the pages that the recorder has since given up. What it regains is
-    due again from the first sample that shows it, unless a free was under way then. Frees add up between
-    samples, and refills there are not seen, so the excuse has a cap.
-    """
-    began, ended = frees["began"] / 1e9, frees["ended"] / 1e9
-    given_up = np.append(0, np.cumsum(frees["seen"], dtype=np.int64)) * PAGE
-    had = samples[0]["reserved_bytes"] + given_up[np.searchsorted(ended, samples[0]["time"])]  # Or has given up.
-    for sample in samples:
-        done, begun = np.searchsorted(ended, sample["time"]), np.searchsorted(began, sample["until"], side="right")
-        due = max(int(had - given_up[begun]), sample["reserved_bytes"] - MOST_EXCUSED_PAGES * PAGE)
-        yield due - sample["resident_bytes"]
-        if done == begun:
-            had = max(had, min(sample["resident_bytes"], sample["reserved_bytes"]) + given_up[done])
 
 
 def has_two_copies(status):
@@ -85,6 +65,7 @@ class Verdict:
             for path in history.of_threads(recorder):
                 self._check_thread(path, {}, terms)
             self._check_reservation(recorder, read_lines(recorder / "resident.jsonl"))
+            self._check_evictions(recorder, read_lines(recorder / "evictions.jsonl"), terms)
         self._check_status(statuses)
         self._require(self.figures["reads"] + self.figures["writes"], "record", "it holds no access")
 
@@ -157,22 +138,23 @@ class Verdict:
 
     def _check_reservation(self, recorder, samples):
         """Samples start once the recorder has touched more than it reserved."""
-        if not samples:
-            return
-        freeing = history.of_threads(recorder) if samples[-1].get("less_frees") else []
-        frees = np.concatenate([np.empty(0, history.EVENT),
-                                *(history.only(history.load(path), Kind.gave_up) for path in freeing)])
-        lacks = list(shortfalls(samples, frees))
-        short = [(sample["time"], lack > 0) for sample, lack in zip(samples, lacks)]
-        longest = max(spells(short), default=0)
+        freeing = [sample["resident_bytes"] < sample["reserved_bytes"] for sample in samples if sample["frees"]]
+        self.figures["samples_short_by_own_frees"] += sum(freeing)
+        self._require(2 * sum(freeing) <= len(freeing), "reservation", f"{recorder.name} stayed short after its frees")
+
+        lacks = [(sample["time"], sample["reserved_bytes"] - sample["resident_bytes"])
+                 for sample in samples if not sample["frees"]]
+        longest = max(spells([(time, lack > 0) for time, lack in lacks]), default=0)
         self.figures["resident_samples"] += len(samples)
-        self.figures["samples_below_reservation"] += sum(bad for _, bad in short)
-        self._note_most("deepest_shortfall_bytes", lacks)
+        self.figures["samples_below_reservation"] += sum(lack > 0 for _, lack in lacks)
+        self._note_most("deepest_shortfall_bytes", [lack for _, lack in lacks])
         self._require(longest <= REGAIN_SECONDS, "reservation", f"{recorder.name} was short for {longest:.3f} s")
-        excused = sum(lack <= 0 < sample["reserved_bytes"] - sample["resident_bytes"]
-                      for sample, lack in zip(samples, lacks))
-        self.figures["samples_short_by_own_frees"] += excused
-        self._require(2 * excused <= len(samples), "reservation", f"{recorder.name} stayed short after its frees")
+
+    def _check_evictions(self, recorder, left, terms):
+        """`left` has the resident bytes after each eviction. Nothing excuses one that leaves too few."""
+        self.figures["evictions"] += len(left)
+        short = [size for size in left if size < terms["reserved_bytes"]]
+        self._require(not short, "reservation", f"{len(short)} evictions left {recorder.name} short: {short[:3]} bytes")
 
     def _lost_by_others(self, sample):
         partitions = [partition for host in sample.get("hosts", []) for partition in host.get("partitions", [])]

@@ -6,15 +6,18 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import execute
+from local_cluster import STARVED, execute
 from rig import Rig
 
 CLONE_NEWNET = 0x40000000
 
 
 def pytest_configure(config):
-    """Linux may share processors out by session, and nice values then count only within one. Each test gets one."""
-    if hasattr(config, "workerinput"):
+    """Linux may share processors out by session, and nice values then count only within one. Each test gets one.
+
+    In the starved form each process does instead, as under systemd, and no test gets a larger share.
+    """
+    if hasattr(config, "workerinput") and not STARVED:
         os.setsid()
 
 
@@ -22,7 +25,7 @@ def pytest_configure(config):
 def larger_share():
     """For a test that needs a core. As one of six on two, this gives it just under that."""
     nice = Path("/proc/self/autogroup")
-    applies = os.getsid(0) == os.getpid() and nice.exists()
+    applies = not STARVED and os.getsid(0) == os.getpid() and nice.exists()
     if applies:
         nice.write_text("-7")
     yield

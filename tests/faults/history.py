@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-Kind = enum.IntEnum("Kind", "read write zeroed bus allocate fork reaped finished gave_up", start=0)
+Kind = enum.IntEnum("Kind", "read write zeroed bus allocate fork reaped finished", start=0)
 EVENT = np.dtype([("kind", "u4"), ("page", "u4"), ("seen", "u4"), ("left", "u4"), ("began", "i8"), ("ended", "i8")])
 GARBLED = 0xFFFFFFFF
 # By farfence_error. An unmodified program learns only ENOMEM.

@@ -85,7 +85,7 @@ class Recorder:
 
     It uses libfarfence, or with plain=True is an unmodified program under `farfence run`. With `piece`, it allocates
     that much at a time until it has `size` or is refused. `wrapper` starts a plain one inside the run.
-    One that will be told to seal must say so with `seals`.
+    One that will be told to seal or clean must say so with `seals`.
     """
 
     def __init__(self, record, socket, name, seed, *, spawn=subprocess.Popen, plain=False, roles="rws", size=32 * MiB,
@@ -95,7 +95,8 @@ class Recorder:
         self.dir.mkdir(parents=True)
         self._terms = {}
         self.note_terms(killed=False)
-        self._sampler = None
+        self._sampler = self._tracer = None
+        self._spawn = spawn
         work = [f"{self.dir}/", roles, self.piece, size // self.piece, seed]
         if plain:
             terms = flags(socket=socket, name=name, reserve=reserve, limit=limit or None,
@@ -118,16 +119,23 @@ class Recorder:
     def resident_bytes(self):
         return resident_bytes(self.process.pid)
 
-    def watch_reservation(self, reserved, less_frees=False):
-        """With `less_frees`, the pages that its one allocating thread gives up are not due until it regains them."""
+    def watch_reservation(self, reserved, frees=False):
         def sample():
             # Neither of the kernel's counts is atomic, so a shortfall must show in two readings in a row.
             first = self.resident_bytes()
-            return {"reserved_bytes": reserved, "less_frees": less_frees,
-                    "resident_bytes": first if first >= reserved else self.resident_bytes(), "until": time.monotonic()}
+            return {"reserved_bytes": reserved, "frees": frees,
+                    "resident_bytes": first if first >= reserved else self.resident_bytes()}
 
         self.stop_watching()
         self._sampler = Sampler(self.dir / "resident.jsonl", 0.005, sample)
+
+    def watch_evictions(self, reserved):
+        """For a recorder that frees its own pages. A sample cannot tell those from evicted ones, but this can."""
+        self.note_terms(reserved_bytes=reserved)
+        argv = [Path(__file__).with_name("evictions.py"), self.process.pid, self.dir / "evictions.jsonl"]
+        self._tracer = self._spawn(list(map(str, argv)), stdout=subprocess.PIPE, text=True)
+        await_ok(self._tracer, f"{self.name}'s evictor to be traced")
+        self.watch_reservation(reserved, frees=True)
 
     def stop_watching(self):
         sampler, self._sampler = self._sampler, None
@@ -148,6 +156,7 @@ class Recorder:
         self.stop_watching()
         self.process.stdin.close()
         assert self.process.wait(PATIENCE) == 0, f"{self.name} ended with status {self.process.returncode}"
+        assert not self._tracer or self._tracer.wait(PATIENCE) == 0, "some evictions went uncounted"
 
     def kill(self):
         self.stop_watching()

@@ -12,18 +12,15 @@ from pathlib import Path
 
 import store
 from check import Verdict, has_two_copies
-from local_cluster import FARFENCE, Cluster, MiB, execute, farfence, flags, wait_until
+from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, wait_until
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
-
-# A reader that goes on where a writing scan stopped, within this long, has its pages fetched dirty.
-SCAN_MEMORY = 1
 
 
 class Rig(Cluster):
     """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
 
-    APART = {"process_group": 0}  # Not a session; see conftest.py.
+    APART = Cluster.APART if STARVED else {"process_group": 0}  # See conftest.py.
 
     def __init__(self, **options):
         self.memory = Path(tempfile.mkdtemp(prefix="farfence-faults-", dir="/dev/shm"))
@@ -145,6 +142,12 @@ class Rig(Cluster):
             argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet_flags(), *flags(**options)]
             self._daemons[name] = self.spawn(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
+    def revive(self, donor):
+        """Starts it, and returns as soon as it listens. No host need have noticed."""
+        starts = self.logs()[donor].count("listens on")
+        self.start_node(donor)
+        wait_until(lambda: self.logs()[donor].count("listens on") > starts)
+
     def pid(self, name):
         assert self._daemons[name].poll() is None, f"{name} ended with status {self._daemons[name].returncode}"
         return self._daemons[name].pid
@@ -224,7 +227,7 @@ class Rig(Cluster):
 
     def clean_recorder(self, *words, **terms):
         """A recorder with no dirty page. One pass may not do, since a slow write-back can be recalled."""
-        recorder = self.recorder(*words, **terms)
+        recorder = self.recorder(*words, seals=True, **terms)
 
         def writes_nothing():
             before = self.counter("pages_written")
@@ -232,7 +235,6 @@ class Rig(Cluster):
             return self.counter("pages_written") == before
 
         wait_until(writes_nothing, PATIENCE)
-        time.sleep(SCAN_MEMORY + 0.1)
         return recorder
 
     def load(self, **terms):

@@ -8,8 +8,8 @@ import collections
 
 # A host does without a donor that has been silent this long.
 GRACE = 3
-# It then asks every half second. A donor that returns must start, open a session, and say who it is.
-RETURN_SECONDS = 2
+# A donor that returns is asked afresh before any refusal, but its process must first start.
+RETURN_SECONDS = 1
 BATCH_SHARE = 0.9
 
 

@@ -15,25 +15,28 @@ from record import PATIENCE
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
+# With one donor down and another draining, these have no room for a fork. Only that excuses a refusal.
+TIGHT = {"donor_mib": 512, "watch_room": True}
 UNEQUAL = {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")}
 FLEETS = {
-    "plain": {},
-    "slow_links": {"link": "500Mbit", "latency": "300us"},
-    "small_packets": {"mtu": 1500},
+    "plain": TIGHT,
+    "roomy": {"donor_mib": 2048},
+    "slow_links": {**TIGHT, "link": "500Mbit", "latency": "300us"},
+    "small_packets": {**TIGHT, "mtu": 1500},
     "unequal_donors": {**UNEQUAL, "watch_room": True},
     # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
     "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096]},
     "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
-    "small_caches": {"cache": "16M"},
+    "small_caches": {**TIGHT, "cache": "16M"},
 }
 
 
 def start_recorders(rig):
     allocating = rig.recorder("allocating", host=1, roles="rwsa", reserve=2 * MiB)
-    allocating.watch_reservation(2 * MiB, less_frees=True)
+    allocating.watch_evictions(2 * MiB)
     return [
-        rig.recorder("forking", host=0, plain=True, roles="rwsf"),
+        rig.recorder("forking", host=0, plain=True, roles="rwsf", reserve=2 * MiB),
         rig.recorder("moving", host=0, plain=True, roles="vvx", size=MiB, limit=6 * MiB),
         rig.recorder("service", host=0, roles="hhr", size=16 * MiB, reserve=2 * MiB, run_class="latency"),
         rig.recorder("unbounded", host=0, roles="hs", limit=0),
@@ -70,7 +73,7 @@ def disturb(rig, dice, working):
 @pytest.mark.parametrize("fleet", FLEETS)
 @pytest.mark.parametrize("seed", map(int, os.environ.get("SOAK_SEEDS", "1").split()))
 def test_soak(make_rig, seed, fleet):
-    options = {"donors": 4, "donor_mib": 2048, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
+    options = {"donors": 4, "hosts": 2, "polling_cores": 2, **FLEETS[fleet]}
     execute(["ip", "link", "set", "lo", "mtu", options.pop("mtu", 65536)])
     room_mib, watch_room = options.pop("room_mib", None), options.pop("watch_room", False)
     rig = make_rig(**options)
@@ -102,6 +105,7 @@ def test_soak(make_rig, seed, fleet):
             recorder.await_progress()
     figures = rig.verify(refusals=True, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
+    assert figures["evictions"] > 0
 
 
 def test_forks_are_refused_only_while_unequal_donors_lack_room(make_rig):

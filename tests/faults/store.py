@@ -63,13 +63,13 @@ def slots(path, every):
 
 
 def tear_pages(path, every=7):
-    """Returns a function that tells whether they have all been written anew."""
-    def mended():
-        with open(path, "rb") as file:
-            return all(os.pread(file.fileno(), PAGE // 2, offset) != written for offset, written in rubbish.items())
+    """Returns the rubbish, as overwrite does."""
+    return overwrite(path, [page + PAGE // 2 for _, page in slots(path, every)], PAGE // 2)
 
-    rubbish = overwrite(path, [page + PAGE // 2 for _, page in slots(path, every)], PAGE // 2)
-    return mended
+
+def is_mended(path, rubbish):
+    with open(path, "rb") as file:
+        return all(os.pread(file.fileno(), len(written), offset) != written for offset, written in rubbish.items())
 
 
 def swap_pages(path):

@@ -18,15 +18,17 @@ def test_full_donors_refuse_and_grants_resume_when_room_returns(make_rig):
     first.finish()
     second = grab(rig, plain=True)
     assert second.refusals() == ["ENOMEM"] and second.granted_bytes() >= 16 * MiB
-    assert grab(rig).refusals() == ["capacity"]
+    third = grab(rig)
+    assert third.refusals() == ["capacity"] and third.granted_bytes() <= 4 * MiB
     rig.add_donor(64)  # A grant needs two donors, so some copies must first move to the new one.
     rig.wait_for(lambda status: any(donor["committed_bytes"] <= 32 * MiB for donor in status["donors"][:3]))
-    assert grab(rig).granted_bytes() > 0
+    assert grab(rig).granted_bytes() > 4 * MiB
     rig.verify(refusals=True)
 
 
 FLEETS = {"three": ([48] * 3, None), "four": ([64] * 4, None), "unequal": ([160, 80, 80, 48, 32], None),
-          "one giant": ([256, 48, 48], None), "two domains": ([48] * 4, "aabb"), "lopsided": ([48] * 5, "abbbc")}
+          "one giant": ([256, 48, 48], None), "two domains": ([48] * 4, "aabb"), "lopsided": ([48] * 5, "abbbc"),
+          "lopsided, in the wide domain": ([48] * 5, "aaabc")}
 
 
 @pytest.mark.parametrize("fleet", FLEETS)
@@ -108,6 +110,18 @@ def test_allocation_is_refused_while_a_second_donor_is_away(make_rig):
     rig.await_health()
     assert rig.recorder().refusals() == []
     rig.verify(refusals=True)
+
+
+def test_a_donor_that_was_down_is_asked_before_an_allocation_is_refused(make_rig):
+    """By then the host's own heartbeats to it are half a second apart."""
+    rig = make_rig(donors=2)
+    for _ in range(3):
+        rig.kill("donor0")
+        rig.outlast_grace()
+        rig.revive("donor0")
+        assert rig.recorder(size=4 * MiB).refusals() == []
+        rig.await_health()
+    rig.verify()
 
 
 def test_batch_work_leaves_room_for_services(make_rig):

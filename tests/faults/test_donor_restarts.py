@@ -43,9 +43,7 @@ def test_every_donor_stays_dead_for_a_while(rig):
     rig.verify()
 
 
-def test_donors_restart_at_random_moments(make_rig):
-    """Nothing may be refused. On a slow machine two restarts can outlast the grace, so any two donors have room."""
-    rig = make_rig(donors=4, donor_mib=768)
+def test_donors_restart_at_random_moments(rig):
     rig.load(roles="rwsaf")
     dice = random.Random(1)
     for _ in range(30):
@@ -103,18 +101,22 @@ def test_a_store_is_damaged_in_use(pair, part):
     pair.verify()
 
 
+def await_mending(rig, torn):
+    """Each torn page is found and pulled once, and no other is."""
+    wait_until(lambda: store.is_mended(rig.store("donor0"), torn))
+    rig.await_health()
+    assert rig.counter("pages_damaged") == rig.counter("pages_pulled") == len(torn)
+
+
 def test_a_bad_copy_that_a_read_finds_is_mended(pair):
     recorder = pair.clean_recorder()
-    mended = store.tear_pages(pair.store("donor0"), every=64)
+    torn = store.tear_pages(pair.store("donor0"), every=64)
     recorder.do("sweep")
-    wait_until(mended)
-    assert pair.counter("pages_damaged") > 0
+    await_mending(pair, torn)
     rely_on_donor0(pair)
 
 
 def test_the_scrub_finds_bad_copies_that_nobody_reads(pair):
     pair.clean_recorder()
-    mended = store.tear_pages(pair.store("donor0"))
-    wait_until(mended)
-    assert pair.counter("pages_damaged") > 0
+    await_mending(pair, store.tear_pages(pair.store("donor0")))
     rely_on_donor0(pair)

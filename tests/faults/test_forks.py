@@ -86,6 +86,18 @@ def test_a_fork_that_the_fleet_has_no_room_for_is_refused(rig):
     assert rig.node("host0")["refusals"]["capacity"] == 1
 
 
+def test_a_donor_that_was_down_is_asked_before_a_fork_is_refused(make_rig):
+    """The fork fits on four donors, but not on the two that hold the parent."""
+    rig = make_rig(donors=4)
+    rig.kill("donor2", "donor3")
+    parent = start_parent(rig, 200)
+    rig.outlast_grace()
+    rig.revive("donor2")
+    rig.revive("donor3")
+    assert next_step(parent) == "forked"
+    assert next_step(parent) == "right"
+
+
 def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_rig):
     rig = make_rig(donors=2)
     parent = start_parent(rig, 64)

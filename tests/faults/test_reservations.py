@@ -151,3 +151,21 @@ def test_a_reservation_holds_while_donors_fail(crowded):
     for donor in crowded.donors[1:]:
         crowded.start_node(donor)
     verify(crowded)
+
+
+def test_no_eviction_takes_a_service_that_frees_its_own_pages_below_its_reservation(rig):
+    rig.neighbour("storm", 64)
+    service = rig.recorder(roles="rwsa", reserve=2 * MiB, limit=2 * MiB)
+    service.watch_evictions(2 * MiB)
+    service.do("work").await_progress(3000)
+    rig.restart("host0")
+    service.await_progress(3000)
+    assert rig.verify()["evictions"] > 100
+
+
+def test_the_count_at_each_eviction_finds_a_program_that_has_less_than_is_claimed(rig):
+    service = rig.recorder(roles="rwsa", reserve=2 * MiB, limit=2 * MiB)
+    service.watch_evictions(3 * MiB)
+    service.do("work").await_progress()
+    with pytest.raises(AssertionError, match="evictions left"):
+        rig.verify()

@@ -36,7 +36,7 @@ def test_the_largest_parent_that_fits_has_no_excuse(donors, run_class, largest):
 
 def test_a_donor_counts_until_the_grace_is_over_and_again_once_it_is_back():
     fleets = [fleet(hindered=0 < time <= 5) for time in range(10)]
-    assert [time for time in range(9) if lacks_room(25, fleets, time + 0.5)] == [3, 4, 5, 6, 7]
+    assert [time for time in range(9) if lacks_room(25, fleets, time + 0.5)] == [3, 4, 5, 6]
 
 
 def test_the_ceiling_falls_while_a_donor_is_over_its_share():

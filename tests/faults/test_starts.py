@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from local_cluster import MiB, wait_until
+from local_cluster import SLOWNESS, MiB, wait_until
 from record import PATIENCE, await_ok
 
 STARTERS = {"roles": "eeee", "size": 4 * MiB, "limit": 16 * MiB}
@@ -55,10 +55,10 @@ def test_without_a_fault_no_child_is_taken_for_a_stray(larger_share, rig):
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")
     goal, began = started(rig) + 500, time.monotonic()
     while (before := started(rig)) < goal:
-        deadline = time.monotonic() + 20
+        deadline = time.monotonic() + 20 * SLOWNESS
         while started(rig) < before + 20:
             await_children(rig, 1, patience=min(10, deadline - time.monotonic()))
-    assert time.monotonic() - began < PATIENCE
+    assert time.monotonic() - began < PATIENCE * SLOWNESS
     rig.verify()
     assert "killed process" not in rig.logs()["host0"]
 

@@ -13,6 +13,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("FARFENCE_BUILD", ROOT / "build"))
 FARFENCE = BUILD / "bin" / "farfence"
+# Set by `scripts/test starved`. Daemons then get so little processor time that waits must be longer.
+STARVED = "FARFENCE_STARVED" in os.environ
+SLOWNESS = 10 if STARVED else 1
 MiB = 1 << 20
 GiB = 1 << 30
 
@@ -42,6 +45,7 @@ def farfence(*words, **how):
 
 def wait_until(condition, timeout=30, what=None):
     """Returns the first true value of condition()."""
+    timeout *= SLOWNESS
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what or condition}"

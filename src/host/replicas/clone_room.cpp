@@ -37,10 +37,11 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (!patient || std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0)
-    return Refusal::capacity;
+  const bool all_accounted_for =
+      awaited_ == Health::down && std::ranges::count(fleet_.view(), Health::silent, &DonorView::health) == 0;
+  if (all_accounted_for || !patient) return Refusal::capacity;
   asked_at_ = now;
-  awaited_ = Health::silent;
+  awaited_ = Health::down;
   return std::nullopt;
 }
 

@@ -13,7 +13,7 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
 std::optional<Refusal> Commitment::step(Instant now) {
   const bool patient = now - started_ < kPatience;
   if (refused_at_ && !informed_) {
-    if (!fleet_.hear_afresh(*refused_at_, Health::silent, now) && patient) return std::nullopt;
+    if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
   }
   if (const Refusal refusal = place_missing(now); refusal != Refusal::none) {

@@ -8,7 +8,7 @@
 namespace farfence::host {
 
 // One attempt to commit some extents: every one of them gets two granted copies, or none stays open.
-// A refusal is final only if it rests on fresh word from every donor that may still answer.
+// A refusal is final only if it rests on fresh word from every donor that answers, even one thought down.
 class Commitment {
  public:
   Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim,

@@ -71,6 +71,7 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
     Donor& donor = donors_[index];
     const Instant freed = std::min(donor.copies.freed_by(), since + kLongestWaitForFrees);
     if (view_[index].health > worst || donor.pulse.confirmed_at() >= std::max(since, freed)) continue;
+    if (view_[index].health == Health::down && donor.pulse.stays_silent(since, now)) continue;
     heard = false;
     if (now >= freed) donor.pulse.hurry(now);
   }

@@ -62,7 +62,8 @@ class Fleet {
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
 
   // Whether every donor up to health `worst` has answered since, and after freeing what it was told to.
-  // Asks those that have not, so call it again until it says yes.
+  // Asks those that have not, so call it again until it says yes. One that is down is waited for only
+  // briefly.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
   // False if no such donor is known, or it is up. A donor of that name at another address stays.
   bool forget(std::string_view name, Address address);

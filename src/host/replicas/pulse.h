@@ -30,6 +30,15 @@ class Pulse {
     if (unanswered_ == 0) due_ = std::min(due_, std::max(now, confirmed_at_ + kLeastInterval));
   }
 
+  // For a donor that has long been silent, and is seldom asked. Whether it has also ignored a quick series of
+  // heartbeats since then. Brings the next one forward if not.
+  bool stays_silent(Instant since, Instant now) {
+    const auto asked = std::ranges::count_if(in_flight_, [&](const Sent& sent) { return sent.at >= since; });
+    if (asked > kMissesForSilence && now - since > kTimeToReturn + 8 * round_trip_) return true;
+    due_ = std::min(due_, in_flight_.empty() ? now : in_flight_.back().at + kRetry + round_trip_);
+    return false;
+  }
+
   void on_sent(uint64_t id, Instant now) {
     if (unanswered_++ == 0) unanswered_since_ = now;
     if (in_flight_.size() == kRemembered) in_flight_.pop_front();
@@ -54,6 +63,7 @@ class Pulse {
  private:
   static constexpr unsigned kMissesForSilence = 5;
   static constexpr Duration kLeastSilence = 60ms;
+  static constexpr Duration kTimeToReturn = 200ms;  // A donor that has restarted must first open a session.
   static constexpr Duration kLeastInterval = 1ms;
   static constexpr Duration kRetry = 10ms;
   static constexpr Duration kLongestRetry = 500ms;

@@ -23,7 +23,6 @@ enum class Kind : uint32_t {
   fork,      // `seen` is an errno, or zero. The child's history is this one's name, then "." and `left`.
   reaped,    // `seen` is the child's wait status.
   finished,
-  gave_up,  // Freed or discarded a block, of which `seen` pages were resident.
 };
 
 // Stands for contents that no write of this thread to this page could have left.

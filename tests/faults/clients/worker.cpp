@@ -169,20 +169,6 @@ void Worker::note_zeroed(uint32_t block) const {
   }
 }
 
-// Pages that were filled ahead go too, so only the kernel can say how many.
-void Worker::give_up(std::byte*& block, bool for_good) const {
-  Event event{.kind = Kind::gave_up};
-  std::array<unsigned char, kBlockBytes / kPageBytes> resident{};
-  FARFENCE_CHECK(mincore(block, kBlockBytes, resident.data()) == 0);
-  if (for_good) {
-    release(std::exchange(block, nullptr), kBlockBytes);
-  } else {
-    discard(block, kBlockBytes);
-  }
-  event.seen = std::ranges::count_if(resident, [](unsigned char page) { return (page & 1) != 0; });
-  history_.add(event);
-}
-
 void Worker::change_a_block() {
   const auto block = static_cast<uint32_t>(dice_.below(kBlocks));
   std::byte*& start = blocks_.at(block);
@@ -193,8 +179,10 @@ void Worker::change_a_block() {
     event.seen = allocate(kBlockBytes, &address);
     history_.add(event);
     if (event.seen == FARFENCE_OK) start = static_cast<std::byte*>(address);
+  } else if (dice_.chance(0.5)) {
+    discard(start, kBlockBytes);
   } else {
-    give_up(start, /*for_good=*/!dice_.chance(0.5));
+    release(std::exchange(start, nullptr), kBlockBytes);
   }
   note_zeroed(block);
   access_block(block, true);

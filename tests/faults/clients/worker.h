@@ -72,7 +72,6 @@ class Worker {
   [[nodiscard]] uint32_t first_page_of_block(uint32_t block) const;
   void access_block(uint32_t block, bool write);
   void note_zeroed(uint32_t block) const;
-  void give_up(std::byte*& block, bool for_good) const;
   void change_a_block();
 
   void protect(PageRange pages, int protection) const;
