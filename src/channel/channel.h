@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "base/geometry.h"
+#include "base/text.h"
 
 namespace farfence::channel {
 
@@ -87,6 +88,7 @@ struct Mailbox {
   alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
   Refusal refusal;
   uint64_t value;
+  FixedText<160> reason;  // Of a refusal, for a person. Empty if the call itself was at fault.
 };
 
 // ---- Drops: the process discards resident pages by itself, and the daemon learns of it when it next looks.

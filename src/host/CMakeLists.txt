@@ -4,6 +4,7 @@ add_subdirectory(cache)
 add_library(farfence_pager STATIC
   link/link_scheduler.cpp
   paging/calls/calls.cpp
+  paging/calls/calls_refusals.cpp
   paging/calls/drops.cpp
   paging/calls/snapshot.cpp
   paging/evicting/eviction.cpp
@@ -53,5 +54,7 @@ add_library(farfence_host STATIC
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
   daemon/processes/strays.cpp
+  daemon/refusal_log.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)
+farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)

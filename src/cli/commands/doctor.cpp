@@ -23,7 +23,9 @@ Result<std::string> check_fleet(const Settings& settings) {
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
   const Survey survey = fleet->survey();
-  const Json problems = report_on(survey).at("problems");
+  auto problems = report_on(survey).at("problems").get<std::vector<Json>>();
+  // What some program was refused says nothing of this machine. The paging check finds a lack of room.
+  std::erase_if(problems, [](const Json& problem) { return problem.at("code") == "REFUSED"; });
   if (problems.empty()) {
     return fmt::format("{} donors answer, in {} failure domains", survey.donors.size(),
                        failure_domains_of(survey.donors));

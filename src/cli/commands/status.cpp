@@ -1,6 +1,8 @@
 // status: the verdict, then what is wrong, then the nodes.
 #include <absl/strings/ascii.h>
 
+#include <cmath>
+#include <map>
 #include <thread>
 
 #include "base/units.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr Duration kRepairSample = 250ms;
 constexpr size_t kMostHostsListed = 20;
+constexpr size_t kMostRefusalsListed = 10;
 
 // Watches the repairing hosts for a moment. Null if there are none.
 Json measure_repair(Fleet& fleet, const Survey& survey) {
@@ -82,6 +85,22 @@ void print_nodes(const Json& report) {
   hosts.print();
 }
 
+void print_refusals(const Json& report) {
+  std::multimap<double, std::vector<std::string>> latest_first;
+  for (const Json& host : report.at("hosts")) {
+    for (const Json& refusal : host.value("recent_refusals", Json::array())) {
+      const double ago = refusal.at("seconds_ago");
+      latest_first.insert({ago,
+                           {refusal.at("name"), host.at("name"), refusal.at("count").dump(),
+                            format_duration(1s * std::lround(ago + 0.5)) + " ago", refusal.at("reason")}});
+    }
+  }
+  Table table({"REFUSED RUN", "HOST", "TIMES", "LATEST", "WHY"}, 5);
+  while (latest_first.size() > kMostRefusalsListed) latest_first.erase(std::prev(latest_first.end()));
+  for (const auto& [ago, row] : latest_first) table.add(row);
+  table.print();
+}
+
 Result<int> status(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
@@ -95,6 +114,7 @@ Result<int> status(const Invocation& call) {
   say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
   print_problems(report);
   print_nodes(report);
+  print_refusals(report);
   return 0;
 }
 

@@ -122,6 +122,24 @@ void check_donors(const Survey& survey, Problems& problems) {
   }
 }
 
+// A refused program has often ended by now, so a refusal stays a problem for a while.
+void check_refusals(const Survey& survey, Problems& problems) {
+  constexpr double kSecondsShown = 60;
+  std::vector<std::string> refusals;
+  for (const Node& host : survey.hosts) {
+    for (const Json& refusal : list_of(host, "recent_refusals")) {
+      if (refusal.at("seconds_ago") > kSecondsShown) continue;
+      refusals.push_back(
+          fmt::format("{} on {} ({})", refusal.value("name", ""), host.name, refusal.value("reason", "")));
+    }
+  }
+  if (refusals.empty()) return;
+  problems.push_back(
+      {"REFUSED", "warn", "refused in the last minute: " + some_of(refusals),
+       "Those programs did not start, or saw an allocation or a fork fail. No page was lost by it.",
+       "Add donors or end programs to make room, or raise the limit that is named."});
+}
+
 Problems problems_in(const Survey& survey) {
   if (no_seed_answers(survey)) {
     return {{"NO_ANSWER", "error", "no seed answers: " + some_of(silences(survey.donors)),
@@ -132,6 +150,7 @@ Problems problems_in(const Survey& survey) {
   check_pages(survey, problems);
   check_hosts(survey, problems);
   check_donors(survey, problems);
+  check_refusals(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;
 }

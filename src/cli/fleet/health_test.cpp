@@ -94,6 +94,13 @@ TEST_F(Health, WhatNobodyCanVouchForIsNotZero) {
   EXPECT_FALSE(objections_to_forgetting(survey, survey.donors[0], /*is_host=*/false).empty());
 }
 
+TEST_F(Health, ARefusalIsAProblemForAMinute) {
+  host()["recent_refusals"] = {{{"name", "scan"}, {"reason", "no room"}, {"seconds_ago", 59.0}}};
+  EXPECT_EQ(verdict(), "warn REFUSED");
+  host()["recent_refusals"][0]["seconds_ago"] = 61.0;
+  EXPECT_EQ(verdict(), "ok");
+}
+
 TEST_F(Health, ErrorsComeFirst) {
   survey.donors[0].status = fail("no answer");
   host()["single_copy_bytes"] = kExtentBytes;

@@ -84,7 +84,8 @@ void add_host(Exposition& out, const Json& host) {
   out.add("host_blocked", "Whether programs wait for missing donors.", labels,
           host.value("blocked_reason", Json()).is_string());
   for (const auto& [cause, count] : host.at("refusals").items()) {
-    out.add("host_refusals_total", "Allocations refused.", {{"host", name}, {"cause", cause}}, count);
+    out.add("host_refusals_total", "Allocations, forks and starts refused.",
+            {{"host", name}, {"cause", cause}}, count);
   }
   for (const Json& partition : host.at("partitions")) {
     out.add(kPartitionMetrics, {{"host", name}, {"partition", printable(text_of(partition, "name"))}},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/evictor/evictor.h"
+#include "client/evictor/refusal_notices.h"
 #include "client/os/mutex.h"
 
 namespace farfence::client {
@@ -19,12 +20,14 @@ struct HostLink {
     while (mailbox.answered == previous) {
       if (!sleep_while(mailbox.answered, previous, &kPatience)) mutex.admit_unhandled_signals();
     }
+    if (mailbox.refusal != channel::Refusal::none) notices.give(mailbox);
     return error_of(mailbox.refusal);
   }
 
   Mutex mutex;
   Evictor evictor;
   IdleSpinner spinner;
+  RefusalNotices notices;
 };
 
 }  // namespace farfence::client

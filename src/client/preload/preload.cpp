@@ -116,6 +116,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   prepare_for_exec(*environment, self.dli_fname);
   runs_invitation = *invitation;
   own_attachment = &make_attachment();
+  own_attachment->host.notices.enable();
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call, kExtraCalls))
     give_up(failure->reason.view());
   farfence_process_4.attach_in_run = attach_when_asked;

@@ -38,6 +38,21 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
           {"round_trip_seconds", to_seconds(donor.round_trip)}};
 }
 
+Json describe(const RefusalLog& log, Instant now) {
+  Json refusals{{"recent_refusals", Json::array()}};
+  for (const Refusal cause :
+       {Refusal::capacity, Refusal::replicas, Refusal::limit, Refusal::reservation, Refusal::host})
+    refusals["refusals"][name_of(cause)] = log.count(cause);
+  for (const RefusalLog::Entry& entry : log.recent(now)) {
+    refusals["recent_refusals"].push_back({{"name", entry.run},
+                                           {"cause", name_of(entry.cause)},
+                                           {"reason", entry.reason},
+                                           {"count", entry.count},
+                                           {"seconds_ago", std::max(0.0, to_seconds(now - entry.latest))}});
+  }
+  return refusals;
+}
+
 // Quotas move between processes all the time. Only those of one instant add up.
 auto survey(const Processes& processes, Cache& cache) {
   std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
@@ -102,7 +117,7 @@ Json Commands::status() const {
               {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
               {"partitions", Json::array()},
               {"donors", Json::array()}};
-  PartitionReport total{.refusals = processes_.past_refusals()};
+  PartitionReport total;
   for (auto& [process, report] : survey(processes_, cache_)) {
     if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
     const Run& run = *process->origin().run;
@@ -117,7 +132,6 @@ Json Commands::status() const {
     if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
     total.lost_pages += report.lost_pages;
     if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
-    std::ranges::transform(total.refusals, report.refusals, total.refusals.begin(), std::plus());
     for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
@@ -125,11 +139,7 @@ Json Commands::status() const {
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors);
-  const auto refused = [&](Refusal refusal) { return total.refusals[static_cast<size_t>(refusal)]; };
-  status["refusals"] = {{"capacity", refused(Refusal::capacity)},
-                        {"replicas", refused(Refusal::replicas)},
-                        {"limit", refused(Refusal::limit)},
-                        {"host", refused(Refusal::host)}};
+  status.update(describe(runs_.refusals(), clock_now()));
 
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;

@@ -198,6 +198,14 @@ Door::Outcome Door::greet(const Connection& connection) {
   if (!whole) return refuse(Refusal::invalid, "malformed greeting");
   if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
 
+  Outcome outcome = admit(connection, hello);
+  if (!outcome && outcome.error().refusal != Refusal::invalid)
+    runs_.refusals().note(hello.spec.name.view(), outcome.error().refusal, outcome.error().reason,
+                          clock_now());
+  return outcome;
+}
+
+Door::Outcome Door::admit(const Connection& connection, const channel::Hello& hello) {
   auto run = join_run(hello, connection.user());
   FARFENCE_TRY(run);
   if (const Result<> granted = Runs::await_reservation(**run); !granted) {

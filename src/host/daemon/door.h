@@ -26,6 +26,7 @@ class Door {
   void attend();
   Outcome begin_handshake(uint32_t user);
   Outcome greet(const Connection& connection);
+  Outcome admit(const Connection& connection, const channel::Hello& hello);
   tl::expected<std::shared_ptr<Run>, Refused> join_run(const channel::Hello& hello, uint32_t user);
   Outcome attach(const Connection& connection, std::shared_ptr<Run> run);
   Outcome adopt(const Connection& connection, uint64_t ticket);

@@ -233,8 +233,7 @@ PartitionReport Partition::report() {
                          .stall = context_.usage.total_stall,
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
-                         .donor_out_of_memory = outbox_.donor_out_of_memory(),
-                         .refusals = calls_.refusals()};
+                         .donor_out_of_memory = outbox_.donor_out_of_memory()};
   for (const Extent extent : map.open_extents()) {
     if (!map.committed(extent)) continue;
     ++report.committed_extents;

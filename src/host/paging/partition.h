@@ -25,7 +25,6 @@ struct PartitionReport {
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;
   std::optional<DonorIndex> donor_out_of_memory;
-  RefusalCounts refusals{};
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
 

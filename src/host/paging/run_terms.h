@@ -1,9 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
-#include "base/geometry.h"
+#include "channel/channel.h"
 
 namespace farfence::host {
 
@@ -20,6 +21,7 @@ struct RunTerms {
   std::atomic<uint64_t> run_limit_extents = UINT64_MAX;
   std::atomic<uint64_t> committed_extents = 0;
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
+  std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
 };
 
 }  // namespace farfence::host

@@ -197,10 +197,6 @@ void Processes::on_ended(int pidfd) {
   if (!ended.process) return;
   ended.process->mark_ended();
   state_.remove_record(ended.process->origin().replicas->record.client);
-  const RefusalCounts refusals = ended.process->report().refusals;
-  lock.lock();
-  std::ranges::transform(past_refusals_, refusals, past_refusals_.begin(), std::plus());
-  lock.unlock();
 }
 
 void Processes::on_fleet_change() {
@@ -217,11 +213,6 @@ std::vector<std::shared_ptr<ServedProcess>> Processes::list() const {
     if (watched.process) processes.push_back(watched.process);
   }
   return processes;
-}
-
-RefusalCounts Processes::past_refusals() const {
-  const std::lock_guard lock(mutex_);
-  return past_refusals_;
 }
 
 }  // namespace farfence::host

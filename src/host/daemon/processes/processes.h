@@ -41,8 +41,6 @@ class Processes final : private Nursery {
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
-  // Of the partitions that have ended.
-  [[nodiscard]] RefusalCounts past_refusals() const;
 
  private:
   struct Child {
@@ -82,8 +80,7 @@ class Processes final : private Nursery {
   std::condition_variable child_started_;
   std::map<uint64_t, Child> children_;  // By ticket.
   std::map<int, Watched> watched_;      // By descriptor.
-  RefusalCounts past_refusals_{};
-  std::jthread orphan_search_;  // Reading another process's /proc can block.
+  std::jthread orphan_search_;          // Reading another process's /proc can block.
 };
 
 }  // namespace farfence::host

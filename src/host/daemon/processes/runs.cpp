@@ -39,6 +39,9 @@ tl::expected<std::shared_ptr<Run>, Refused> Runs::join(const channel::RunToken& 
   run->owner = user;
   run->cache = std::move(*cache);
   run->terms.user = terms_of(user);
+  run->terms.on_refusal = [this, name = spec.name](Refusal cause, std::string_view reason) {
+    refusals_.note(name.view(), cause, reason, clock_now());
+  };
   apply(*run, spec);
   runs_[token] = run;
   return run;

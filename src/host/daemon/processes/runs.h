@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "host/daemon/bell.h"
+#include "host/daemon/refusal_log.h"
 #include "host/paging/context.h"
 
 namespace farfence::host {
@@ -46,6 +47,7 @@ class Runs {
 
   [[nodiscard]] std::vector<std::shared_ptr<Run>> named(std::string_view name) const;
   [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
+  [[nodiscard]] RefusalLog& refusals() { return refusals_; }
 
  private:
   void apply(Run& run, const channel::RunSpec& spec) const;
@@ -56,6 +58,7 @@ class Runs {
   Bell& controller_;
   const RunLimits limits_;
   const std::vector<StandingReservation> standing_;
+  RefusalLog refusals_;
   mutable std::mutex mutex_;
   std::map<channel::RunToken, std::weak_ptr<Run>> runs_;
 };

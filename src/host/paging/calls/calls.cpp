@@ -1,7 +1,5 @@
 #include "host/paging/calls/calls.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace farfence::host {
@@ -11,10 +9,8 @@ using Kind = channel::Call;
 
 namespace {
 
-Refusal refuse_for_state() {
-  spdlog::error("refusing memory: the file system of state-dir has no room for its page table");
-  return Refusal::host;
-}
+constexpr const char* kNoRoomForState =
+    "the file system of the host's state-dir has no room for its page table";
 
 }  // namespace
 
@@ -49,11 +45,13 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   if (!verdict) return backoff_.next_look(now);
   backoff_.reset();
 
-  ++refusals_[static_cast<size_t>(*verdict)];
+  const std::string reason = reason_for(*call_, *verdict);
+  if (!reason.empty() && context_.run.on_refusal) context_.run.on_refusal(*verdict, reason);
   context_.table.mark_empty(std::exchange(context_.discarding, {}));
   charge_run(context_.map.open_extents().size());
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;
+  if (*verdict != Refusal::none) mailbox.reason = decltype(mailbox.reason)::from(reason);
   mailbox.value = snapshot_ ? snapshot_->ticket() : 0;
   mailbox.answered.store(call_->number, std::memory_order_release);
   context_.answer_to_announce = true;
@@ -91,14 +89,6 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   return Refusal::invalid;
 }
 
-// Whether all that is charged, and `for_child` more, is allowed.
-bool Calls::within_limits(uint64_t for_child) const {
-  const RunTerms& run = context_.run;
-  return charged_ <= run.process_limit_extents &&
-         run.committed_extents + for_child <= run.run_limit_extents &&
-         run.user->committed_extents + for_child <= run.user->limit_extents;
-}
-
 // A program must not be refused the room of one that has ended before it.
 Calls::Verdict Calls::commit(Call& call, Instant now) {
   if (!call.begun) {
@@ -122,8 +112,9 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
     }
     // Charged before the check, so that two processes cannot both take the last of a limit.
     charge_run(charged_ + missing.size());
-    if (!missing.empty() && !within_limits(0)) return Refusal::limit;
-    if (!back_extents(context_.replicas.record, missing)) return refuse_for_state();
+    if (const Result<> allowed = check_limits(0); !missing.empty() && !allowed)
+      return refuse(call, Refusal::limit, allowed.error());
+    if (!back_extents(context_.replicas.record, missing)) return refuse(call, Refusal::host, kNoRoomForState);
     commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
                         now);
   }
@@ -221,18 +212,16 @@ Calls::Verdict Calls::take_in(PageRange pages) {
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
-    if (charged_ != 0 && !within_limits(charged_)) return Refusal::limit;
+    if (const Result<> allowed = check_limits(charged_); charged_ != 0 && !allowed)
+      return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
-    if (!child) {
-      spdlog::error("cannot prepare a fork: {}", child.error());
-      return Refusal::host;
-    }
+    if (!child) return refuse(call, Refusal::host, child.error());
     const auto& open = context_.map.open_extents();
     const bool backed = back_extents(child->replicas->record, std::vector(open.begin(), open.end()));
     snapshot_.emplace(context_, loader_, eviction_, repair_, std::move(*child), claim(), now);
     if (!backed) {
       snapshot_.reset();  // It tells the surroundings that no child will come.
-      return refuse_for_state();
+      return refuse(call, Refusal::host, kNoRoomForState);
     }
   }
   const Verdict verdict = snapshot_->step(outgoing, now);

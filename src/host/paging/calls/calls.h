@@ -8,9 +8,6 @@
 
 namespace farfence::host {
 
-// How many calls were refused, by channel::Refusal.
-using RefusalCounts = std::array<uint64_t, static_cast<size_t>(channel::Refusal::host) + 1>;
-
 // Carries out what the process asks through its mailbox. Every call can be repeated from the start.
 class Calls {
  public:
@@ -28,7 +25,6 @@ class Calls {
   [[nodiscard]] Snapshot* snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
   void abandon_fork() { snapshot_.reset(); }
   [[nodiscard]] bool in_progress() const { return call_.has_value(); }
-  [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
 
  private:
   struct Call {
@@ -38,6 +34,7 @@ class Calls {
     bool begun = false;
     bool deserves_retry = false;
     std::optional<Instant> refused_at;
+    std::string cause;  // Of a refusal whose kind does not say enough.
   };
   using Verdict = std::optional<channel::Refusal>;
 
@@ -51,7 +48,10 @@ class Calls {
   void release(PageRange pages);
   bool forget(Page page);
   [[nodiscard]] std::vector<PageRange> parts_in_use(PageRange pages) const;
-  [[nodiscard]] bool within_limits(uint64_t for_child) const;
+  [[nodiscard]] Result<> check_limits(uint64_t for_child) const;
+  static channel::Refusal refuse(Call& call, channel::Refusal refusal, std::string cause);
+  // Empty unless it is an allocation or a fork that could not be had.
+  [[nodiscard]] std::string reason_for(const Call& call, channel::Refusal refusal) const;
   [[nodiscard]] Claim claim() const { return context_.run.latency_class ? Claim::latency : Claim::batch; }
   void charge_run(uint64_t extents);
 
@@ -65,7 +65,6 @@ class Calls {
   std::optional<Commitment> commitment_;
   std::optional<Snapshot> snapshot_;
   uint64_t charged_ = 0;  // Extents that count against the run.
-  RefusalCounts refusals_{};
 };
 
 }  // namespace farfence::host

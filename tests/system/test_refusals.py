@@ -1,0 +1,86 @@
+"""A refusal's cause is named in the status, the daemon's log and the program's standard error, once."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+
+PERSISTENT = """
+import sys
+for _ in range(50):
+    try:
+        bytes(int(sys.argv[1]) << 20)
+    except MemoryError:
+        print("refused")
+"""
+
+FORKER = """
+import os
+memory = bytes(100 << 20)
+try:
+    os.fork() or os._exit(0)
+except OSError:
+    print("refused")
+"""
+
+
+def assert_named(cluster, result, cause, reason):
+    [notice] = result.stderr.splitlines()
+    assert re.search(reason, notice)
+    [line] = [line for line in cluster.logs()["host0"].splitlines() if "refused" in line]
+    assert '"greedy"' in line and re.search(reason, line)
+
+    status = cluster.status()
+    [problem] = [problem for problem in status["problems"] if problem["code"] == "REFUSED"]
+    assert status["health"] != "ok" and re.search(f"greedy on host0.*{reason}", problem["what"])
+    [entry] = status["hosts"][0]["recent_refusals"]
+    assert (entry["name"], entry["cause"]) == ("greedy", cause)
+    assert entry["count"] == status["hosts"][0]["refusals"][cause] >= max(1, result.stdout.count("refused"))
+    assert re.search(f"greedy .*{reason}", cluster.cli("status").stdout.partition("\nREFUSED RUN")[2])
+
+
+@pytest.mark.parametrize("layout, terms, cause, reason", [
+    ({"donor_size": "256M"}, {}, "capacity", "cannot allocate 50. MiB: the donors have no room.* batch class"),
+    ({}, {"commit_limit": "128M"}, "limit", "--commit-limit is 128 MiB"),
+    ({"host_option": "process-commit-limit=256M"}, {}, "limit", "process-commit-limit is 256 MiB"),
+], ids=["capacity", "run", "process"])
+def test_an_allocation(make_cluster, layout, terms, cause, reason):
+    cluster = make_cluster(cache="64M", **layout)
+    result = cluster.run([sys.executable, "-c", PERSISTENT, 500], name="greedy", **terms)
+    assert result.stdout.count("refused") == 50
+    assert_named(cluster, result, cause, reason)
+
+
+def test_an_allocation_without_a_second_donor(make_cluster):
+    cluster = make_cluster(cache="64M", donors=1)
+    result = cluster.run(["sort", __file__], name="greedy", check=False)
+    result.stderr = "\n".join(line for line in result.stderr.splitlines() if "cannot allocate" in line)
+    assert_named(cluster, result, "replicas", "two failure domains")
+
+
+def test_a_fork(cluster):
+    result = cluster.run([sys.executable, "-c", FORKER], name="greedy", commit_limit="200M")
+    assert_named(cluster, result, "limit", "cannot fork with 1.. MiB.*--commit-limit is 200 MiB")
+
+
+def test_a_reservation(cluster):
+    result = cluster.run(["true"], name="greedy", reserve="1G", check=False)
+    assert_named(cluster, result, "reservation", "cannot reserve 1024")
+
+
+def test_a_past_refusal_does_not_fail_the_doctor(cluster):
+    cluster.run(["true"], reserve="1G", check=False)
+    assert json.loads(cluster.cli("doctor", "--json").stdout)["ok"]
+
+
+def test_the_notice_does_not_kill_a_program_whose_stderr_has_no_reader(cluster):
+    ours, theirs = os.pipe()
+    os.close(ours)
+    source = "import signal; signal.signal(signal.SIGPIPE, signal.SIG_DFL)" + PERSISTENT
+    command = cluster.prefix(commit_limit="128M") + [sys.executable, "-c", source, "500"]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=theirs, text=True, timeout=60)
+    os.close(theirs)
+    assert (result.returncode, result.stdout.count("refused")) == (0, 50)
