@@ -19,4 +19,4 @@ We rejected `mincore` for finding holes: it calls a swapped-out page absent, and
 
 **A donor's tmpfs.** Writes to such a donor were resent for ever while status said that all was well. Status now names the donor.
 We did not make the host replace the copy. Dropping it leaves its old pages with one copy, and a donor that fell silent instead
-could no longer be a source for repair.
+could no longer be a source for repair. [Ailing donors](ailing-donors.md) later solved both.

@@ -14,6 +14,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Programs on {{ $labels.host }} are waiting for their pages"}
+      - alert: FarfenceLongWait
+        expr: farfence_problem{code="LONG_WAIT"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Programs wait for seconds at a time"}
+      - alert: FarfenceDonorAiling
+        expr: farfence_problem{code="DONOR_AILING"}
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A donor is slow, firewalled or out of memory"}
 
       # A reservation is kept.
       - alert: FarfenceReservationUnmet

@@ -101,6 +101,8 @@ Status Donor::serve(Exchange& exchange) {
       return serve_for_absentee(exchange);
     case Kind::list_rescues:
       return if_joined(&Donor::serve_list_rescues);
+    case Kind::trial:
+      return serve_trial(exchange);
     case Kind::grant:
       return if_joined(&Donor::serve_grant);
     case Kind::free:
@@ -239,6 +241,13 @@ Status Donor::serve_sync(Exchange& exchange) {
   const auto* sync = exchange.rest.take<wire::Sync>();
   if (sync == nullptr || sync->rank > wire::SyncRank::move || !exchange.at_end()) return Status::malformed;
   exchange.wants_tick = syncer_.on_request(exchange.request, exchange.header, *sync, exchange.responder);
+  return Status::ok;
+}
+
+Status Donor::serve_trial(Exchange& exchange) {
+  if (exchange.rest.rest().size() != wire::kTrialLoad.size()) return Status::malformed;
+  if (store_.short_of_memory()) return Status::no_room;
+  exchange.responder.reply(exchange.request.path, exchange.begin_reply(0).bytes(), wire::kTrialLoad);
   return Status::ok;
 }
 

@@ -71,6 +71,7 @@ class Donor {
   wire::Status serve_read(Exchange& exchange);
   wire::Status serve_write(Exchange& exchange);
   wire::Status serve_sync(Exchange& exchange);
+  wire::Status serve_trial(Exchange& exchange);
 
   void send_heartbeats(Instant now, Sender& sender);
   void keep_up(Instant now);

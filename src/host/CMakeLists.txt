@@ -28,6 +28,7 @@ add_library(farfence_pager STATIC
   replicas/extent_map.cpp
   replicas/fleet.cpp
   replicas/fleet_rescues.cpp
+  replicas/fleet_trials.cpp
   replicas/fleet_watch.cpp
   replicas/grants.cpp
   replicas/placement.cpp
@@ -47,6 +48,7 @@ add_library(farfence_host STATIC
   daemon/host_daemon.cpp
   daemon/log_writer.cpp
   daemon/pool_threads.cpp
+  daemon/wait_watch.cpp
   daemon/processes/client.cpp
   daemon/processes/orphans.cpp
   daemon/processes/processes.cpp

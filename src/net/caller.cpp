@@ -28,7 +28,8 @@ constexpr Duration kStepRetry = 50ms;
 constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
-  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::rehearsal;
+  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::rehearsal ||
+         purpose == Purpose::path_echo;
 }
 
 struct WaitingRequest {
@@ -47,6 +48,7 @@ struct Route {
   Instant step_sent_at{};
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
+  MissedReplies missed;
 };
 
 // What a port inherits from the last one that had its index: the lanes' counters must go on rising.
@@ -71,6 +73,13 @@ class UdpCaller final : public Caller {
     return found == peers_.end() ? std::nullopt : found->second.problem();
   }
 
+  [[nodiscard]] bool drops_large_datagrams(Address listener) const override {
+    const std::scoped_lock lock(mutex_);
+    const auto found = peers_.find(listener);
+    const auto session = found == peers_.end() ? nullptr : found->second.session();
+    return session && session->probes.keep_failing();
+  }
+
   [[nodiscard]] double framing() const override {
     const double datagram = narrowest_datagram_.load(std::memory_order_relaxed);
     return (datagram + kIpAndUdpHeaderBytes + kEthernetBytes) / (datagram - sizeof(Envelope));
@@ -78,7 +87,7 @@ class UdpCaller final : public Caller {
 
   // A lost race is made good by the next send.
   void note_path(const Session& session) {
-    const uint32_t datagram = session.datagram_bytes.load(std::memory_order_relaxed);
+    const uint32_t datagram = session.path.datagram_bytes.load(std::memory_order_relaxed);
     if (datagram < narrowest_datagram_.load(std::memory_order_relaxed)) narrowest_datagram_ = datagram;
   }
 
@@ -159,6 +168,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     seat_.by_session[session->id()] = &route;
     route.session = std::move(session);
     route.lanes = {};
+    route.missed = {};
     route.step_sent_at = {};
     for (const WaitingRequest& request : route.waiting) send_now(route, request.traffic, request.message, {});
     route.waiting.clear();
@@ -174,14 +184,27 @@ class UdpCallerPort final : public CallerPort, Gate {
   void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
     const Address to{route.listener.ip,
                      traffic == Traffic::bulk ? route.session->bulk_port : route.listener.port};
-    transmit(socket_, link_, *route.session,
-             next_message(route, traffic, to, Purpose::request, head, payload));
+    std::atomic<bool>& narrow = route.session->path.narrow;
+    const bool probing =
+        (route.missed.on_request() || narrow) && route.session->probes.take_turn(clock_now());
+    if (probing) narrow = true;
+    const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
+    transmit(socket_, link_, *route.session, next_message(route, traffic, to, purpose, head, payload));
+    if (probing) probe_path(route);
     latest_ = &route;
     caller_.note_path(*route.session);
     if (traffic == Traffic::bulk && route.probe_at == kNever) {
       route.probe_at = clock_now() + kProbeAfter;
       chase_at_ = std::min(chase_at_, route.probe_at);
     }
+  }
+
+  void probe_path(Route& route) {
+    static constexpr std::array<std::byte, kMaxMessageBytes> kBlank{};
+    const size_t size = std::min(route.session->path.datagram_bytes - sizeof(Envelope), kBlank.size());
+    transmit(socket_, nullptr, *route.session,
+             next_message(route, Traffic::urgent, route.listener, Purpose::path_probe, {},
+                          Bytes(kBlank).first(size)));
   }
 
   void wait_for_session(Route& route, Traffic traffic, Bytes head, Bytes payload) {
@@ -253,6 +276,14 @@ class UdpCallerPort final : public CallerPort, Gate {
         envelope.purpose == Purpose::rehearsal || !window.admit(envelope.counter)) {
       return std::nullopt;
     }
+    CallerSession& session = *screened_->session;
+    if (envelope.purpose == Purpose::path_echo) {
+      session.path.narrow = false;
+      session.probes.on_echo();
+      return std::nullopt;
+    }
+    if (session.path.narrow) session.probes.on_narrow_reply();
+    screened_->missed.on_reply();
     screened_->probe_at = kNever;
     return Delivery{message, screened_->listener, envelope.token, envelope.lane};
   }

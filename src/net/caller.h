@@ -58,6 +58,8 @@ class Caller {
   // Why the listener there refused the last handshake ("it has a different cluster key; ..."). Empty if it
   // accepted, or has never answered.
   [[nodiscard]] virtual std::optional<std::string> problem(Address listener) const = 0;
+  // Whether the network loses large datagrams to or from there without a word, and passes small ones.
+  [[nodiscard]] virtual bool drops_large_datagrams(Address listener) const = 0;
   // The bytes that an Ethernet carries for each byte of a long message, on the narrowest path met so far.
   [[nodiscard]] virtual double framing() const = 0;
 };

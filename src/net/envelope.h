@@ -29,6 +29,10 @@ enum class Purpose : uint8_t {
   sealed_reply,  // Its payload proves itself, so the tag covers only the first kMaxSealedHeadBytes.
   probe,         // A bare envelope. Answered only if the listener does not know the session.
   rehearsal,     // From a port to itself, to keep the path warm. Checked like a sealed_reply, then dropped.
+  // See path.h.
+  narrow_request,  // From now on, replies are to come in small datagrams too.
+  path_probe,      // As large as a datagram may be.
+  path_echo,
 };
 
 // The head of the longest reply to a read.

@@ -17,6 +17,10 @@ struct Entrance {
   Reassembly reassembly{kMaxPartialRequests};
 };
 
+bool is_from_a_caller(Purpose purpose) {
+  return purpose == Purpose::request || purpose == Purpose::narrow_request || purpose == Purpose::path_probe;
+}
+
 Purpose purpose_of(const ReturnPath& path, Bytes head) {
   if (path.rehearsal) return Purpose::rehearsal;
   return path.sealed_payload && head.size() <= kMaxSealedHeadBytes ? Purpose::sealed_reply : Purpose::reply;
@@ -54,10 +58,10 @@ class UdpListenerPort final : public ListenerPort, Gate {
     };
     if (envelope.version != kProtocolVersion) {
       if (envelope.purpose != Purpose::wrong_version) answer(refusal(Purpose::wrong_version, envelope.token));
-    } else if (envelope.purpose == Purpose::request || envelope.purpose == Purpose::probe) {
+    } else if (is_from_a_caller(envelope.purpose) || envelope.purpose == Purpose::probe) {
       screened_ = find(envelope.token);
       if (screened_ != nullptr && screened_->ip == from.ip) {
-        return envelope.purpose == Purpose::request && traffic_of(envelope.lane) == entrance_.traffic;
+        return envelope.purpose != Purpose::probe && traffic_of(envelope.lane) == entrance_.traffic;
       }
       if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
     } else if (envelope.purpose == Purpose::rehearsal) {
@@ -74,6 +78,14 @@ class UdpListenerPort final : public ListenerPort, Gate {
         !screened_->admit(envelope.lane, envelope.counter)) {
       return std::nullopt;
     }
+    if (envelope.purpose == Purpose::path_probe) {
+      const uint64_t counter = screened_->next_reply_counter(envelope.lane);
+      transmit(entrance_.socket, nullptr, *screened_,
+               {from, Purpose::path_echo, envelope.lane, counter, from.port, {}, message});
+      return std::nullopt;
+    }
+    std::atomic<bool>& narrow = screened_->path.narrow;
+    if (const bool wanted = envelope.purpose == Purpose::narrow_request; narrow != wanted) narrow = wanted;
     return Delivery{message, from, envelope.token, envelope.lane, screened_->caller};
   }
 

@@ -10,10 +10,13 @@
 namespace farfence::net {
 namespace {
 
+using Sent = UdpSocket::Sent;
+
 // The datagrams of one send: each an envelope, then a slice of the head, of the payload, or of both.
 class Batch {
  public:
-  explicit Batch(const Outbound& message) : message_(message) {}
+  Batch(const Outbound& message, bool segments)
+      : message_(message), most_datagrams_(segments ? UdpSocket::kMaxSegments : 1) {}
 
   void add(Envelope envelope, size_t offset, size_t size) {
     envelope.piece_offset = static_cast<uint16_t>(offset);
@@ -28,10 +31,10 @@ class Batch {
   }
 
   [[nodiscard]] bool has_room_for(size_t size) const {
-    return datagrams_ < UdpSocket::kMaxSegments && bytes_ + sizeof(Envelope) + size <= kMaxDatagramBytes;
+    return datagrams_ < most_datagrams_ && bytes_ + sizeof(Envelope) + size <= kMaxDatagramBytes;
   }
 
-  bool flush(const UdpSocket& socket, uint32_t datagram_bytes) {
+  Sent flush(const UdpSocket& socket, uint32_t datagram_bytes) {
     const auto segment_bytes = static_cast<uint16_t>(datagrams_ > 1 ? datagram_bytes : 0);
     const std::span parts(parts_.data(), part_count_);
     datagrams_ = part_count_ = bytes_ = 0;
@@ -47,6 +50,7 @@ class Batch {
   }
 
   const Outbound& message_;
+  const size_t most_datagrams_;
   // Left uninitialised: a page miss uses one envelope and three parts.
   std::array<EnvelopeBytes, UdpSocket::kMaxSegments> envelopes_;
   std::array<iovec, 2 * UdpSocket::kMaxSegments + 1> parts_;
@@ -55,18 +59,35 @@ class Batch {
   size_t bytes_ = 0;
 };
 
-// False if the path does not carry datagrams of this size.
-bool send_pieces(const UdpSocket& socket, const Envelope& envelope, const Outbound& message,
-                 uint32_t datagram_bytes) {
-  Batch batch(message);
+Sent send_pieces(const UdpSocket& socket, const Envelope& envelope, const Outbound& message,
+                 const Path& path) {
+  const bool is_probe = message.purpose == Purpose::path_probe || message.purpose == Purpose::path_echo;
+  const uint32_t datagram_bytes = is_probe ? path.datagram_bytes.load() : path.usable_bytes();
+  Batch batch(message, path.segments.load(std::memory_order_relaxed));
   size_t offset = 0;
   do {
     const size_t size = std::min(datagram_bytes - sizeof envelope, envelope.message_bytes - offset);
-    if (!batch.has_room_for(size) && !batch.flush(socket, datagram_bytes)) return false;
+    if (!batch.has_room_for(size)) {
+      if (const Sent sent = batch.flush(socket, datagram_bytes); sent != Sent::yes) return sent;
+    }
     batch.add(envelope, offset, size);
     offset += size;
   } while (offset < envelope.message_bytes);
   return batch.flush(socket, datagram_bytes);
+}
+
+// False if nothing can be done about the refusal.
+bool adapt(Path& path, Sent refusal, const UdpSocket& socket, Address to) {
+  if (refusal == Sent::segments_refused) {
+    if (path.segments.exchange(false))
+      spdlog::info("the route to {} refuses segmented sends, so each datagram takes a system call", to);
+    return true;
+  }
+  const std::optional<uint32_t> largest = socket.largest_datagram_to(to);
+  if (!largest || *largest < sizeof(Envelope) + kMinPieceBytes) return false;
+  // A multiple of 8 keeps pieces aligned where the receiving kernel joins them.
+  path.datagram_bytes = std::min(*largest, kMaxDatagramBytes) / 8 * 8;
+  return true;
 }
 
 }  // namespace
@@ -90,13 +111,11 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
   }
   envelope.tag = session.tag(envelope, message.callers_port, message.head, message.payload);
 
-  if (send_pieces(socket, envelope, message, session.datagram_bytes.load(std::memory_order_relaxed))) return;
-  const std::optional<uint32_t> largest = socket.largest_datagram_to(message.to);
-  if (!largest || *largest < sizeof envelope + kMinPieceBytes) return;
-  // A multiple of 8 keeps pieces aligned where the receiving kernel joins them.
-  const uint32_t datagram_bytes = std::min(*largest, kMaxDatagramBytes) / 8 * 8;
-  session.datagram_bytes = datagram_bytes;
-  send_pieces(socket, envelope, message, datagram_bytes);
+  constexpr int kTries = 3;  // The size may be refused, and then the segments.
+  for (int tries = 0; tries < kTries; ++tries) {
+    const Sent sent = send_pieces(socket, envelope, message, session.path);
+    if (sent == Sent::yes || !adapt(session.path, sent, socket, message.to)) return;
+  }
 }
 
 }  // namespace farfence::net

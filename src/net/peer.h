@@ -26,6 +26,7 @@ struct CallerSession : Session {
 
   uint32_t bulk_port;
   std::atomic<bool> ended = false;
+  PathProbes probes;
 };
 
 class Peer {

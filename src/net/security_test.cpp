@@ -157,7 +157,7 @@ TEST_F(ListenerSecurity, LanesPastTheLimitAreRefused) {
 
 TEST_F(ListenerSecurity, PiecesMayBeLostRepeatedAndReordered) {
   server_.echoes = false;
-  peer_.session()->datagram_bytes = 1472;
+  peer_.session()->path.datagram_bytes = 1472;
   std::mt19937 random(1);
   std::vector<Message> complete;
   std::vector<Message> datagrams;
@@ -182,7 +182,7 @@ TEST_F(ListenerSecurity, PiecesMayBeLostRepeatedAndReordered) {
 }
 
 TEST_F(ListenerSecurity, UnfinishedMessagesMakeWayForNewOnes) {
-  peer_.session()->datagram_bytes = 1472;
+  peer_.session()->path.datagram_bytes = 1472;
   const Message message = make_message(2000);
   for (int i = 0; i < 1000; ++i) exchange(raw_, request(message).at(0));
   for (const Message& piece : request(message)) exchange(raw_, piece);

@@ -2,14 +2,12 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 
 #include "net/envelope.h"
+#include "net/path.h"
 #include "net/replay_window.h"
 
 namespace farfence::net {
-
-inline constexpr uint32_t kMaxDatagramBytes = 65507;
 
 // One end's view of a lane. It lasts as long as the session, or a nonce would repeat.
 struct LaneCounters {
@@ -36,8 +34,7 @@ class Session {
     return same_tag(envelope.tag, tag_under(receiving_, envelope, callers_port, message, {}));
   }
 
-  // The largest datagram that the path to the other end is known to carry. Sending lowers it.
-  std::atomic<uint32_t> datagram_bytes = kMaxDatagramBytes;
+  Path path;
 
  private:
   static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, uint32_t callers_port, Bytes head,

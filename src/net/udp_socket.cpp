@@ -27,16 +27,21 @@ bool enlarge_buffer(const Fd& fd, int privileged_option, int option) {
 }
 
 // Older kernels say EINVAL of a segment that is too large.
-bool fitted(ssize_t sent) { return sent >= 0 || (errno != EMSGSIZE && errno != EINVAL); }
+UdpSocket::Sent outcome(ssize_t sent) {
+  using enum UdpSocket::Sent;
+  if (sent >= 0) return yes;
+  if (errno == EIO) return segments_refused;
+  return errno == EMSGSIZE || errno == EINVAL ? too_large : yes;
+}
 
-bool send_joined(int fd, const sockaddr_in& name, std::span<const iovec> parts) {
+UdpSocket::Sent send_joined(int fd, const sockaddr_in& name, std::span<const iovec> parts) {
   std::array<std::byte, kJoinedBytes> joined;
   size_t size = 0;
   for (const iovec& part : parts) {
     std::memcpy(joined.data() + size, part.iov_base, part.iov_len);
     size += part.iov_len;
   }
-  return fitted(sendto(fd, joined.data(), size, 0, reinterpret_cast<const sockaddr*>(&name), sizeof name));
+  return outcome(sendto(fd, joined.data(), size, 0, reinterpret_cast<const sockaddr*>(&name), sizeof name));
 }
 
 Fd open_bound(Address address) {
@@ -78,7 +83,7 @@ std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& fr
   return buffer.first(received);
 }
 
-bool UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
+UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
   sockaddr_in name = to_sockaddr(to);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
@@ -95,7 +100,7 @@ bool UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes)
     std::memcpy(control.data(), &header, sizeof header);
     std::memcpy(control.data() + CMSG_LEN(0), &segment_bytes, sizeof segment_bytes);
   }
-  return fitted(sendmsg(fd(), &message, 0));
+  return outcome(sendmsg(fd(), &message, 0));
 }
 
 void UdpSocket::send(Address to, Bytes datagram) const {

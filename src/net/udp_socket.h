@@ -16,6 +16,9 @@ class UdpSocket {
   // The kernel's limit on the datagrams of one send.
   static constexpr size_t kMaxSegments = 64;
 
+  // Any other failure is a loss like those on the way.
+  enum class Sent : uint8_t { yes, too_large, segments_refused };
+
   static Result<UdpSocket> bind(Address address);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
@@ -31,8 +34,7 @@ class UdpSocket {
   std::span<std::byte> receive(std::span<std::byte> buffer, Address& from) const;
 
   // Sends the parts joined together, and cut into datagrams of `segment_bytes` unless that is zero.
-  // False if a datagram is too large for the path. Any other failure is a loss like those on the way.
-  [[nodiscard]] bool send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
+  [[nodiscard]] Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
   void send(Address to, Bytes datagram) const;
 
   // The largest datagram that the kernel would now send there.

@@ -49,13 +49,14 @@ enum class Kind : uint8_t {
   survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
   rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
   list_rescues,   // List                       -> Holding[count], ascending
+  trial,          // kTrialLoad                 -> kTrialLoad
 };
 
 enum class Status : uint8_t {
   ok = 0,
   malformed,
   not_joined,    // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
-  no_room,       // grant: over the ceiling, or draining. write: the store's tmpfs is full.
+  no_room,       // grant: over the ceiling, or draining. write, trial: the store's tmpfs is full.
   no_such_copy,  // Also for another host's copy.
   no_such_page,  // read: the copy has no intact page of that version or later.
   bad_checksum,  // write
@@ -165,6 +166,9 @@ struct SealedPage {
   std::array<std::byte, 16> seal;
   uint64_t checksum;  // page_checksum, which anyone can verify without the key.
 };
+
+// Stands in for pages, when a host times a donor.
+inline constexpr std::array<std::byte, 8 * kPageBytes> kTrialLoad{};
 
 inline constexpr size_t kMaxSources = 3;
 

@@ -72,6 +72,18 @@ void Mischief::strike() {
   } else {
     spoil_network();
   }
+  if (stage_.dice.chance(0.1)) hinder_one_donor(stage_.draw(50ms, longest_));
+}
+
+DonorNode& Mischief::hinder_one_donor(Duration duration) {
+  constexpr std::array kWords{"a donor's bulk port is closed", "a donor loses large messages",
+                              "a donor's link is slow", "a donor's memory is taken"};
+  DonorNode& donor = pick(stage_, world_.donors);
+  const uint64_t choice = stage_.dice.below(kWords.size());
+  stage_.note(donor.name(), kWords.at(choice));
+  donor.hinder(static_cast<DonorNode::Hindrance>(choice + 1));
+  later(duration, [&donor] { donor.hinder(DonorNode::Hindrance::none); });
+  return donor;
 }
 
 void Mischief::fail_one_donor() {

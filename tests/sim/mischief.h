@@ -19,6 +19,8 @@ class Mischief {
   void send_away(HostNode& host, Duration absence);
   // It comes back empty, unless this is for good and the fleet can do without it.
   void destroy(DonorNode& donor, bool for_good);
+  // Leaves a donor answering heartbeats, and doing little else, for that long.
+  DonorNode& hinder_one_donor(Duration duration);
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
   void review_damage();
   [[nodiscard]] bool is_over() const { return under_way_ == 0; }

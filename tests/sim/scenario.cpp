@@ -9,6 +9,8 @@ namespace {
 // The promise is ten minutes for terabytes. These fleets hold megabytes.
 constexpr Duration kRecoverWithin = 30s;
 constexpr Duration kLongestStall = 250ms;
+constexpr Duration kLongestStallByAilment = 1s;
+constexpr Duration kAilmentFoundWithin = 10s;
 
 class Scenario {
  public:
@@ -19,10 +21,14 @@ class Scenario {
       serve_through_one_failure();
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
       lose_donors_while_a_daemon_is_away();
+    } else if (world_.is_roomy && stage_.dice.chance(0.1)) {
+      serve_through_one_ailment();
     } else {
       for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
     }
     FARFENCE_CHECK(wait_until([&] { return mischief_.is_over(); }));
+    require(wait_until([&] { return hosts_that_find_ailing(nullptr) == 0; }),
+            "health: a donor is not taken back");
     recover();
     read_everything();
     commit_again();
@@ -86,6 +92,42 @@ class Scenario {
     world_.for_each_process([](const Process& process) {
       require(process.beyond_saving.none(), "repair: {} lost pages while its daemon was away", process.name);
     });
+  }
+
+  void serve_through_one_ailment() {
+    world_.stir(200);
+    stage_.schedule.run_for(stage_.draw(1ms, 10ms));
+    const DonorNode& donor = mischief_.hinder_one_donor(kAilmentFoundWithin);
+    bool found = false;
+    Duration longest{};
+    for (const Instant start = stage_.now(); stage_.now() - start < kAilmentFoundWithin;) {
+      world_.stir(10);
+      stage_.schedule.run_for(10ms + (stage_.now() - start) / 8);
+      found |= hosts_that_find_ailing(&donor) != 0;
+      require(hosts_that_find_ailing(nullptr) == hosts_that_find_ailing(&donor),
+              "health: a sound donor is blamed");
+      world_.for_each_process([&](const Process& process) {
+        longest = std::max({longest, process.program->longest_read, process.program->longest_write});
+      });
+    }
+    require(found || donor.store()->committed_extents() == 0, "health: no host finds {} ailing",
+            donor.name());
+    require(longest < kLongestStallByAilment, "health: with one donor ailing, an access waits {:.3f} s",
+            to_seconds(longest));
+  }
+
+  // With null, this counts each host once for every living donor that it finds ailing.
+  [[nodiscard]] size_t hosts_that_find_ailing(const DonorNode* donor) const {
+    size_t count = 0;
+    for (const HostNode& host : world_.hosts) {
+      if (host.daemon() == nullptr) continue;
+      for (const host::DonorReport& report : host.daemon()->fleet.report()) {
+        const bool dead = report.view.address == Address{} || (mischief_.dead_donor() != nullptr &&
+                                                               report.name == mischief_.dead_donor()->name());
+        count += size_t{report.view.ailing() && (donor != nullptr ? report.name == donor->name() : !dead)};
+      }
+    }
+    return count;
   }
 
   bool wait_until(const std::function<bool()>& done) {

@@ -86,20 +86,51 @@ void check_hosts(const Survey& survey, Problems& problems) {
   }
 }
 
-std::vector<std::string> broken_paths(const Survey& survey) {
-  std::map<std::string, std::string> live;
-  for (const Node& donor : survey.donors) {
-    if (donor.status) live[net::to_string(donor.address)] = donor.name;
-  }
-  std::vector<std::string> paths;
+void check_waits(const Survey& survey, Problems& problems) {
+  // An access may wait for a frame and then for its page. Neither may hide a wait of five seconds.
+  constexpr double kLongWaitSeconds = 2.5;
+  std::vector<std::string> waits;
   for (const Node& host : survey.hosts) {
-    for (const Json& view : list_of(host, "donors")) {
-      const auto donor = live.find(view.at("address"));
-      if (view.at("state") == "down" && donor != live.end())
-        paths.push_back(host.name + " to " + donor->second);
+    for (const Json& partition : list_of(host, "partitions")) {
+      const double seconds = partition.value("longest_wait_seconds", 0.0);
+      if (seconds < kLongWaitSeconds) continue;
+      waits.push_back(fmt::format("{} on {} has waited {:.0f} s for {}", partition.value("name", ""),
+                                  host.name, seconds, partition.value("waits_for", "")));
+    }
+  }
+  if (waits.empty()) return;
+  problems.push_back({"LONG_WAIT", "warn", some_of(waits), "A thread of each of those programs stands still.",
+                      "Mend any other problem shown. If there is none, read the host daemon's log."});
+}
+
+// From hosts to running donors, of which the host's view is as described.
+std::vector<std::string> paths_where(const Survey& survey, const char* key, const Json& value) {
+  std::vector<std::string> paths;
+  for (const Node& donor : survey.donors) {
+    for (const auto& [host, view] : views_of(survey, donor)) {
+      const bool explained = !donor.status || view->value("ailment", Json()).is_string();
+      if (!explained && view->value(key, Json()) == value) paths.push_back(host + " to " + donor.name);
     }
   }
   return paths;
+}
+
+void check_work(const Survey& survey, Problems& problems) {
+  std::vector<std::string> ailments;
+  for (const Node& donor : survey.donors) {
+    if (const auto ailment = ailment_of(survey, donor)) ailments.push_back(*ailment);
+  }
+  if (!ailments.empty()) {
+    problems.push_back(
+        {"DONOR_AILING", "warn", some_of(ailments),
+         "Those hosts write elsewhere and move their copies off it, as far as others have room.",
+         "Mend the cause. Hosts try the donor every few seconds, and take it back by themselves."});
+  }
+  if (const auto paths = paths_where(survey, "drops_large_packets", true); !paths.empty()) {
+    problems.push_back({"PATH_NARROW", "warn", "large packets vanish from " + some_of(paths),
+                        "Pages go in small packets there, which is slower.",
+                        "Give the machines and the switches between them the same MTU."});
+  }
 }
 
 void check_donors(const Survey& survey, Problems& problems) {
@@ -114,7 +145,7 @@ void check_donors(const Survey& survey, Problems& problems) {
                         "Hosts read the other copies, and make new ones elsewhere.",
                         "Start the daemon again. If the machine is gone for good, `farfence forget NAME`."});
   }
-  if (const auto paths = broken_paths(survey); !paths.empty()) {
+  if (const auto paths = paths_where(survey, "state", "down"); !paths.empty()) {
     problems.push_back(
         {"PATH_DOWN", "warn", "no contact from " + some_of(paths),
          "Those hosts treat a running donor as dead.",
@@ -151,6 +182,8 @@ Problems problems_in(const Survey& survey) {
   check_hosts(survey, problems);
   check_donors(survey, problems);
   check_refusals(survey, problems);
+  check_work(survey, problems);
+  check_waits(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;
 }

@@ -21,10 +21,20 @@ void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<
   }
 }
 
+void object_to_ailing_partners(const Survey& survey, const Node& donor,
+                               std::vector<std::string>& objections) {
+  for (const Node& other : survey.donors) {
+    const auto ailment = &other == &donor ? std::nullopt : ailment_of(survey, other);
+    if (ailment && testimony(survey.hosts, "donors", other, "copies") > 0)
+      objections.push_back(*ailment + ", and still holds copies that repair might need");
+  }
+}
+
 void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
-  const auto others = accepting_donors(survey, &donor);
+  auto others = accepting_donors(survey, &donor);
+  std::erase_if(others, [&](const Node& other) { return ailment_of(survey, other).has_value(); });
   if (failure_domains_of(others) < 2)
-    objections.emplace_back("the other donors are in fewer than two failure domains");
+    objections.emplace_back("the other donors that take pages are in fewer than two failure domains");
   const uint64_t needed = count_of(donor, "committed_bytes") + total_of(others, "committed_bytes");
   if (const uint64_t room = total_of(others, "capacity_bytes"); needed > room) {
     objections.push_back(
@@ -37,6 +47,7 @@ void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;
   object_to_sole_copies(survey, donor, objections);
+  object_to_ailing_partners(survey, donor, objections);
   object_to_lack_of_room(survey, donor, objections);
   const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
   if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");

@@ -96,6 +96,30 @@ std::vector<std::string> silent_among(const std::vector<Node>& nodes) {
   return names;
 }
 
+std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, const Node& donor) {
+  const Json address = net::to_string(donor.address);
+  std::vector<std::pair<std::string, const Json*>> views;
+  for (const Node& host : survey.hosts) {
+    for (const Json& view : list_of(host, "donors")) {
+      if (view.at("address") == address) views.emplace_back(host.name, &view);
+    }
+  }
+  return views;
+}
+
+std::optional<std::string> ailment_of(const Survey& survey, const Node& donor) {
+  if (!donor.status) return std::nullopt;
+  std::string ailment;
+  std::vector<std::string> hosts;
+  for (const auto& [host, view] : views_of(survey, donor)) {
+    if (!view->value("ailment", Json()).is_string()) continue;
+    ailment = view->at("ailment");
+    hosts.push_back(host);
+  }
+  if (hosts.empty()) return std::nullopt;
+  return fmt::format("{} is {} (seen from {})", donor.name, ailment, some_of(hosts));
+}
+
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except) {
   std::vector<Node> donors;
   std::ranges::copy_if(survey.donors, std::back_inserter(donors), [&](const Node& donor) {

@@ -55,6 +55,10 @@ inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(no
 inline bool no_seed_answers(const Survey& survey) {
   return survey.hosts.empty() && !any_answers(survey.donors);
 }
+// What the hosts say of a donor, by their names.
+std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, const Node& donor);
+// What some host finds wrong with a donor that is running, if anything.
+std::optional<std::string> ailment_of(const Survey& survey, const Node& donor);
 // The donors that take new copies, leaving out `except`.
 std::vector<Node> accepting_donors(const Survey& survey, const Node* except = nullptr);
 size_t failure_domains_of(const std::vector<Node>& donors);

@@ -133,7 +133,7 @@ void Store::renew_claim() {
   // A medium that was full may have room again.
   if (capacity_ > lendable_ || (capacity_ < lendable_ && claim(committed + 1) > committed))
     capacity_ = lendable_;
-  claim(committed);
+  short_of_memory_ = claim(committed) < committed;
 }
 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {

@@ -77,6 +77,8 @@ class Store {
   bool reclaim_one() { return pool_.reclaim_one(); }
   // Brings the claim on the medium in line with what is committed.
   void renew_claim();
+  // At the last renewal, the medium had no room for all that is committed.
+  [[nodiscard]] bool short_of_memory() const { return short_of_memory_; }
 
  private:
   // A copy's body at one moment.
@@ -105,6 +107,7 @@ class Store {
   uint32_t lendable_ = 0;  // Less than was configured if the medium's limit is. Under granting_.
   std::atomic<uint32_t> capacity_;
   std::atomic<bool> draining_;
+  std::atomic<bool> short_of_memory_ = false;
   BodyPool pool_;
 
   // Lock order: granting_, Body::writers, catalog_mutex_, a page's lock.

@@ -33,6 +33,7 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
           {"state", !donor.view.up()      ? "down"
                     : donor.view.draining ? "draining"
                                           : "up"},
+          {"ailment", donor.view.ailing() ? Json(describe(donor.view.ailment)) : Json()},
           {"copies", donor.copies},
           {"sole_copies", sole_copies},
           {"round_trip_seconds", to_seconds(donor.round_trip)}};
@@ -124,6 +125,10 @@ Json Commands::status() const {
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
     entry["pid"] = process->pid();
+    const Instant now = clock_now();
+    const Wait wait = waits_.longest(*process, report.longest_wait, now);
+    entry["longest_wait_seconds"] = to_seconds(now - std::min(wait.since, now));
+    entry["waits_for"] = wait.since == kNever ? Json() : Json(wait.for_what);
     entry["class"] = run.terms.latency_class ? "latency" : "batch";
 
     total.committed_extents += report.committed_extents;
@@ -145,7 +150,8 @@ Json Commands::status() const {
     if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;
     const uint64_t sole_copies =
         donors_heard ? total.sole_copies[static_cast<DonorIndex>(index)] : donors[index].copies;
-    status["donors"].push_back(describe(donors[index], sole_copies));
+    Json& entry = status["donors"].emplace_back(describe(donors[index], sole_copies));
+    entry["drops_large_packets"] = caller_.drops_large_datagrams(donors[index].view.address);
   }
   return status;
 }

@@ -3,6 +3,7 @@
 #include "admin/protocol.h"
 #include "host/daemon/host_daemon.h"
 #include "host/daemon/processes/processes.h"
+#include "host/daemon/wait_watch.h"
 
 namespace farfence::host {
 
@@ -10,8 +11,15 @@ namespace farfence::host {
 class Commands {
  public:
   Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Cache& cache, Runs& runs,
-           Processes& processes)
-      : options_(options), id_(id), fleet_(fleet), cache_(cache), runs_(runs), processes_(processes) {}
+           Processes& processes, const net::Caller& caller, const WaitWatch& waits)
+      : options_(options),
+        id_(id),
+        fleet_(fleet),
+        cache_(cache),
+        runs_(runs),
+        processes_(processes),
+        caller_(caller),
+        waits_(waits) {}
 
   admin::Json operator()(const admin::Json& request) const;
 
@@ -26,6 +34,8 @@ class Commands {
   Cache& cache_;
   Runs& runs_;
   Processes& processes_;
+  const net::Caller& caller_;
+  const WaitWatch& waits_;
 };
 
 }  // namespace farfence::host

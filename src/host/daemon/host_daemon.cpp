@@ -66,9 +66,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 
+  WaitWatch waits(processes);
   const auto operators = admin::Service::start(
       {.cluster_key = options.cluster_key, .address = options.listen},
-      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, processes));
+      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, processes, caller, waits));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
@@ -87,6 +88,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       net::keep_resolving(options.unresolved_seeds, [&](Address seed) { fleet.add_seed(seed); });
   const auto controller =
       keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
+  Bell wait_bell;
+  const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
   const auto door = Door::open(std::move(*socket), runs, processes);
   FARFENCE_TRY(door);
 

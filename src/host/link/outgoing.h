@@ -35,12 +35,13 @@ class Outgoing {
     request.payload = payload;
     header.stamp = incarnation_;
     header.id |= asker_ << kOwnIdBits;
-    return request.head.clear().put(header);
+    return request.head.put(header);
   }
 
   void flush(Sender& sender) {
-    for (const Request& request : std::span(requests_).first(used_)) {
+    for (Request& request : std::span(requests_).first(used_)) {
       sender.send(request.to, request.traffic, request.head.bytes(), request.payload);
+      request.head.clear();
     }
     used_ = 0;
   }

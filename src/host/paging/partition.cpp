@@ -165,7 +165,7 @@ void Partition::take_reply(Lane& lane, Instant now) {
 
 void Partition::take_answer(const wire::Header& header, wire::Reader reader, Instant now) {
   if (header.kind == wire::Kind::write) {
-    outbox_.on_reply(header, reader);
+    outbox_.on_reply(header, reader, now);
   } else if (header.kind == wire::Kind::grant) {
     context_.replicas.grants.on_reply(header, reader);
     if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(header, reader);
@@ -231,6 +231,8 @@ PartitionReport Partition::report() {
                          .pages_written = context_.pages_written,
                          .read_ahead = context_.policy.read_ahead_totals(),
                          .stall = context_.usage.total_stall,
+                         .longest_wait = std::min(Wait{faults_.waiting_since(), "a frame of the cache"},
+                                                  Wait{loader_.waiting_since(), "a page from a donor"}),
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
                          .donor_out_of_memory = outbox_.donor_out_of_memory()};

@@ -6,6 +6,7 @@
 #include "host/paging/backoff.h"
 #include "host/paging/calls/calls.h"
 #include "host/paging/fetching/faults.h"
+#include "host/paging/wait.h"
 
 namespace farfence::host {
 
@@ -22,6 +23,7 @@ struct PartitionReport {
   uint64_t pages_written = 0;
   ReadAheadTotals read_ahead;  // Since this daemon started.
   Duration stall{};
+  Wait longest_wait;
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;
   std::optional<DonorIndex> donor_out_of_memory;

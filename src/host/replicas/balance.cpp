@@ -25,7 +25,7 @@ struct Pool {
 };
 
 bool takes_part(const DonorView& donor) {
-  return donor.up() && !donor.draining && donor.capacity_extents != 0;
+  return donor.sound() && !donor.draining && donor.capacity_extents != 0;
 }
 
 }  // namespace
@@ -45,6 +45,10 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
   std::vector<Move> moves;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
+    if (donor.ailing() && own_copies[index] != 0) {  // It would be a poor source for a repair.
+      moves.insert(moves.end(), kMovesPerRound,
+                   {static_cast<DonorIndex>(index), ceiling_for(fleet, Claim::latency)});
+    }
     if (!takes_part(donor)) continue;
     // With two domains, every extent has a copy in each.
     const Pool& pool = domains.size() > 2 ? all : domains[donor.domain];

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "wire/transport.h"
@@ -14,17 +16,36 @@ enum class Health : uint8_t {
   gone,    // Only now are its copies given up while they may still be needed.
 };
 
+// What is wrong with a donor that answers heartbeats. It takes writes and new copies only if no other can.
+enum class Ailment : uint8_t {
+  none,
+  slow,
+  out_of_memory,
+  mute,  // It answers nothing on its bulk port, so it counts as silent, and then as down.
+};
+
+constexpr std::string_view describe(Ailment ailment) {
+  constexpr std::array kWords{
+      "sound", "far slower than its peers: check its link and its processor",
+      "out of memory: something else has filled its tmpfs",
+      "deaf to pages, though it answers heartbeats: check the firewall for its bulk port"};
+  return kWords[static_cast<size_t>(ailment)];
+}
+
 // One host's opinion of one donor. Hosts need not agree.
 struct DonorView {
   Address address;
   uint64_t generation = 0;
   uint32_t domain = 0;
   Health health = Health::silent;
+  Ailment ailment = Ailment::none;
   bool draining = false;
   uint32_t capacity_extents = 0;
   uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
+  [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }
+  [[nodiscard]] bool sound() const { return up() && !ailing(); }
   [[nodiscard]] double fill() const { return static_cast<double>(committed_extents) / capacity_extents; }
   bool operator==(const DonorView&) const = default;
 };

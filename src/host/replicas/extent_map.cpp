@@ -52,7 +52,8 @@ bool ExtentMap::refresh() {
         remove(extent, copy.id());
       } else if (is.generation != was.generation) {
         set_complete(extent, copy.id(), false);
-      } else if (is.health != was.health || is.draining != was.draining || is.domain != was.domain) {
+      } else if (is.health != was.health || is.ailment != was.ailment || is.draining != was.draining ||
+                 is.domain != was.domain) {
         changed_.insert(extent);
       }
     }
@@ -167,8 +168,18 @@ bool ExtentMap::span_two_domains(const Copies& copies) const {
   });
 }
 
+bool ExtentMap::any_ailing(const Copies& copies) const {
+  return std::ranges::any_of(copies, [&](const Copy& copy) { return view_[copy.donor()].ailing(); });
+}
+
 Copies ExtentMap::write_targets(Extent extent) const {
   Copies targets = copies_up(extent);
+  if (any_ailing(targets)) {
+    Copies sound;
+    std::ranges::copy_if(targets, std::back_inserter(sound),
+                         [&](const Copy& copy) { return view_[copy.donor()].sound(); });
+    if (span_two_domains(sound)) return sound;
+  }
   return span_two_domains(targets) ? targets : Copies{};
 }
 
@@ -177,8 +188,9 @@ Copies ExtentMap::read_order(Extent extent) const {
   std::array<int, kMaxCopies> doubts{};
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
-    const int doubt =
-        4 * int{!view_[copy.donor()].up()} + 2 * int{!copy.complete} + int{fleet_.suspected(copy.donor())};
+    const DonorView& donor = view_[copy.donor()];
+    const int doubt = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.ailing()} +
+                      int{fleet_.suspected(copy.donor())};
     size_t place = order.size();
     for (; place > 0 && doubts[place - 1] > doubt; --place) doubts[place] = doubts[place - 1];
     doubts[place] = doubt;

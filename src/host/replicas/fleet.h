@@ -10,6 +10,7 @@
 
 #include "host/replicas/balance.h"
 #include "host/replicas/copy_register.h"
+#include "host/replicas/donor_trial.h"
 #include "host/replicas/pulse.h"
 
 namespace farfence::host {
@@ -36,8 +37,8 @@ struct Rescue {
   CopyRef copy{};
 };
 
-// The donors as this host knows them: found from seeds, watched by heartbeat, and chosen for new copies.
-// One thread calls tick and on_reply; the rest is safe for any thread.
+// The donors as this host knows them: found from seeds, watched by heartbeat and trial, and chosen for new
+// copies. One thread calls tick and on_reply; the rest is safe for any thread.
 class Fleet {
  public:
   Fleet(HostRecord& record, FleetOptions options);
@@ -57,6 +58,8 @@ class Fleet {
 
   // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.
   void suspect(DonorIndex donor);
+  // It has refused a write to a copy that it had granted.
+  void note_out_of_memory(DonorIndex donor, Instant now);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
@@ -103,6 +106,10 @@ class Fleet {
     Pulse pulse;
     CopyRegister copies;
     uint64_t directory_digest = 0;
+    DonorTrial trial;
+    std::optional<DonorIndex> witness;  // Is on trial at the same time.
+    unsigned failed_trials = 0;         // In a row.
+    Instant mute_since{};
   };
   struct Signals {
     std::atomic<bool> suspected = false;
@@ -122,6 +129,11 @@ class Fleet {
   Instant watch(DonorIndex donor, Instant now);
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
+  Instant try_out(DonorIndex index, Instant now);
+  void begin_trial(DonorIndex index, Instant now);
+  void call_witness(DonorIndex accused, Instant now);
+  [[nodiscard]] std::optional<Ailment> verdict_on(DonorIndex index) const;
+  void end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now);
   Instant balance(Instant now);
   void update(DonorIndex donor, const DonorView& view);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
@@ -148,6 +160,7 @@ class Fleet {
   Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
+  Duration par_{};  // For a message, in the last trial that a donor passed.
   uint64_t last_heartbeat_ = 0;
   bool watching_ = false;  // Until then, partitions may still restore copies that name a gone donor.
   Instant cut_off_at_{};   // When no donor was last up.

@@ -35,6 +35,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
 }
 
 Instant Fleet::watch(DonorIndex index, Instant now) {
+  const Instant trial_due = try_out(index, now);
   Donor& donor = donors_[index];
   DonorView view = view_[index];
   if (suspected(index)) donor.pulse.hurry(now);
@@ -49,15 +50,17 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
                                .directory_digest = donor.directory_digest});
     }
   }
-  if (donor.pulse.silent(now)) {
+  const Instant silent_since = std::min(donor.pulse.silent(now) ? donor.pulse.unanswered_since() : kNever,
+                                        view.ailment == Ailment::mute ? donor.mute_since : kNever);
+  if (silent_since != kNever) {
     const Duration grace = kGrace + kGraceSpread * Dice(options_.random_seed).below(1000) / 1000;
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
-    const bool past_grace = now - std::max(donor.pulse.unanswered_since(), cut_off_at_) > grace;
+    const bool past_grace = now - std::max(silent_since, cut_off_at_) > grace;
     view.health = past_grace ? Health::down : Health::silent;
     update(index, view);
   }
   if (view.up()) donor.copies.send(view.address, outgoing_, now);
-  return donor.pulse.due();
+  return std::min(donor.pulse.due(), trial_due);
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -65,7 +68,12 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   wire::Reader reader(message);
   const auto* header = reader.take<wire::Header>();
   const auto donor = find(from);
-  if (header == nullptr || header->status != wire::Status::ok || !donor) return;
+  if (header == nullptr || !donor) return;
+  if (header->kind == wire::Kind::trial) {
+    donors_[*donor].trial.on_answer(header->id, header->status != wire::Status::no_room,
+                                    donors_[*donor].pulse.least_round_trip(), now);
+  }
+  if (header->status != wire::Status::ok) return;
   if (header->kind == wire::Kind::heartbeat) {
     on_heartbeat(*donor, *header, reader, now);
   } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
@@ -89,7 +97,8 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
                  .domain = view_[asked].domain,
-                 .health = Health::up,
+                 .health = view_[asked].ailment == Ailment::mute ? view_[asked].health : Health::up,
+                 .ailment = view_[asked].ailment,
                  .draining = info->draining != 0,
                  .capacity_extents = info->capacity_extents,
                  .committed_extents = view_[asked].committed_extents});

@@ -3,14 +3,22 @@
 namespace farfence::host {
 
 channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now) {
+  return place(extent, partner, {.ceiling = ceiling}, now);
+}
+
+channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, uint32_t ceiling, Instant now) {
+  return place(extent, &partner, {.ceiling = ceiling, .sound_only = true}, now);
+}
+
+channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequest request, Instant now) {
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
   if (holders.size() == kMaxCopies) return channel::Refusal::replicas;
-  PlacementRequest request{.ceiling = ceiling, .holders = holders};
+  request.holders = holders;
   if (partner != nullptr) request.other_domain = map_.view()[partner->donor()].domain;
   const auto placed = fleet_.place_copy(request, now);
   if (!placed) return placed.error();
-  ask(extent, *placed, ceiling, 0);
+  ask(extent, *placed, request.ceiling, 0);
   return channel::Refusal::none;
 }
 

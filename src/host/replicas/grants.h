@@ -15,6 +15,8 @@ class Grants {
 
   // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
   channel::Refusal add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now);
+  // The same for an extent that can do without it, so never on an ailing donor.
+  channel::Refusal add_spare_copy(Extent extent, const Copy& partner, uint32_t ceiling, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, uint32_t ceiling);
@@ -31,6 +33,7 @@ class Grants {
     Instant due{};
   };
 
+  channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);
   void ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of);
 
   ExtentMap& map_;

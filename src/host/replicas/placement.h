@@ -24,6 +24,7 @@ struct PlacementRequest {
   uint32_t ceiling = 0;
   std::span<const DonorIndex> holders;   // Never chosen.
   std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
+  bool sound_only = false;               // Otherwise an ailing donor is the last resort.
 };
 
 // A donor drawn at random, which scatters each donor's partners; or a second one, if that is clearly emptier.

@@ -50,7 +50,8 @@ Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
   const wire::CopyId leaving = map_.leaving(extent);
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
-    return std::tuple(copy.id() == leaving, !copy.complete, copy.failed_pulls, copy.id());
+    return std::tuple(map_.view()[copy.donor()].ailing(), copy.id() == leaving, !copy.complete,
+                      copy.failed_pulls, copy.id());
   });
   Copies kept;
   for (const Copy& copy : candidates) {
@@ -65,6 +66,7 @@ void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
   if (!map_.committed(extent)) return end_job(extent);
   map_.adopt_spares(extent);
+  relieve(extent, now);
   const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
   if (std::ranges::count(kept, true, &Copy::complete) == 2) {
@@ -105,6 +107,15 @@ void Repair::make_way(Extent extent, const Copy& keeper) {
   }
 }
 
+// Adds a copy to take the place of one on an ailing donor, if that donor would otherwise have work to do.
+void Repair::relieve(Extent extent, Instant now) {
+  if (!map_.any_ailing(map_.copies(extent))) return;
+  const Copies kept = keepers(extent);
+  if (kept.size() == 2 && map_.any_ailing(kept) &&
+      (map_.waited_for(extent, Waiter::write) || !kept[1].complete))
+    grants_.add_spare_copy(extent, kept[0], wire::kFullCeiling, now);
+}
+
 void Repair::add_copies(Extent extent, Instant now) {
   for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
     if (!kept.empty() && map_.copies(extent).size() == kMaxCopies) make_way(extent, kept[0]);
@@ -138,7 +149,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   moves.erase(move);
   const size_t leaving = copies[0].donor() == from ? 0 : 1;
   if (fleet_.claim_move(from) &&
-      grants_.add_copy(extent, &copies[1 - leaving], ceiling, now) == Refusal::none) {
+      grants_.add_spare_copy(extent, copies[1 - leaving], ceiling, now) == Refusal::none) {
     jobs_[extent] = {.counted = fleet_.begin_repair()};
     map_.set_leaving(extent, copies[leaving].id());
   }

@@ -53,6 +53,7 @@ class Repair {
   void reconcile(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
   void make_way(Extent extent, const Copy& keeper);
+  void relieve(Extent extent, Instant now);
   void add_copies(Extent extent, Instant now);
   void start_moves(Instant now);
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);

@@ -43,7 +43,7 @@ class Network {
   void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload);
 
   Timeline timeline;
-  std::array<Volume, static_cast<size_t>(wire::Kind::admin)> sent{};
+  std::array<Volume, UINT8_MAX> sent{};
   uint64_t dropped = 0;
 
  private:

@@ -37,24 +37,43 @@ DonorNode::DonorNode(Stage& stage, const Plan& plan,
       after_request_(std::move(after_request)),
       medium_(medium_of(plan.id)) {
   stage.network.listen(plan.id,
-                       [this](const net::Request& request, Traffic traffic) { receive(request, traffic); });
+                       [this](const net::Request& request, Traffic traffic) { arrive(request, traffic); });
   wipe();
   start();
 }
 
 void DonorNode::start() {
-  if (!running_) running_ = std::make_unique<Running>(*this);
+  if (running_) return;
+  medium_.room = UINT64_MAX;
+  running_ = std::make_unique<Running>(*this);
+}
+
+void DonorNode::hinder(Hindrance hindrance) {
+  hindrance_ = hindrance;
+  medium_.room = hindrance == Hindrance::memory_taken ? 0 : UINT64_MAX;
+}
+
+void DonorNode::arrive(const net::Request& request, Traffic traffic) {
+  constexpr Duration kSlowByte = 400ns;  // 20 Mbit/s.
+  constexpr Duration kLongestQueue = 100ms;
+  if (hindrance_ == Hindrance::bulk_port_closed && traffic == Traffic::bulk) return;
+  if (hindrance_ == Hindrance::large_messages_lost && request.message.size() > 1500) return;
+  if (hindrance_ != Hindrance::slow_link) return receive(request, traffic);
+  if (link_free_at_ > stage_.now() + kLongestQueue) return;
+  link_free_at_ = std::max(link_free_at_, stage_.now()) + kSlowByte * std::ssize(request.message);
+  receive_at(link_free_at_, request, traffic);
+}
+
+void DonorNode::receive_at(Instant when, const net::Request& request, Traffic traffic) {
+  stage_.schedule.at(
+      when, [this, request, traffic, kept = Message(request.message.begin(), request.message.end())] {
+        receive({request.caller, request.path, kept}, traffic);
+      });
 }
 
 void DonorNode::receive(const net::Request& request, Traffic traffic) {
   if (!running_) return;
-  if (stage_.now() < paused_until) {
-    stage_.schedule.at(paused_until, [this, request, traffic,
-                                      kept = Message(request.message.begin(), request.message.end())] {
-      receive({request.caller, request.path, kept}, traffic);
-    });
-    return;
-  }
+  if (stage_.now() < paused_until) return receive_at(paused_until, request, traffic);
   if (running_->donor.handle(request, traffic, stage_.now(), *this)) running_->keeper.wake();
   wire::Reader reader(request.message);
   const wire::Header& header = *reader.take<wire::Header>();
@@ -118,6 +137,7 @@ void DonorNode::take_snapshot() {
 void DonorNode::roll_back() {
   medium_.release(medium_.bytes());
   for (const auto& [page, contents] : std::exchange(snapshot_, {})) {
+    medium_.room = UINT64_MAX;
     FARFENCE_CHECK(medium_.back({page, kPageBytes}));
     std::memcpy(page, contents.data(), kPageBytes);
   }

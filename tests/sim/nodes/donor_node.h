@@ -33,6 +33,11 @@ class DonorNode final : private donor::Responder {
   }
   Instant paused_until{};
 
+  // Faults that leave its heartbeats answered. The transport mends a path that drops large packets, so here
+  // that stands for one that it cannot mend.
+  enum class Hindrance : uint8_t { none, bulk_port_closed, large_messages_lost, slow_link, memory_taken };
+  void hinder(Hindrance hindrance);
+
   // Damage. All but the last are for a donor that is down.
   void wipe();
   void corrupt_anything();
@@ -56,6 +61,8 @@ class DonorNode final : private donor::Responder {
     Port port;
   };
 
+  void arrive(const net::Request& request, Traffic traffic);
+  void receive_at(Instant when, const net::Request& request, Traffic traffic);
   void receive(const net::Request& request, Traffic traffic);
   Instant keep();
   template <typename Test>
@@ -70,6 +77,8 @@ class DonorNode final : private donor::Responder {
   donor::layout::View view_{medium_};
   std::vector<std::pair<std::byte*, std::array<std::byte, kPageBytes>>> snapshot_;
 
+  Hindrance hindrance_ = Hindrance::none;
+  Instant link_free_at_{};
   std::unique_ptr<Running> running_;
 };
 

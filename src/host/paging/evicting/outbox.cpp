@@ -107,6 +107,7 @@ Copies Outbox::settle(uint32_t index) {
     set_stage(index, Slot::Stage::blocked);
     return {};
   }
+  if (context_.map.any_ailing(targets)) context_.map.note_waiter(extent, ExtentMap::Waiter::write);
   Copies missing;
   for (const Copy& target : targets) {
     const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
@@ -222,7 +223,7 @@ void Outbox::finish(const Shipment& shipment) {
   }
 }
 
-void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
+void Outbox::on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
   if (!context_.hear(header, Direction::out)) return;
   const auto items = reader.take<wire::PageItem>(header.count);
   for (const wire::PageItem& item : items) {
@@ -241,6 +242,7 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
       context_.map.remove(extent, item.copy);
     } else if (item.status == wire::Status::no_room) {
       slot.refused_by = copy->donor();
+      context_.fleet.note_out_of_memory(copy->donor(), now);
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       settle(item.tag);

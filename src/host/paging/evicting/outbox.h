@@ -55,7 +55,7 @@ class Outbox {
   Shipment claim(Instant now);
   void send(const Shipment& shipment, Lane& lane) const;
   void finish(const Shipment& shipment);
-  void on_reply(const wire::Header& header, wire::Reader reader);
+  void on_reply(const wire::Header& header, wire::Reader reader, Instant now);
 
   // Pages that will free their frames soon, as far as can be told.
   [[nodiscard]] uint64_t expected(Instant now) const {

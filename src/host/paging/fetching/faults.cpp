@@ -29,7 +29,7 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant no
       std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); }) != 0;
   if (moved_on || waiting_.empty()) backoff_.reset();
   for (const Fault& fault : faults) {
-    if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back(fault);
+    if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back({fault, now});
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);

@@ -25,12 +25,17 @@ class Faults {
   }
 
   [[nodiscard]] bool any_waiting() const { return !waiting_.empty(); }
+  [[nodiscard]] Instant waiting_since() const { return waiting_.empty() ? kNever : waiting_.front().since; }
   // Since when a fault has been waiting for a frame.
   [[nodiscard]] Instant starved_since() const { return starved_since_; }
   // Pages whose threads are to be woken once their reads have been sent.
   EarlyWakes::Pages take_early_wakes() { return early_wakes_.take(); }
 
  private:
+  struct Waiting : Fault {
+    Instant since;
+  };
+
   // Each returns false if the fault must wait.
   bool try_serve(const Fault& fault, Instant now);
   bool serve_mapped(const Fault& fault);
@@ -50,7 +55,7 @@ class Faults {
   Outbox& outbox_;
   Eviction& eviction_;
   Prefetch& prefetch_;
-  std::vector<Fault> waiting_;
+  std::vector<Waiting> waiting_;
   Doubts doubts_;
   EarlyWakes early_wakes_;
   Delivery* zeros_ = nullptr;  // During serve.

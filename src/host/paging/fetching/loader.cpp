@@ -67,6 +67,12 @@ bool Loader::blocked() const {
                              [](const auto& entry) { return entry.second.attempts >= kAttemptsInASecond; });
 }
 
+Instant Loader::waiting_since() const {
+  Instant since = kNever;
+  for (const auto& [page, load] : loads_) since = std::min(since, load.wanted_at);
+  return since;
+}
+
 Instant Loader::send_demands(Lane& lane, Instant now) {
   std::erase_if(wanted_, [&](Page page) { return !loads_.contains(page); });
   Instant next = kNever;

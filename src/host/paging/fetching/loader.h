@@ -67,6 +67,7 @@ class Loader {
   [[nodiscard]] bool any_awaited() const { return !loads_.empty(); }
   // Some thread has waited for a page for a second or so, and no copy has supplied it.
   [[nodiscard]] bool blocked() const;
+  [[nodiscard]] Instant waiting_since() const;
 
   // Whether a reply has made a demand read due since the last call.
   bool take_retry() { return std::exchange(retry_, false); }

@@ -52,7 +52,7 @@ void Loader::take_turn(Lane& lane, Instant now) {
 const Copy& Loader::copy_for_turn(const Copies& order, uint64_t turn) const {
   const Copy& copy = order[turn % order.size()];
   const bool sound =
-      copy.complete && context_.map.view()[copy.donor()].up() && !context_.fleet.suspected(copy.donor());
+      copy.complete && context_.map.view()[copy.donor()].sound() && !context_.fleet.suspected(copy.donor());
   return sound ? copy : order[0];
 }
 

@@ -138,6 +138,7 @@ class Store {
   static void scrub_next() {}
   static bool reclaim_one() { return false; }
   static void renew_claim() {}
+  static bool short_of_memory() { return false; }
 
  private:
   struct Owner {

@@ -1,0 +1,129 @@
+// Judges donors by the work that they finish. docs/architecture.md, "Ailing donors".
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "host/replicas/fleet.h"
+
+namespace farfence::host {
+namespace {
+
+// A donor is slow if a message takes it this long, and this many times as long as it takes its witness.
+constexpr Duration kLeastSlowness = 4ms;
+constexpr int kTimesItsWitness = 8;
+constexpr unsigned kFailuresToAil = 2;
+constexpr unsigned kLossesForMute = 6;
+constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
+constexpr Duration kRestWhenAiling = 500ms;
+constexpr unsigned kMostDoublings = 3;
+
+Duration slow_beside(Duration peer) { return std::max(kLeastSlowness, kTimesItsWitness * peer); }
+
+}  // namespace
+
+void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (view_[donor].ailment == Ailment::out_of_memory || !view_[donor].up()) return;
+  donors_[donor].failed_trials = kFailuresToAil - 1;
+  end_trial(donor, Ailment::out_of_memory, now);
+  options_.wake();
+}
+
+Instant Fleet::try_out(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  DonorTrial& trial = donor.trial;
+  if (!trial.running()) {
+    if (!view_[index].up() && (view_[index].ailment != Ailment::mute || donor.pulse.silent(now)))
+      return kNever;
+    if (trial.due() == kNever) end_trial(index, Ailment::none, now);
+    if (suspected(index) && donor.failed_trials == 0) trial.hurry();
+    if (now < trial.due()) return trial.due();
+    begin_trial(index, now);
+  }
+  // Nearly every trial ends at its first answer.
+  const bool quick = !donor.witness && donor.failed_trials == 0 && !trial.out_of_memory() &&
+                     trial.typical().value_or(Duration::max()) < slow_beside(par_) / 2;
+  if (quick || trial.over(now)) {
+    end_trial(index, quick ? Ailment::none : verdict_on(index), now);
+    return trial.due();
+  }
+  if (now < trial.due()) return trial.due();
+  if (trial.sent() != 0) {
+    if (!donor.witness) call_witness(index, now);
+    if (!trial.typical()) donor.pulse.hurry(now);
+  }
+  const uint64_t id = trial.on_sent(now, donor.pulse.least_round_trip());
+  outgoing_.add(view_[index].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = id}, wire::kTrialLoad);
+  return trial.sent() == 2 ? now : trial.due();  // The witness may have had its tick already.
+}
+
+void Fleet::begin_trial(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  donor.trial.begin(now, donor.pulse.least_round_trip());
+  donor.witness.reset();
+}
+
+// A sound donor does the same work at the same time. If the fault is this host's, it does no better.
+void Fleet::call_witness(DonorIndex accused, Instant now) {
+  const size_t first = random_();
+  for (size_t step = 0; step < view_.size(); ++step) {
+    const auto witness = static_cast<DonorIndex>((first % view_.size() + step) % view_.size());
+    if (witness == accused || !view_[witness].sound()) continue;
+    if (!donors_[witness].trial.running()) begin_trial(witness, now);
+    donors_[accused].witness = witness;
+    if (!donors_[witness].witness) donors_[witness].witness = accused;
+    return;
+  }
+}
+
+// Nothing if the trial proves nothing.
+std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
+  const Donor& donor = donors_[index];
+  const std::optional<Duration> typical = donor.trial.typical();
+  if (!typical) {
+    const bool answers_heartbeats = donor.pulse.confirmed_at() > donor.trial.began() + 100ms;
+    return answers_heartbeats && donor.trial.sent() >= kLossesForMute ? std::optional(Ailment::mute)
+                                                                      : std::nullopt;
+  }
+  if (donor.trial.out_of_memory()) return Ailment::out_of_memory;
+
+  const std::optional<Duration> peer = donor.witness ? donors_[*donor.witness].trial.typical() : std::nullopt;
+  const bool was_slow = view_[index].ailment == Ailment::slow;
+  if (!peer || *typical < slow_beside(*peer) / (was_slow ? 2 : 1)) return Ailment::none;
+  // If most are slow, that is the fleet's pace, and the rest could not take their work.
+  const auto slow = std::ranges::count_if(
+      view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });
+  return 2 * (slow + int{!was_slow}) <= std::ranges::count_if(view_, &DonorView::up) ? Ailment::slow
+                                                                                     : Ailment::none;
+}
+
+void Fleet::end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now) {
+  Donor& donor = donors_[index];
+  DonorView view = view_[index];
+  if (!verdict) return donor.trial.end(now, {});
+  if (verdict == Ailment::none) {
+    donor.failed_trials = 0;
+    par_ = donor.trial.typical().value_or(par_);
+    donor.trial.end(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
+  } else if (++donor.failed_trials < kFailuresToAil) {
+    return donor.trial.end(now, {});
+  } else {
+    const unsigned doublings = std::min(donor.failed_trials - kFailuresToAil, kMostDoublings);
+    donor.trial.end(now, kRestWhenAiling * (1 << doublings));
+  }
+  if (verdict == view.ailment) return;
+
+  spdlog::info("donor {} is {}", record_.donors[index].name.view(), describe(*verdict));
+  if (verdict == Ailment::mute) donor.mute_since = now;
+  if (view.ailment == Ailment::mute) {
+    donor.pulse.hurry(now);
+    for (size_t other = 0; other < view_.size(); ++other) {  // The fault may have been this host's.
+      if (other != index && view_[other].ailment == Ailment::mute) donors_[other].trial.hurry();
+    }
+    options_.wake();
+  }
+  view.ailment = *verdict;
+  update(index, view);
+}
+
+}  // namespace farfence::host

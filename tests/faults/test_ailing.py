@@ -1,0 +1,217 @@
+"""Donors that answer heartbeats and do little else, and paths that carry only some packets."""
+
+import contextlib
+import ctypes
+import os
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MiB, execute, wait_until
+from record import CLIENTS
+from test_full_tmpfs import filled, move_to, tmpfs  # noqa: F401
+
+LONGEST_STALL = 1
+NAMED_WITHIN = 10
+
+
+def set_mtu(mtu):
+    """Loopback would otherwise pass a segmented send to the filters as one packet."""
+    execute(f"ip link set lo mtu {mtu} gso_max_segs 1".split())
+
+
+@contextlib.contextmanager
+def rules(hook, *lines):
+    execute(["nft", f"table ip faults {{ chain {hook} {{ type filter hook {hook} priority 0;",
+             *(f"{line};" for line in lines), "}; }"])
+    yield
+    execute(["nft", "delete table ip faults"])
+
+
+def firewalled(rig, donors):
+    return rules("input", *(f"ip daddr {rig.ip(donor)} udp dport != 7400 drop" for donor in donors))
+
+
+@contextlib.contextmanager
+def slowed(*matches):
+    """The packets of each match have a link of 20 Mbit/s."""
+    execute("tc qdisc add dev lo root handle 1: htb".split())
+    for index, _ in enumerate(matches, 1):
+        execute(f"tc class add dev lo parent 1: classid 1:{index} htb rate 20mbit quantum 9000".split())
+        execute(f"tc qdisc add dev lo parent 1:{index} bfifo limit 256k".split())
+    with rules("output", *(f"{match} meta priority set {0x10000 + index}" for index, match in enumerate(matches, 1))):
+        yield
+    execute("tc qdisc del dev lo root".split())
+
+
+def problem(status, code):
+    return next((problem["what"] for problem in status["problems"] if problem["code"] == code), "")
+
+
+def await_named(rig, code, *words):
+    rig.wait_for(lambda status: all(word in problem(status, code) for word in words), NAMED_WITHIN)
+
+
+def copies_on(rig, donor):
+    return next(view["copies"] for view in rig.node("host0")["donors"] if view["name"] == donor)
+
+
+def verify_stalls(rig):
+    figures = rig.verify()
+    assert max(figures[f"longest_{kind}_seconds"] for kind in ("read", "write", "allocate")) < LONGEST_STALL
+
+
+def do_without_donor0(rig, fault, cause):
+    with fault:
+        rig.recorder("newcomer", piece=4 * MiB).do("work")
+        rig.await_progress()
+        await_named(rig, "DONOR_AILING", "donor0", cause)
+        wait_until(lambda: copies_on(rig, "donor0") == 0, what="its copies to leave")
+        rig.await_two_copies()
+    rig.wait_for(lambda status: status["health"] == "ok", NAMED_WITHIN)
+    rig.recorder("later", size=96 * MiB)
+    assert copies_on(rig, "donor0") > 0
+    verify_stalls(rig)
+
+
+def test_a_donor_whose_bulk_port_is_firewalled(rig):
+    rig.load(roles="rwsa")
+    do_without_donor0(rig, firewalled(rig, ["donor0"]), "firewall")
+
+
+@pytest.mark.parametrize("way", ["daddr", "saddr"])
+def test_a_donor_on_a_slow_link(rig, way):
+    set_mtu(9000)
+    rig.load(roles="rwsa")
+    do_without_donor0(rig, slowed(f"ip {way} {rig.ip('donor0')}"), "slower")
+
+
+def test_a_donor_whose_tmpfs_is_filled(rig, tmpfs):  # noqa: F811
+    """Its copies are of memory that has yet to be written."""
+    move_to(rig, "donor0", tmpfs, 540, "store")
+    program = ("import mmap, time\n"
+               "memory = mmap.mmap(-1, 256 << 20, flags=mmap.MAP_PRIVATE)\n"
+               "print(flush=True)\n"
+               "input()\n"
+               "def write(page):\n"
+               "    began = time.monotonic()\n"
+               "    memory[page] = 1\n"
+               "    return time.monotonic() - began\n"
+               "print(max(map(write, range(0, len(memory), 1 << 15))), flush=True)\n"
+               "assert set(memory[::1 << 15]) == {1}\n")
+    rig.load()
+    writer = rig.start([sys.executable, "-c", program], limit="4M")
+    writer.stdout.readline()
+    with filled(tmpfs):
+        print(file=writer.stdin, flush=True)
+        await_named(rig, "DONOR_AILING", "donor0", "tmpfs")
+        assert float(writer.stdout.readline()) < LONGEST_STALL
+        assert writer.wait() == 0
+    rig.wait_for(lambda status: status["health"] == "ok", NAMED_WITHIN)
+    verify_stalls(rig)
+
+
+@pytest.mark.parametrize("nodes", [["donor0"], None], ids=["one", "all"])
+def test_paths_that_drop_large_packets_get_small_ones_and_repair_too(rig, nodes):
+    set_mtu(9000)
+    rig.load(roles="rwsa")
+    ips = ", ".join(map(rig.ip, nodes or rig.others()))
+    with rules("input", *(f"ip {way} {{ {ips} }} ip length > 1500 drop" for way in ("saddr", "daddr"))):
+        rig.await_progress()
+        await_named(rig, "PATH_NARROW", "host0 to donor0")
+        rig.kill("donor1")
+        rig.await_progress()
+        rig.await_two_copies()
+    rig.wait_for(lambda status: not problem(status, "PATH_NARROW"), NAMED_WITHIN)
+    verify_stalls(rig)
+
+
+def test_routes_that_refuse_segmented_sends(own_network, make_rig, monkeypatch):
+    """The refusal is a preloaded library's, since not every kernel has IPsec."""
+    set_mtu(1500)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(CLIENTS / "libunsegmented.so"))
+        rig = make_rig(donors=4)
+    rig.load(roles="rwsa")
+    rig.kill("donor1")
+    rig.await_progress()
+    verify_stalls(rig)
+    assert "refuses segmented sends" in rig.logs()["host0"]
+
+
+@pytest.mark.parametrize("fault", ["slow donors", "slow host", "firewalled host"])
+def test_a_fault_that_all_donors_share_moves_no_copy(rig, fault):
+    set_mtu(9000)
+    rig.clean_recorder("idle", size=96 * MiB)
+    reader = rig.clean_recorder(roles="rr", size=8 * MiB, limit=2 * MiB).do("work")
+    with {"slow donors": slowed(*(f"ip saddr {rig.ip(donor)}" for donor in rig.donors)),
+          "slow host": slowed(f"ip daddr {rig.ip('host0')}"),
+          "firewalled host": firewalled(rig, rig.donors)}[fault]:
+        rig.outlast_grace()
+        time.sleep(2)
+        reader.await_progress(100)
+    rig.await_health()
+    assert "slower" not in rig.logs()["host0"]
+    assert rig.counter("pages_pulled") == 0
+    rig.verify()
+
+
+def test_an_ailing_donor_is_the_last_resort_and_no_reason_to_stop_another(make_rig):
+    set_mtu(9000)
+    rig = make_rig(donors=3)
+    rig.recorder(size=8 * MiB, limit=2 * MiB).do("work")
+    rig.cli("ok-to-stop", "donor1")
+    with slowed(f"ip daddr {rig.ip('donor0')}"):
+        await_named(rig, "DONOR_AILING", "donor0")
+        rig.running()[0].do("rest")
+        wait_until(lambda: copies_on(rig, "donor0") == 0, what="its copies to leave")
+        rig.await_two_copies()
+        assert rig.cli("ok-to-stop", "donor1", check=False).returncode != 0
+        rig.cli("ok-to-stop", "donor0")
+        rig.kill("donor1")
+        wait_until(lambda: copies_on(rig, "donor0") > 0, what="repair to turn to it")
+        rig.await_two_copies()
+    rig.verify()
+
+
+@contextlib.contextmanager
+def frozen(pid, pool):
+    """Stops a daemon's threads of one pool, and the one that would replace them."""
+    ptrace, seize, interrupt, detach, any_task = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17, 0x40000000
+    threads = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
+               if (task / "comm").read_text().strip() in (pool, "standby")]
+    assert threads
+    for thread in threads:
+        assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
+        os.waitpid(thread, any_task)
+    try:
+        yield
+    finally:
+        for thread in threads:
+            ptrace(detach, thread, None, None)
+
+
+@pytest.mark.parametrize("pool, waits_for", [("urgent", "fault"), ("bulk", "frame")])
+def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool, waits_for):
+    recorder = rig.recorder(roles="w")
+    time.sleep(0.5)  # So that the threads are asleep, and hold no lock.
+    with frozen(rig.pid("host0"), pool):
+        recorder.do("work")
+        status = rig.wait_for(lambda status: status["health"] != "ok", 5)
+        assert waits_for in problem(status, "LONG_WAIT")
+    recorder.await_progress()
+    rig.wait_for(lambda status: status["health"] == "ok")
+    rig.verify()
+
+
+def test_status_is_not_ok_while_a_call_waits(rig):
+    program = "import mmap; print(flush=True); input(); mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)"
+    caller = rig.start([sys.executable, "-c", program])
+    caller.stdout.readline()
+    time.sleep(0.5)
+    with frozen(rig.pid("host0"), "bulk"):
+        print(file=caller.stdin, flush=True)
+        assert "allocation" in problem(rig.wait_for(lambda status: status["health"] != "ok", 5), "LONG_WAIT")
+    assert caller.wait() == 0
