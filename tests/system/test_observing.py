@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -73,6 +74,34 @@ def test_top_puts_the_busiest_first(cluster):
     rows = json.loads(cluster.cli("top", "--json", "--sort", "faults").stdout)["partitions"]
     assert [row["name"] for row in rows] == ["busy", "idle"]
     assert rows[0]["pages_read_per_second"] > 0 == rows[1]["pages_read_per_second"]
+
+
+# Reads a page before it writes it, so that the page arrives write-protected.
+UPDATER = "import random\nb = bytearray(b'x') * (48 << 20)\nwhile True: b[random.randrange(len(b))] ^= 1"
+
+
+def test_top_and_metrics_say_why_each_partition_waits(make_cluster):
+    cluster = make_cluster(cache="64M", latency="2ms")
+    cluster.start([sys.executable, "-c", UPDATER], name="updater", limit="16M")
+    cluster.start([FARFENCE, "bench", "workload", "scan", "--size=48M", "--duration=10min"], name="scan", limit="16M")
+
+    def busy_rows():
+        rows = {row["name"]: row for row in json.loads(cluster.cli("top", "--json", "--sort=p99").stdout)["partitions"]}
+        return (len(rows) == 2 and rows["scan"]["pages_ahead_used_per_second"] > 0
+                and rows["updater"]["write_protect_faults_per_second"] > 20 and rows)
+
+    rows = wait_until(busy_rows, timeout=90)
+    updater = rows["updater"]
+    assert updater["write_protect_faults"] < updater["faults"]
+    assert 0.003 < updater["miss_p50_seconds"] < updater["miss_p99_seconds"]  # A round trip takes 4 ms.
+    assert rows["scan"]["pages_ahead_used"] > rows["scan"]["pages_ahead_wasted"]
+    assert re.search(r"WP/s .* P99 .* WASTED/s .*updater .* ms ", cluster.cli("top").stdout, re.DOTALL)
+
+    text = cluster.cli("metrics", "--once").stdout
+    own = {name: float(value) for name, value in
+           re.findall(r'farfence_partition_(\w+){host="host0",partition="updater"} (\S+)', text)}
+    assert own["miss_seconds_count"] == pytest.approx(own["misses_total"], rel=0.1)
+    assert own["write_protect_faults_total"] >= updater["write_protect_faults"]
 
 
 def test_top_redraws_on_a_terminal(cluster):
@@ -154,10 +183,8 @@ def get(url):
         return response.read().decode()
 
 
-def test_prometheus_scrapes_the_exporter(cluster, tmp_path):
-    Holder(cluster, name="graph", reserve="8M")
-    target = start_exporter(cluster)
-    assert "cannot listen" in cluster.cli("metrics", "--listen", target, check=False).stderr
+def start_prometheus(cluster, target, tmp_path):
+    """Returns a function that answers a query."""
     (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [
         {"job_name": "farfence", "scrape_interval": "1s", "static_configs": [{"targets": [target]}]}]}))
     prometheus = cluster.spawn(["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
@@ -165,13 +192,38 @@ def test_prometheus_scrapes_the_exporter(cluster, tmp_path):
     log = ""
     while "ready to receive" not in log or not (address := re.search(r'"Listening on" address=(\S+)', log)):
         log += next(prometheus.stdout)
-    query = f"http://{address[1]}/api/v1/query?query=farfence_partition_reserved_bytes"
-    [sample] = wait_until(lambda: json.loads(get(query))["data"]["result"], timeout=60)
+    url = f"http://{address[1]}/api/v1/query?query="
+    return lambda query: json.loads(get(url + urllib.parse.quote(query)))["data"]["result"]
+
+
+def test_prometheus_scrapes_the_exporter(cluster, tmp_path):
+    Holder(cluster, name="graph", reserve="8M")
+    target = start_exporter(cluster)
+    assert "cannot listen" in cluster.cli("metrics", "--listen", target, check=False).stderr
+    ask = start_prometheus(cluster, target, tmp_path)
+    [sample] = wait_until(lambda: ask("farfence_partition_reserved_bytes"), timeout=60)
     assert (sample["metric"]["partition"], float(sample["value"][1])) == ("graph", 8 * MiB)
 
     exported = get(f"http://{target}/metrics") + "farfence_problem"
     for name in re.findall(r"farfence_\w+", (ROOT / "packaging/prometheus/alerts.yml").read_text()):
         assert name in exported
+
+
+def test_every_query_of_the_dashboard_has_an_answer(cluster, tmp_path):
+    Holder(cluster, name="graph")
+    cluster.kill("donor0")  # So that there is a problem to show.
+    ask = start_prometheus(cluster, start_exporter(cluster), tmp_path)
+    dashboard = json.loads((ROOT / "packaging/prometheus/grafana-dashboard.json").read_text())
+    queries = [(target["expr"], re.findall(r"{{(\w+)}}", target.get("legendFormat", "")))
+               for panel in dashboard["panels"] for target in panel.get("targets", [])]
+    for variable in dashboard["templating"]["list"][1:]:
+        series, label = re.fullmatch(r"label_values\((.*), (\w+)\)", variable["query"]).groups()
+        queries.append((series, [label]))
+    assert len(queries) > 20
+    for query, labels in queries:
+        for name, value in ("$host", "host0"), ("$partition", "graph"), ("$__rate_interval", "1m"):
+            query = query.replace(name, value)
+        assert set(labels) <= set(wait_until(lambda: ask(query), timeout=60, what=query)[0]["metric"]), query
 
 
 def test_the_exporter_cuts_off_an_endless_request(cluster):

@@ -1,7 +1,10 @@
 // top: the partitions, and how fast they are paging.
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <thread>
 
+#include "base/units.h"
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
 #include "cli/terminal.h"
@@ -14,14 +17,18 @@ struct Rate {
   const char* key;
 };
 constexpr auto kRates = std::to_array<Rate>({{"faults", "faults_per_second"},
+                                             {"write_protect_faults", "write_protect_faults_per_second"},
                                              {"misses", "misses_per_second"},
+                                             {"pages_ahead_used", "pages_ahead_used_per_second"},
+                                             {"pages_ahead_wasted", "pages_ahead_wasted_per_second"},
                                              {"pages_read", "pages_read_per_second"},
                                              {"pages_written", "pages_written_per_second"},
                                              {"stall_seconds", "stall_seconds_per_second"}});
 
 const std::map<std::string, const char*> kSortKeys{
     {"misses", "misses_per_second"}, {"faults", "faults_per_second"},  {"stall", "stall_seconds_per_second"},
-    {"resident", "resident_bytes"},  {"committed", "committed_bytes"}, {"lost", "lost_bytes"}};
+    {"resident", "resident_bytes"},  {"committed", "committed_bytes"}, {"lost", "lost_bytes"},
+    {"p99", "miss_p99_seconds"}};
 
 struct Sample {
   std::map<std::pair<std::string, int>, Json> partitions;  // By host and pid.
@@ -34,10 +41,29 @@ Result<Sample> take_sample(Fleet& fleet, const Settings& settings) {
   FARFENCE_TRY(hosts);
   Sample sample{.silent_hosts = silent_among(*hosts), .taken = clock_now()};
   for (const Node& host : *hosts) {
-    for (const Json& partition : list_of(host, "partitions"))
-      sample.partitions[{host.name, partition.at("pid")}] = partition;
+    for (const Json& partition : list_of(host, "partitions")) {
+      Json& entry = sample.partitions[{host.name, partition.at("pid")}] = partition;
+      entry["miss_bounds_seconds"] = host.status->at("miss_bounds_seconds");
+    }
   }
   return sample;
+}
+
+// Of the misses between two samples, and zero if there were none. They are taken to lie evenly in their
+// buckets, and those past the last bound to lie on it, as Prometheus has it.
+double miss_quantile(const Json& earlier, const Json& later, double fraction) {
+  auto counts = later.at("miss_counts").get<std::vector<double>>();
+  for (size_t i = 0; i < counts.size(); ++i)
+    counts[i] = std::max(counts[i] - earlier.at("miss_counts").at(i).get<double>(), 0.0);
+  double rank = fraction * std::reduce(counts.begin(), counts.end());
+  if (rank == 0) return 0;
+  double lower = 0;
+  for (size_t i = 0; const double upper : later.at("miss_bounds_seconds")) {
+    if (rank <= counts[i]) return std::lerp(lower, upper, rank / counts[i]);
+    rank -= counts[i++];
+    lower = upper;
+  }
+  return lower;
 }
 
 // A partition that is new, or whose counters started over, shows no activity until the next frame.
@@ -52,6 +78,8 @@ std::vector<Json> rows_between(const Sample& before, const Sample& after, const 
       const double rise = partition.value(counter, 0.0) - earlier.value(counter, 0.0);
       row[key] = std::max(rise, 0.0) / to_seconds(after.taken - before.taken);
     }
+    row["miss_p50_seconds"] = miss_quantile(earlier, partition, 0.5);
+    row["miss_p99_seconds"] = miss_quantile(earlier, partition, 0.99);
   }
   std::ranges::stable_sort(rows, std::greater(), [&](const Json& row) { return row.value(sort_key, 0.0); });
   return rows;
@@ -67,14 +95,21 @@ void print_frame(std::vector<Json> rows, const Sample& sample, const std::string
   say(fmt::format("{} partition(s), by {}{}", total, order,
                   sample.silent_hosts.empty() ? "" : "; no answer from " + some_of(sample.silent_hosts)));
   Table table({"HOST", "NAME", "CLASS", "PID", "RESERVED", "QUOTA", "RESIDENT", "COMMITTED", "FAULT/s",
-               "MISS/s", "READ/s", "WRITE/s", "STALL", "LOST"},
+               "WP/s", "MISS/s", "P50", "P99", "READ/s", "USED/s", "WASTED/s", "WRITE/s", "STALL", "LOST"},
               3);
   for (const Json& row : rows) {
     const auto whole = [&](const char* key) { return fmt::format("{:.0f}", row.at(key).get<double>()); };
+    const auto time = [&](const char* key) {
+      const double seconds = row.at(key);
+      return seconds == 0 ? "-"
+                          : format_duration(std::chrono::round<std::chrono::microseconds>(1s * seconds));
+    };
     table.add({row.at("host"), row.at("name"), text_of(row, "class"), row.at("pid").dump(),
                size_of(row, "reserved_bytes"), size_of(row, "quota_bytes"), size_of(row, "resident_bytes"),
-               size_of(row, "committed_bytes"), whole("faults_per_second"), whole("misses_per_second"),
-               whole("pages_read_per_second"), whole("pages_written_per_second"),
+               size_of(row, "committed_bytes"), whole("faults_per_second"),
+               whole("write_protect_faults_per_second"), whole("misses_per_second"), time("miss_p50_seconds"),
+               time("miss_p99_seconds"), whole("pages_read_per_second"), whole("pages_ahead_used_per_second"),
+               whole("pages_ahead_wasted_per_second"), whole("pages_written_per_second"),
                fmt::format("{:.0f}%", 100 * row.at("stall_seconds_per_second").get<double>()),
                size_of(row, "lost_bytes")});
   }
@@ -110,7 +145,7 @@ Result<int> top(const Invocation& call) {
 Command top_command() {
   const Options options{
       kHostOption,
-      {"sort", Type::text, "misses, faults, stall, resident, committed or lost", "misses"},
+      {"sort", Type::text, "misses, faults, p99, stall, resident, committed or lost", "misses"},
       {"interval", Type::duration, "Between frames", "1s"},
       {"count", Type::count, "Frames to show (default: until Ctrl-C on a terminal, and one elsewhere)"},
       kJsonOption,

@@ -2,6 +2,7 @@
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
 #include <span>
@@ -44,9 +45,14 @@ constexpr auto kPartitionMetrics = std::to_array<Metric>({
     {"committed_bytes", "partition_committed_bytes", "Far memory allocated."},
     {"lost_bytes", "partition_lost_bytes", "Far memory with no copy left."},
     {"faults", "partition_faults_total", "Page faults of every kind."},
+    {"write_protect_faults", "partition_write_protect_faults_total",
+     "First writes to pages that were cached clean."},
     {"misses", "partition_misses_total", "Pages waited for from a donor."},
     {"stall_seconds", "partition_stall_seconds_total", "Time that threads waited for pages."},
     {"pages_read", "partition_read_pages_total", "Pages read from donors."},
+    {"pages_ahead_used", "partition_read_ahead_used_pages_total", "Pages read ahead and used, as estimated."},
+    {"pages_ahead_wasted", "partition_read_ahead_wasted_pages_total",
+     "Pages read ahead in vain, as estimated."},
     {"pages_written", "partition_written_pages_total", "Pages written to donors."},
 });
 
@@ -69,6 +75,16 @@ class Exposition {
     }
   }
 
+  void add_miss_times(const Labels& labels, const Json& bounds, const Json& partition) {
+    prometheus::BuildHistogram()
+        .Name("farfence_partition_miss_seconds")
+        .Help("Time from the daemon's request for a page to its arrival.")
+        .Register(registry_)
+        .Add(labels, bounds.get<std::vector<double>>())
+        .ObserveMultiple(partition.at("miss_counts").get<std::vector<double>>(),
+                         partition.at("stall_seconds"));
+  }
+
   [[nodiscard]] std::vector<prometheus::MetricFamily> families() const { return registry_.Collect(); }
 
  private:
@@ -88,8 +104,9 @@ void add_host(Exposition& out, const Json& host) {
             {{"host", name}, {"cause", cause}}, count);
   }
   for (const Json& partition : host.at("partitions")) {
-    out.add(kPartitionMetrics, {{"host", name}, {"partition", printable(text_of(partition, "name"))}},
-            partition);
+    const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
+    out.add(kPartitionMetrics, own, partition);
+    out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
   }
 }
 

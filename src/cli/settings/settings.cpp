@@ -33,7 +33,7 @@ Result<uint64_t> parse_count(const std::string& text) {
 
 // A bare number counts bytes, for scripts. One that is too small for any use was meant in another unit.
 Result<uint64_t> parse_size_option(const std::string& text) {
-  const auto bytes = parse_size(text);
+  auto bytes = parse_size(text);
   if (bytes && *bytes != 0 && *bytes < kLeastBareBytes && std::ranges::none_of(text, absl::ascii_isalpha)) {
     return fail("'{0}' has no unit; write {0}M or {0}G", std::string(absl::StripAsciiWhitespace(text)));
   }

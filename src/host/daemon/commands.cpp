@@ -19,6 +19,8 @@ Json describe(const PartitionReport& report) {
           {"lost_bytes", report.lost_pages * kPageBytes},
           {"misses", report.misses},
           {"faults", report.faults},
+          {"write_protect_faults", report.write_protect_faults},
+          {"miss_counts", report.miss_times.counts},
           {"stall_seconds", to_seconds(report.stall)},
           {"pages_read", report.pages_read},
           {"pages_ahead_used", report.read_ahead.used},
@@ -118,6 +120,7 @@ Json Commands::status() const {
               {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
               {"partitions", Json::array()},
               {"donors", Json::array()}};
+  for (const Duration bound : MissTimes::kBounds) status["miss_bounds_seconds"].push_back(to_seconds(bound));
   PartitionReport total;
   for (auto& [process, report] : survey(processes_, cache_)) {
     if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.

@@ -4,6 +4,7 @@
 #include "host/link/link_scheduler.h"
 #include "host/paging/calls/drops.h"
 #include "host/paging/calls/fork_stage.h"
+#include "host/paging/miss_times.h"
 #include "host/paging/run_terms.h"
 
 namespace farfence::host {
@@ -39,6 +40,12 @@ struct Context : PartitionParts {
     return page < kArenaPages && map.committed(extent_of(page));
   }
 
+  // For a page that was missed. Its thread has been woken already, so this costs it nothing.
+  void count_wait(Duration time) {
+    usage.total_stall += time;
+    miss_times.record(time);
+  }
+
   // Enters a page that is now mapped in the replacement queue.
   void admit(Page page, bool dirty, Arrival arrival) {
     table.set_state(page, dirty ? PageState::dirty : PageState::clean);
@@ -61,6 +68,8 @@ struct Context : PartitionParts {
   Drops drops{channel.drops, table, policy};
   const PageSealer sealer;
   FrameUsage usage;
+  MissTimes miss_times;
+  uint64_t write_protect_faults = 0;
   // A process's counters go on from where an earlier daemon left them.
   const uint64_t earlier_misses = channel.statistics.misses;
   uint64_t faults = channel.statistics.faults;

@@ -231,6 +231,8 @@ PartitionReport Partition::report() {
                          .pages_written = context_.pages_written,
                          .read_ahead = context_.policy.read_ahead_totals(),
                          .stall = context_.usage.total_stall,
+                         .miss_times = context_.miss_times,
+                         .write_protect_faults = context_.write_protect_faults,
                          .longest_wait = std::min(Wait{faults_.waiting_since(), "a frame of the cache"},
                                                   Wait{loader_.waiting_since(), "a page from a donor"}),
                          .shortage = repair_.shortage(),

@@ -23,6 +23,8 @@ struct PartitionReport {
   uint64_t pages_written = 0;
   ReadAheadTotals read_ahead;  // Since this daemon started.
   Duration stall{};
+  MissTimes miss_times;
+  uint64_t write_protect_faults = 0;
   Wait longest_wait;
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;

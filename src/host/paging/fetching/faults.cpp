@@ -21,6 +21,7 @@ constexpr Duration kStopAfter = 2s;
 Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant now) {
   zeros_ = &zeros;
   context_.faults += faults.size();
+  context_.write_protect_faults += std::ranges::count(faults, true, &Fault::protection);
   starved_ = false;
   if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
   context_.drops.catch_up();

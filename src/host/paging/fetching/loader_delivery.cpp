@@ -143,7 +143,7 @@ void Loader::finish(const Delivery& delivery, Instant now) {
       continue;
     }
     const auto load = loads_.extract(item.page);
-    if (load) context_.usage.total_stall += now - load.mapped().wanted_at;
+    if (load) context_.count_wait(now - load.mapped().wanted_at);
     if (item.version != 0) ++context_.pages_read;
     // Repair may have given the page up while it was on its way.
     const bool only_copy = context_.table.version(item.page) == kLostVersion;
