@@ -13,7 +13,7 @@ install(FILES farfence-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farfence-config-
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/farfence.pc DESTINATION lib/pkgconfig)
 
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
-install(FILES farfence.toml prometheus/alerts.yml DESTINATION share/farfence)
+install(FILES farfence.toml prometheus/alerts.yml prometheus/grafana-dashboard.json DESTINATION share/farfence)
 install(FILES farfence.1 DESTINATION share/man/man1)
 install(DIRECTORY ../docs/ ../examples DESTINATION share/doc/farfence PATTERN CMakeLists.txt EXCLUDE)
 install(FILES ../CHANGELOG.md DESTINATION share/doc/farfence)
