@@ -1,14 +1,18 @@
 # The everyday entry points. CMake does the building.
 MAKEFLAGS += --no-print-directory
 .NOTPARALLEL:
-.PHONY: all demo test lint package clean
+.PHONY: all product demo test lint package clean
 
-all:
-	@scripts/install-packages build
-	@test -f build/build.ninja || cmake -GNinja -B build
+all: product
 	@cmake --build build
 
-demo: all
+# Without the tests.
+product:
+	@scripts/install-packages build
+	@test -f build/build.ninja || cmake -GNinja -B build
+	@cmake --build build --target product
+
+demo: product
 	build/bin/farfence bench demo
 
 test: all
@@ -19,10 +23,10 @@ lint:
 	@scripts/install-packages build lint
 	scripts/lint
 
-package: all
+package: product
 	@scripts/install-packages package
 	cpack --config build/CPackConfig.cmake -B build/package
-	mkdir -p dist && cp build/package/*.deb dist/
+	mkdir -p dist && cp build/package/*deb dist/
 
 clean:
 	rm -rf build dist

@@ -1,7 +1,8 @@
 # The programs find the libraries in ../lib, so an installed tree works under any prefix.
 set_target_properties(farfence_cli farfence-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
-install(TARGETS farfence_cli farfence-bench farfence farfence_static farfence-preload
-        RUNTIME DESTINATION bin LIBRARY DESTINATION lib ARCHIVE DESTINATION lib)
+set(product farfence_cli farfence-bench farfence farfence_static farfence-preload)
+add_custom_target(product DEPENDS ${product})
+install(TARGETS ${product} RUNTIME DESTINATION bin LIBRARY DESTINATION lib ARCHIVE DESTINATION lib)
 install(DIRECTORY ../include/ DESTINATION include)
 install(DIRECTORY ../python/farfence DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 
@@ -31,5 +32,5 @@ configure_file(debian/reload-units postinst COPYONLY)
 configure_file(debian/reload-units postrm COPYONLY)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm ${CMAKE_CURRENT_BINARY_DIR}/postinst ${CMAKE_CURRENT_BINARY_DIR}/postrm)
-set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_DEBUGINFO_PACKAGE ON)  # The symbols move to farfence-dbgsym.
 include(CPack)

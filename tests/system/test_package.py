@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout, and the examples built against it."""
 
 import os
+import re
 import sys
 
 import pytest
@@ -48,6 +49,15 @@ def test_the_examples_build_and_run(prefix, cluster, tmp_path):
         assert execute([tmp_path / "squares"], env=env).stdout == f"{5_000_000 ** 2}\n"
 
     assert "Every row was right" in execute([sys.executable, examples / "embeddings.py"], env=env).stdout
+
+
+def test_debug_symbols_are_in_a_package_of_their_own(prefix):
+    [symbols] = prefix.parents[1].glob("farfence-dbgsym_*.ddeb")
+    contents = execute(["dpkg-deb", "--contents", symbols]).stdout
+    for file in "bin/farfence", "lib/libfarfence-preload.so":
+        facts = execute(["readelf", "--sections", "--notes", prefix / file]).stdout
+        assert ".debug_info" not in facts
+        assert "/.build-id/{}/{}.debug".format(*re.search(r"Build ID: (..)(\w+)", facts).groups()) in contents
 
 
 def test_the_units_name_commands_that_exist(prefix):
