@@ -46,10 +46,11 @@ size_t obey(const std::string& command, Bytes block) {
 
 int main() {
   using namespace behaviour;
-  const Bytes block = map_apart(8 * kMiB);  // Each half has room for a huge page.
+  const Bytes block = map_apart(4 * kMiB);  // Each half has room for a huge page.
   std::ranges::fill(block, kAlike);
-  evict(block);
-  while (resident_pages(block) < page_count(block)) read_through(block);
+  protect(block, PROT_READ);  // This writes them back.
+  protect(block, kReadWrite);
+  read_through(block);
   std::ranges::fill(block.last(block.size() / 2), kAlike);
   std::cout << std::unitbuf << block.data() << ' ' << block.size() << '\n';
   for (std::string command; std::getline(std::cin, command);) std::cout << obey(command, block) << '\n';
