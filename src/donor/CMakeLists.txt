@@ -1,5 +1,5 @@
 add_library(farfence_donor STATIC
-  commands.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp rescuer.cpp server.cpp syncer.cpp
+  commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp rescuer.cpp server.cpp syncer.cpp
   store/body.cpp store/catalog.cpp store/layout.cpp store/ledger.cpp store/memory_budget.cpp
   store/store.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor

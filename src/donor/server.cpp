@@ -59,6 +59,7 @@ Server::Server(Donor& donor, net::Listener& listener)
       work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
+      copier_(donor.store(), listener, (bulk_limit_ + 1) / 2, [this](net::ListenerPort& port, const net::Request& write) { dispatch(port, write, Traffic::bulk, clock_now()); }),
       urgent_([this] { serve_urgent(); }) {
   summon(0);
 }
@@ -121,7 +122,7 @@ void Server::serve_bulk(size_t index) {
     if (request) {
       busy_since = std::min(busy_since, now);
       if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
-      dispatch(*port, *request, Traffic::bulk, now);
+      if (!copier_.defer(*request)) dispatch(*port, *request, Traffic::bulk, now);
       continue;
     }
     busy_since = kNever;

@@ -1,6 +1,7 @@
 // The threads that run a Donor on real sockets:
 //   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
 //   - one for the bulk socket, joined by more until they have emptied it;
+//   - the copier's, for writes to clones;
 //   - the one that calls `run`, for syncs, heartbeats and upkeep. If pulled pages arrive faster than it can
 //     store them, more join it until the syncs are over.
 #pragma once
@@ -9,7 +10,7 @@
 #include <thread>
 
 #include "admin/server.h"
-#include "donor/donor.h"
+#include "donor/copier.h"
 
 namespace farfence::donor {
 
@@ -47,6 +48,7 @@ class Server {
   std::atomic<bool> stopping_ = false;
   std::mutex summons_mutex_;
   const size_t bulk_limit_;
+  Copier copier_;
   std::array<BulkThread, kMaxBulkThreads> bulk_;
   std::jthread urgent_;
 };

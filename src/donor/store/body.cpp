@@ -90,18 +90,15 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   mark_intact(offset);
 }
 
-bool Body::fill_from(Body& original) {
-  SealedPage page;
-  for (uint32_t offset = 0, backed_end = 0; offset < kExtentPages; ++offset) {
-    const Version version = original.read(offset, page);
-    if (version == 0) continue;
-    if (offset >= backed_end) {
-      for (backed_end = offset + 1; backed_end < kExtentPages && original.seen_intact(backed_end);)
-        ++backed_end;
-      if (!back(offset, backed_end - offset)) return false;
-    }
-    write(offset, version, page);
+// Nothing is checked: a damaged page is as easily found in the new body. So no page's lock is needed either.
+bool Body::fill_from(const Body& original) {
+  data_.labels = original.data_.labels;
+  for (uint32_t first = 0, end = 0; first < kExtentPages; first = ++end) {
+    while (end < kExtentPages && data_.labels[end].version != 0) ++end;
+    if (!back(first, end - first)) return false;
+    std::copy_n(&original.data_.pages[first], end - first, &data_.pages[first]);
   }
+  std::ranges::transform(original.seen_intact_, seen_intact_.begin(), [](const auto& word) { return word.load(); });
   return true;
 }
 

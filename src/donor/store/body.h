@@ -37,7 +37,8 @@ class Body {
   [[nodiscard]] bool back(uint32_t first, uint32_t count);
   // Keeps an intact page of that version or a later one instead.
   void write(uint32_t offset, wire::Version version, const wire::SealedPage& page);
-  [[nodiscard]] bool fill_from(Body& original);
+  // For a body that nobody else has yet, while nobody writes the original.
+  [[nodiscard]] bool fill_from(const Body& original);
 
   // The store's: held shared while writing pages, and exclusively while the body gains or loses a clone.
   std::shared_mutex writers;

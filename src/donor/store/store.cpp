@@ -272,6 +272,21 @@ void Store::write(const CallerId& owner, std::span<PageItem> items, std::span<co
   }
 }
 
+std::optional<Store::Clone> Store::first_clone(const CallerId& owner, std::span<const PageItem> items) const {
+  const std::shared_lock lock(catalog_mutex_);
+  wire::CopyId last = 0;
+  for (const PageItem& item : items) {
+    const auto* copy = std::exchange(last, item.copy) == item.copy ? nullptr : catalog_.find({owner, item.copy});
+    if (copy != nullptr && copy->body && copy->body->copies > 1) return Clone{item.copy, copy->ticket};
+  }
+  return std::nullopt;
+}
+
+bool Store::separate(const CopyKey& key) {
+  const Binding binding = binding_of(key);
+  return !binding.shared || give_own_body(key, binding.body);
+}
+
 Store::Binding Store::binding_of(const CopyKey& key) const {
   const std::shared_lock lock(catalog_mutex_);
   const auto* copy = catalog_.find(key);

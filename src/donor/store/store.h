@@ -28,6 +28,12 @@ class Store {
     uint64_t first_generation = 0;  // Random.
   };
 
+  // A copy that shares its body.
+  struct Clone {
+    wire::CopyId copy = 0;
+    uint64_t ticket = 0;
+  };
+
   // The medium has at least layout::bytes_for(capacity_extents) bytes, and outlives the store.
   static Result<std::unique_ptr<Store>> open(Medium& medium, const Options& options);
 
@@ -65,6 +71,9 @@ class Store {
   void read(const CallerId& owner, uint64_t ticket, wire::PageItem& item, wire::SealedPage& page) const;
   // Sets each item's status. There is a page for each item.
   void write(const CallerId& owner, std::span<wire::PageItem> items, std::span<const wire::SealedPage> pages);
+  // Writing to a clone separates it first, which takes a millisecond or two. False if the medium is full.
+  [[nodiscard]] std::optional<Clone> first_clone(const CallerId& owner, std::span<const wire::PageItem> items) const;
+  bool separate(const CopyKey& key);
   // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
                                                std::span<const wire::Version, kExtentPages> wanted) const;
