@@ -20,6 +20,30 @@ inline constexpr uint32_t kVhostScsiSetEndpoint = 0x40e8af40;  // Its header is 
 inline constexpr uint32_t kRingRegisteredFdOnly = 1U << 15;    // 6.5
 inline constexpr uint32_t kRingUseRegisteredRing = 1U << 31;
 
+inline constexpr uint64_t kPageIsPresent = 1 << 3;  // 6.7
+inline constexpr uint64_t kPageIsSwapped = 1 << 4;
+
+struct PageRegion {
+  uint64_t start;
+  uint64_t end;
+  uint64_t categories;
+};
+
+struct PagemapScan {
+  uint64_t size = sizeof(PagemapScan);
+  uint64_t flags = 0;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t walk_end = 0;
+  PageRegion* regions = nullptr;
+  uint64_t region_count = 0;
+  uint64_t max_pages = 0;
+  uint64_t inverted = 0;
+  uint64_t all_of = 0;
+  uint64_t any_of = 0;
+  uint64_t reported = 0;
+};
+
 struct UffdioMove {
   uint64_t dst;
   uint64_t src;
@@ -34,6 +58,7 @@ struct UffdioPoison {
   int64_t updated;
 };
 
+inline constexpr unsigned long kPagemapScan = _IOWR('f', 16, PagemapScan);
 inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 0x05, UffdioMove);
 inline constexpr unsigned long kUffdioPoison = _IOWR(UFFDIO, 0x08, UffdioPoison);
 

@@ -59,7 +59,10 @@ Server::Server(Donor& donor, net::Listener& listener)
       work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
-      copier_(donor.store(), listener, (bulk_limit_ + 1) / 2, [this](net::ListenerPort& port, const net::Request& write) { dispatch(port, write, Traffic::bulk, clock_now()); }),
+      copier_(donor.store(), listener, (bulk_limit_ + 1) / 2,
+              [this](net::ListenerPort& port, const net::Request& write) {
+                dispatch(port, write, Traffic::bulk, clock_now());
+              }),
       urgent_([this] { serve_urgent(); }) {
   summon(0);
 }

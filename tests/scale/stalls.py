@@ -3,6 +3,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import statistics
 import time
@@ -59,9 +60,10 @@ def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
     """A service among processes that have committed far more than they wrote. Status is polled; the daemon restarts."""
     with Cluster(donors=4, cache=f"{8 * processes + 128}M", donor_size=f"{processes * space_mib + 1024}M",
                  unbacked=True) as cluster, start_service(cluster) as service:
-        neighbours = [Spread(cluster, space_mib * MiB, written_mib * MiB, 4 * MiB) for _ in range(processes)]
-        for neighbour in neighbours:
-            neighbour.answer()
+        neighbours = []
+        for _ in range(processes):
+            neighbours.append(Spread(cluster, space_mib * MiB, written_mib * MiB, 4 * MiB))
+            neighbours[-1].answer()
         await_warm([service])
         times = []
 
@@ -73,7 +75,10 @@ def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
         figures = {"steady": watch([service], seconds), "polled": watch([service], seconds, poll),
                    "status_ms": round(1e3 * statistics.median(times))}
         killed = time.time()
-        cluster.restart("host0")
+        cluster.kill("host0")
+        figures["exit_seconds"] = round(time.time() - killed, 2)
+        cluster.up()
+        figures["ready_seconds"] = round(time.time() - killed, 2)
         with contextlib.suppress(AssertionError):
             cluster.wait_for(lambda status: status["hosts"][0]["state"] == "up" and not status["single_copy_bytes"],
                              timeout=max(10 * seconds, 30))
@@ -85,21 +90,34 @@ def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
         return figures | {"failed": finish([service])["failed"]}
 
 
-def donor_restarts(hosts=8, donors=6, services=6, service_mib=64, away=0.7, apart=2.0):
-    """Each donor in turn is stopped, and started again `away` seconds later, with no regard for ok-to-stop."""
-    with Cluster(hosts=hosts, donors=donors, cache=f"{services * service_mib // 2}M",
-                 donor_size=f"{8 * hosts * services * service_mib // donors}M") as cluster, \
-            contextlib.ExitStack() as stack:
-        programs = [stack.enter_context(start_service(cluster, host, service_mib, rate=100))
-                    for host in range(hosts) for _ in range(services)]
+@contextlib.contextmanager
+def confined(cpus):
+    """What is started meanwhile stays on these."""
+    everywhere = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    yield
+    os.sched_setaffinity(0, everywhere)
+
+
+def donor_restarts(hosts=8, donors=4, scans=6, donor_mib=2048, rate=20, link="25Gbit", latency="1ms", away=0.7,
+                   apart=3.0):
+    """Donors of one CPU each are stopped in turn, and started `away` seconds later, with no regard for ok-to-stop."""
+    cpus = sorted(os.sched_getaffinity(0))
+    with Cluster(hosts=hosts, donors=donors, cache=f"{32 + 4 * scans}M", donor_size=f"{3 * donor_mib}M", link=link,
+                 latency=latency) as cluster, contextlib.ExitStack() as stack:
+        size = f"{donor_mib * donors // 2 // hosts // scans}M"
+        programs = [stack.enter_context(start_service(cluster, host, 32, rate=100)) for host in range(hosts)]
+        programs += [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "scan", size=size, rewrite=True,
+                                                 rate=rate, warm_up=0)) for host in range(hosts) for _ in range(scans)]
         await_warm(programs)
-        figures = {"steady": watch(programs, 5)}
+        figures = {"steady": watch(programs, 4)}
         cluster.status()
         began = time.time()
         for donor in range(donors):
             cluster.kill(f"donor{donor}", signal.SIGTERM)
             time.sleep(away)
-            cluster.up()
+            with confined([cpus[donor % len(cpus)]]):
+                cluster.up()
             time.sleep(max(0, began + (donor + 1) * apart - time.time()))
         time.sleep(2)
         return figures | {"restarts": tail(programs, began - 1, time.time()), "failed": finish(programs)["failed"]}

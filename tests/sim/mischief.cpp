@@ -27,11 +27,12 @@ void Mischief::later(Duration delay, Task task) {
 }
 
 // Programs are busy when a fault ends, as when it begins.
-void Mischief::for_a_while(Task undo) {
-  later(stage_.draw(stage_.dice.chance(0.3) ? 100us : 50ms, longest_), [this, undo = std::move(undo)] {
-    undo();
-    world_.stir(10);
-  });
+void Mischief::for_a_while(Task undo, std::optional<Duration> time) {
+  later(time ? *time : stage_.draw(stage_.dice.chance(0.3) ? 100us : 50ms, longest_),
+        [this, undo = std::move(undo)] {
+          undo();
+          world_.stir(10);
+        });
 }
 
 void Mischief::strike() {
@@ -113,12 +114,14 @@ void Mischief::stop_a_process() {
   extend(process.stopped_until);
 }
 
-void Mischief::restart_donor(DonorNode& donor) {
+void Mischief::restart_donor(DonorNode& donor, std::optional<Duration> absence) {
   donor.kill();
-  for_a_while([this, &donor] {
-    stage_.trace("{} starts", donor.name());
-    if (&donor != dead_) donor.start();
-  });
+  for_a_while(
+      [this, &donor] {
+        stage_.trace("{} starts", donor.name());
+        if (&donor != dead_) donor.start();
+      },
+      absence);
 }
 
 bool Mischief::can_do_without(const DonorNode& lost) const {
@@ -210,12 +213,13 @@ void Mischief::kill_daemon(HostNode& host, std::optional<Duration> absence) {
   host.daemon()->doom(stage_.dice.below(40));
   later(stage_.draw(100us, 3ms), [this, &host, absence] {
     host.kill_daemon();
-    const auto start = [this, &host] {
-      stage_.trace("{} starts", host.state().name);
-      host.reap();
-      host.start_daemon();
-    };
-    absence ? later(*absence, start) : for_a_while(start);
+    for_a_while(
+        [this, &host] {
+          stage_.trace("{} starts", host.state().name);
+          host.reap();
+          host.start_daemon();
+        },
+        absence);
   });
 }
 

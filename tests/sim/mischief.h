@@ -15,6 +15,8 @@ class Mischief {
   void strike();
   // Kills, pauses or cuts off one donor.
   void fail_one_donor();
+  // With its pages, after `absence`.
+  void restart_donor(DonorNode& donor, std::optional<Duration> absence = {});
   // Kills or pauses its daemon, for long enough that donors may step in.
   void send_away(HostNode& host, Duration absence);
   // It comes back empty, unless this is for good and the fleet can do without it.
@@ -29,11 +31,10 @@ class Mischief {
   void replace_dead_donor();
 
  private:
-  void for_a_while(Task undo);
+  void for_a_while(Task undo, std::optional<Duration> time = {});
   void later(Duration delay, Task task);
   void extend(Instant& paused_until);
 
-  void restart_donor(DonorNode& donor);
   void damage(DonorNode& donor);
   void mark_damaged(const DonorNode& donor);
   void pause(DonorNode& donor);

@@ -55,8 +55,8 @@ BUGS = {
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
     "a returning host calls pages lost before it has looked for rescues": [
-        Edit("src/host/replicas/fleet_rescues.cpp", "now - in_touch_at_ > kLongestUnnoticedGap ||",
-             "now > Instant()) return true; if ("),
+        Edit("src/host/replicas/fleet_rescues.cpp", "if (now - in_touch_at_ > kLongestUnnoticedGap ||",
+             "if (now > Instant()) return true; if ("),
     ],
     "a host that was paused trusts its copies over a rescue": [
         Edit("src/host/replicas/extent_map.cpp", "set_complete(extent, known.id(), false);", "std::ignore = known;"),

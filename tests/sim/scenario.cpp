@@ -23,6 +23,8 @@ class Scenario {
       lose_donors_while_a_daemon_is_away();
     } else if (world_.is_roomy && stage_.dice.chance(0.1)) {
       serve_through_one_ailment();
+    } else if (world_.is_roomy && stage_.dice.chance(0.1)) {
+      serve_through_restarts_in_turn();
     } else {
       for (uint32_t rounds = stage_.between(4, 14); rounds > 0; --rounds) run_round();
     }
@@ -71,6 +73,28 @@ class Scenario {
                                    : "one donor fails alone, and no read waits over 10 ms");
     require(std::max(read, write) < kLongestStall, "repair: with one donor failed, an access waits {:.3f} s",
             to_seconds(std::max(read, write)));
+  }
+
+  // Each donor is stopped soon after the last has come back, as by a script that does not ask ok-to-stop.
+  void serve_through_restarts_in_turn() {
+    Duration longest{};
+    const auto work_for = [&](Duration time) {
+      for (const Instant end = stage_.now() + time; stage_.now() < end; stage_.schedule.run_for(40ms)) {
+        world_.for_each_process([&](const Process& process) {
+          longest = std::max({longest, process.program->longest_read, process.program->longest_write});
+        });
+        world_.stir(10);
+      }
+    };
+    work_for(100ms);
+    for (DonorNode& donor : world_.donors) {
+      const Duration absence = stage_.between(500, 1100) * 1ms;
+      mischief_.restart_donor(donor, absence);
+      work_for(absence + stage_.between(300, 900) * 1ms);
+    }
+    stage_.note("all", "donors restart in turn");
+    require(longest < kLongestStall, "repair: as donors restart in turn, an access waits {:.3f} s",
+            to_seconds(longest));
   }
 
   // The last one may be destroyed at any time before the daemon returns.

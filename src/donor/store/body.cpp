@@ -98,7 +98,8 @@ bool Body::fill_from(const Body& original) {
     if (!back(first, end - first)) return false;
     std::copy_n(&original.data_.pages[first], end - first, &data_.pages[first]);
   }
-  std::ranges::transform(original.seen_intact_, seen_intact_.begin(), [](const auto& word) { return word.load(); });
+  std::ranges::transform(original.seen_intact_, seen_intact_.begin(),
+                         [](const auto& word) { return word.load(); });
   return true;
 }
 

@@ -276,7 +276,8 @@ std::optional<Store::Clone> Store::first_clone(const CallerId& owner, std::span<
   const std::shared_lock lock(catalog_mutex_);
   wire::CopyId last = 0;
   for (const PageItem& item : items) {
-    const auto* copy = std::exchange(last, item.copy) == item.copy ? nullptr : catalog_.find({owner, item.copy});
+    const auto* copy =
+        std::exchange(last, item.copy) == item.copy ? nullptr : catalog_.find({owner, item.copy});
     if (copy != nullptr && copy->body && copy->body->copies > 1) return Clone{item.copy, copy->ticket};
   }
   return std::nullopt;

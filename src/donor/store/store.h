@@ -72,7 +72,8 @@ class Store {
   // Sets each item's status. There is a page for each item.
   void write(const CallerId& owner, std::span<wire::PageItem> items, std::span<const wire::SealedPage> pages);
   // Writing to a clone separates it first, which takes a millisecond or two. False if the medium is full.
-  [[nodiscard]] std::optional<Clone> first_clone(const CallerId& owner, std::span<const wire::PageItem> items) const;
+  [[nodiscard]] std::optional<Clone> first_clone(const CallerId& owner,
+                                                 std::span<const wire::PageItem> items) const;
   bool separate(const CopyKey& key);
   // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,

@@ -238,19 +238,9 @@ PartitionReport Partition::report() {
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
                          .donor_out_of_memory = outbox_.donor_out_of_memory()};
-  for (const Extent extent : map.open_extents()) {
-    if (!map.committed(extent)) continue;
-    ++report.committed_extents;
-    if (map.safe(extent)) continue;
-    ++report.single_copy_extents;
-    const Copies copies = map.copies(extent);
-    for (const Copy& copy : copies) {
-      const auto stands_in = [&](const Copy& other) {
-        return other.donor() != copy.donor() && other.complete && map.view()[other.donor()].up();
-      };
-      if (copy.granted && std::ranges::none_of(copies, stands_in)) ++report.sole_copies[copy.donor()];
-    }
-  }
+  report.committed_extents = map.totals().committed;
+  report.single_copy_extents = map.totals().single_copy;
+  report.sole_copies = map.totals().sole_copies;
   return report;
 }
 

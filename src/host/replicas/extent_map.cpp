@@ -13,6 +13,7 @@ bool same_but_for_load(DonorView one, const DonorView& other) {
 }  // namespace
 
 ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), fleet_(fleet) {
+  refresh();
   for (Extent extent = 0; extent < kArenaExtents; ++extent) {
     if (!record.groups_used[extent / kGroupExtents]) {
       extent += kGroupExtents - 1;
@@ -23,18 +24,21 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
       for (auto& copy : stored.copies) copy = CopyRef{};  // The fleet will find and free them.
       continue;
     }
-    open_.insert(extent);
+    open_.insert(open_.end(), extent);
     states()[extent].committed = true;
     for (size_t slot = 0; slot < kMaxCopies; ++slot) {
       const CopyRef copy = stored.copies[slot];
       if (copy.id == 0) continue;
+      if (view_[copy.donor].health == Health::gone) {
+        stored.copies[slot] = CopyRef{};
+        continue;
+      }
       states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false};
       fleet.restore_copy(copy);
     }
+    note_change(extent);
   }
-  changed_ = open_;
   if (!open_.empty()) fleet.enrol(first_ticket());
-  refresh();
 }
 
 bool ExtentMap::refresh() {
@@ -54,7 +58,7 @@ bool ExtentMap::refresh() {
         set_complete(extent, copy.id(), false);
       } else if (is.health != was.health || is.ailment != was.ailment || is.draining != was.draining ||
                  is.domain != was.domain) {
-        changed_.insert(extent);
+        note_change(extent);
       }
     }
   }
@@ -67,7 +71,7 @@ bool ExtentMap::take_rescues() {
   const std::vector<Rescue> rescues = fleet_.take_rescues(first_ticket());
   for (const auto& [extent, copy] : rescues) {
     spares_.emplace(extent, copy);
-    changed_.insert(extent);
+    note_change(extent);
     if (!committed(extent)) {
       release_spares(extent);
       continue;
@@ -87,6 +91,7 @@ void ExtentMap::adopt_spares(Extent extent) {
     } else if (held.size() < kMaxCopies &&
                std::ranges::count(held, static_cast<DonorIndex>(copy.donor), &Copy::donor) == 0) {
       enter(extent, {.ref = copy, .granted = true, .complete = false});
+      note_change(extent);
       ++revision_;
     } else {
       ++spare;
@@ -123,14 +128,16 @@ void ExtentMap::open(Extent extent) {
 void ExtentMap::commit(Extent extent) {
   record_.extents[extent].committed = true;
   states()[extent].committed = true;
-  changed_.insert(extent);
+  note_change(extent);
 }
 
 void ExtentMap::close(Extent extent) {
   record_.extents[extent].committed = false;
   record_.extents[extent].written = false;
+  states()[extent].committed = false;
+  note_change(extent);
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());
-  states()[extent] = {};
+  states()[extent] = {.changed = true};
   release_spares(extent);
   if (open_.erase(extent) != 0 && open_.empty()) fleet_.withdraw(first_ticket());
 }
@@ -222,7 +229,7 @@ void ExtentMap::remove(Extent extent, wire::CopyId id) {
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
   states()[extent].copies[slot] = {};
   fleet_.release_copy(copy);
-  changed_.insert(extent);
+  note_change(extent);
   ++revision_;
 }
 
@@ -231,7 +238,7 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   copy.granted = true;
   // A clone is as good as its original, unless the donor has had a setback since it was asked for.
   copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
-  changed_.insert(extent);
+  note_change(extent);
   ++revision_;
 }
 
@@ -240,7 +247,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   states()[extent].copies.at(slot).complete = complete;
   if (complete) states()[extent].copies[slot].failed_pulls = 0;
   if (!complete) ++states()[extent].setbacks[slot];
-  changed_.insert(extent);
+  note_change(extent);
 }
 
 uint16_t ExtentMap::count_failed_pull(Extent extent, wire::CopyId id) {
@@ -253,7 +260,7 @@ void ExtentMap::note_write(Extent extent, const Copies& targets) {
     Copy& copy = state.copies[slot];
     if (!copy.granted || std::ranges::count(targets, copy.id(), &Copy::id) != 0) continue;
     ++state.setbacks[slot];
-    if (std::exchange(copy.complete, false)) changed_.insert(extent);
+    if (std::exchange(copy.complete, false)) note_change(extent);
   }
 }
 
@@ -264,7 +271,51 @@ uint32_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {
 void ExtentMap::note_waiter(Extent extent, Waiter waiter) {
   if (waited_for(extent, waiter)) return;
   states()[extent].waiters |= static_cast<uint8_t>(waiter);
-  changed_.insert(extent);
+  note_change(extent);
+}
+
+void ExtentMap::note_change(Extent extent) {
+  State& state = states()[extent];
+  if (state.waiters != 0) {
+    changed_.push_front(extent);
+  } else if (!state.changed) {
+    changed_.push_back(extent);
+  }
+  state.changed = true;
+  count(state.exposure, -1);
+  state.exposure = exposure_of(extent);
+  count(state.exposure, +1);
+}
+
+std::optional<Extent> ExtentMap::take_changed() {
+  while (!changed_.empty()) {
+    const Extent extent = changed_.front();
+    changed_.pop_front();
+    if (std::exchange(states()[extent].changed, false)) return extent;
+  }
+  return std::nullopt;
+}
+
+ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
+  Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
+  if (!exposure.single) return exposure;
+  const auto& copies = states()[extent].copies;
+  for (const Copy& copy : copies) {
+    const auto stands_in = [&](const Copy& other) {
+      return other.complete && other.donor() != copy.donor() && view_[other.donor()].up();
+    };
+    if (copy.granted && std::ranges::none_of(copies, stands_in))
+      exposure.sole[exposure.sole_count++] = copy.donor();
+  }
+  return exposure;
+}
+
+void ExtentMap::count(const Exposure& exposure, int sign) {
+  totals_.committed += exposure.committed ? sign : 0;
+  totals_.single_copy += exposure.single ? sign : 0;
+  for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
+    if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
+  }
 }
 
 bool ExtentMap::waited_for(Extent extent, Waiter waiter) const {

@@ -3,6 +3,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
+
 #include "base/mapping.h"
 #include "host/replicas/fleet.h"
 
@@ -19,6 +21,12 @@ struct Copy {
 };
 
 using Copies = absl::InlinedVector<Copy, kMaxCopies>;
+
+struct ExtentTotals {
+  uint64_t committed = 0;
+  uint64_t single_copy = 0;                    // Committed, and not safe.
+  std::map<DonorIndex, uint64_t> sole_copies;  // Those of them that depend on this donor.
+};
 
 // Where one partition's extents are, judged against its own snapshot of the fleet.
 //
@@ -44,6 +52,8 @@ class ExtentMap {
   // An extent is open from its first grant, and committed once a whole call has succeeded.
   [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
+  [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
+  [[nodiscard]] const ExtentTotals& totals() const { return totals_; }
   void open(Extent extent);
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
@@ -92,20 +102,33 @@ class ExtentMap {
   [[nodiscard]] bool waited_for(Extent extent, Waiter waiter) const;
   void clear_waiters(Extent extent) { states()[extent].waiters = 0; }
 
-  absl::btree_set<Extent> take_changed() { return std::exchange(changed_, {}); }
+  void note_change(Extent extent);
+  // Those that somebody waits for come first.
+  std::optional<Extent> take_changed();
   [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
 
  private:
+  // An extent's part in the totals.
+  struct Exposure {
+    bool committed;
+    bool single;
+    uint8_t sole_count;
+    std::array<DonorIndex, kMaxCopies> sole;
+  };
   struct State {
     std::array<Copy, kMaxCopies> copies;
     std::array<uint32_t, kMaxCopies> setbacks;
     wire::CopyId leaving;
+    Exposure exposure;
     bool committed;
+    bool changed;
     uint8_t waiters;
   };
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
   [[nodiscard]] Copies copies_up(Extent extent) const;
+  [[nodiscard]] Exposure exposure_of(Extent extent) const;
+  void count(const Exposure& exposure, int sign);
   bool take_rescues();
   void enter(Extent extent, const Copy& copy);
 
@@ -113,7 +136,8 @@ class ExtentMap {
   Fleet& fleet_;
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;
-  absl::btree_set<Extent> changed_;
+  std::deque<Extent> changed_;  // An entry is stale if its extent's flag is clear.
+  ExtentTotals totals_;
   std::multimap<Extent, CopyRef> spares_;
   FleetView view_;
   uint64_t fleet_revision_ = 0;

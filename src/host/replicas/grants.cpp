@@ -30,6 +30,12 @@ void Grants::add_clone(Extent extent, const Copy& original, uint32_t ceiling) {
   ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
 }
 
+void Grants::confirm(Extent extent, const Copy& copy) {
+  const Pending grant{
+      .item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = wire::kFullCeiling};
+  if (pending_.try_emplace(copy.id(), grant).second) due_ = {};
+}
+
 void Grants::ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of) {
   map_.add(extent, copy);
   pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = clone_of, .tag = extent},
@@ -43,7 +49,10 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
   if (pending_.empty()) return kNever;
   if (now < due_) return due_;
 
-  std::erase_if(pending_, [&](const auto& entry) { return !map_.find(entry.second.item.tag, entry.first); });
+  std::erase_if(pending_, [&](const auto& entry) {
+    const Copy* copy = map_.find(entry.second.item.tag, entry.first);
+    return copy == nullptr || (copy->granted && !map_.view()[copy->donor()].up());
+  });
   std::map<std::pair<DonorIndex, uint32_t>, std::vector<wire::GrantItem>> batches;
   due_ = now + kPatience;
   for (auto& [id, grant] : pending_) {

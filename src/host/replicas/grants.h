@@ -20,10 +20,13 @@ class Grants {
   void add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, uint32_t ceiling);
+  // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
+  void confirm(Extent extent, const Copy& copy);
 
   Instant send(Outgoing& outgoing, Instant now);
   void on_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] bool idle() const { return pending_.empty(); }
+  [[nodiscard]] size_t pending() const { return pending_.size(); }
 
  private:
   struct Pending {

@@ -10,6 +10,8 @@ using Waiter = ExtentMap::Waiter;
 
 constexpr ptrdiff_t kJobsAtOnce = 8;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
+constexpr size_t kChangesAtOnce = 256;       // Likewise.
+constexpr size_t kGrantsAtOnce = 512;        // For unwritten extents.
 constexpr unsigned kFailedPullsForDetour = 2;
 constexpr Duration kQueuePoll = 10ms;
 constexpr Duration kRetry = 200ms;
@@ -27,11 +29,16 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
     retry_at_ = kNever;
     shortage_ = Refusal::none;
     ++turn_;
-    for (const Extent extent : std::exchange(parked_, {})) reconcile(extent, now);
+    for (const Extent extent : std::exchange(parked_, {})) map_.note_change(extent);
   }
-  while (map_.has_changed()) {
-    for (const Extent extent : map_.take_changed()) reconcile(extent, now);
+  for (size_t left = kChangesAtOnce; left != 0; --left) {
+    const std::optional<Extent> extent = map_.take_changed();
+    if (!extent) break;
+    reconcile(*extent, now);
   }
+  const bool room_for_grants = grants_.pending() <= kGrantsAtOnce / 2;
+  for (size_t left = kChangesAtOnce; room_for_grants && left != 0 && !queued_unwritten_.empty(); --left)
+    regrant(queued_unwritten_.extract(queued_unwritten_.begin()).value(), now);
   // Donors make moves wait for repairs, so no repair may wait for a move.
   const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
   while (!queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce && fleet_.begin_repair()) {
@@ -41,8 +48,8 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
   }
   if (std::exchange(balance_round_, fleet_.balance_round()) != balance_round_) start_moves(now);
   const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
-  if (map_.has_changed()) return now;
-  return queued_.empty() ? next : std::min(next, now + kQueuePoll);
+  if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
+  return queued_.empty() && queued_unwritten_.empty() ? next : std::min(next, now + kQueuePoll);
 }
 
 // The copies to end up with: at most two, in different domains, on donors that are up and staying.
@@ -64,6 +71,7 @@ Copies Repair::keepers(Extent extent) const {
 
 void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
+  queued_unwritten_.erase(extent);
   if (!map_.committed(extent)) return end_job(extent);
   map_.adopt_spares(extent);
   relieve(extent, now);
@@ -77,7 +85,7 @@ void Repair::reconcile(Extent extent, Instant now) {
     map_.clear_waiters(extent);
     return end_job(extent);
   }
-  if (std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
+  if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
   // A write needs only a second place to go. The copying can wait to see whether the donor comes back.
   if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty()) add_copies(extent, now);
@@ -86,7 +94,16 @@ void Repair::reconcile(Extent extent, Instant now) {
       copies, [&](const Copy& copy) { return map_.view()[copy.donor()].health == Health::silent; });
   if (in_grace && !urgent) return end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
-  queued_.insert(extent);
+  (map_.written(extent) ? queued_ : queued_unwritten_).insert(extent);
+}
+
+// With nothing to copy, a grant makes a copy complete. So these take no job, and go many to a message.
+void Repair::regrant(Extent extent, Instant now) {
+  if (!map_.committed(extent) || map_.written(extent)) return reconcile(extent, now);
+  add_copies(extent, now);
+  for (const Copy& copy : map_.copies(extent)) {
+    if (copy.granted && !copy.complete && map_.view()[copy.donor()].up()) grants_.confirm(extent, copy);
+  }
 }
 
 // Gives up a copy that is no page's second, if there is one. An incomplete copy that is out of reach may well

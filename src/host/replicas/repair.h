@@ -51,6 +51,7 @@ class Repair {
   };
 
   void reconcile(Extent extent, Instant now);
+  void regrant(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
   void make_way(Extent extent, const Copy& keeper);
   void relieve(Extent extent, Instant now);
@@ -75,8 +76,9 @@ class Repair {
   StoredPages& pages_;
 
   std::map<Extent, Job> jobs_;
-  absl::btree_set<Extent> queued_;  // For a job.
-  absl::btree_set<Extent> parked_;  // Until retry_at_.
+  absl::btree_set<Extent> queued_;            // For a job.
+  absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
+  absl::btree_set<Extent> parked_;            // Until retry_at_.
   Instant retry_at_ = kNever;
   uint64_t turn_ = 0;
   uint64_t balance_round_ = 0;

@@ -78,18 +78,40 @@ bool Userfault::is_poisoned_in(int pid, Page page) const {
   return read_pagemap(open_pagemap(pid), page, {&entry, 1}) && is_mark(entry);
 }
 
+// Skips what has no page table at almost no cost. `end` if there is none.
+Result<Page> Userfault::first_in_use(const Fd& pagemap, Page from, Page end) const {
+  kernel::PageRegion found{};
+  kernel::PagemapScan scan{.start = address_of(from),
+                           .end = address_of(end),
+                           .regions = &found,
+                           .region_count = 1,
+                           .max_pages = 1,
+                           .any_of = kernel::kPageIsPresent | kernel::kPageIsSwapped};
+  const int regions = ioctl(pagemap.get(), kernel::kPagemapScan, &scan);
+  if (regions < 0) return fail_errno("cannot search its page map");
+  return regions == 0 ? end : static_cast<Page>((found.start - arena_) / kPageBytes);
+}
+
 Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_set<Extent>& extents) const {
   const Fd pagemap = open_pagemap(tid);
-  if (!pagemap) return fail_errno("cannot open its page map");
-  std::vector<ResidentRun> runs;
   std::array<uint64_t, kExtentPages> entries{};
-  for (const Extent extent : extents) {
-    const Page first = first_page_of(extent);
+  // Unlike a search, a read fails if the address space is gone.
+  if (!read_pagemap(pagemap, 0, std::span(entries).first(1))) return fail_errno("cannot open its page map");
+  std::vector<ResidentRun> runs;
+  for (auto extent = extents.begin(); extent != extents.end();) {
+    const Page first = first_page_of(*extent);
+    const Result<Page> in_use = first_in_use(pagemap, first, first_page_of(*extents.rbegin() + 1));
+    FARFENCE_TRY(in_use);
+    if (extent_of(*in_use) != *extent) {
+      extent = extents.lower_bound(extent_of(*in_use));
+      continue;
+    }
     if (!read_pagemap(pagemap, first, entries)) return fail_errno("cannot read its page map");
     for (uint32_t index = 0; index < kExtentPages; ++index) {
       if (is_mapped(entries[index]))
         append_resident(runs, first + index, (entries[index] & kPagemapProtected) == 0);
     }
+    ++extent;
   }
   return runs;
 }

@@ -52,6 +52,7 @@ class Userfault final : public AddressSpace {
  private:
   [[nodiscard]] int probe() const;
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
+  [[nodiscard]] Result<Page> first_in_use(const Fd& pagemap, Page from, Page end) const;
 
   Fd fd_;
   uint64_t arena_;
