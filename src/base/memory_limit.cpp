@@ -1,64 +1,12 @@
 #include "base/memory_limit.h"
 
 #include <algorithm>
-#include <fstream>
-#include <map>
-#include <sstream>
-#include <string>
+
+#include "base/cgroups.h"
 
 namespace farfence {
-namespace {
 
 namespace fs = std::filesystem;
-using Kind = MemoryBound::Kind;
-
-// Version 1 writes "no limit" as a number just under 2^63.
-constexpr uint64_t kBeyondAnyMachine = uint64_t{1} << 62;
-
-// The number after the word `key`, or at the file's start. UINT64_MAX for "max", or for a missing file.
-uint64_t number_in(const fs::path& path, std::string_view key = {}) {
-  std::ifstream file(path);
-  for (std::string word; word != key && file >> word;) {
-  }
-  uint64_t number = 0;
-  return file >> number && number < kBeyondAnyMachine ? number : UINT64_MAX;
-}
-
-bool lists_memory(const std::string& commas) {
-  return ("," + commas + ",").find(",memory,") != std::string::npos;
-}
-
-// From lines such as "4:memory:/a/b" and "0::/a/b".
-std::map<Kind, fs::path> own_cgroups(const fs::path& proc) {
-  std::map<Kind, fs::path> cgroups;
-  std::ifstream file(proc / "self/cgroup");
-  for (std::string id, controllers, path;
-       std::getline(file, id, ':') && std::getline(file, controllers, ':') && std::getline(file, path);) {
-    if (lists_memory(controllers)) cgroups[Kind::cgroup_v1] = path;
-    if (id == "0") cgroups[Kind::cgroup_v2] = path;
-  }
-  return cgroups;
-}
-
-struct Mount {
-  std::string root;  // Which part of the file system is mounted. A container gets only its own cgroup.
-  std::string place;
-  std::string type;
-  std::string options;
-};
-
-Mount parse_mount(const std::string& line) {
-  Mount mount;
-  std::istringstream words(line);
-  std::string skipped;
-  words >> skipped >> skipped >> skipped >> mount.root >> mount.place;
-  while (words >> skipped && skipped != "-") {
-  }
-  words >> mount.type >> skipped >> mount.options;
-  return mount;
-}
-
-}  // namespace
 
 uint64_t MemoryBound::bytes() const {
   // This figure includes the cgroups above, even those that are out of sight.
@@ -70,24 +18,29 @@ uint64_t MemoryBound::bytes() const {
   return kib == UINT64_MAX ? kib : kib << 10;
 }
 
+uint64_t MemoryBound::unreclaimable_bytes() const {
+  const auto count = [&](const char* file, std::string_view key = {}) {
+    const uint64_t bytes = number_in(path / file, key);
+    return bytes == UINT64_MAX ? 0 : bytes;
+  };
+  const bool is_v1 = kind == Kind::cgroup_v1;
+  const uint64_t reclaimable = count("memory.stat", is_v1 ? "total_inactive_file" : "inactive_file") +
+                               count("memory.stat", is_v1 ? "total_active_file" : "active_file") +
+                               (is_v1 ? 0 : count("memory.stat", "slab_reclaimable"));
+  const uint64_t used = count(is_v1 ? "memory.usage_in_bytes" : "memory.current");
+  return used - std::min(used, reclaimable);
+}
+
+std::vector<MemoryBound> cgroup_memory_bounds(const std::string& membership, const fs::path& proc) {
+  std::vector<MemoryBound> bounds;
+  for (const auto& [is_v1, directory] : cgroups_of(membership, "memory", proc))
+    bounds.push_back({is_v1 ? MemoryBound::Kind::cgroup_v1 : MemoryBound::Kind::cgroup_v2, directory});
+  return bounds;
+}
+
 std::vector<MemoryBound> memory_bounds(const fs::path& proc) {
-  std::vector<MemoryBound> bounds{{Kind::machine, proc / "meminfo"}};
-  std::map<Kind, fs::path> cgroups = own_cgroups(proc);
-  std::ifstream mounts(proc / "self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    const Mount mount = parse_mount(line);
-    if (mount.type != "cgroup2" && (mount.type != "cgroup" || !lists_memory(mount.options))) continue;
-    const auto own = cgroups.find(mount.type == "cgroup" ? Kind::cgroup_v1 : Kind::cgroup_v2);
-    if (own == cgroups.end()) continue;
-    const fs::path below = own->second.lexically_relative(mount.root);
-    if (below.empty() || *below.begin() == "..") continue;
-    fs::path directory = mount.place;
-    bounds.push_back({own->first, directory});
-    for (const fs::path& name : below) {
-      if (name != ".") bounds.push_back({own->first, directory /= name});
-    }
-    cgroups.erase(own);
-  }
+  std::vector<MemoryBound> bounds = cgroup_memory_bounds(cgroup_membership("self", proc), proc);
+  bounds.insert(bounds.begin(), {MemoryBound::Kind::machine, proc / "meminfo"});
   return bounds;
 }
 

@@ -16,7 +16,13 @@ struct MemoryBound {
 
   // Reads it afresh. UINT64_MAX if there is no limit just now.
   [[nodiscard]] uint64_t bytes() const;
+  // Of a cgroup: what it holds now, less the files and the like that the kernel would drop at its limit.
+  [[nodiscard]] uint64_t unreclaimable_bytes() const;
 };
+
+// For a process with this cgroup_membership.
+std::vector<MemoryBound> cgroup_memory_bounds(const std::string& membership,
+                                              const std::filesystem::path& proc = "/proc");
 
 // The machine, and each memory cgroup in sight from this process's own up. Tests give another `proc`.
 std::vector<MemoryBound> memory_bounds(const std::filesystem::path& proc = "/proc");

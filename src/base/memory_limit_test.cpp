@@ -5,7 +5,10 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <fstream>
+
+#include "base/cgroups.h"
 
 namespace farfence {
 namespace {
@@ -54,6 +57,31 @@ TEST_F(MemoryLimit, IsFoundInAContainerOfVersion1) {
   EXPECT_EQ(memory_bounds(top).back().bytes(), UINT64_MAX);
   put("v1/memory.stat", "cache 7\nhierarchical_memory_limit 3000\n");
   EXPECT_EQ(limit(), 3000);
+}
+
+TEST_F(MemoryLimit, FilesDoNotCountTowardsIt) {
+  put("v1/memory.usage_in_bytes", "1000\n");
+  put("v1/memory.stat", "inactive_file 1\nactive_file 2\ntotal_inactive_file 100\ntotal_active_file 200\n");
+  EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v1, top / "v1"}.unreclaimable_bytes()), 700);
+  put("v2/memory.current", "1000\n");
+  put("v2/memory.stat", "file 900\ninactive_file 100\nactive_file 200\nslab_reclaimable 50\n");
+  EXPECT_EQ((MemoryBound{MemoryBound::Kind::cgroup_v2, top / "v2"}.unreclaimable_bytes()), 650);
+}
+
+using CpuQuota = MemoryLimit;
+
+TEST_F(CpuQuota, IsTheLeastOfEveryLevelOfEitherVersion) {
+  put("self/cgroup", "3:cpuset:/other\n2:cpu,cpuacct:/a\n0::/a/b\n");
+  put("self/mountinfo",
+      mount("/", "v1", "cgroup cgroup rw,cpu,cpuacct") + mount("/", "v2", "cgroup2 cgroup2 rw"));
+  put("v1/a/cpu.cfs_period_us", "50000\n");
+  put("v1/a/cpu.cfs_quota_us", "-1\n");
+  put("v2/a/b/cpu.max", "max 100000\n");
+  EXPECT_EQ(cpu_quota(top), HUGE_VAL);
+  put("v2/a/cpu.max", "250000 100000\n");
+  EXPECT_EQ(cpu_quota(top), 2.5);
+  put("v1/a/cpu.cfs_quota_us", "25000\n");
+  EXPECT_EQ(cpu_quota(top), 0.5);
 }
 
 TEST_F(MemoryLimit, OfThisProcessIsKnown) { EXPECT_LT(memory_limit(), UINT64_MAX); }

@@ -50,6 +50,7 @@ add_library(farfence_host STATIC
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/client.cpp
+  daemon/processes/memory_cgroups.cpp
   daemon/processes/orphans.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
@@ -60,3 +61,4 @@ add_library(farfence_host STATIC
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)

@@ -8,43 +8,16 @@ from pathlib import Path
 
 import pytest
 
+from cgroups import MemoryCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import MiB, farfence, wait_until
-
-
-class MemoryCgroup:
-    """A new cgroup, as near to this process's own as its version allows."""
-
-    def __init__(self, mib):
-        own = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-        if "memory" in own:
-            self.limit_file, parents = "memory.limit_in_bytes", [Path("/sys/fs/cgroup/memory" + own["memory"])]
-        else:
-            self.limit_file = "memory.max"
-            parents = [parent for parent in Path("/sys/fs/cgroup" + own[""], "child").parents[:-3]
-                       if "memory" in (parent / "cgroup.subtree_control").read_text()]
-        if not parents or not os.access(parents[0], os.W_OK):
-            pytest.skip("needs permission to make a memory cgroup")
-        self.path = Path(tempfile.mkdtemp(prefix="farfence-test-", dir=parents[0]))
-        self.limit(mib)
-
-    def limit(self, mib):
-        (self.path / self.limit_file).write_text(str(mib * MiB))
-
-    def enter(self, pid=0):
-        (self.path / "cgroup.procs").write_text(str(pid))
-
-    def remove(self):
-        wait_until(lambda: not (self.path / "cgroup.procs").read_text())
-        self.path.rmdir()
+from local_cluster import MiB, farfence
 
 
 @pytest.fixture
 def cgroup():
     """Ask for it before any cluster, so that it ends after them."""
-    made = MemoryCgroup(100)
-    yield made
-    made.remove()
+    with made_or_skipped(MemoryCgroup, 100) as made:
+        yield made
 
 
 @pytest.fixture

@@ -43,6 +43,19 @@ class OpenRun final : public CacheRun {
     return parts_.books.ledger.change(run_, spec, now);
   }
 
+  [[nodiscard]] Holding holding() const override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    Holding holding{.reserved = with_slack(run_.reservation), .processes = run_.members.size()};
+    for (const Member& member : run_.members)
+      holding.held += std::max(member.notice.held.load(), member.shared);
+    return holding;
+  }
+
+  void confine(uint64_t frames) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    run_.room = std::max(frames, kWorkingMinimum);
+  }
+
   Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
                   Instant now) override {
     const std::scoped_lock steering_lock(parts_.steering_mutex);

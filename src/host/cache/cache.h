@@ -50,6 +50,16 @@ class CacheRun {
   [[nodiscard]] virtual Result<bool> reservation_in_hand() const = 0;
   virtual Result<> change(const channel::RunSpec& spec, Instant now) = 0;
 
+  // The first two are in frames.
+  struct Holding {
+    uint64_t held = 0;
+    uint64_t reserved = 0;  // With eviction's slack.
+    uint64_t processes = 0;
+  };
+  [[nodiscard]] virtual Holding holding() const = 0;
+  // A second limit, beside the one in its spec. Like that one, it yields to the reservation.
+  virtual void confine(uint64_t frames) = 0;
+
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come
   // free. `title` is set once the process owns the reservation. After a restart, the process whose title is

@@ -123,16 +123,21 @@ Result<Fd> Door::listen_at(const std::filesystem::path& path) {
   return listening;
 }
 
-Result<std::unique_ptr<Door>> Door::open(Fd listening, Runs& runs, Processes& processes) {
+Result<std::unique_ptr<Door>> Door::open(Fd listening, Runs& runs, Processes& processes,
+                                         MemoryCgroups& cgroups) {
   auto device = Userfault::open_device();
   FARFENCE_TRY(device);
-  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), runs, processes));
+  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), runs, processes, cgroups));
   if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
   return door;
 }
 
-Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes)
-    : socket_(std::move(socket)), device_(std::move(device)), runs_(runs), processes_(processes) {}
+Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups)
+    : socket_(std::move(socket)),
+      device_(std::move(device)),
+      runs_(runs),
+      processes_(processes),
+      cgroups_(cgroups) {}
 
 // The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
 Door::~Door() {
@@ -208,9 +213,9 @@ Door::Outcome Door::greet(const Connection& connection) {
 Door::Outcome Door::admit(const Connection& connection, const channel::Hello& hello) {
   auto run = join_run(hello, connection.user());
   FARFENCE_TRY(run);
-  if (const Result<> granted = Runs::await_reservation(**run); !granted) {
-    return refuse(Refusal::reservation, granted.error());
-  }
+  Result<> granted = cgroups_.admit({connection.pid(), cache_of(*run)});
+  if (granted) granted = Runs::await_reservation(**run);
+  if (!granted) return refuse(Refusal::reservation, granted.error());
   if (hello.purpose == channel::Purpose::attach) return attach(connection, std::move(*run));
   if (hello.purpose != channel::Purpose::open_run) return refuse(Refusal::invalid, "malformed greeting");
   processes_.hold_run(connection.pid(), std::move(*run));

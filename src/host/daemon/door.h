@@ -4,6 +4,7 @@
 #include <list>
 #include <set>
 
+#include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
 
 namespace farfence::host {
@@ -14,14 +15,15 @@ class Door {
  public:
   // Callers queue at this socket until the door is opened on it.
   static Result<Fd> listen_at(const std::filesystem::path& path);
-  static Result<std::unique_ptr<Door>> open(Fd listening, Runs& runs, Processes& processes);
+  static Result<std::unique_ptr<Door>> open(Fd listening, Runs& runs, Processes& processes,
+                                            MemoryCgroups& cgroups);
   ~Door();
 
  private:
   class Connection;
   using Outcome = tl::expected<void, Refused>;
 
-  Door(Fd socket, Fd device, Runs& runs, Processes& processes);
+  Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups);
   [[nodiscard]] bool add_porter();  // Under the lock.
   void attend();
   Outcome begin_handshake(uint32_t user);
@@ -35,6 +37,7 @@ class Door {
   Fd device_;  // /dev/userfaultfd, which lets an ordinary user's faults inside system calls be served.
   Runs& runs_;
   Processes& processes_;
+  MemoryCgroups& cgroups_;
 
   // A porter is a thread that accepts a connection and carries out its handshake. One at least is idle.
   std::mutex mutex_;

@@ -32,6 +32,16 @@ std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<In
   });
 }
 
+MemoryCgroups::Tenant tenant_of(const ServedProcess& process) {
+  return {process.pid(), cache_of(process.origin().run)};
+}
+
+std::vector<MemoryCgroups::Tenant> tenants_of(const Processes& processes) {
+  std::vector<MemoryCgroups::Tenant> tenants;
+  for (const auto& process : processes.list()) tenants.push_back(tenant_of(*process));
+  return tenants;
+}
+
 void claim_resources() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -62,7 +72,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                                           {.all = usable_cores(), .polling = options.polling_cores});
   FARFENCE_TRY(threads);
   Processes processes(state, runs, fleet, link, **threads);
+  Bell cgroups_bell;
+  MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   FARFENCE_TRY(processes.restore());
+  for (const auto& tenant : tenants_of(processes)) cgroups.take_in(tenant);
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 
@@ -90,7 +103,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
-  const auto door = Door::open(std::move(*socket), runs, processes);
+  const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
+    return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
+  });
+  const auto door = Door::open(std::move(*socket), runs, processes, cgroups);
   FARFENCE_TRY(door);
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,

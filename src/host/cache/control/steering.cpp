@@ -141,8 +141,8 @@ uint64_t Steering::read_terms() {
       demand += member.demand;
       valued += member.valued;
     }
-    steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit}));
-    steered.tenant.limit = run.limit;
+    steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit()}));
+    steered.tenant.limit = run.limit();
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
     steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued < 2 * window;
     steered.tenant.latency = run.latency;
@@ -203,7 +203,7 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   return {{"name", run.name},
           {"class", run.latency ? "latency" : "batch"},
           {"reserved_bytes", run.granted * kPageBytes},
-          {"limit_bytes", run.limit == kUnlimited ? 0 : run.limit * kPageBytes},
+          {"limit_bytes", run.limit() == kUnlimited ? 0 : run.limit() * kPageBytes},
           {"quota_bytes", quota * kPageBytes},
           {"fair_share_bytes", tenant.fair_share * kPageBytes},
           {"behaviour", describe(behaviour_of(steered))},

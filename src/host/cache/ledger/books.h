@@ -79,8 +79,9 @@ struct Run {
   uint32_t user = 0;
   bool divided = false;
   bool latency = false;
-  uint64_t limit = kUnlimited;
-  uint64_t standing = 0;  // From the host's configuration. Such a record outlives its run.
+  uint64_t stated_limit = kUnlimited;
+  uint64_t room = kUnlimited;  // What its memory cgroups leave it.
+  uint64_t standing = 0;       // From the host's configuration. Such a record outlives its run.
   bool open = true;
   Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
@@ -95,6 +96,7 @@ struct Run {
   std::list<Member> members;
   Member* owner = nullptr;
 
+  [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room); }
   [[nodiscard]] bool gathering() const { return granted < reservation; }
   [[nodiscard]] bool is_hold() const { return !open && standing == 0; }
   [[nodiscard]] bool may_use_escrow(const Member& member) const {

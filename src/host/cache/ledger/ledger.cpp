@@ -77,6 +77,7 @@ Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
 Result<Run*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
   Run& run = find_or_add(spec, applicant.user);
   run.open = true;
+  run.room = kUnlimited;
   if (auto changed = change(run, spec, now); !changed) {
     run.open = false;
     if (run.reservation == 0) remove(run);
@@ -108,7 +109,7 @@ Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
     return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
   });
 
-  run.limit = limit;
+  run.stated_limit = limit;
   run.divided = spec.divide_reservation != 0;
   run.latency =
       spec.run_class == channel::Class::unstated ? asked > 0 : spec.run_class == channel::Class::latency;

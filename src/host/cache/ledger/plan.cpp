@@ -84,7 +84,7 @@ class Planner {
     const uint64_t own = with_slack(run.reservation);
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
-    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit), own)};
+    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit()), own)};
   }
 
   void divide(Run& run, uint64_t frames) const {

@@ -30,7 +30,7 @@ void SharedQueue::plan_targets(std::list<Run>& runs) const {
   for (Run& run : runs) {
     for (Member& member : run.members) {
       const Part& part = parts_.at(&member);
-      member.target = std::max(kWorkingMinimum, std::min(part.queued + part.spare, run.limit));
+      member.target = std::max(kWorkingMinimum, std::min(part.queued + part.spare, run.limit()));
     }
   }
 }

@@ -19,6 +19,9 @@ struct Run {
   RunTerms terms;
 };
 
+// It keeps the whole run open.
+inline std::shared_ptr<CacheRun> cache_of(const std::shared_ptr<Run>& run) { return {run, run->cache.get()}; }
+
 struct RunLimits {
   uint64_t process_commit_bytes = 0;
   uint64_t user_reserve_bytes = 0;

@@ -1,0 +1,106 @@
+#include "base/cgroups.h"
+
+#include <cmath>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+namespace farfence {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Version 1 writes "no limit" as -1, or as a number just under 2^63.
+constexpr uint64_t kBeyondAnyMachine = uint64_t{1} << 62;
+
+bool lists(const std::string& commas, std::string_view controller) {
+  return ("," + commas + ",").find("," + std::string(controller) + ",") != std::string::npos;
+}
+
+// By whether they are of version 1, from lines such as "4:memory:/a/b" and "0::/a/b".
+std::map<bool, fs::path> paths_in(const std::string& membership, std::string_view controller) {
+  std::map<bool, fs::path> paths;
+  std::istringstream lines(membership);
+  for (std::string id, controllers, path;
+       std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {
+    if (id == "0" || lists(controllers, controller)) paths[id != "0"] = path;
+  }
+  return paths;
+}
+
+struct Mount {
+  std::string root;  // Which part of the file system is mounted. A container gets only its own cgroup.
+  std::string place;
+  std::string type;
+  std::string options;
+};
+
+Mount parse_mount(const std::string& line) {
+  Mount mount;
+  std::istringstream words(line);
+  std::string skipped;
+  words >> skipped >> skipped >> skipped >> mount.root >> mount.place;
+  while (words >> skipped && skipped != "-") {
+  }
+  words >> mount.type >> skipped >> mount.options;
+  return mount;
+}
+
+double quota_of(const Cgroup& cgroup) {
+  double quota = 0;
+  double period = 0;
+  if (cgroup.is_v1) {
+    std::ifstream(cgroup.directory / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(cgroup.directory / "cpu.cfs_period_us") >> period;
+  } else {
+    std::ifstream(cgroup.directory / "cpu.max") >> quota >> period;
+  }
+  return quota > 0 && period > 0 ? quota / period : HUGE_VAL;
+}
+
+}  // namespace
+
+std::string cgroup_membership(const std::string& pid, const fs::path& proc) {
+  std::string text;
+  std::getline(std::ifstream(proc / pid / "cgroup"), text, '\0');
+  return text;
+}
+
+std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
+                               const fs::path& proc) {
+  std::vector<Cgroup> cgroups;
+  std::map<bool, fs::path> paths = paths_in(membership, controller);
+  std::ifstream mounts(proc / "self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    const Mount mount = parse_mount(line);
+    const bool is_v1 = mount.type == "cgroup" && lists(mount.options, controller);
+    const auto own = paths.find(is_v1);
+    if ((!is_v1 && mount.type != "cgroup2") || own == paths.end()) continue;
+    const fs::path below = own->second.lexically_relative(mount.root);
+    if (below.empty() || *below.begin() == "..") continue;
+    fs::path directory = mount.place;
+    cgroups.push_back({is_v1, directory});
+    for (const fs::path& name : below) {
+      if (name != ".") cgroups.push_back({is_v1, directory /= name});
+    }
+    paths.erase(own);
+  }
+  return cgroups;
+}
+
+uint64_t number_in(const fs::path& path, std::string_view key) {
+  std::ifstream file(path);
+  for (std::string word; word != key && file >> word;) {
+  }
+  uint64_t number = 0;
+  return file >> number && number < kBeyondAnyMachine ? number : UINT64_MAX;
+}
+
+double cpu_quota(const fs::path& proc) {
+  double cores = HUGE_VAL;
+  for (const Cgroup& cgroup : cgroups_of(cgroup_membership("self", proc), "cpu", proc))
+    cores = std::min(cores, quota_of(cgroup));
+  return cores;
+}
+
+}  // namespace farfence

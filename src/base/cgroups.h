@@ -1,0 +1,30 @@
+// Which cgroups, of either version, a process is in.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace farfence {
+
+struct Cgroup {
+  bool is_v1 = false;
+  std::filesystem::path directory;
+};
+
+// The text of its /proc/PID/cgroup, which is empty once it has ended. Tests give another `proc`.
+std::string cgroup_membership(const std::string& pid = "self", const std::filesystem::path& proc = "/proc");
+
+// Those that may apply this controller to such a process, and that are in sight: from the top down to its
+// own.
+std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
+                               const std::filesystem::path& proc = "/proc");
+
+// The number after the word `key`, or at the file's start. UINT64_MAX for no limit, or for a missing file.
+uint64_t number_in(const std::filesystem::path& path, std::string_view key = {});
+
+// The processor time that this process's cgroups allow it, in cores. Infinite without a quota.
+double cpu_quota(const std::filesystem::path& proc = "/proc");
+
+}  // namespace farfence

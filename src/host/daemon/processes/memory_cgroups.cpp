@@ -1,0 +1,145 @@
+#include "host/daemon/processes/memory_cgroups.h"
+
+#include "base/cgroups.h"
+#include "base/units.h"
+#include "host/cache/ledger/plan.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kSurveyEvery = 1s;
+// A cgroup is looked at again before it could have grown to its limit, but no more often than this.
+constexpr Duration kShortestLook = 50ms;
+constexpr double kFastestBytesPerSecond = 2e9;
+
+// The rest is for files, and for local memory that grows between two looks.
+uint64_t usable_frames(uint64_t limit_bytes) {
+  return minus_or_zero(limit_bytes, std::clamp<uint64_t>(limit_bytes / 8, 4 << 20, 1 << 30)) / kPageBytes;
+}
+
+uint64_t in_hand(const CacheRun::Holding& holding) { return std::max(holding.held, holding.reserved); }
+
+}  // namespace
+
+std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings) {
+  uint64_t taken = 0;
+  for (const auto& holding : holdings) taken += in_hand(holding);
+  const uint64_t spare = minus_or_zero(room, taken) / holdings.size();
+  // Each claims a little more than it holds, so a run that keeps growing comes to an even share.
+  const uint64_t step = std::max(room / 16 / holdings.size(), kWorkingMinimum);
+  std::vector<Claim> claims;
+  for (const auto& holding : holdings) claims.push_back({holding.reserved, in_hand(holding) + step});
+  std::vector<uint64_t> parts = split_evenly(room, claims);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const uint64_t within_reach = in_hand(holdings[i]) + spare;
+    parts[i] = parts[i] < claims[i].ceiling ? std::min(parts[i], within_reach) : within_reach;
+  }
+  return parts;
+}
+
+Result<> MemoryCgroups::admit(const Tenant& tenant) {
+  std::unique_lock lock(mutex_);
+  for (const MemoryBound& bound : limits_of(tenant.pid)) {
+    const uint64_t reserved = tenant.run->holding().reserved;
+    if (reserved == 0 || reserved <= usable_frames(bound.bytes())) continue;
+    return fail(
+        "the reservation does not fit the program's cgroup {}, which allows {}; lower it, or raise that "
+        "limit",
+        bound.path.string(), format_size(bound.bytes()));
+  }
+  lock.unlock();
+  take_in(tenant);
+  return {};
+}
+
+void MemoryCgroups::take_in(const Tenant& tenant) {
+  const std::lock_guard lock(mutex_);
+  if (limits_of(tenant.pid).empty()) return;
+  enter(tenant);
+  confine_runs(clock_now());
+  wake_();
+}
+
+Instant MemoryCgroups::tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now) {
+  if (now >= next_survey_) {
+    next_survey_ = now + kSurveyEvery;
+    survey(list_tenants());
+  }
+  const std::lock_guard lock(mutex_);
+  return std::min(confine_runs(now), next_survey_);
+}
+
+const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
+  const auto [entry, is_new] = limits_.try_emplace(cgroup_membership(std::to_string(pid)));
+  if (is_new) {
+    entry->second = cgroup_memory_bounds(entry->first);
+    std::erase_if(entry->second, [](const MemoryBound& bound) { return bound.bytes() == UINT64_MAX; });
+  }
+  return entry->second;
+}
+
+void MemoryCgroups::enter(const Tenant& tenant) {
+  for (const MemoryBound& bound : limits_of(tenant.pid)) {
+    Group& group = groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
+    group.rooms.emplace(tenant.run, 0);
+    group.due = {};
+  }
+}
+
+// A run that is not listed may still be attaching, so it stays where it was admitted.
+void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
+  const std::lock_guard lock(mutex_);
+  limits_.clear();
+  for (auto& [path, group] : groups_) {
+    std::erase_if(group.rooms, [](const auto& entry) { return entry.first.expired(); });
+    for (const Tenant& tenant : tenants) group.rooms.erase(tenant.run);
+  }
+  for (const Tenant& tenant : tenants) enter(tenant);
+  std::erase_if(groups_, [](const auto& entry) { return entry.second.rooms.empty(); });
+}
+
+void MemoryCgroups::divide(Group& group, Instant now) {
+  std::vector<CacheRun::Holding> holdings;
+  uint64_t far = 0;
+  uint64_t processes = 0;
+  for (const auto& [weak, room] : group.rooms) {
+    const auto run = weak.lock();
+    far += holdings.emplace_back(run ? run->holding() : CacheRun::Holding()).held;
+    processes += holdings.back().processes;
+  }
+  const uint64_t limit = group.bound.bytes();
+  const uint64_t used = group.bound.unreclaimable_bytes();
+  const uint64_t local = minus_or_zero(used / kPageBytes, far);
+  const uint64_t room = minus_or_zero(usable_frames(limit), local);
+  // A process's outbox can fill with copies of its pages at any moment.
+  const uint64_t outboxes = std::min(std::max(processes, uint64_t{1}) * channel::kOutboxSlots, room / 2);
+  const std::vector<uint64_t> parts = divide_room(room - outboxes, holdings);
+  auto part = parts.begin();
+  for (auto& [run, frames] : group.rooms) frames = *part++;
+
+  const double seconds =
+      std::min(static_cast<double>(minus_or_zero(limit, used)) / kFastestBytesPerSecond, 1.0);
+  group.due = now + std::max(kShortestLook, std::chrono::duration_cast<Duration>(seconds * 1s));
+}
+
+// Returns when the next group is due.
+Instant MemoryCgroups::confine_runs(Instant now) {
+  Instant due = kNever;
+  Rooms before = std::exchange(confined_, {});
+  for (auto& [path, group] : groups_) {
+    if (now >= group.due) divide(group, now);
+    due = std::min(due, group.due);
+    for (const auto& [run, room] : group.rooms) {
+      uint64_t& least = confined_.emplace(run, room).first->second;
+      least = std::min(least, room);
+      before.emplace(run, kUnlimited);
+    }
+  }
+  for (const auto& [weak, old] : before) {
+    const uint64_t room = confined_.contains(weak) ? confined_[weak] : kUnlimited;
+    if (const auto run = weak.lock(); run && room != old) run->confine(room);
+  }
+  return due;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,61 @@
+// A far page that is resident is charged to its program's memory cgroup, and the kernel cannot reclaim it. So
+// the runs in a cgroup get no more frames than its limit leaves beside everything else that it holds.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include "base/memory_limit.h"
+#include "host/cache/cache.h"
+
+namespace farfence::host {
+
+// Safe for any thread.
+class MemoryCgroups {
+ public:
+  struct Tenant {
+    int pid = 0;
+    std::shared_ptr<CacheRun> run;
+  };
+
+  // `wake` asks for an early tick.
+  explicit MemoryCgroups(std::function<void()> wake) : wake_(std::move(wake)) {}
+
+  // Before a process touches far memory. Fails if its cgroup could not hold its run's reservation.
+  Result<> admit(const Tenant& tenant);
+  // For one that is running already, after a restart.
+  void take_in(const Tenant& tenant);
+  // Follows limits, memberships and local memory as they change. Returns when to call again.
+  Instant tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now);
+
+ private:
+  // Frames for each run.
+  using Rooms = std::map<std::weak_ptr<CacheRun>, uint64_t, std::owner_less<>>;
+
+  // A cgroup that has a limit.
+  struct Group {
+    MemoryBound bound;
+    Rooms rooms;
+    Instant due;
+  };
+
+  const std::vector<MemoryBound>& limits_of(int pid);
+  void enter(const Tenant& tenant);
+  void survey(const std::vector<Tenant>& tenants);
+  static void divide(Group& group, Instant now);
+  Instant confine_runs(Instant now);
+
+  const std::function<void()> wake_;
+  std::mutex mutex_;
+  std::map<std::string, std::vector<MemoryBound>> limits_;  // By membership, since the last survey.
+  std::map<std::filesystem::path, Group> groups_;
+  Rooms confined_;
+  Instant next_survey_;
+};
+
+// How runs divide `room`. One that grows gets only frames that none of the others still holds.
+std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings);
+
+}  // namespace farfence::host

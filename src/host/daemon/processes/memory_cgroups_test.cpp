@@ -1,0 +1,42 @@
+// The system tests use real cgroups.
+#include "host/daemon/processes/memory_cgroups.h"
+
+#include <gtest/gtest.h>
+
+namespace farfence::host {
+namespace {
+
+constexpr uint64_t kRoom = 64'000;
+
+// Each run takes at once what it may, up to what it wants, but gives frames back slowly.
+std::vector<CacheRun::Holding> settle(std::vector<CacheRun::Holding> runs,
+                                      const std::vector<uint64_t>& wants) {
+  for (int look = 0; look < 200; ++look) {
+    const std::vector<uint64_t> parts = divide_room(kRoom, runs);
+    uint64_t total = 0;
+    for (size_t i = 0; i < runs.size(); ++i) {
+      EXPECT_GE(parts[i], runs[i].reserved);
+      total += runs[i].held = std::max(std::min(parts[i], wants[i]), runs[i].held * 9 / 10);
+    }
+    EXPECT_LE(total, kRoom);
+  }
+  return runs;
+}
+
+TEST(DivideRoom, ANewcomerComesToAnEvenShareWithoutOverfillingIt) {
+  for (const auto& run : settle({{.held = kRoom}, {}}, {kRoom, kRoom}))
+    EXPECT_NEAR(run.held, kRoom / 2.0, 10);
+}
+
+TEST(DivideRoom, IdleRunsLeaveMostOfItToABusyOne) {
+  std::vector<uint64_t> wants(20, 100);
+  wants[0] = kRoom;
+  EXPECT_GT(settle(std::vector<CacheRun::Holding>(20), wants)[0].held, kRoom * 9 / 10);
+}
+
+TEST(DivideRoom, AnUnusedReservationIsNotLent) {
+  EXPECT_LE(settle({{.reserved = 50'000}, {}}, {0, kRoom})[1].held, kRoom - 50'000);
+}
+
+}  // namespace
+}  // namespace farfence::host
