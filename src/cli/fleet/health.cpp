@@ -82,7 +82,7 @@ void check_hosts(const Survey& survey, Problems& problems) {
   if (!blocked.empty()) {
     problems.push_back({"HOST_BLOCKED", "error", "hosts blocked: " + some_of(blocked),
                         "Programs there wait, rather than lose or misread a page.",
-                        "Bring the missing donors back, free their tmpfs, or add donors."});
+                        "Bring the missing donors back, give them memory or room on tmpfs, or add donors."});
   }
 }
 

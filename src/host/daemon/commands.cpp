@@ -72,8 +72,9 @@ auto survey(const Processes& processes, Cache& cache) {
 Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors) {
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
   if (report.donor_out_of_memory) {
-    return fmt::format("something else has filled the tmpfs of donor {}, so writes to some pages wait",
-                       donors[*report.donor_out_of_memory].name);
+    return fmt::format(
+        "donor {} has a full tmpfs, or has reached its memory limit, so writes to some pages wait",
+        donors[*report.donor_out_of_memory].name);
   }
   if (report.shortage == Refusal::none) return nullptr;
   return report.shortage == Refusal::capacity
