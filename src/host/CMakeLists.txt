@@ -57,8 +57,10 @@ add_library(farfence_host STATIC
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
   daemon/processes/strays.cpp
+  daemon/processes/tender.cpp
   daemon/refusal_log.cpp
   state/state_dir.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

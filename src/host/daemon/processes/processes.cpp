@@ -1,33 +1,19 @@
 #include "host/daemon/processes/processes.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/epoll.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "base/process.h"
+#include "base/scheduling.h"
 #include "host/daemon/processes/orphans.h"
 
 namespace farfence::host {
-namespace {
-
-void add_to_epoll(int events, int fd) {
-  epoll_event event{.events = EPOLLIN, .data = {.fd = fd}};
-  epoll_ctl(events, EPOLL_CTL_ADD, fd, &event);
-}
-
-}  // namespace
 
 Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
                      PoolThreads& threads)
-    : state_(state),
-      runs_(runs),
-      services_{fleet, link, threads, *this, strays_},
-      events_(epoll_create1(EPOLL_CLOEXEC)),
-      children_changed_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  add_to_epoll(events_.get(), children_changed_.get());
-}
+    : state_(state), runs_(runs), services_{fleet, link, threads, *this, strays_} {}
 
 // Partitions call back as they end, so they go while the rest still stands.
 Processes::~Processes() {
@@ -119,8 +105,9 @@ void Processes::hold_run(int pid, std::shared_ptr<Run> run) {
 void Processes::watch(Watched watched) {
   const std::lock_guard lock(mutex_);
   const int fd = watched.pidfd.get();
+  const Run& run = watched.process ? *watched.process->origin().run : *watched.run;
   watched_.emplace(fd, std::move(watched));
-  add_to_epoll(events_.get(), fd);
+  tender_of(run).watch(&run, fd, [this, fd] { on_ended(fd); });
 }
 
 Result<std::unique_ptr<Replicas>> Processes::new_replicas() const {
@@ -171,26 +158,22 @@ void Processes::restock() {
 }
 
 void Processes::tend(int stop) {
-  add_to_epoll(events_.get(), stop);
-  for (;;) {
-    // Ends come before births, or a process that forks in a loop would fill the donors with dead children.
-    std::array<epoll_event, 64> ready{};
-    const int count = epoll_wait(events_.get(), ready.data(), ready.size(), -1);
-    for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
-      if (event.data.fd == stop) return;
-      if (event.data.fd == children_changed_.get()) continue;
-      ending_ = true;
-      on_ended(event.data.fd);
-      ending_ = false;
-    }
-    if (drain_eventfd(children_changed_.get())) tend_next_child();
+  const auto start = [](Tender& tender, Precedence precedence) {
+    return std::jthread([&tender, precedence](const std::stop_token& stopped) {
+      pthread_setname_np(pthread_self(), "tender");
+      set_precedence(precedence);
+      tender.serve(stopped);
+    });
+  };
+  const std::array threads{start(services_tender_, Precedence::serves_waiters_soon),
+                           start(batch_tender_, Precedence::ordinary)};
+  for (pollfd signal{.fd = stop, .events = POLLIN}; poll(&signal, 1, -1) <= 0;) {
   }
 }
 
-bool Processes::has_ends_to_tend() const { return events_.readable() || ending_; }
+bool Processes::has_ends_to_tend() const { return services_tender_.has_ends() || batch_tender_.has_ends(); }
 
 void Processes::on_ended(int pidfd) {
-  epoll_ctl(events_.get(), EPOLL_CTL_DEL, pidfd, nullptr);
   std::unique_lock lock(mutex_);
   const Watched ended = std::move(watched_.extract(pidfd).mapped());
   lock.unlock();

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/daemon/processes/served_process.h"
+#include "host/daemon/processes/tender.h"
 #include "host/daemon/stock.h"
 #include "host/state/state_dir.h"
 
@@ -46,7 +47,8 @@ class Processes final : private Nursery {
   struct Child {
     std::optional<Birth> birth;
     std::shared_ptr<ServedProcess> process;
-    bool abandoned = false;
+    const Run* run = nullptr;  // From its birth on, as is the tender.
+    Tender* tender = nullptr;
   };
   // What ends when a pidfd becomes readable.
   struct Watched {
@@ -63,7 +65,9 @@ class Processes final : private Nursery {
   Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
   void watch(Watched watched);
   void on_ended(int pidfd);
-  void tend_next_child();
+  Tender& tender_of(const Run& run) { return run.terms.latency_class ? services_tender_ : batch_tender_; }
+  void tend_birth(uint64_t ticket);
+  void drop_child(uint64_t ticket);
   Result<std::shared_ptr<ServedProcess>> start_child(Birth birth);
 
   const StateDir& state_;
@@ -72,9 +76,9 @@ class Processes final : private Nursery {
   HostServices services_;
   Stock<ClientLink> links_{[this] { return ClientLink::create(state_.channel_name()); }};
   Stock<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
-  Fd events_;
-  Fd children_changed_;
-  std::atomic<bool> ending_ = false;
+  // One chore can take long, and batch work makes most of them.
+  Tender services_tender_;
+  Tender batch_tender_;
 
   mutable std::mutex mutex_;
   std::condition_variable child_started_;

@@ -1,8 +1,6 @@
-// A child of fork is expected by its parent's partition, born when the kernel reports it, started by the
-// tending thread, and claimed by its own handshake. It is served from its start, since it faults before then.
+// A child of fork is expected by its parent's partition, born when the kernel reports it, started by a
+// tender, and claimed by its own handshake. It is served from its start, since it faults before then.
 #include <spdlog/spdlog.h>
-
-#include <algorithm>
 
 #include "host/daemon/processes/processes.h"
 
@@ -19,38 +17,43 @@ Result<ChildRecord> Processes::expect_child() {
 
 void Processes::stop_expecting_child(uint64_t ticket) {
   const std::lock_guard lock(mutex_);
-  if (const auto child = children_.find(ticket); child != children_.end()) {
-    child->second.abandoned = true;
-    eventfd_write(children_changed_.get(), 1);
-  }
+  const auto child = children_.find(ticket);
+  if (child == children_.end()) return;
+  if (Tender* tender = child->second.tender)
+    return tender->add(child->second.run, [this, ticket] { drop_child(ticket); });
+  children_.erase(child);
+  child_started_.notify_all();
 }
 
 void Processes::on_birth(Birth birth) {
+  const uint64_t ticket = birth.inheritance.record.ticket;
+  const Run* const run = birth.run.get();
   const std::lock_guard lock(mutex_);
-  children_[birth.inheritance.record.ticket].birth = std::move(birth);
-  eventfd_write(children_changed_.get(), 1);
+  Child& child = children_[ticket] = {.birth = std::move(birth), .run = run, .tender = &tender_of(*run)};
+  child.tender->add(run, [this, ticket] { tend_birth(ticket); });
 }
 
-// One at a time, so that ended processes are torn down in between.
-void Processes::tend_next_child() {
-  Child child;
+void Processes::tend_birth(uint64_t ticket) {
   std::unique_lock lock(mutex_);
-  const auto next = std::ranges::find_if(
-      children_, [](const auto& entry) { return entry.second.birth || entry.second.abandoned; });
-  if (next == children_.end()) return;
-  if (next->second.birth) {
-    Birth birth = *std::exchange(next->second.birth, std::nullopt);
-    lock.unlock();
-    auto process = start_child(std::move(birth));
-    if (!process) spdlog::error("cannot serve a forked child: {}", process.error());
-    lock.lock();
-    next->second.process = process.value_or(nullptr);
-    next->second.abandoned |= !process;
-  } else {
-    child = std::move(children_.extract(next).mapped());
+  Child& child = children_.at(ticket);
+  Birth birth = *std::exchange(child.birth, std::nullopt);
+  lock.unlock();
+  auto process = start_child(std::move(birth));
+  if (!process) {
+    spdlog::error("cannot serve a forked child: {}", process.error());
+    return drop_child(ticket);
   }
+  lock.lock();
+  child.process = std::move(*process);
   child_started_.notify_all();
-  eventfd_write(children_changed_.get(), 1);
+}
+
+// Unless it has been claimed.
+void Processes::drop_child(uint64_t ticket) {
+  std::unique_lock lock(mutex_);
+  const auto child = children_.extract(ticket);
+  lock.unlock();
+  child_started_.notify_all();
 }
 
 Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
