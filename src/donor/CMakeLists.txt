@@ -7,6 +7,6 @@ target_link_libraries(farfence_donor
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})
 
 farfence_unit_test(donor_test
-  SOURCES credit_test.cpp donor_test.cpp store/store_test.cpp
+  SOURCES copier_test.cpp credit_test.cpp donor_test.cpp store/store_test.cpp
   LIBRARIES farfence_donor)
 farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

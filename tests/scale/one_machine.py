@@ -10,7 +10,7 @@ import time
 
 from crowd import Program, await_warm, finish
 from local_cluster import BUILD, Cluster, GiB, MiB
-from usage import cpu_seconds, kernel_bytes
+from usage import cpu_seconds, kernel_bytes, shared_bytes
 
 
 def cores(pids, seconds):
@@ -171,7 +171,7 @@ class Spread:
 
 def metadata_bytes(daemon, programs):
     """All the daemon's memory but its code, and the kernel's page tables for it and for the programs."""
-    return (sum(kernel_bytes(daemon, field) for field in ("RssAnon", "RssShmem"))
+    return (kernel_bytes(daemon, "RssAnon") + shared_bytes(daemon)
             + sum(kernel_bytes(pid, "VmPTE") for pid in [daemon] + [program.process.pid for program in programs]))
 
 

@@ -23,6 +23,8 @@ def start_service(cluster, host=0, mib=128, rate=1000):
 def tail(programs, start, end):
     """Of the seconds that ended in between."""
     seconds = [line for program in programs for line in program.lines() if start + 1 < line.get("ended", 0) <= end]
+    if not seconds:
+        return {}
     p99s = [line["query_p99_us"] for line in seconds]
     return {"median_query_p99_us": round(statistics.median(p99s)), "mean_query_p99_us": round(statistics.mean(p99s)),
             "worst_query_p99_us": round(max(p99s)),

@@ -3,6 +3,7 @@
 import json
 
 import one_machine
+import stalls
 from local_cluster import BUILD, execute, flags
 
 
@@ -35,3 +36,12 @@ def test_a_fleet_survives_a_donor():
 def test_metadata_stays_small_on_a_crowded_host():
     figures = one_machine.host(processes=4, space_mib=256, cache_mib=16, scan_mib=64)
     assert figures["committed_gib"] >= 1 and figures["metadata_mib"] < 64
+
+
+def test_snapshots_are_right_beside_a_service():
+    assert stalls.snapshots(writers=2, writer_mib=96, period="300ms", seconds=3)["failed"] == 0
+
+
+def test_memory_that_was_never_written_has_two_copies_after_a_restart():
+    figures = stalls.large_host(processes=2, space_mib=1100, seconds=3)
+    assert figures["failed"] == 0 and "two_copies_seconds" in figures

@@ -24,6 +24,13 @@ def kernel_bytes(pid, field):
     return 1024 * int(found[1])
 
 
+def shared_bytes(pid):
+    """Of the files that it maps to share, also where it has not touched them."""
+    spans = re.findall(r"^(\S+) rw.s .* /", Path(f"/proc/{pid}/maps").read_text(), re.MULTILINE)
+    files = [os.stat(f"/proc/{pid}/map_files/{span}") for span in spans]
+    return 512 * sum({(file.st_dev, file.st_ino): file.st_blocks for file in files}.values())
+
+
 def sockets(pid):
     count = 0
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():

@@ -62,6 +62,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .incarnation = state.incarnation(),
                              .seeds = options.seeds,
                              .random_seed = random_value<uint64_t>(),
+                             .restoring = true,
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
   Runs runs(
@@ -74,6 +75,20 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   Processes processes(state, runs, fleet, link, **threads);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
+  fleet.set_own_address(options.listen);
+  const auto watcher =
+      keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
+        while (const auto reply = (*port)->receive())
+          fleet.on_reply(reply->from, reply->message, clock_now());
+        link.set_framing(caller.framing());
+        const Instant due = fleet.tick(**port, clock_now());
+        if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
+          processes.on_fleet_change();
+        }
+        return std::min(due, (*port)->next_due());
+      });
+  const auto controller =
+      keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
   FARFENCE_TRY(processes.restore());
   for (const auto& tenant : tenants_of(processes)) cgroups.take_in(tenant);
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
@@ -86,21 +101,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
-  const auto watcher =
-      keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
-        while (const auto reply = (*port)->receive())
-          fleet.on_reply(reply->from, reply->message, clock_now());
-        link.set_framing(caller.framing());
-        const Instant due = fleet.tick(**port, clock_now());
-        if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
-          processes.on_fleet_change();
-        }
-        return std::min(due, (*port)->next_due());
-      });
+  fleet.finish_restoring();
   const auto resolver =
       net::keep_resolving(options.unresolved_seeds, [&](Address seed) { fleet.add_seed(seed); });
-  const auto controller =
-      keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {

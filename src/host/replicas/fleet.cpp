@@ -42,6 +42,18 @@ void Fleet::add_seed(Address address) {
   options_.wake();
 }
 
+void Fleet::set_own_address(Address address) {
+  const std::lock_guard lock(mutex_);
+  own_address_ = address;
+}
+
+void Fleet::finish_restoring() {
+  const std::lock_guard lock(mutex_);
+  restoring_ = false;
+  for (Donor& donor : donors_) donor.pulse.hurry({});
+  options_.wake();
+}
+
 FleetView Fleet::view() const {
   const std::lock_guard lock(mutex_);
   return view_;
@@ -117,7 +129,9 @@ CopyRef Fleet::new_copy_on(DonorIndex donor) {
 
 void Fleet::restore_copy(CopyRef copy) {
   const std::lock_guard lock(mutex_);
-  register_copy(copy.donor, copy.id);
+  donors_[copy.donor].copies.add(copy.id);
+  if (view_[copy.donor].generation == 0)
+    ++view_[copy.donor].committed_extents;  // Or it has counted the copy.
 }
 
 CopyRef Fleet::register_copy(DonorIndex donor, wire::CopyId id) {
@@ -144,6 +158,7 @@ Instant Fleet::balance(Instant now) {
   if (now < next_balance_) return next_balance_;
   next_balance_ = now + kBalanceRound;
   moves_.clear();
+  if (!watching_) return next_balance_;
   if (repairs_ != 0) return next_balance_;  // The last round's moves are among them.
   std::vector<size_t> own_copies;
   for (const Donor& donor : donors_) own_copies.push_back(donor.copies.size());

@@ -20,6 +20,7 @@ struct FleetOptions {
   uint64_t incarnation = 0;
   std::vector<Address> seeds;
   uint64_t random_seed = 0;
+  bool restoring = false;      // Partitions are still to be restored after the first tick.
   std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
 };
 
@@ -44,9 +45,10 @@ class Fleet {
   Fleet(HostRecord& record, FleetOptions options);
 
   // Where operators can ask this host. Donors pass it on.
-  void set_own_address(Address address) { own_address_ = address; }
+  void set_own_address(Address address);
+  void finish_restoring();
   void add_seed(Address address);
-  // Frees copies that no partition has claimed, so restore every partition before the first call.
+  // Frees copies that no partition has claimed, once it is not restoring.
   Instant tick(Sender& sender, Instant now);
   void on_reply(Address from, Bytes message, Instant now);
 
@@ -162,7 +164,8 @@ class Fleet {
   Instant next_balance_{};
   Duration par_{};  // For a message, in the last trial that a donor passed.
   uint64_t last_heartbeat_ = 0;
-  bool watching_ = false;  // Until then, partitions may still restore copies that name a gone donor.
+  bool restoring_ = options_.restoring;
+  bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
   Instant cut_off_at_{};   // When no donor was last up.
 };
 

@@ -22,7 +22,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   Instant next = now + kRestWithout;
   {
     const std::lock_guard lock(mutex_);
-    watching_ = true;
+    watching_ = !restoring_;
     if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
@@ -106,8 +106,10 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].round_trip = donors_[asked].pulse.round_trip();
   signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
-  donors_[asked].copies.on_count(info->callers_copies);
-  look_for_rescues(asked, info->callers_rescues);
+  if (watching_) {
+    donors_[asked].copies.on_count(info->callers_copies);
+    look_for_rescues(asked, info->callers_rescues);
+  }
   donors_[asked].directory_digest = info->directory_digest;
   for (const Address address : reader.take<Address>(header.count)) {
     if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);

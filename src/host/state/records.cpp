@@ -1,10 +1,13 @@
 #include "host/state/records.h"
 
+#include <sys/mman.h>
+
 #include "base/mapping.h"
 
 namespace farfence::host {
 
 bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
+  constexpr Extent kManyExtents = 256;
   while (!ascending.empty()) {
     const Extent first = ascending.front();
     Extent end = first;
@@ -17,6 +20,8 @@ bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
         std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
     if (!back_memory(std::as_writable_bytes(entries)) || !back_memory(std::as_writable_bytes(versions)))
       return false;
+    // A daemon that dies must unmap them before the next can start, which takes a second for every 4 TiB.
+    if (end - first >= kManyExtents) madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
   }
   return true;
 }

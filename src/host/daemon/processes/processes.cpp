@@ -27,10 +27,8 @@ Processes::~Processes() {
 Result<> Processes::restore() {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
-  // Every reservation is opened before any partition starts to take free frames, and its owner joins first.
+  // Every reservation is opened before any partition starts to take free frames.
   std::vector<std::tuple<Mapping, Task, std::shared_ptr<Run>>> survivors;
-  std::ranges::partition(
-      *records, [](Mapping& record) { return record.as<PartitionRecord>()->owns_reservation.load(); });
   for (Mapping& record : *records) {
     ClientRecord& client = record.as<PartitionRecord>()->client;
     auto evictor = Task::find_evictor(client);
@@ -52,6 +50,13 @@ Result<> Processes::restore() {
     }
     survivors.emplace_back(std::move(record), std::move(**evictor), std::move(*run));
   }
+  // Each is served as soon as it is taken over, so services go first, and the quickest of them. An owner
+  // must join before its relatives.
+  std::ranges::sort(survivors, {}, [](const auto& survivor) {
+    const PartitionRecord& record = *std::get<Mapping>(survivor).template as<PartitionRecord>();
+    return std::tuple(!std::get<2>(survivor)->terms.latency_class, !record.owns_reservation,
+                      std::count(record.groups_used.begin(), record.groups_used.end(), true));
+  });
   for (auto& [record, evictor, run] : survivors) {
     FARFENCE_TRY(take_over(std::move(record), std::move(evictor), std::move(run)));
   }
@@ -94,7 +99,8 @@ Result<> Processes::take_over(Mapping record, Task evictor, std::shared_ptr<Run>
   if (!process) return fail("cannot take over process {}: {}", client.pid, process.error());
   (*process)->set_process(client.pid, open_pidfd(client.pid));
   hold_run(client.pid, std::move(run));
-  watch({.pidfd = std::move(evictor.pidfd), .process = std::move(*process)});
+  watch({.pidfd = std::move(evictor.pidfd), .process = *process});
+  (*process)->on_fleet_change();
   return {};
 }
 
