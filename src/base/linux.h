@@ -59,6 +59,7 @@ struct UffdioPoison {
 };
 
 inline constexpr unsigned long kPagemapScan = _IOWR('f', 16, PagemapScan);
+inline constexpr unsigned long kPidFromNamespace = _IOR(0xb7, 6, int);  // 6.11
 inline constexpr unsigned long kUffdioMove = _IOWR(UFFDIO, 0x05, UffdioMove);
 inline constexpr unsigned long kUffdioPoison = _IOWR(UFFDIO, 0x08, UffdioPoison);
 

@@ -25,7 +25,8 @@ inline constexpr uint32_t kProtocolVersion = 6;
 inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
 
 enum class Class : uint32_t { unstated, latency, batch };
-enum class Heap : uint16_t { far, local };
+enum class Heap : uint8_t { far, local };
+enum class Wait : uint8_t { by_class, spin, sleep };  // For a page. The latency class spins.
 
 // A secret that the processes of one run share. The first Hello that bears it opens the run.
 using RunToken = std::array<uint64_t, 2>;
@@ -37,7 +38,12 @@ struct RunSpec {
   uint64_t commit_limit_bytes = 0;  // Of far memory. Zero is no limit but the host's.
   Class run_class = Class::unstated;
   uint16_t divide_reservation = 0;  // Nonzero: among its processes, by need. Otherwise one of them owns it.
-  Heap heap = Heap::far;            // Only the run's processes read it.
+  Heap heap = Heap::far;            // Only the run's processes read it, and the next.
+  Wait wait = Wait::by_class;
+
+  [[nodiscard]] bool is_latency_class() const {
+    return run_class == Class::unstated ? reserve_bytes != 0 : run_class == Class::latency;
+  }
 };
 
 enum class Purpose : uint32_t { open_run = 1, attach, adopt };

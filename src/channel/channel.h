@@ -142,6 +142,25 @@ struct Previews {
   alignas(64) std::array<std::array<std::byte, kPageBytes>, kPreviewSlots> bytes;
 };
 
+// ---- Nudges. A CPU that goes idle takes longer to wake than a page takes to fetch. So the daemon puts a
+// counter of page faults on a thread that faults often. The counter shows the daemon each fault's address as
+// the fault begins, and raises SIGSYS. With that pending the kernel does not let the thread sleep; it spins
+// in the handler instead, until its page has come.
+
+inline constexpr uint32_t kNudgeSlots = 1024;
+inline constexpr uint32_t kNothingToAwait = ~0U;
+
+struct Nudges {
+  // By the daemon: what the thread waits for, written as a hint is. The thread zeroes it.
+  struct alignas(64) Answer {
+    std::atomic<uint32_t> word;
+  };
+
+  // By the process: its threads that may be nudged. Zero is a free slot.
+  alignas(64) std::array<std::atomic<int>, kNudgeSlots> threads;
+  std::array<Answer, kNudgeSlots> answers;
+};
+
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -189,6 +208,7 @@ struct Channel {
   Drops drops;
   Hints hints;
   Previews previews;
+  Nudges nudges;
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

@@ -39,7 +39,7 @@ farfence_loaded_code(farfence_detours)
 
 farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
   memory/memory_calls.cpp memory/remap.cpp
-  preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/placement.cpp preload/preload.cpp
+  preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/spared_pages.cpp preload/thread_exit.cpp
   traps/futexes.cpp traps/go_runtime.cpp traps/trapped_calls.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)

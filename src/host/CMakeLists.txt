@@ -39,9 +39,11 @@ target_link_libraries(farfence_pager PUBLIC
   absl::node_hash_map)
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/fetching/faults_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
   daemon/arena/kernel_trial.cpp
+  daemon/arena/nudges.cpp
   daemon/arena/userfault.cpp
   daemon/commands.cpp
   daemon/door.cpp

@@ -21,6 +21,7 @@ add_executable(behaviour
   behaviour/mmap_test.cpp
   behaviour/model_test.cpp
   behaviour/mremap_test.cpp
+  behaviour/nudge_test.cpp
   behaviour/placement_test.cpp
   behaviour/process_test.cpp
   behaviour/protection_test.cpp

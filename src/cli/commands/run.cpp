@@ -39,6 +39,8 @@ channel::RunSpec spec_from(const Invocation& call) {
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
   }
+  if (settings.has("wait"))
+    spec.wait = settings.get("wait") == "spin" ? channel::Wait::spin : channel::Wait::sleep;
   if (settings.get("heap") == "local") {
     spec.heap = channel::Heap::local;
     const auto is_given = [&](const Option& option) { return settings.has(option.name); };
@@ -52,9 +54,12 @@ Result<int> run(const Invocation& call) {
     complain("run needs a program: farfence run [OPTIONS] -- COMMAND...");
     return kExitUsage;
   }
-  if (const std::string heap = call.settings.get("heap"); heap != "far" && heap != "local") {
-    complain(call.settings.blame("heap", fmt::format("'{:.64}' is neither far nor local", heap)).value());
-    return kExitUsage;
+  for (const auto& [name, one, other] : {std::array{"heap", "far", "local"}, {"wait", "spin", "sleep"}}) {
+    if (const std::string word = call.settings.get_or(name, std::string(one)); word != one && word != other) {
+      complain(
+          call.settings.blame(name, fmt::format("'{:.64}' is neither {} nor {}", word, one, other)).value());
+      return kExitUsage;
+    }
   }
   const auto socket = chosen_socket(call.settings);
   if (!socket) {
@@ -91,6 +96,7 @@ Command run_command() {
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
       {"heap", Type::text, "far, or local: only what the program gets from libfarfence is far", "far"},
+      {"wait", Type::text, "spin or sleep, while a page comes (default: the latency class spins)"},
   };
   return {"run", "Become a program whose memory is far", options + term_options() + socket_options(), run,
           /*takes_program=*/true};

@@ -10,6 +10,7 @@
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
+#include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/spared_pages.h"
@@ -95,13 +96,17 @@ void make_heap_far(Attachment& attachment) {
   const uintptr_t first_break = attachment.arena.address_of(ProgramBreak::kFirstPage);
   brk(reinterpret_cast<void*>(first_break));  // libc remembers the break.
   tune_malloc();
+  offer_thread_for_nudges(attachment);
 }
 
 // A run that was given no terms has no name, and leaves them to each program.
 MaybeFailure attach_when_asked(const Invitation& programs) {
   Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
   chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
-  return join(*own_attachment, chosen, Filter::inherited);
+  chosen.hello.spec.wait = runs_invitation.hello.spec.wait;
+  const MaybeFailure failure = join(*own_attachment, chosen, Filter::inherited);
+  if (!failure) offer_thread_for_nudges(*own_attachment);
+  return failure;
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.

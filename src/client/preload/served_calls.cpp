@@ -10,6 +10,7 @@
 #include "client/evictor/desertion.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
+#include "client/preload/nudges.h"
 #include "client/preload/robust_mutexes.h"
 #include "client/preload/thread_exit.h"
 #include "client/traps/futexes.h"
@@ -88,6 +89,7 @@ bool unshares_descriptors(const SystemCall& call) {
 void handle_exit(Attachment& attachment, const SystemCall& call) {
   const auto status = static_cast<int>(call.arguments[0]);
   if (note_thread_exit(attachment.process_id, status)) attachment.host.evictor.ring();
+  withdraw_thread_from_nudges(attachment);
   prepare_thread_exit(attachment.arena, status);
 }
 
@@ -104,6 +106,7 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       handle_exit(attachment, call);
       return std::nullopt;
     case SYS_set_robust_list:
+      offer_thread_for_nudges(attachment);  // libc begins each new thread, and child of fork, with this call.
       return handle_set_robust_list(attachment.arena, call);
     case SYS_futex:
       return handle_futex(attachment.arena, call);

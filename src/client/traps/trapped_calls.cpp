@@ -7,6 +7,7 @@
 #include <mutex>
 #include <utility>
 
+#include "client/preload/nudges.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/go_runtime.h"
 
@@ -81,6 +82,7 @@ void put_off(siginfo_t& info, ucontext_t& context) {
 
 void on_sigsys(int signal, siginfo_t* info, void* saved) {
   auto& context = *static_cast<ucontext_t*>(saved);
+  if (info->si_code == SI_SIGIO) return await_nudged_page();
   const bool trapped = info->si_code == kFromSeccomp;
   if (trapped && info->si_errno == kTrapTag) return serve(info->si_syscall, context);
   // If it is blocked in earnest and came anyway, a call like sigsuspend has let it in.
@@ -96,6 +98,8 @@ void on_sigsys(int signal, siginfo_t* info, void* saved) {
     return;
   }
   if ((action.flags & SA_RESETHAND) != 0) programs_action.handler = SignalAction::kDefault;
+  const uint64_t own_bit = (action.flags & SA_NODEFER) != 0 ? 0 : kSigsysBit;
+  change_signal_mask(SIG_SETMASK, mask_of(context) | action.mask | own_bit);
   reinterpret_cast<decltype(&on_sigsys)>(action.handler)(signal, info, saved);
 }
 
@@ -105,9 +109,9 @@ void stand_in_for(const SignalAction& action) {
   divert_go_sigaction(action.handler);  // Go resets only the signals for which it has set its handler.
   const uint64_t kept = action.handler <= SignalAction::kIgnore ? SA_RESTART : action.flags;
   const SignalAction own{.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
-                         .flags = (kept & (SA_RESTART | SA_NODEFER)) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
+                         .flags = (kept & SA_RESTART) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
                          .restorer = reinterpret_cast<uintptr_t>(&farfence_return_from_signal),
-                         .mask = action.mask};
+                         .mask = ~uint64_t{0}};  // No handler of the program's may run on top of a nudge.
   exchange_action(&own);
 }
 

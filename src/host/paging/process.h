@@ -17,8 +17,13 @@ struct Fault {
   bool write = false;
   bool protection = false;  // The page was mapped, and write-protected.
   bool hinted = false;      // No thread sleeps on it.
+  bool nudged = false;  // A thread spins for it. Only `page` and `write` are known, and `write` is a guess.
+  int thread = 0;       // That sleeps on it, as its own process knows it.
 
-  bool operator==(const Fault&) const = default;
+  bool operator==(const Fault& other) const {
+    return page == other.page && write == other.write && protection == other.protection &&
+           nudged == other.nudged;
+  }
 };
 
 struct ResidentRun {

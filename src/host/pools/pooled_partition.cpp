@@ -51,12 +51,13 @@ void PooledPartition::BulkSide::take_turn(Lane& lane, bool signalled, Instant no
   owner_.take_kept_replies(lane, now);
   if (owner_.aside_) owner_.serve_faults(lane, signalled, now);
   owner_.partition_->maintain(lane, now);
+  owner_.source_->maintain(now);
   owner_.choose_pool(now);
 }
 
 void PooledPartition::serve_faults(Lane& lane, bool signalled, Instant now) {
   lane.faults.clear();
-  const bool more = source_->read_faults(lane.faults, signalled);
+  const bool more = source_->read_faults(lane.faults, signalled, now);
   const bool asked = serving_asked_ && serving_asked_.exchange(false);
   if (asked || !lane.faults.empty() || partition_->has_hints() || partition_->demand_due() <= now)
     partition_->serve(lane.faults, lane, now);

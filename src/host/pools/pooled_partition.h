@@ -11,7 +11,9 @@ class FaultSource {
   virtual ~FaultSource() = default;
 
   // Appends a few, and returns whether the kernel may have more. It is asked only if `signalled`.
-  virtual bool read_faults(std::vector<Fault>& faults, bool signalled) = 0;
+  virtual bool read_faults(std::vector<Fault>& faults, bool signalled, Instant now) = 0;
+  // Its own slow work, at each turn in the bulk pool.
+  virtual void maintain(Instant /*now*/) {}
   // Changes whenever there is a fault or hint that raises no signal.
   [[nodiscard]] virtual uint64_t hint_mark() const = 0;
   virtual void set_watched(bool watched) = 0;

@@ -89,7 +89,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
   void leave_pools();
   void report_fork();
 
-  bool read_faults(std::vector<host::Fault>& faults, bool signalled) override;
+  bool read_faults(std::vector<host::Fault>& faults, bool signalled, Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override { return process_.channel().hints.claimed; }
   void set_watched(bool /*watched*/) override {}
   void signal(const host::Pool& pool) override;

@@ -44,10 +44,17 @@ void Service::leave_pools() {
   partition_.reset();
 }
 
-bool Service::read_faults(std::vector<host::Fault>& faults, bool signalled) {
+bool Service::read_faults(std::vector<host::Fault>& faults, bool signalled, Instant /*now*/) {
   if (!signalled) return false;
   faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
+  // A nudge is seen first, and knows less. The report itself follows if the thread does fall asleep.
+  for (size_t index = faults.size(); index-- != 0;) {
+    const host::Fault& fault = faults[index];
+    if (daemon_.stage.dice.chance(0.2))
+      faults.insert(faults.begin() + static_cast<long>(index),
+                    {.page = fault.page, .write = fault.protection, .nudged = true});
+  }
   if (!faults.empty()) daemon_.checkpoint(false);
   return false;
 }

@@ -55,7 +55,8 @@ bool Userfault::read_reports(std::vector<Fault>& faults) {
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
     faults.push_back({.page = static_cast<Page>(page),
                       .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                      .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0});
+                      .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
+                      .thread = static_cast<int>(fault.feat.ptid)});
   }
   return std::cmp_equal(size, sizeof messages);
 }

@@ -80,13 +80,25 @@ void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
   if (inheritance) inheritance->record.replicas->release_all();
 }
 
-bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled) {
-  return signalled && origin_.arena->read_reports(faults);
+bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
+  const bool more = signalled && origin_.arena->read_reports(faults);
+  for (const Fault& fault : faults) {
+    if (nudges_.on_sleeping_fault(fault.thread, now)) wake_for_upkeep();
+  }
+  nudges_.read_faults(faults, now);
+  return more;
 }
 
-uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed; }
+void ServedProcess::maintain(Instant now) {
+  if (nudges_.wants_counter() && pid_ != 0) nudges_.add_counter(pid_, now);
+}
 
-void ServedProcess::set_watched(bool watched) { origin_.link.channel().hints.polling = watched ? 1 : 0; }
+uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed + nudges_.mark(); }
+
+void ServedProcess::set_watched(bool watched) {
+  origin_.link.channel().hints.polling = watched ? 1 : 0;
+  nudges_.set_watched(watched);
+}
 
 void ServedProcess::signal(const Pool& pool) {
   host_.threads.stop_listening(origin_.arena->fd());

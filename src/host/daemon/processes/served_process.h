@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "host/daemon/arena/nudges.h"
 #include "host/daemon/arena/userfault.h"
 #include "host/daemon/pool_threads.h"
 #include "host/daemon/processes/client.h"
@@ -67,7 +68,8 @@ class ServedProcess final : private Surroundings, private FaultSource {
   ServedProcess(HostServices& host, Origin origin);
   void on_fork(std::shared_ptr<Userfault> child, uint64_t ticket);
 
-  bool read_faults(std::vector<Fault>& faults, bool signalled) override;
+  bool read_faults(std::vector<Fault>& faults, bool signalled, Instant now) override;
+  void maintain(Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override;
   void set_watched(bool watched) override;
   void signal(const Pool& pool) override;
@@ -87,6 +89,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
+  Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};
   Membership membership_;
   std::optional<Partition> partition_;

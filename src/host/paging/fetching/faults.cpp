@@ -26,11 +26,13 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant no
   if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
   context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
-  const bool moved_on =
-      std::erase_if(waiting_, [&](const Fault& fault) { return try_serve(fault, now); }) != 0;
+  const auto served = [&](const Fault& fault) {
+    return fault.nudged ? try_serve_guess(fault, now) : try_serve(fault, now);
+  };
+  const bool moved_on = std::erase_if(waiting_, served) != 0;
   if (moved_on || waiting_.empty()) backoff_.reset();
   for (const Fault& fault : faults) {
-    if (!try_serve(fault, now) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back({fault, now});
+    if (!served(fault) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back({fault, now});
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
@@ -43,7 +45,7 @@ void Faults::serve_hints(Instant now) {
   channel::Hints& hints = context_.channel.hints;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
   if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
-  // One message's worth, which leaves the rest to other lanes.
+  // One message's worth, which leaves the rest to other workers.
   absl::InlinedVector<Fault, wire::kMaxPagesPerMessage> taken;
   for (; hints_read_ != claimed && taken.size() < wire::kMaxPagesPerMessage; ++hints_read_) {
     // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
@@ -58,18 +60,19 @@ void Faults::serve_hints(Instant now) {
     }
     const Page page = (hint & ~channel::kHintForWrite) - 1;
     if (!context_.committed(page)) continue;
-    taken.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0});
+    taken.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0, .hinted = true});
     context_.table.anticipate(page);
     context_.policy.anticipate(page);
   }
-  for (const Fault& hint : taken) serve_hint(hint.page, hint.write, now);
+  for (const Fault& hint : taken) try_serve_guess(hint, now);
 }
 
-void Faults::serve_hint(Page page, bool for_write, Instant now) {
-  if (context_.table.version(page) == kLostVersion) return;
-  const bool write = for_write && context_.channel.writable.test(page);
-  const bool mapped = is_mapped(context_.table.state(page));
-  if (write || !mapped) try_serve({.page = page, .write = write, .protection = mapped, .hinted = true}, now);
+// For a hint or a nudge. If it makes no sense, the thread will fault in earnest.
+bool Faults::try_serve_guess(Fault guess, Instant now) {
+  if (!context_.committed(guess.page) || context_.table.version(guess.page) == kLostVersion) return true;
+  guess.write = guess.write && context_.channel.writable.test(guess.page);
+  guess.protection = is_mapped(context_.table.state(guess.page));
+  return (guess.protection && !guess.write) || try_serve(guess, now);
 }
 
 bool Faults::try_serve(const Fault& fault, Instant now) {
@@ -152,7 +155,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   }
   if (version != 0) {
     loader_.demand(page, fault.write, now);
-    if (!fault.hinted && context_.run.latency_class) early_wakes_.on_read_started(page);
+    if (fault.thread != 0 && context_.run.latency_class) early_wakes_.on_read_started(page);
   } else {
     context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());

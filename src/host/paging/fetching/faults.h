@@ -44,7 +44,7 @@ class Faults {
   bool find_frame(bool write, Instant now);
 
   void serve_hints(Instant now);
-  void serve_hint(Page page, bool for_write, Instant now);
+  bool try_serve_guess(Fault guess, Instant now);
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);

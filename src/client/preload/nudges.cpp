@@ -1,0 +1,74 @@
+#include "client/preload/nudges.h"
+
+#include <csignal>
+
+namespace farfence::client {
+namespace {
+
+// A few misses long. Then the thread faults again, and the daemon lets it sleep.
+constexpr uint64_t kSpinMicroseconds = 150;
+constexpr timespec kUnansweredNap{.tv_sec = 0, .tv_nsec = 100'000};
+// The program's own handlers run here too, if they ask for an alternate stack and it has set none.
+constexpr size_t kStackBytes = 1 << 20;
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local uint32_t own_slot = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local uintptr_t own_stack = 0;
+
+bool is_to_spin(const channel::RunSpec& spec) {
+  return spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
+}
+
+// A fault can come while the thread is on a coroutine's stack, with no room for a signal's frame.
+bool give_thread_a_signal_stack() {
+  stack_t present{};
+  sys(SYS_sigaltstack, nullptr, &present);
+  if ((present.ss_flags & SS_DISABLE) == 0) return true;
+  const long address = sys_mmap(0, kStackBytes, kReadWrite, kAnonymous | MAP_STACK);
+  if (address < 0) return false;
+  own_stack = address;
+  sys(SYS_mprotect, address, kPageBytes, PROT_NONE);
+  const stack_t stack{.ss_sp = reinterpret_cast<void*>(address), .ss_size = kStackBytes};
+  return sys(SYS_sigaltstack, &stack, nullptr) == 0;
+}
+
+bool has_come(const channel::Channel& channel, uint32_t answer) {
+  const Page page = (answer & ~channel::kHintForWrite) - 1;
+  return page >= kArenaPages ||
+         ((answer & channel::kHintForWrite) != 0 ? channel.unprotected : channel.resident).test(page);
+}
+
+}  // namespace
+
+void offer_thread_for_nudges(const Attachment& attachment) {
+  if (!is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process()) return;
+  auto& threads = attachment.host.evictor.channel().nudges.threads;
+  const auto tid = static_cast<int>(sys(SYS_gettid));
+  if (threads[own_slot] == tid || !give_thread_a_signal_stack()) return;
+  for (uint32_t slot = 0; slot < threads.size(); ++slot) {
+    if (int free = 0; threads[slot] != 0 || !threads[slot].compare_exchange_strong(free, tid)) continue;
+    own_slot = slot;
+    return;
+  }
+}
+
+void withdraw_thread_from_nudges(const Attachment& attachment) {
+  if (!is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process()) return;
+  auto tid = static_cast<int>(sys(SYS_gettid));
+  if (!attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0)) return;
+  // This fails if the thread is on that stack now, which then stays.
+  constexpr stack_t kNone{.ss_flags = SS_DISABLE};
+  if (own_stack != 0 && sys(SYS_sigaltstack, &kNone, nullptr) == 0) sys(SYS_munmap, own_stack, kStackBytes);
+}
+
+void await_nudged_page() {
+  const Attachment* attachment = current_attachment();
+  if (attachment == nullptr) return;  // It was pending at an exec.
+  channel::Channel& channel = attachment->host.evictor.channel();
+  Word& answer = channel.nudges.answers[own_slot].word;
+  for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
+    if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
+  }
+  if (answer.exchange(0) == 0) sleep_while(answer, 0, &kUnansweredNap);
+}
+
+}  // namespace farfence::client

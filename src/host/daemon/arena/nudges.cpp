@@ -1,0 +1,185 @@
+#include "host/daemon/arena/nudges.h"
+
+#include <linux/perf_event.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstring>
+#include <mutex>
+
+#include "base/linux.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr unsigned kFaultsPerCounter = 32;  // Opening one costs about as much as that many nudges save.
+constexpr Duration kIdleCounter = 1s;       // After this it may go to another thread.
+constexpr Duration kAfterFailure = 10s;
+// A nudge for a local fault is all loss, and as large as the gain on a far one.
+constexpr int kMostCredit = 16;
+constexpr Duration kMutedForLocalFaults = 100ms;
+
+struct Sample {
+  perf_event_header header;
+  uint64_t address;
+};
+
+// The thread's id in the daemon's namespace.
+int outer_tid(int pid, int tid) {
+  const Fd pid_namespace(open(fmt::format("/proc/{}/ns/pid", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  return ioctl(pid_namespace.get(), kernel::kPidFromNamespace, tid);
+}
+
+// Counts the thread's faults in user mode, once it is enabled. It ends with an exec.
+Result<Fd> open_counter(int pid, int inner_tid) {
+  const int tid = outer_tid(pid, inner_tid);
+  const auto is_own_thread = [&] { return tid > 0 && tgkill(pid, tid, 0) == 0; };
+  if (!is_own_thread()) return Fd();
+  perf_event_attr event{
+      .type = PERF_TYPE_SOFTWARE, .size = sizeof event, .config = PERF_COUNT_SW_PAGE_FAULTS};
+  event.sample_period = event.wakeup_events = 1;
+  event.sample_type = PERF_SAMPLE_ADDR;
+  event.disabled = event.exclude_kernel = event.remove_on_exec = 1;
+  Fd counter(static_cast<int>(syscall(SYS_perf_event_open, &event, tid, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+  const f_owner_ex owner{F_OWNER_TID, tid};
+  const bool ready = counter && fcntl(counter.get(), F_SETOWN_EX, &owner) == 0 &&
+                     fcntl(counter.get(), F_SETSIG, SIGSYS) == 0 &&
+                     fcntl(counter.get(), F_SETFL, O_ASYNC) == 0;
+  if (!ready && errno != ESRCH) return fail_errno("cannot count a thread's page faults");
+  return ready && is_own_thread() ? std::move(counter) : Fd();  // The id may have passed on meanwhile.
+}
+
+}  // namespace
+
+uint64_t Nudges::head_of(size_t index) const {
+  return __atomic_load_n(&reinterpret_cast<const perf_event_mmap_page*>(ring(index))->data_head,
+                         __ATOMIC_ACQUIRE);
+}
+
+uint64_t Nudges::mark() const {
+  uint64_t sum = 0;
+  for (size_t index = 0, count = count_; index < count; ++index) sum += head_of(index);
+  return sum;
+}
+
+void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
+  if (count_ == 0) return;
+  const std::lock_guard lock(mutex_);
+  for (size_t index = 0; index < count_; ++index) {
+    Counter& counter = counters_[index];
+    const uint64_t head = head_of(index);
+    if (!counter.fd || std::exchange(counter.head, head) == head) continue;
+    // Only the latest matters, since the thread has got past the others.
+    uint64_t address = 0;
+    std::memcpy(&address, ring(index) + kPageBytes + (head - sizeof address) % kPageBytes, sizeof address);
+    const uint32_t answer = answer_for(address);
+    judge(counter, address, answer, now);
+    if (counter.muted) continue;
+    channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
+    if (answer == channel::kNothingToAwait) continue;
+    faults.push_back({.page = (answer & ~channel::kHintForWrite) - 1,
+                      .write = (answer & channel::kHintForWrite) != 0,
+                      .nudged = true});
+  }
+}
+
+// The counter does not say whether a fault is for a write. But only a write faults on a page that is mapped.
+uint32_t Nudges::answer_for(uint64_t address) const {
+  const uint64_t page = (address - arena_) / kPageBytes;
+  if (page >= kArenaPages) return channel::kNothingToAwait;
+  if (!channel_.resident.test(page)) return page + 1;
+  const bool write_protected = !channel_.unprotected.test(page) && channel_.writable.test(page);
+  return write_protected ? (page + 1) | channel::kHintForWrite : channel::kNothingToAwait;
+}
+
+// A thread that comes back with the same fault has spun in vain. Or the kernel must retry the fault, which it
+// would never do with a signal pending each time.
+void Nudges::judge(Counter& counter, uint64_t address, uint32_t answer, Instant now) {
+  const bool again = std::exchange(counter.last_address, address) == address && counter.last_answer == answer;
+  counter.last_answer = answer;
+  counter.used_at = now;
+  counter.credit = std::min(counter.credit + (answer != channel::kNothingToAwait ? 1 : -1), kMostCredit);
+  if (counter.credit < 0) counter.muted_until = now + kMutedForLocalFaults;
+  if (again || counter.credit < 0) mute(counter);
+}
+
+void Nudges::mute(Counter& counter) {
+  if (!counter.fd || std::exchange(counter.muted, true)) return;
+  ioctl(counter.fd.get(), PERF_EVENT_IOC_DISABLE, 0);
+  channel_.nudges.answers[counter.slot].word = channel::kNothingToAwait;
+}
+
+void Nudges::set_watched(bool watched) {
+  const std::lock_guard lock(mutex_);
+  watched_ = watched;
+  if (watched) return;
+  for (Counter& counter : std::span(counters_).first(count_)) mute(counter);
+}
+
+bool Nudges::on_sleeping_fault(int tid, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (!watched_ || tid == 0) return false;
+  const auto& threads = channel_.nudges.threads;
+  for (Counter& counter : std::span(counters_).first(count_)) {
+    if (counter.tid != tid || threads[counter.slot] != tid) continue;
+    counter.used_at = now;
+    if (!counter.muted || now < counter.muted_until) return false;
+    counter.muted = false;
+    counter.credit = std::max(counter.credit, kMostCredit / 4);
+    channel_.nudges.answers[counter.slot].word = 0;
+    ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
+    return false;
+  }
+  if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return false;
+  uncounted_faults_ = 0;
+  const auto* const slot = std::ranges::find_if(threads, [&](int one) { return one == tid; });
+  if (slot == threads.end() || !free_counter(now)) return false;
+  wanted_slot_ = slot - threads.begin();
+  return true;
+}
+
+std::optional<size_t> Nudges::free_counter(Instant now) const {
+  for (size_t index = 0; index < count_; ++index) {
+    const Counter& counter = counters_[index];
+    if (channel_.nudges.threads[counter.slot] != counter.tid || !counter.fd) return index;
+  }
+  if (count_ < kMostCounters) return count_;
+  const auto* const idlest = std::ranges::min_element(counters_, {}, &Counter::used_at);
+  return now - idlest->used_at > kIdleCounter ? std::optional(idlest - counters_.begin()) : std::nullopt;
+}
+
+void Nudges::add_counter(int pid, Instant now) {
+  const uint32_t slot = wanted_slot_.exchange(kNoSlot);
+  if (slot == kNoSlot) return;
+  const int tid = channel_.nudges.threads[slot];
+  std::unique_lock lock(mutex_);
+  const std::optional<size_t> index = free_counter(now);
+  const bool has_one =
+      std::ranges::any_of(counters_, [&](auto& one) { return one.tid == tid && one.slot == slot; });
+  if (!index || has_one || std::exchange(adding_, true)) return;
+  mute(counters_[*index]);
+  const Counter replaced = std::exchange(counters_[*index], {});
+  lock.unlock();
+
+  Result<Fd> fd = open_counter(pid, tid);
+  // Without write access the kernel overwrites old samples, and never waits for a reader.
+  if (fd && *fd &&
+      mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
+    fd = fail_errno("cannot map a counter of page faults");
+  lock.lock();
+  adding_ = false;
+  if (!fd) {
+    next_attempt_ = now + kAfterFailure;
+    static std::once_flag warned;
+    std::call_once(warned, [&] { spdlog::warn("threads will sleep through their misses: {}", fd.error()); });
+  } else if (*fd) {
+    counters_[*index] = {.fd = std::move(*fd), .tid = tid, .slot = slot, .used_at = now};
+    count_ = std::max<size_t>(count_, *index + 1);
+  }
+  lock.unlock();
+}
+
+}  // namespace farfence::host

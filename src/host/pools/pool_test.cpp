@@ -1,0 +1,189 @@
+// Everything runs on one thread. A visit blocks by doing the rest of the test from inside itself.
+#include "host/pools/pool.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+
+namespace farfence::host {
+namespace {
+
+struct FakeSystem : Pool::System {
+  Instant now() override { return time; }
+  Pool::Numbers take_signals() override { return {}; }
+  void on_short_handed() override {}
+
+  Instant time{1h};
+};
+
+struct FakeWorker : Worker {
+  FakeWorker() : Worker(1) {}
+
+  std::optional<Bytes> receive() override {
+    if (replies_for.empty()) return std::nullopt;
+    reply.id = uint64_t{replies_for.front()} << kOwnIdBits;
+    replies_for.pop_front();
+    return std::as_bytes(std::span(&reply, 1));
+  }
+  void transmit(Address /*to*/, Traffic /*traffic*/, Bytes /*head*/, Bytes /*payload*/) override {}
+  void ring() override { ++rings; }
+
+  std::deque<uint32_t> replies_for;
+  wire::Header reply;
+  int rings = 0;
+};
+
+struct FakeMember : Member {
+  FakeMember(const RunTerms& run, FakeSystem& clock) : Member(run), system(clock) {}
+
+  void take_turn(Lane& /*lane*/, bool /*signalled*/, Instant /*now*/) override {
+    ++turns;
+    system.time += turn_takes;
+    if (meanwhile) std::exchange(meanwhile, {})();
+  }
+  void take_reply(Lane& /*lane*/, Instant /*now*/) override { ++replies; }
+  void open_reply(Bytes /*reply*/, Lane& /*lane*/) override {}
+  void keep_reply(Bytes /*reply*/) override { ++kept_replies; }
+  [[nodiscard]] Instant due() const override { return wants_turn_at; }
+  [[nodiscard]] uint64_t hint_mark() const override { return hints; }
+  void on_long_visit(Duration length, Instant /*now*/) override { longest_visit = length; }
+
+  FakeSystem& system;
+  std::function<void()> meanwhile;  // During the next turn.
+  Duration turn_takes = 10us;
+  Instant wants_turn_at = kNever;
+  uint64_t hints = 0;
+  int turns = 0;
+  int replies = 0;
+  int kept_replies = 0;
+  Duration longest_visit{};
+};
+
+class OnePool : public testing::Test {
+ protected:
+  OnePool() {
+    service_run.latency_class = true;
+    pool.add(first);
+    pool.add(second);
+  }
+
+  FakeMember& join(const RunTerms& run, Instant wants_turn_at = kNever) {
+    FakeMember& member = members.emplace_back(run, system);
+    member.wants_turn_at = wants_turn_at;
+    pool.add(member, members.size());
+    if (wants_turn_at != kNever) pool.wake(member);
+    return member;
+  }
+  void work(FakeWorker& worker, int steps) {
+    for (int step = 0; step < steps; ++step) ASSERT_TRUE(pool.step(worker));
+  }
+
+  static constexpr Instant kAlways{};
+  FakeSystem system;
+  Pool pool{{.most_on_duty = 1, .margin = 1, .memory = 5ms, .patience = 100us, .polls = true}, system};
+  FakeWorker first;
+  FakeWorker second;
+  RunTerms service_run;
+  std::array<RunTerms, 2> batch_runs;
+  std::deque<FakeMember> members;
+};
+
+TEST_F(OnePool, ARunGainsNothingByHavingManyProcesses) {
+  const FakeMember& alone = join(batch_runs[0], kAlways);
+  for (int process = 0; process < 9; ++process) join(batch_runs[1], kAlways);
+  work(first, 1800);
+  EXPECT_NEAR(alone.turns, 900, 2);
+  EXPECT_NEAR(members.back().turns, 100, 2);
+}
+
+TEST_F(OnePool, RunsShareTimeAndNotTurns) {
+  const FakeMember& quick = join(batch_runs[0], kAlways);
+  FakeMember& slow = join(batch_runs[1], kAlways);
+  slow.turn_takes = 9 * quick.turn_takes;
+  work(first, 1000);
+  EXPECT_NEAR(slow.turns, 100, 2);
+}
+
+TEST_F(OnePool, AServiceGoesFirstButStarvesNobody) {
+  const FakeMember& batch = join(batch_runs[0], kAlways);
+  work(first, 100);
+  const FakeMember& service = join(service_run, kAlways);
+  work(first, 10);
+  EXPECT_EQ(service.turns, 10);
+  work(first, 1000);
+  EXPECT_NEAR(batch.turns, 100 + 190, 10);
+}
+
+TEST_F(OnePool, ABlockedVisitHoldsUpOnlyItsOwnProcess) {
+  FakeMember& blocker = join(batch_runs[0]);
+  FakeMember& service = join(service_run);
+  blocker.meanwhile = [&] {
+    first.replies_for = {1, 2};
+    pool.wake(blocker);
+    pool.wake(service);
+    EXPECT_EQ(second.rings, 0);
+    system.time += 101us;
+    pool.supervise(system.time);
+    EXPECT_EQ(second.rings, 1);
+
+    while (pool.step(second)) continue;
+    EXPECT_EQ(std::pair(service.turns, service.replies), std::pair(1, 1));
+    EXPECT_EQ(std::tuple(blocker.turns, blocker.replies, blocker.kept_replies), std::tuple(1, 0, 1));
+    EXPECT_LT(pool.rest(second, false).until, system.time + 1ms);  // To read the other's socket again.
+    EXPECT_EQ(pool.close(service), std::vector<Worker*>());
+    system.time += 70ms;
+  };
+  pool.wake(blocker);
+  work(first, 2);
+  EXPECT_EQ(blocker.turns, 2);
+  EXPECT_GT(blocker.longest_visit, 70ms);
+}
+
+TEST_F(OnePool, AClosedProcessIsInUseUntilItsVisitorLeaves) {
+  FakeMember& member = join(batch_runs[0], kAlways);
+  member.meanwhile = [&] { EXPECT_EQ(pool.close(member), std::vector<Worker*>{&first}); };
+  work(first, 1);
+  EXPECT_EQ(pool.close(member), std::vector<Worker*>());
+  first.replies_for = {1};
+  while (pool.step(first)) continue;
+  EXPECT_EQ(std::pair(member.turns, member.replies), std::pair(1, 0));
+}
+
+TEST_F(OnePool, PollsForHintsOnlyWhileTheLoadIsWorthACore) {
+  FakeMember& service = join(service_run);
+  const auto miss_every = [&](Duration gap) {
+    for (int miss = 0; miss < 200; ++miss) {
+      pool.wake(service);
+      while (pool.step(first)) continue;
+      system.time += gap;
+      pool.rest(first, true);
+    }
+  };
+  miss_every(20ms);
+  EXPECT_TRUE(pool.rest(first, true).sleep);
+  EXPECT_FALSE(service.watched());
+
+  miss_every(500us);
+  EXPECT_FALSE(pool.rest(first, true).sleep);
+  ASSERT_TRUE(service.watched());
+  ++service.hints;
+  work(first, 1);
+  EXPECT_FALSE(pool.step(first));
+
+  system.time += 500ms;
+  pool.rest(first, true);
+  EXPECT_FALSE(service.watched());
+  work(first, 1);  // In which the process is told.
+  EXPECT_TRUE(pool.rest(first, true).sleep);
+}
+
+TEST_F(OnePool, AWorkerRetiresOffDutyButNeverOnIt) {
+  EXPECT_FALSE(pool.rest(second, true).retire);
+  system.time += 1min;
+  EXPECT_TRUE(pool.rest(second, true).retire);
+  EXPECT_FALSE(pool.rest(first, true).retire);
+}
+
+}  // namespace
+}  // namespace farfence::host

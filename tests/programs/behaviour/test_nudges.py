@@ -1,0 +1,48 @@
+"""The cases that a signal in a page fault could upset, with threads that spin for their pages."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from local_cluster import Cluster, process_state, wait_until
+from test_cases import PROGRAM, QUOTA, assert_passed, list_cases, run_cases
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(cache="64M", donor_size="2G", host_option="polling-cores=1") as polling:
+        yield polling
+
+
+@pytest.mark.parametrize("case", list_cases(
+    "Nudged.*:Race.*:InlineCall.*:BlockedSignals.*:OwnSigsysHandler.*:UnusualFork.*:Threads.*/moving"))
+def test_case(case, cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA, wait="spin"), QUOTA_BYTES=str(QUOTA)))
+
+
+def counters(cluster):
+    descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
+    return sum("perf_event" in os.path.realpath(one) for one in descriptors)
+
+
+def test_a_counter_lasts_no_longer_than_its_process_and_outwaits_a_paused_daemon(cluster):
+    wait_until(lambda: counters(cluster) == 0)
+    program = cluster.start([PROGRAM, "--gtest_filter=Nudged.NoCallIsInterrupted", "--gtest_repeat=-1",
+                             "--gtest_brief=1", "--gtest_break_on_failure"], limit=QUOTA, wait="spin")
+    wait_until(lambda: counters(cluster) == 1)
+    os.kill(cluster.pid("host0"), signal.SIGSTOP)
+    try:
+        wait_until(lambda: process_state(program.pid) in "SD")
+    finally:
+        os.kill(cluster.pid("host0"), signal.SIGCONT)
+
+    def misses():
+        return sum(partition["misses"] for partition in cluster.status()["hosts"][0]["partitions"])
+
+    before = misses()
+    wait_until(lambda: misses() > before + 1000)
+    assert program.poll() is None
+    program.kill()
+    wait_until(lambda: counters(cluster) == 0)
