@@ -12,6 +12,7 @@ constexpr Duration kLongestHedge = 40ms;
 // Read-ahead that a thread waits for gets longer, since it queues behind other read-ahead.
 constexpr Duration kExpediteAfter = 3ms;
 constexpr Duration kAwaitBatchFor = 5ms;
+constexpr Duration kLongestInQueue = 250ms;
 
 }  // namespace
 
@@ -78,12 +79,20 @@ Instant Loader::send_demands(Lane& lane, Instant now) {
   Instant next = kNever;
   for (const Page page : wanted_) {
     Load& load = loads_.at(page);
+    if (now >= load.due) let_queue_drain(load);
     if (now >= load.due && is_loading(page)) retry(page, load, now);
     next = std::min(next, std::max(load.due, now + kHedgeAfter / 4));
   }
   std::ranges::stable_sort(asked_, {}, &Asked::donor);
   send_asked(lane);
   return next;
+}
+
+// On a link that many scans share, a batch takes long. A thread that jumped the queue would only catch up
+// with it, and be woken by every message from then on.
+void Loader::let_queue_drain(Load& load) const {
+  if (load.attempts == 0 && load.due != Instant{} && !context_.run.latency_class)
+    load.due = std::min(asked_ahead_at_ + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
 }
 
 void Loader::retry(Page page, Load& load, Instant now) {

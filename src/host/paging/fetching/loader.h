@@ -95,6 +95,7 @@ class Loader {
   Load& want(Page page, const Load& load, Instant now);
   // The page is on its way in this flight, so it is not asked for again yet.
   void follow(const Flight& flight, Load& load) const;
+  void let_queue_drain(Load& load) const;
   void retry(Page page, Load& load, Instant now);
   void ask(const Copy& copy, Page page);
   void send_asked(Lane& lane, std::optional<Flights::Number> flight = {});
@@ -125,6 +126,7 @@ class Loader {
   Flights flights_;
   std::vector<Asked> asked_;
   Instant next_turn_{};
+  Instant asked_ahead_at_{};
   uint64_t turns_ = 0;
   Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;

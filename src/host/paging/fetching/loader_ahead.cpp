@@ -46,6 +46,7 @@ void Loader::take_turn(Lane& lane, Instant now) {
   const size_t turn = context_.link.pages_per_turn(now);
   for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
   ++turns_;
+  asked_ahead_at_ = now;
 }
 
 // Sound copies take turns, so that a scan draws on two donors' links and cores at once.
