@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <fstream>
 #include <latch>
 
 #include "base/scheduling.h"
@@ -104,6 +105,11 @@ class PoolThreads::Thread final : public Worker {
   void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     port_->send(to, traffic, head, payload);
   }
+  [[nodiscard]] bool is_blocked() const override {
+    std::string stat;
+    std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", tid_.load())), stat);
+    return stat.find(") R ") == std::string::npos;
+  }
   void ring() override {
     const std::lock_guard lock(bell_mutex_);
     if (bell_) bell_->ring();
@@ -157,7 +163,7 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
     if (standby_bell_.take()) active_at = now;
     for (Pool* pool : {&pools_.urgent, &pools_.bulk}) {
       pool->supervise(now);
-      if (!pool->needs_worker(now)) continue;
+      if (!pool->needs_worker()) continue;
       if (const auto hired = hire(*pool); !hired) {
         spdlog::warn("making do with fewer threads: {}", hired.error());
         std::this_thread::sleep_for(1s);

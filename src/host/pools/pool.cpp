@@ -9,9 +9,8 @@ constexpr Duration kWatchIdleFor = 1s;
 constexpr Duration kRetireAfter = 3s;        // Off duty.
 constexpr Duration kLongestDeafness = 10us;  // To signals, while hints keep coming.
 // On a host that is short of cores every worker is held up now and then, and more threads would not help.
-// So beyond these spares, one is added only for a worker that has been away for long.
+// So beyond these spares, one is added only for a worker that is blocked.
 constexpr unsigned kSpareWorkers = 2;
-constexpr Duration kSurelyBlockedAfter = 5ms;
 
 }  // namespace
 
@@ -213,13 +212,14 @@ void Pool::set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings) 
   if (roster_.short_handed()) system_.on_short_handed();
 }
 
-bool Pool::needs_worker(Instant now) {
-  const std::lock_guard lock(mutex_);
-  if (!roster_.short_handed()) return false;
-  const size_t blocked = std::ranges::count_if(roster_.workers(), [&](const Worker* worker) {
-    return worker->held_up_ && now - worker->seen_at_.load() > kSurelyBlockedAfter;
-  });
-  return roster_.employed() < std::min(roster_.wanted() + kSpareWorkers + blocked, Roster::kMostWorkers / 2);
+bool Pool::needs_worker() {
+  std::unique_lock lock(mutex_);
+  if (!roster_.short_handed() || roster_.employed() >= Roster::kMostWorkers / 2) return false;
+  if (roster_.employed() < roster_.wanted() + kSpareWorkers) return true;
+  const unsigned beyond_spares = roster_.employed() - roster_.wanted() - kSpareWorkers;
+  lock.unlock();
+  const auto is_blocked = [](const Worker* worker) { return worker->held_up_ && worker->is_blocked(); };
+  return std::ranges::count_if(roster_.workers(), is_blocked) > beyond_spares;
 }
 
 bool Pool::is_asleep() const {

@@ -54,7 +54,7 @@ class Pool {
 
   // Relieves the workers that are held up. Those on duty do so too, but they may all be held up.
   void supervise(Instant now);
-  [[nodiscard]] bool needs_worker(Instant now);
+  [[nodiscard]] bool needs_worker();
   // It starts asleep. Even after it has retired, it must last as long as the pool.
   void add(Worker& worker);
   [[nodiscard]] bool is_asleep() const;

@@ -23,6 +23,8 @@ class Worker : private Sender {
   virtual void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) = 0;
   // Ends the thread's present or next sleep.
   virtual void ring() = 0;
+  // Whether the thread waits for something other than a core.
+  [[nodiscard]] virtual bool is_blocked() const { return true; }
 
   SpinningMutex socket_mutex_;  // Others read the socket while this thread is held up.
 

@@ -79,7 +79,7 @@ Instant Workers::stand_by() {
   const Instant now = daemon_.stage.now();
   for (host::Pool* pool : {&pools.urgent, &pools.bulk}) {
     pool->supervise(now);
-    while (pool->needs_worker(now)) {
+    while (pool->needs_worker()) {
       const auto idle =
           std::ranges::find_if(threads_, [&](const Thread& one) { return &one.pool == pool && one.retired; });
       (idle != threads_.end() ? *idle : threads_.emplace_back(daemon_, *pool)).start();
