@@ -35,8 +35,6 @@ class Member : public TurnQueue::Place {
   [[nodiscard]] virtual Instant due() const = 0;
   // Changes whenever the process posts a hint.
   [[nodiscard]] virtual uint64_t hint_mark() const { return 0; }
-  // The visit that is about to end has held its worker up for this long.
-  virtual void on_long_visit(Duration length, Instant now) = 0;
 
   // Under the pool's lock.
   uint32_t number_ = 0;

@@ -117,7 +117,6 @@ void Pool::begin_visit(Worker& worker, Member& member, Instant now, Rings& rings
 
 void Pool::end_visit(Worker& worker, Member& member, Instant began) {
   const Instant now = system_.now();
-  if (now - began > settings_.patience) member.on_long_visit(now - began, now);
   worker.worked_at_ = now;
   worker.seen_at_.store(now, std::memory_order_relaxed);
   Rings rings;

@@ -47,7 +47,6 @@ struct FakeMember : Member {
   void keep_reply(Bytes /*reply*/) override { ++kept_replies; }
   [[nodiscard]] Instant due() const override { return wants_turn_at; }
   [[nodiscard]] uint64_t hint_mark() const override { return hints; }
-  void on_long_visit(Duration length, Instant /*now*/) override { longest_visit = length; }
 
   FakeSystem& system;
   std::function<void()> meanwhile;  // During the next turn.
@@ -57,7 +56,6 @@ struct FakeMember : Member {
   int turns = 0;
   int replies = 0;
   int kept_replies = 0;
-  Duration longest_visit{};
 };
 
 class OnePool : public testing::Test {
@@ -137,7 +135,6 @@ TEST_F(OnePool, ABlockedVisitHoldsUpOnlyItsOwnProcess) {
   pool.wake(blocker);
   work(first, 2);
   EXPECT_EQ(blocker.turns, 2);
-  EXPECT_GT(blocker.longest_visit, 70ms);
 }
 
 TEST_F(OnePool, AClosedProcessIsInUseUntilItsVisitorLeaves) {

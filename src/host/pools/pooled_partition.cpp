@@ -3,10 +3,6 @@
 namespace farfence::host {
 namespace {
 
-// A visit of this length was blocked, and not merely slow. The partition is set aside for ten times as long.
-constexpr Duration kBlocked = 2ms;
-constexpr int kAsidePerBlocked = 10;
-constexpr Duration kLongestAside = 1s;
 constexpr Duration kScanAsideFor = 50ms;
 constexpr size_t kMostKeptReplies = 1024;  // Further ones are lost, like any that the network drops.
 
@@ -98,25 +94,6 @@ void PooledPartition::take_kept_replies(Lane& lane, Instant now) {
   }
 }
 
-void PooledPartition::UrgentSide::on_long_visit(Duration length, Instant now) {
-  owner_.set_aside_after_block(length, now);
-}
-
-// Bulk work can be long for other reasons, so it only prolongs the time aside.
-void PooledPartition::BulkSide::on_long_visit(Duration length, Instant now) {
-  if (owner_.aside_ && !owner_.forking_) owner_.set_aside_after_block(length, now);
-}
-
-void PooledPartition::set_aside_after_block(Duration length, Instant now) {
-  if (length < kBlocked) return;
-  set_aside_until(now + std::min(kAsidePerBlocked * length, kLongestAside));
-  choose_pool(now);
-}
-
-void PooledPartition::set_aside_until(Instant until) {
-  if (until > aside_until_.load()) aside_until_ = until;
-}
-
 void PooledPartition::set_forking(bool forking) {
   forking_ = forking;
   pools_.bulk.limit_visitors(bulk_, forking ? 1 : UINT_MAX);
@@ -129,7 +106,7 @@ bool PooledPartition::has_one_visitor() {
 }
 
 void PooledPartition::choose_pool(Instant now) {
-  if (partition_->scans_beside_a_service()) set_aside_until(now + kScanAsideFor);
+  if (partition_->scans_beside_a_service()) aside_until_ = now + kScanAsideFor;
   const auto belongs_aside = [&] { return forking_ || now < aside_until_.load(); };
   if (belongs_aside() == aside_ && !forking_) return;
   const std::lock_guard lock(moving_);

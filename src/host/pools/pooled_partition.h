@@ -24,7 +24,7 @@ class FaultSource {
 // One partition's work, divided between the pools. Safe for any thread.
 //
 // Its faults go to the urgent pool, unless that could delay a service's. The partition is then *set aside*,
-// and the bulk pool serves its faults too: while it forks, after it has blocked a worker, and while it scans
+// and the bulk pool serves its faults too: while it forks, and while it scans
 // beside a service, since its faults then take long and wait for its bulk work's lock.
 class PooledPartition {
  public:
@@ -66,7 +66,6 @@ class PooledPartition {
     void keep_reply(Bytes reply) override;
     [[nodiscard]] Instant due() const override;
     [[nodiscard]] uint64_t hint_mark() const override { return owner_.source_->hint_mark(); }
-    void on_long_visit(Duration length, Instant now) override;
   };
 
   class BulkSide final : public Side {
@@ -74,15 +73,12 @@ class PooledPartition {
     void take_turn(Lane& lane, bool signalled, Instant now) override;
     void keep_reply(Bytes reply) override { owner_.keep(reply); }
     [[nodiscard]] Instant due() const override;
-    void on_long_visit(Duration length, Instant now) override;
   };
 
   void serve_faults(Lane& lane, bool signalled, Instant now);
   void wake_for_faults(bool signalled);
   void keep(Bytes reply);
   void take_kept_replies(Lane& lane, Instant now);
-  void set_aside_after_block(Duration length, Instant now);
-  void set_aside_until(Instant until);
   void choose_pool(Instant now);
 
   Pools& pools_;
