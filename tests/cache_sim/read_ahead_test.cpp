@@ -63,6 +63,16 @@ TEST_F(ReadAheadTest, FinishedPassesLeaveTheWindowToTheNext) {
   for (int again = 0; again < 3; ++again) EXPECT_LT(play(kPages, pass).misses, 1.5 * first);
 }
 
+TEST_F(ReadAheadTest, TheWasteIsEstimated) {
+  constexpr uint32_t kRead = 100;  // Of every 256 pages.
+  constexpr uint32_t kSteps = kPages / 256 * kRead;
+  const Counts counts =
+      play(kSteps, [](uint32_t step) { return step / kRead * 77 * 256 % kPages + step % kRead; });
+  const auto [used, wasted] = process_.policy().read_ahead_totals();
+  EXPECT_NEAR(static_cast<double>(wasted) / kSteps, counts.fetched - 1, 0.1);
+  EXPECT_NEAR(static_cast<double>(used + wasted) / kSteps, counts.fetched - counts.misses, 0.15);
+}
+
 TEST_F(ReadAheadTest, RecordsThatAreNotWholePages) {
   EXPECT_LT(play(kPages / 3, [](uint32_t step) { return step * 10'000 / kPageBytes; }).misses, 0.02);
 }

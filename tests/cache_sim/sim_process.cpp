@@ -12,11 +12,13 @@ constexpr Duration kStreamedPageTime = 1500ns;
 }  // namespace
 
 SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
-    : membership_(run.join(0, inherited, *title_, [] {}, now)), states_(pages) {
+    : membership_(run.join(0, inherited, *title_, [] {}, now)), states_(pages), touched_(pages) {
+  std::fill_n(touched_.begin(), inherited, true);
   for (Page page = 0; page < inherited; ++page) load(page, host::Arrival::fresh);
 }
 
 Duration SimProcess::touch(Page page, Instant now) {
+  touched_[page] = true;
   return is_resident(page) ? Duration() : fault(page, now);
 }
 
@@ -28,7 +30,7 @@ void SimProcess::tend(Instant now) {
 
 Duration SimProcess::fault(Page page, Instant now) {
   const bool fresh = states_[page] == State::fresh;
-  ahead_.ranges.clear();
+  ahead_.clear();
   membership_.policy->on_absent(page, fresh ? host::Absence::fresh : host::Absence::remote, fresh, now,
                                 ahead_);
   FARFENCE_CHECK(free_frames() > 0);
@@ -44,8 +46,8 @@ Duration SimProcess::fault(Page page, Instant now) {
     if (fresh && range.count > free_frames()) account().ask(range.count);
     for (Page next = range.first; next < std::min<size_t>(range.end(), states_.size()) && free_frames() > 0;
          ++next) {
-      if (is_resident(next)) continue;
-      load(next, host::Arrival::ahead);
+      if (is_resident(next) || (ahead_.stored_only && states_[next] == State::fresh)) continue;
+      load(next, states_[next] == State::fresh ? host::Arrival::fresh : host::Arrival::ahead);
       wait += kStreamedPageTime;
     }
   }
@@ -64,7 +66,7 @@ void SimProcess::load(Page page, host::Arrival arrival) {
 
 void SimProcess::evict(Page page) {
   FARFENCE_CHECK(is_resident(page));
-  states_[page] = State::remote;
+  states_[page] = touched_[page] ? State::remote : State::fresh;  // Zeros are not sent.
   --usage_.held;
 }
 

@@ -25,6 +25,7 @@ class SimProcess {
   [[nodiscard]] uint64_t held() const { return usage_.held; }
   [[nodiscard]] uint64_t misses() const { return usage_.total_misses; }
   [[nodiscard]] uint64_t fetched() const { return fetched_; }
+  [[nodiscard]] const host::PagePolicy& policy() const { return *membership_.policy; }
   [[nodiscard]] bool is_resident(Page page) const { return states_[page] == State::resident; }
 
  private:
@@ -39,6 +40,7 @@ class SimProcess {
   std::unique_ptr<std::atomic<bool>> title_ = std::make_unique<std::atomic<bool>>();
   host::Membership membership_;
   std::vector<State> states_;
+  std::vector<bool> touched_;
   host::FrameUsage usage_;
   host::ReadAhead ahead_;
   uint64_t fetched_ = 0;

@@ -10,12 +10,18 @@ add_library(farfence_cache STATIC
   ledger/ledger.cpp
   ledger/plan.cpp
   ledger/shared_queue.cpp
+  policy/alignment.cpp
   policy/ghosts.cpp
   policy/page_queues.cpp
   policy/partition_policy.cpp
+  policy/regions.cpp
   policy/replacement.cpp
-  policy/streams.cpp)
-target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree)
+  policy/run_lengths.cpp
+  policy/run_reader.cpp
+  policy/runs.cpp
+  policy/streams.cpp
+  policy/trail.cpp)
+target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree absl::flat_hash_map absl::inlined_vector)
 
 farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/page_queues_test.cpp policy/partition_policy_test.cpp
   LIBRARIES farfence_cache)

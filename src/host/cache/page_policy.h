@@ -24,9 +24,17 @@ enum class Absence : uint8_t {
 
 struct ReadAhead {
   std::vector<PageRange> ranges;  // Nearest first. The pager skips what is resident or not committed.
-  // If the fault is a scan's marker: the last page that was asked for before `ranges`.
+  // If the fault is a scan's: a page that has been asked for, now or before, and that it may as well wait
+  // for.
   std::optional<Page> batch_end;
-  bool for_write = false;  // The stream rewrites its pages, so spare it their second fault.
+  bool for_write = false;    // The stream rewrites its pages, so spare it their second fault.
+  bool stored_only = false;  // Pages that were never written are more likely gaps than zeros to be read.
+  bool patient = false;      // These are a scan's, and worth waiting for frames.
+
+  void clear() {
+    ranges.clear();
+    *this = {.ranges = std::move(ranges)};
+  }
 };
 
 // Pages that were read from donors ahead of need. Their sum is counted, and its division is estimated.

@@ -5,6 +5,8 @@
 namespace farfence::host {
 namespace {
 
+using Finding = RunReader::Finding;
+
 constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reader may still be using.
 // A batch is half a window, but more while the window grows. Past this, a batch can wait for the difference.
 constexpr uint64_t kGrowingWindow = 1024;
@@ -15,20 +17,33 @@ constexpr Duration kScarcityMemory = 1s;
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
   Stream* stream = streams_.follow(page, absence, now);
+  // A third each for the windows, for pages on their way out, and for the next windows' free frames.
+  const uint64_t budget = account_.target() / 3;
+  RunReader::Outcome run;
+  if (stream == nullptr && absence == Absence::remote) run = runs_.on_miss(page, write, now, budget, ahead);
+  if (run.finding == Finding::stream) {
+    stream = streams_.take_over(page, now);
+  } else if (run.finding != Finding::nothing) {
+    streams_.note_run(run.finding == Finding::scan, now);
+  } else if (stream == nullptr && absence != Absence::arriving) {
+    stream = streams_.detect(page, absence, now);
+  }
+  gauge_.count_streamed(run.pages_scanned, false);
   if (stream != nullptr) {
     if (write) stream->note_write();
     drop_behind(*stream, absence);
-    // A third each for the windows, for pages on their way out, and for the next windows' free frames.
-    streams_.extend(*stream, account_.target() / 3, ahead);
+    streams_.extend(*stream, budget, ahead);
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
   }
-  const uint64_t most_unread = std::min(streams_.most_unread(), account_.target() * 2 / 3);
+  const uint64_t most_unread =
+      std::min(streams_.most_unread() + runs_.most_unread(now), account_.target() * 2 / 3);
   replacement_.limit_unread(most_unread);
   tally_.leave_unjudged(most_unread);
 
-  if (absence != Absence::remote || (stream != nullptr && stream->is_scan())) return;
+  if (absence != Absence::remote || run.finding == Finding::scan || (stream != nullptr && stream->is_scan()))
+    return;
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
 }
@@ -36,7 +51,12 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
 uint64_t PartitionPolicy::headroom() const {
   const uint64_t next_batch =
       std::max(std::min(streams_.widest_window(), kGrowingWindow), streams_.total_window() / 2);
-  return std::min(next_batch, account_.target() / 3);
+  return std::min(std::max(next_batch, runs_.headroom(now_)), account_.target() / 3);
+}
+
+void PartitionPolicy::on_first_write(Page page) {
+  streams_.note_write(page);
+  runs_.note_write(page);
 }
 
 void PartitionPolicy::admit(Page page, Arrival arrival) {
@@ -46,6 +66,8 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   if (arrival == Arrival::ahead) tally_.count_fetched();
   if (!fence_) {
     queues_.move(page, Place::main);
+  } else if (replacement_.is_expected(page)) {
+    replacement_.admit_expected(page);
   } else if (const Stream* stream = streams_.expecting(page)) {
     replacement_.admit_unread(page, stream->is_scan());
   } else if (arrival != Arrival::demanded && streams_.just_scanned(page)) {

@@ -4,6 +4,7 @@
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
 #include "host/cache/policy/replacement.h"
+#include "host/cache/policy/run_reader.h"
 #include "host/cache/policy/streams.h"
 
 namespace farfence::host {
@@ -19,7 +20,7 @@ class PartitionPolicy final : public PagePolicy {
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
   [[nodiscard]] ReadAheadTotals read_ahead_totals() const override { return tally_.totals(); }
-  void on_first_write(Page page) override { streams_.note_write(page); }
+  void on_first_write(Page page) override;
   void admit(Page page, Arrival arrival) override;
   std::optional<Page> choose_victim() override;
   std::optional<Page> choose_probe(Instant now) override;
@@ -41,6 +42,7 @@ class PartitionPolicy final : public PagePolicy {
   Replacement replacement_{queues_, dice_};
   Tally tally_;
   Streams streams_{queues_, tally_};
+  RunReader runs_{queues_, replacement_, tally_};
   Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };

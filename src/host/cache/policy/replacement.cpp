@@ -12,7 +12,10 @@ constexpr int kMostPassesPerVictim = 64;
 constexpr uint64_t kLongestLoop = 4;  // In multiples of the resident pages.
 constexpr int64_t kCreditPerEviction = 4;
 constexpr int64_t kDebitPerMiss = 64;
-constexpr uint8_t kWasSpent = 1;  // The note on a page that is away.
+// The notes on a page that is away.
+constexpr uint8_t kWasSpent = 1;
+constexpr uint8_t kExpected = 2;
+constexpr uint8_t kExpectedByScan = 3;
 
 }  // namespace
 
@@ -36,6 +39,26 @@ void Replacement::admit_unread(Page page, bool for_scan) {
   queues_.move(page, Place::unread, for_scan ? 1 : 0);
 }
 
+uint64_t Replacement::expect(PageRange pages, bool for_scan) {
+  uint64_t to_come = 0;
+  for (Page page = pages.first; page != pages.end(); ++page) {
+    const Place place = queues_.place_of(page);
+    if (place == Place::away || (for_scan && place == Place::ghost)) {
+      queues_.move(page, Place::away, for_scan ? kExpectedByScan : kExpected);
+      ++to_come;
+    } else if (for_scan && (place == Place::probation || place == Place::spent)) {
+      queues_.move(page, Place::unread, 1);
+    }
+  }
+  return to_come;
+}
+
+bool Replacement::is_expected(Page page) const {
+  return queues_.place_of(page) == Place::away && queues_.note_on(page) >= kExpected;
+}
+
+void Replacement::admit_expected(Page page) { admit_unread(page, queues_.note_on(page) == kExpectedByScan); }
+
 void Replacement::admit_spent(Page page) {
   notice_scout(page);
   queues_.move(page, Place::spent);
@@ -43,7 +66,7 @@ void Replacement::admit_spent(Page page) {
 
 void Replacement::put_back(Page page) {
   if (scout_ && scout_->page == page) scout_.reset();
-  const bool spent = queues_.place_of(page) == Place::away && queues_.note_on(page) == kWasSpent;
+  const bool spent = queues_.place_of(page) == Place::away && queues_.note_on(page) != 0;
   queues_.move(page, spent ? Place::spent : Place::main);
 }
 

@@ -19,6 +19,10 @@ class Replacement {
   // `missed` if a thread waited for it from a donor.
   void admit(Page page, bool missed);
   void admit_unread(Page page, bool for_scan);
+  // These pages are being read in order, or are about to be. Returns how many of them are yet to come.
+  uint64_t expect(PageRange pages, bool for_scan);
+  [[nodiscard]] bool is_expected(Page page) const;
+  void admit_expected(Page page);
   void admit_spent(Page page);
   // A page that was chosen stays after all, and is spent if it was before.
   void put_back(Page page);

@@ -77,7 +77,7 @@ template <typename Predicate>
 void Streams::end_if(Predicate has_ended) {
   std::erase_if(streams_, [&](const Stream& stream) {
     if (!has_ended(stream)) return false;
-    uint64_t unread = 0;
+    double unread = 0;
     for (int64_t position = (stream.reader + stream.marker + 1) / 2; position < stream.frontier; ++position)
       unread += queues_.place_of(static_cast<Page>(stream.page_at(position))) == Place::unread ? 1 : 0;
     if (!stream.fresh) tally_.count_wasted(unread);
@@ -91,26 +91,9 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
     return now - stream.last_fault > kStreamLifetime ||
            strays_ - stream.strays_before > kHistory + 8 * stream.window;
   });
-  auto stream = std::ranges::find_if(streams_, [&](Stream& each) { return advance(each, page, absence); });
-  if (stream == streams_.end()) {
-    if (absence == Absence::arriving) return nullptr;
-    // Faults at random over a small region soon line up. Unlike a reader, they also land ahead of the line.
-    end_if([&](const Stream& young) {
-      return young.window < kLeastMarkedWindow && young.position_of(page, young.frontier + kClearRoad);
-    });
-    const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
-    const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
-    history_[strays_++ % kHistory] = static_cast<int32_t>(page);
-    if (stride == 0) return nullptr;
-    if (streams_.size() == kMostStreams) {
-      const Stream* const stalest = &*std::ranges::min_element(streams_, {}, &Stream::last_fault);
-      end_if([&](const Stream& each) { return &each == stalest; });
-    }
-    stream = streams_.insert(streams_.end(),
-                             {.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0});
-  }
-  stream->last_fault = now;
-  stream->strays_before = strays_;
+  const auto stream =
+      std::ranges::find_if(streams_, [&](Stream& each) { return advance(each, page, absence); });
+  Stream* const followed = stream == streams_.end() ? nullptr : note_fault(*stream, now);
   // A reader that has stopped leaves the budget to those that have not. Whoever passes there next may not
   // write.
   for (Stream& other : streams_) {
@@ -118,7 +101,50 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
     other.window = std::min(other.window, kLeastMarkedWindow);
     other.batches_to_write = 0;
   }
-  return &*stream;
+  return followed;
+}
+
+Stream* Streams::detect(Page page, Absence absence, Instant now) {
+  // Faults at random over a small region soon line up. Unlike a reader, they also land ahead of the line.
+  end_if([&](const Stream& young) {
+    return young.window < kLeastMarkedWindow && young.position_of(page, young.frontier + kClearRoad);
+  });
+  const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
+  const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
+  history_[strays_++ % kHistory] = static_cast<int32_t>(page);
+  if (stride == 0) return nullptr;
+  return start({.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0}, now);
+}
+
+Stream* Streams::take_over(Page page, Instant now) {
+  constexpr int64_t kBehind = kLeastMarkedWindow;  // So that it is a scan at once.
+  return start({.origin = page - kBehind,
+                .stride = 1,
+                .passed = kBehind,
+                .reader = kBehind,
+                .marker = kBehind,
+                .frontier = kBehind + 1,
+                .window = kWidestWindow / 4},
+               now);
+}
+
+void Streams::note_run(bool scan, Instant now) {
+  history_[strays_++ % kHistory] = kNowhere;
+  if (scan) end_if([&](const Stream& stream) { return now - stream.last_fault > kStoppedAfter; });
+}
+
+Stream* Streams::start(const Stream& stream, Instant now) {
+  if (streams_.size() == kMostStreams) {
+    const Stream* const stalest = &*std::ranges::min_element(streams_, {}, &Stream::last_fault);
+    end_if([&](const Stream& each) { return &each == stalest; });
+  }
+  return note_fault(streams_.emplace_back(stream), now);
+}
+
+Stream* Streams::note_fault(Stream& stream, Instant now) {
+  stream.last_fault = now;
+  stream.strays_before = strays_;
+  return &stream;
 }
 
 void Streams::extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const {

@@ -43,11 +43,19 @@ struct Stream {
 class Streams {
  public:
   Streams(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {
-    history_.fill(-static_cast<int32_t>(kArenaPages));
+    history_.fill(kNowhere);
   }
 
-  // The stream that this fault continues or completes the evidence for, if any. Valid until the next call.
+  // A stream that these three return is valid until the next call.
+  // The one that this fault continues, if any.
   Stream* follow(Page page, Absence absence, Instant now);
+  // For a fault that continues none: the one that it completes the evidence for, if any.
+  Stream* detect(Page page, Absence absence, Instant now);
+  // For a reader that has come upwards to this page, from far below.
+  Stream* take_over(Page page, Instant now);
+  // For a fault that continues none, and is in a run. Among a scan's runs, a stream that has stopped would
+  // only catch the next reader to begin near its front.
+  void note_run(bool scan, Instant now);
   // Asks for the stream's next pages if they are due. All streams' windows together stay near `budget`.
   void extend(Stream& stream, uint64_t budget, ReadAhead& ahead) const;
   void note_write(Page page);
@@ -60,7 +68,10 @@ class Streams {
 
  private:
   static constexpr size_t kHistory = 64;
+  static constexpr int32_t kNowhere = -static_cast<int32_t>(kArenaPages);
 
+  Stream* start(const Stream& stream, Instant now);
+  Stream* note_fault(Stream& stream, Instant now);
   template <typename Predicate>
   void end_if(Predicate has_ended);
   [[nodiscard]] bool advance(Stream& stream, Page page, Absence absence) const;

@@ -12,8 +12,14 @@ namespace farfence::host {
 class Tally {
  public:
   void count_fetched() { ++unjudged_; }
-  void count_wasted(uint64_t pages) { judge(pages, totals_.wasted); }
-  void leave_unjudged(uint64_t most) { judge(unjudged_ - std::min(unjudged_, most), totals_.used); }
+  void count_wasted(double pages) {
+    fraction_wasted_ += pages;
+    const auto whole = static_cast<uint64_t>(fraction_wasted_);
+    fraction_wasted_ -= static_cast<double>(whole);
+    judge(whole, totals_.wasted);
+  }
+  // The last few always stay, since a short run is judged when its pages have long been read.
+  void leave_unjudged(uint64_t most) { judge(unjudged_ - std::min(unjudged_, most + 256), totals_.used); }
   [[nodiscard]] ReadAheadTotals totals() const { return totals_; }
 
  private:
@@ -25,6 +31,7 @@ class Tally {
 
   ReadAheadTotals totals_;
   uint64_t unjudged_ = 0;
+  double fraction_wasted_ = 0;
 };
 
 }  // namespace farfence::host

@@ -239,9 +239,7 @@ bool Faults::find_frame(bool write, Instant now) {
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
-  ahead_.ranges.clear();
-  ahead_.batch_end.reset();
-  ahead_.for_write = false;
+  ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
 }
 

@@ -12,8 +12,7 @@ constexpr uint64_t kMostFramesAtOnce = 240;    // So that the lock is not held f
 }  // namespace
 
 void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant now) {
-  // More than all streams' windows together: these have been overtaken.
-  if (waiting_.size() > context_.frames.target() / 2) waiting_.clear();
+  enlist(ahead);
   loader_.await(marker.page, marker.write, now);
   const bool write = marker.write && !eviction_.short_of_replicas();
   if (const auto last = std::find_if(waiting_.rbegin(), waiting_.rend(),
@@ -23,16 +22,16 @@ void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant 
   } else {
     loader_.queue_after(*ahead.batch_end, {marker.page, write});
   }
-  for (const PageRange range : ahead.ranges) {
-    for (Page page = range.first; page != range.end(); ++page) waiting_.push_back({page, ahead.for_write});
-  }
-  ask_for_frames(waiting_.size());
   grant_waiting();
   queued_ = true;
 }
 
 void Prefetch::start(const ReadAhead& ahead) {
   if (ahead.ranges.empty() || context_.frozen()) return;
+  if (ahead.patient && !context_.run.latency_class) {
+    enlist(ahead);
+    return grant_waiting();
+  }
   uint64_t pages = 0;
   for (const PageRange range : ahead.ranges) pages += range.count;
   ask_for_frames(pages);
@@ -41,7 +40,7 @@ void Prefetch::start(const ReadAhead& ahead) {
   uint64_t free_frames = context_.free_frames();
   for (const PageRange range : ahead.ranges) {
     for (Page page = range.first; page != range.end(); ++page) {
-      if (!grant({page, ahead.for_write}, may_dirty, free_frames)) return;
+      if (!grant({page, ahead.for_write, ahead.stored_only}, may_dirty, free_frames)) return;
     }
   }
 }
@@ -51,6 +50,16 @@ void Prefetch::resume() {
   if (context_.free_frames() >= kFramesLeftForDemand + std::min(waiting_.size(), kFramesWorthResuming))
     grant_waiting();
   queued_ = false;  // The caller is a bulk lane.
+}
+
+void Prefetch::enlist(const ReadAhead& ahead) {
+  // More than all streams' windows together: these have been overtaken.
+  if (waiting_.size() > context_.frames.target() / 2) waiting_.clear();
+  for (const PageRange range : ahead.ranges) {
+    for (Page page = range.first; page != range.end(); ++page)
+      waiting_.push_back({page, ahead.for_write, ahead.stored_only});
+  }
+  ask_for_frames(waiting_.size());
 }
 
 void Prefetch::ask_for_frames(uint64_t pages) {
@@ -75,7 +84,8 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
     return true;
   }
   const wire::Version version = context_.table.version(page);
-  if (version == kLostVersion || (version == 0 && !context_.channel.writable.test(page))) return true;
+  if (version == kLostVersion) return true;
+  if (version == 0 && (wish.stored_only || !context_.channel.writable.test(page))) return true;
   if (free_frames <= kFramesLeftForDemand) return false;
   loader_.read_ahead(page, may_dirty && (wish.write || version == 0));
   queued_ = true;

@@ -34,9 +34,11 @@ class Prefetch {
   struct Wish {
     Page page = 0;
     bool write = false;
+    bool stored_only = false;
     bool marker = false;  // It has its frame.
   };
 
+  void enlist(const ReadAhead& ahead);
   void ask_for_frames(uint64_t pages);
   // False if it needs a frame and finds none.
   bool grant(Wish wish, bool may_dirty, uint64_t& free_frames);

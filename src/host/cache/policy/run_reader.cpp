@@ -1,0 +1,99 @@
+#include "host/cache/policy/run_reader.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+namespace {
+
+constexpr uint32_t kShortestFollowedRun = 8;
+constexpr Duration kMemory = 1s;
+constexpr double kMissesJudged = 32;
+constexpr double kShareThatExplainsAll = 0.2;
+constexpr uint64_t kStepsUnread = 32;
+constexpr uint64_t kStepsOfHeadroom = 8;
+constexpr uint64_t kMostHeadroom = 2048;
+
+}  // namespace
+
+RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
+  share_in_runs_ -= share_in_runs_ / kMissesJudged;
+  const std::optional<Runs::Step> step = fetch_own_run(page, write, now, budget, ahead);
+  const Page first = step && step->run.count != 0 ? step->run.first : page;
+  const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
+  regions_.note_wanted(wanted);
+  // The heads of runs that are read side by side would look like a stream with a stride.
+  if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
+  if (step->endless) return {Finding::stream};
+  share_in_runs_ += 1 / kMissesJudged;
+  reading_until_ = now + kMemory;
+  last_step_ = std::max(step->fetch.count, step->run.count);
+  ahead.for_write = step->write;
+  ahead.stored_only = true;
+
+  uint64_t pages = fetch_next_runs(step->run, budget, ahead);
+  // A long plan must be measured in the open, or nothing would ever shorten it.
+  if ((step->trusted || !step->scan) && !trail_.following()) pages += fetch_region(wanted, budget, ahead);
+  const bool scan = step->scan || pages != 0 || regions_.pages_at_once() != 0;
+  pages += replacement_.expect(wanted, scan);
+  if (!scan) return {Finding::object};
+  ahead.patient = true;
+  scanning_until_ = reading_until_;
+  return {Finding::scan, pages};
+}
+
+std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
+                                                   ReadAhead& ahead) {
+  if (const auto run = trail_.fetched_run(page)) {
+    if (!queues_.is_resident(page + run->count / 2)) ahead.batch_end = run->end() - 1;
+    return Runs::Step{.run = *run, .scan = true, .write = runs_.usual().rewritten};
+  }
+  const auto step = runs_.on_miss(page, write, now, budget);
+  if (step && step->fetch.count != 0) {
+    ahead.ranges.push_back(step->fetch);
+    if (step->scan) ahead.batch_end = step->fetch.end() - 1;
+  }
+  return step;
+}
+
+// These two return how many pages they have asked for.
+uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead) {
+  if (run.count < kShortestFollowedRun) return 0;
+  uint64_t pages = 0;
+  for (const PageRange next : trail_.record(run, budget)) {
+    if (runs_.leave_for_measuring()) {
+      trail_.pass_over(next);
+    } else {
+      pages += replacement_.expect(ahead.ranges.emplace_back(next.first + 1, next.count - 1), true);
+    }
+  }
+  return pages;
+}
+
+uint64_t RunReader::fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead) {
+  const std::optional<PageRange> region = regions_.around(run, budget);
+  if (!region) return 0;
+  uint64_t pages = 0;
+  // What follows the run is likely to be read before what precedes it.
+  for (const auto& [first, end] :
+       {std::pair(run.end(), region->end()), std::pair(region->first, run.first)}) {
+    if (first >= end) continue;
+    pages += replacement_.expect(ahead.ranges.emplace_back(first, end - first), true);
+    ahead.batch_end = end - 1;
+  }
+  return pages;
+}
+
+uint64_t RunReader::most_unread(Instant now) const {
+  if (now >= reading_until_) return 0;
+  return trail_.pages_waiting() + (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
+}
+
+uint64_t RunReader::headroom(Instant now) const {
+  return now < scanning_until_ ? std::min(kStepsOfHeadroom * usual_step(), kMostHeadroom) : 0;
+}
+
+uint64_t RunReader::usual_step() const {
+  return std::max({runs_.usual().pages, last_step_, regions_.pages_at_once()});
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "host/cache/page_policy.h"
+#include "host/cache/policy/regions.h"
+#include "host/cache/policy/replacement.h"
+#include "host/cache/policy/runs.h"
+#include "host/cache/policy/trail.h"
+
+namespace farfence::host {
+
+// Read-ahead for a process that jumps from run to run: the rest of this run, and either the runs that came
+// next the last time or those that lie around it.
+class RunReader {
+ public:
+  RunReader(const PageQueues& queues, Replacement& replacement, Tally& tally)
+      : queues_(queues),
+        replacement_(replacement),
+        runs_(queues, tally),
+        trail_(queues, tally),
+        regions_(queues, replacement, tally) {}
+
+  enum class Finding : uint8_t {
+    nothing,
+    object,  // A short run, or a lone miss among runs.
+    scan,
+    stream,  // It is too long for a run, and nothing has been asked for.
+  };
+  struct Outcome {
+    Finding finding = Finding::nothing;
+    uint64_t pages_scanned = 0;
+  };
+  // Keeps the pages that wait for their readers near `budget`.
+  Outcome on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead);
+  void note_write(Page page) { runs_.note_write(page); }
+
+  [[nodiscard]] uint64_t most_unread(Instant now) const;
+  [[nodiscard]] uint64_t headroom(Instant now) const;
+
+ private:
+  std::optional<Runs::Step> fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
+                                          ReadAhead& ahead);
+  uint64_t fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead);
+  uint64_t fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead);
+  [[nodiscard]] uint64_t usual_step() const;
+
+  const PageQueues& queues_;
+  Replacement& replacement_;
+  Runs runs_;
+  Trail trail_;
+  Regions regions_;
+  Instant reading_until_;
+  Instant scanning_until_;
+  double share_in_runs_ = 0;  // Of the latest misses.
+  uint32_t last_step_ = 0;
+};
+
+}  // namespace farfence::host
