@@ -118,7 +118,6 @@ TEST_F(RunsTest, MakeAScan) {
 TEST_F(RunsTest, ThatAreShortMakeNoScan) {
   learn(blocks(8, 16));
   EXPECT_NE(run_->explain().at("behaviour"), "scanning");
-  EXPECT_EQ(process_.policy().headroom(), 0);
 }
 
 TEST_F(RunsTest, AreNoLongerGuessedOnceMissesComeAlone) {
@@ -148,29 +147,6 @@ TEST_F(RunsTest, AreNoLongerFollowedOnceTheOrderChanges) {
   const Counts counts = read(shuffled(sweep));
   EXPECT_LT(counts.fetched, 1.1);
   EXPECT_GT(counts.reported_waste, 0.01);
-}
-
-// Row groups in any order, each of eight columns of which the first few are read.
-class RowGroupsTest : public RunsTest {
- protected:
-  Counts read_columns(uint32_t columns) {
-    Sweep sweep;
-    for (const PageRange group : shuffled(blocks(512, 512))) {
-      Sweep runs;
-      for (uint32_t column = 0; column < columns; ++column) runs.push_back({group.first + 64 * column, 63});
-      std::ranges::copy(shuffled(runs), std::back_inserter(sweep));
-    }
-    return read(sweep, 4);
-  }
-};
-
-TEST_F(RowGroupsTest, AreFetchedWholeOnlyWhileAllColumnsAreRead) {
-  read_columns(8);
-  const Counts all = read_columns(8);
-  EXPECT_LT(all.misses, 0.5 / 64);
-  EXPECT_LT(all.fetched, 1.1);
-  read_columns(2);
-  EXPECT_LT(read_columns(2).fetched, 1.1);
 }
 
 }  // namespace

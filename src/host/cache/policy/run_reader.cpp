@@ -18,9 +18,6 @@ constexpr uint64_t kMostHeadroom = 2048;
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
   const std::optional<Runs::Step> step = fetch_own_run(page, write, now, budget, ahead);
-  const Page first = step && step->run.count != 0 ? step->run.first : page;
-  const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
-  regions_.note_wanted(wanted);
   // The heads of runs that are read side by side would look like a stream with a stride.
   if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
   if (step->endless) return {Finding::stream};
@@ -31,10 +28,9 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   ahead.stored_only = true;
 
   uint64_t pages = fetch_next_runs(step->run, budget, ahead);
-  // A long plan must be measured in the open, or nothing would ever shorten it.
-  if ((step->trusted || !step->scan) && !trail_.following()) pages += fetch_region(wanted, budget, ahead);
-  const bool scan = step->scan || pages != 0 || regions_.pages_at_once() != 0;
-  pages += replacement_.expect(wanted, scan);
+  const bool scan = step->scan || pages != 0;
+  const Page first = step->run.count != 0 ? step->run.first : page;
+  pages += replacement_.expect({first, page + 1 + step->fetch.count - first}, scan);
   if (!scan) return {Finding::object};
   ahead.patient = true;
   scanning_until_ = reading_until_;
@@ -55,7 +51,7 @@ std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instan
   return step;
 }
 
-// These two return how many pages they have asked for.
+// Returns how many pages it has asked for.
 uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead) {
   if (run.count < kShortestFollowedRun) return 0;
   uint64_t pages = 0;
@@ -69,20 +65,6 @@ uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& a
   return pages;
 }
 
-uint64_t RunReader::fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead) {
-  const std::optional<PageRange> region = regions_.around(run, budget);
-  if (!region) return 0;
-  uint64_t pages = 0;
-  // What follows the run is likely to be read before what precedes it.
-  for (const auto& [first, end] :
-       {std::pair(run.end(), region->end()), std::pair(region->first, run.first)}) {
-    if (first >= end) continue;
-    pages += replacement_.expect(ahead.ranges.emplace_back(first, end - first), true);
-    ahead.batch_end = end - 1;
-  }
-  return pages;
-}
-
 uint64_t RunReader::most_unread(Instant now) const {
   if (now >= reading_until_) return 0;
   return trail_.pages_waiting() + (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
@@ -92,8 +74,6 @@ uint64_t RunReader::headroom(Instant now) const {
   return now < scanning_until_ ? std::min(kStepsOfHeadroom * usual_step(), kMostHeadroom) : 0;
 }
 
-uint64_t RunReader::usual_step() const {
-  return std::max({runs_.usual().pages, last_step_, regions_.pages_at_once()});
-}
+uint64_t RunReader::usual_step() const { return std::max(runs_.usual().pages, last_step_); }
 
 }  // namespace farfence::host

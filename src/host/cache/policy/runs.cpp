@@ -74,7 +74,6 @@ void Runs::apply_plan(Run& run, uint32_t most, Step& step) {
   run.trusted =
       !run.after_jump || queues_.is_resident(run.first + run.reached) || !lengths_.take_turn_to_measure();
   if (!run.trusted) return;
-  step.trusted = true;
   step.write |= plan.rewritten;
   tally_.count_wasted(plan.waste * (run.expected - run.reached));
 }

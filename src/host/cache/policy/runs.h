@@ -26,7 +26,6 @@ class Runs {
   struct Step {
     PageRange fetch;       // Just after the missed page.
     PageRange run;         // From its first page, if its length has been guessed just now.
-    bool trusted = false;  // It is fetched whole, and not measured.
     bool scan = false;     // It is, or is expected to be, too long for one object.
     bool write = false;    // Its reader rewrites it.
     bool endless = false;  // It has outgrown every run, and is for Streams.

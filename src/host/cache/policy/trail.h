@@ -29,7 +29,6 @@ class Trail {
   // One of those is not fetched after all.
   void pass_over(PageRange run);
 
-  [[nodiscard]] bool following() const { return following_; }
   [[nodiscard]] uint64_t pages_waiting() const { return following_ ? pages_predicted_ : 0; }
 
  private:
