@@ -141,6 +141,16 @@ TEST_F(RunsTest, InARepeatedOrderAreFetchedBeforeTheyBegin) {
   EXPECT_LT(counts.fetched, 1.05);
 }
 
+TEST_F(RunsTest, ThatLoopOverTwiceTheCacheKeepPartOfIt) {
+  Sweep sweep = blocks(64, 64);
+  sweep.resize(2 * kFrames / 64);
+  sweep = shuffled(sweep);
+  constexpr int kPasses = 16;
+  double fetched = 0;
+  for (int pass = 0; pass < kPasses; ++pass) fetched += read(sweep, 4).fetched / kPasses;
+  EXPECT_LT(fetched, 0.9);
+}
+
 TEST_F(RunsTest, AreNoLongerFollowedOnceTheOrderChanges) {
   const Sweep sweep = shuffled(blocks(64, 64));
   for (int pass = 0; pass < 3; ++pass) read(sweep);

@@ -46,7 +46,7 @@ uint64_t Replacement::expect(PageRange pages, bool for_scan) {
     if (place == Place::away || (for_scan && place == Place::ghost)) {
       queues_.move(page, Place::away, for_scan ? kExpectedByScan : kExpected);
       ++to_come;
-    } else if (for_scan && (place == Place::probation || place == Place::spent)) {
+    } else if (for_scan && place == Place::probation) {
       queues_.move(page, Place::unread, 1);
     }
   }

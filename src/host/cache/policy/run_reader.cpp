@@ -9,8 +9,8 @@ constexpr uint32_t kShortestFollowedRun = 8;
 constexpr Duration kMemory = 1s;
 constexpr double kMissesJudged = 32;
 constexpr double kShareThatExplainsAll = 0.2;
-constexpr uint64_t kStepsUnread = 32;
-constexpr uint64_t kStepsOfHeadroom = 8;
+constexpr uint64_t kStepsUnread = 4;
+constexpr uint64_t kStepsOfHeadroom = 4;
 constexpr uint64_t kMostHeadroom = 2048;
 
 }  // namespace
@@ -71,7 +71,9 @@ uint64_t RunReader::most_unread(Instant now) const {
 }
 
 uint64_t RunReader::headroom(Instant now) const {
-  return now < scanning_until_ ? std::min(kStepsOfHeadroom * usual_step(), kMostHeadroom) : 0;
+  return now < scanning_until_
+             ? std::min((kStepsOfHeadroom + runs_.side_by_side() / 2) * usual_step(), kMostHeadroom)
+             : 0;
 }
 
 uint64_t RunReader::usual_step() const { return std::max(runs_.usual().pages, last_step_); }

@@ -30,7 +30,7 @@ uint32_t Runs::Run::next_step() const {
 
 std::optional<Runs::Step> Runs::on_miss(Page page, bool write, Instant now, uint64_t budget) {
   Run& run = run_for(page);
-  if (run.reached == kEarlyMisses && !runs_are_common(now)) {
+  if (run.reached == kEarlyMisses && !runs_are_common(run, now)) {
     run.closed = true;
     return std::nullopt;
   }
@@ -63,7 +63,7 @@ void Runs::apply_plan(Run& run, uint32_t most, Step& step) {
   const RunLengths::Plan& plan = run.behind != 0 ? usual() : lengths_.plan(run.reached);
   if (plan.pages == 0 || most == 0) return;
   const uint32_t pages =
-      run.behind != 0 ? std::max({plan.pages / 2, run.behind / 2, kEarlyMisses}) : plan.pages;
+      run.behind != 0 ? std::max({plan.pages / 2, run.behind / 4, kEarlyMisses}) : plan.pages;
   run.expected = std::min(pages, run.reached + most);
   // Pages fetched past a block's end would make the next block's first miss late, and its fetch overshoot
   // more.
@@ -94,10 +94,10 @@ void Runs::note_write(Page page) {
 }
 
 // A process that begins only a few is better served by streams, which keep ahead of their readers.
-bool Runs::runs_are_common(Instant now) {
-  third_misses_.push_back(now);
-  if (third_misses_.size() <= kCommonRuns) return false;
-  third_misses_.pop_front();
+bool Runs::runs_are_common(const Run& run, Instant now) {
+  if (run.after_jump) third_misses_.push_back(now);  // A loop's misses begin where its resident part ends.
+  if (third_misses_.size() > kCommonRuns) third_misses_.pop_front();
+  if (third_misses_.size() < kCommonRuns) return false;
   return usual().pages != 0 || now - third_misses_.front() < kCommonWithin;
 }
 
@@ -106,8 +106,7 @@ Runs::Run& Runs::run_for(Page page) {
   if (!awaited) return begin(page, 0);
   Run& run = runs_[awaited.mapped() - forgotten_];
   const uint64_t pause = begun() - run.last_active;
-  if (run.asked >= kEarlyMisses && run.asked <= kRunsHead + run.expected / 2)
-    side_by_side_ = std::max(side_by_side_, pause);
+  if (run.asked >= kEarlyMisses && run.asked <= kRunsHead + run.expected / 2) note_pause(pause);
   // At a run's end, a miss that comes late is its neighbour's first.
   const bool ended = run.asked == run.expected && pause > side_by_side_ + 1;
   if (run.closed || ended) return begin(page, 0);
@@ -115,6 +114,15 @@ Runs::Run& Runs::run_for(Page page) {
   run.reached = ++run.asked;
   run.last_active = begun();
   return run;
+}
+
+// Follows a high quantile, since a miss can continue an old run by chance.
+void Runs::note_pause(uint64_t pause) {
+  if (pause > side_by_side_) {
+    side_by_side_ = std::min(pause, side_by_side_ + 2 + side_by_side_ / 8);
+  } else if (pause < side_by_side_) {
+    side_by_side_ -= 1 + side_by_side_ / 32;
+  }
 }
 
 Runs::Run& Runs::begin(Page page, uint32_t behind) {
@@ -139,7 +147,6 @@ void Runs::close_idle_runs() {
     if (begun() - run.last_active < patience) break;
     if (!std::exchange(run.closed, true)) learn_from(run);
   }
-  if (begun() % kLeastPatience == 0) side_by_side_ -= side_by_side_ / 32;
 }
 
 // A length is rounded up, because a plan that falls short costs a second fetch.

@@ -68,8 +68,9 @@ class Runs {
 
   Run& run_for(Page page);
   Run& begin(Page page, uint32_t behind);
-  bool runs_are_common(Instant now);
+  bool runs_are_common(const Run& run, Instant now);
   void apply_plan(Run& run, uint32_t most, Step& step);
+  void note_pause(uint64_t pause);
   void close_idle_runs();
   void learn_from(const Run& run);
   [[nodiscard]] uint64_t begun() const { return forgotten_ + runs_.size(); }
@@ -82,8 +83,8 @@ class Runs {
   uint64_t forgotten_ = 0;
   uint64_t first_open_ = 0;
   absl::flat_hash_map<Page, uint64_t> awaited_;  // Which run a miss on this page would continue.
-  std::deque<Instant> third_misses_;             // Of the last few runs.
-  uint64_t side_by_side_ = 0;                    // The most runs lately begun between two misses of another.
+  std::deque<Instant> third_misses_;             // Of the last few runs that began with a jump.
+  uint64_t side_by_side_ = 0;                    // Runs begun between two misses of another.
   uint64_t steps_ = 0;
   uint32_t fetched_early_ = 0;
 };

@@ -51,10 +51,9 @@ Trail::NextRuns Trail::predict_from(uint64_t entry, uint64_t budget) {
        ++entry) {
     Entry& later = at(entry);
     if (later.state == State::superseded) continue;
-    // A run with its first page resident would not show that it had begun.
-    if (later.state == State::idle && queues_.is_resident(later.first)) continue;
     passed += later.pages;
-    if (later.state != State::idle) continue;
+    // A run with its first page resident would not show that it had begun.
+    if (later.state != State::idle || queues_.is_resident(later.first)) continue;
     if (pages_predicted_ + later.pages > budget) break;
     later.state = following_ && later.pages > 1 ? State::fetched : State::predicted;
     ++added;
