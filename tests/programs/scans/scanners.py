@@ -6,6 +6,7 @@ Each pass prints its bytes and seconds, after checking its sums against ones tha
 import argparse
 import json
 import mmap
+import os
 import random
 import sys
 import time
@@ -72,6 +73,14 @@ def build_pyarrow(table: Table, options: argparse.Namespace) -> Scan:
     return lambda: list(batches.group_by([]).aggregate(sums).to_pylist()[0].values())
 
 
+def build_polars(table: Table, options: argparse.Namespace) -> Scan:
+    os.environ["POLARS_MAX_THREADS"] = str(options.threads)
+    import polars
+
+    frame = polars.concat((polars.DataFrame(piece) for piece in table.pieces(options.batch_rows)), rechunk=False)
+    return lambda: list(frame.select(table.summed_names()).sum().row(0))
+
+
 def build_blocks(table: Table, options: argparse.Namespace) -> Scan:
     """One column in one mapping, read by one thread, a block at a time, in a new order on each pass."""
     rows = options.block_kib * 1024 // 8
@@ -87,7 +96,7 @@ def build_blocks(table: Table, options: argparse.Namespace) -> Scan:
     return scan
 
 
-BUILDERS = {"duckdb": build_duckdb, "pyarrow": build_pyarrow, "blocks": build_blocks}
+BUILDERS = {"duckdb": build_duckdb, "pyarrow": build_pyarrow, "polars": build_polars, "blocks": build_blocks}
 
 
 def main() -> None:

@@ -28,7 +28,9 @@ ONE_COLUMN = {"columns": 1, "summed": 1}
 ROWS = {
     "duckdb": ("duckdb", {}),
     "pyarrow": ("pyarrow", {}),
+    "polars": ("polars", {}),
     "blocks-256k": ("blocks", {**ONE_COLUMN, "block_kib": 256}),
+    "blocks-700k": ("blocks", {**ONE_COLUMN, "block_kib": 701}),  # They begin within pages.
     "blocks-4m": ("blocks", {**ONE_COLUMN, "block_kib": 4096}),
 }
 
@@ -98,7 +100,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--columns", type=int, default=4)
     parser.add_argument("--summed", type=int, help="if not all columns")
-    parser.add_argument("--batch-rows", type=int, default=65_536, help="of an Arrow record batch")
+    parser.add_argument("--batch-rows", type=int, default=65_536, help="of an Arrow record batch or a Polars chunk")
     parser.add_argument("--passes", type=int, default=5, help="after the first")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_args()
