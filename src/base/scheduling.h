@@ -1,3 +1,6 @@
+// The daemons' share of the processors. Linux shares them out by cgroup or session first, and a nice value
+// counts only within one. So a daemon's group is heavy, and its bulk threads have little of that weight.
+// journal/processor.md has the measurements.
 #pragma once
 
 #include <sched.h>
@@ -5,36 +8,54 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <fstream>
+
+#include "base/cgroups.h"
 
 namespace farfence {
 
+// By this process's affinity, and by its cgroups' quota.
 inline unsigned usable_cores() {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  const int count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  return static_cast<unsigned>(std::min<double>(count, std::ceil(cpu_quota())));
 }
 
 // None on a machine of under four cores, where whatever a spinner waits for needs its core.
 inline unsigned cores_to_spin_on() { return usable_cores() / 4; }
 
-// A thread's nice value, relative to its process's.
-enum class Precedence : int8_t { ordinary = 0, serves_waiters_soon = -10, serves_waiters = -15 };
+// A thread's nice value, relative to that with which its process began. New threads inherit it.
+enum class Precedence : int8_t {
+  ordinary = 0,               // Bulk work. Beside one busy urgent thread, each weighs as much as one program.
+  serves_waiters_soon = -10,  // Heartbeats, quotas, attaching, status, and a donor's repairs.
+  serves_waiters = -20,
+};
 
 // For the calling thread. Any precedence also shortens its slice, so that it preempts others when it wakes.
 // The nice value falls only with CAP_SYS_NICE.
 inline void set_precedence(Precedence precedence) {
   constexpr uint64_t kShortestSliceNanoseconds = 100'000;
+  static const int first_nice = getpriority(PRIO_PROCESS, getpid());
   struct {  // sched_setattr(2)
     uint32_t size = sizeof *this;
     uint32_t policy = SCHED_OTHER;
     uint64_t flags = 0;
-    int32_t nice = getpriority(PRIO_PROCESS, getpid());
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
     uint32_t priority = 0;
     uint64_t runtime = 0, deadline = 0, period = 0;
   } attributes;
   if (precedence != Precedence::ordinary) attributes.runtime = kShortestSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
-  setpriority(PRIO_PROCESS, 0, attributes.nice + static_cast<int>(precedence));
+  setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));
+}
+
+// Gives this process's session the weight of 87 others, unless it is somebody else's session too. That counts
+// where no cgroup divides the processors; elsewhere the unit's CPUWeight does. It takes CAP_SYS_NICE.
+inline void weigh_own_session() {
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << -20;
 }
 
 }  // namespace farfence

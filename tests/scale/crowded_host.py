@@ -5,8 +5,10 @@ Every program has a session of its own, so the scheduler treats each as it would
 """
 
 import argparse
+import contextlib
 import json
 import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -15,10 +17,30 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from cgroups import CpuCgroup, MemoryCgroup  # noqa: E402
 from local_cluster import FARFENCE, Cluster, flags, wait_until  # noqa: E402
 
-CPUS = len(os.sched_getaffinity(0))
-SECONDS = 6
+CPUS = sorted(os.sched_getaffinity(0))
+HOST_CPUS = CPUS[:len(CPUS) - len(CPUS) // 4]
+DONOR_CPUS = CPUS[len(HOST_CPUS):] or CPUS
+SECONDS = 4
 PATIENCE = 300
 SERVICE = {"name": "service", "reserve": "32M", "limit": "32M"}
+
+
+def scaled(count):
+    """For a machine of 32 CPUs, and in proportion on a smaller one."""
+    return max(round(count * min(len(CPUS), 32) / 32), 1)
+
+
+class Host(Cluster):
+    """Its donors have a quarter of the CPUs, as if they were other machines. It and its programs have the rest."""
+
+    def __init__(self, cache):
+        os.sched_setaffinity(0, CPUS)
+        super().__init__(cache=cache, donors=3, donor_size="8G")
+        for node in "host0", "donor0", "donor1", "donor2":
+            for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), HOST_CPUS if node == "host0" else DONOR_CPUS)
+        os.sched_setaffinity(0, HOST_CPUS)
 
 
 class Workload:
@@ -40,8 +62,8 @@ class Workload:
         return json.loads(output.splitlines()[-1])
 
 
-def start_service(cluster, terms=SERVICE, **options):
-    return Workload(cluster, terms, "graph", **{"duration": f"{SECONDS}s", "sleep": True, **options}).warm()
+def start_service(cluster, terms=SERVICE, rate=2000, **options):
+    return Workload(cluster, terms, "graph", duration=f"{SECONDS}s", sleep=True, rate=rate, warm_up=1, **options).warm()
 
 
 def p99_of(service):
@@ -53,14 +75,17 @@ def cpu_seconds(pid):
 
 
 def start():
-    """Busy batch programs start at once beside a service."""
+    """47 busy batch programs start at once beside a service. A quarter are scans, and the rest compute in the cache."""
     figures = {}
-    for name, far in ("native", False), ("far", True):
-        with Cluster(cache="1G", donor_size="8G", donors=4) as cluster:
+    with Host(cache="4G") as cluster:
+        for name, far in ("native", False), ("far", True):
             service = start_service(cluster, SERVICE if far else None)
-            for _ in range(47):
-                Workload(cluster, {} if far else None, "random", size="128M")
+            batch = [Workload(cluster, {} if far else None, "graph", size="16M", rate=0) for _ in range(scaled(35))]
+            batch += [Workload(cluster, {"limit": "32M"} if far else None, "scan", size="128M") for _ in range(scaled(12))]
             figures[f"{name}_query_p99_ms"] = p99_of(service)
+            for program in batch:
+                assert program.process.poll() is None, f"{program.process.args} has ended"
+                program.process.kill()
     return figures
 
 
@@ -78,13 +103,13 @@ def timed_status(cluster):
 
 def status():
     """`farfence status` beside 200 random writers, and then the repair of a killed donor."""
-    with Cluster(cache="1G", donor_size="4G", donors=4) as cluster:
+    with Host(cache="1G") as cluster:
         victim = cluster.pid("donor0")
-        start_writers(cluster, 200)
-        samples = [timed_status(cluster) for _ in range(10) if not time.sleep(0.5)]
+        start_writers(cluster, scaled(200))
+        samples = [timed_status(cluster) for _ in range(8) if not time.sleep(0.25)]
         untrue = sum(any(node["state"] != "up" for node in answer["hosts"] + answer["donors"]) for _, answer in samples)
         began = time.monotonic()
-        os.kill(victim, 9)
+        os.kill(victim, signal.SIGKILL)
         time.sleep(4)  # Until the donor counts as down.
         wait_until(lambda: timed_status(cluster)[1]["single_copy_bytes"] == 0, PATIENCE, "two copies")
         return {"worst_status_seconds": round(max(seconds for seconds, _ in samples), 2),
@@ -92,38 +117,37 @@ def status():
 
 
 def riding():
-    """The cores left to programs outside farfence, one for each CPU, beside scans: with a service, and without."""
-    figures = {}
-    with Cluster(cache="1G", donor_size="4G", donors=4) as cluster:
-        for scan in [Workload(cluster, {"limit": "32M"}, "scan", size="128M") for _ in range(max(CPUS // 2, 1))]:
+    """How scans and their daemon divide the host with as many busy programs outside farfence. Half is fair."""
+    with Host(cache="1G") as cluster:
+        scans = [Workload(cluster, {"limit": "32M"}, "scan", size="128M") for _ in HOST_CPUS]
+        for scan in scans:
             scan.warm()
-        outsiders = [cluster.spawn(["sh", "-c", "while :; do :; done"]).pid for _ in range(CPUS)]
-        groups = {"outsiders": outsiders, "host": [cluster.pid("host0")],
-                  "donors": [cluster.pid(f"donor{index}") for index in range(4)]}
-        for name in "without_service", "with_service":
-            service = start_service(cluster) if name == "with_service" else None
-            before = {group: sum(map(cpu_seconds, pids)) for group, pids in groups.items()}
-            time.sleep(SECONDS - 2)
-            figures[name] = {f"{group}_cores": round((sum(map(cpu_seconds, pids)) - before[group]) / (SECONDS - 2), 2)
-                             for group, pids in groups.items()}
-        return {**figures, "query_p99_ms": p99_of(service)}
+        outsiders = [cluster.spawn(["sh", "-c", "while :; do :; done"]).pid for _ in HOST_CPUS]
+        time.sleep(SECONDS)
+        return {"outsiders_share": round(sum(map(cpu_seconds, outsiders)) / SECONDS / len(HOST_CPUS), 2)}
 
 
 def quota():
-    """A busy service with a CPU quota of 0.7 cores, and without."""
-    with CpuCgroup(0.7) as cgroup, Cluster(cache="128M", donor_size="1G") as cluster:
-        return {f"{name}_query_p99_ms": p99_of(start_service(cluster, cgroup=place, rate=8000))
-                for name, place in [("free", None), ("quota", cgroup)]}
+    """A service that needs about 0.3 cores, without a CPU quota and with one of 0.7."""
+    figures = {}
+    with CpuCgroup(0.7) as cgroup, Host(cache="128M") as cluster:
+        for name, place in ("free", None), ("quota", cgroup):
+            service = start_service(cluster, cgroup=place, rate=8000)
+            before = cpu_seconds(service.process.pid)
+            time.sleep(SECONDS / 2)
+            figures[f"{name}_cores"] = round((cpu_seconds(service.process.pid) - before) / (SECONDS / 2), 2)
+            figures[f"{name}_query_p99_ms"] = p99_of(service)
+    return figures
 
 
 def memory():
     """A scan of 1 GiB in a memory cgroup of 256 MiB, on a host with 2 GiB of cache; and the same with --limit."""
     figures = {}
-    with MemoryCgroup(256) as cgroup, Cluster(cache="2G", donor_size="2G") as cluster:
+    with MemoryCgroup(256) as cgroup, Host(cache="2G") as cluster:
         for name, terms, place in ("limit", {"limit": "200M"}, None), ("cgroup", {}, cgroup):
             scan = Workload(cluster, terms, "scan", cgroup=place, size="1G", rewrite=True, duration=f"{SECONDS}s")
             scan.process.wait(PATIENCE)
-            killed = scan.process.returncode == -9
+            killed = scan.process.returncode == -signal.SIGKILL
             figures[f"{name}_gib_per_second"] = "killed" if killed else round(scan.report()["gib_per_second"], 2)
     return figures
 

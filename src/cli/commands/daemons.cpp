@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/scheduling.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/start_checks.h"
 #include "cli/settings/daemon_settings.h"
@@ -43,6 +44,8 @@ Result<int> be_daemon(const Invocation& call) {
     say("The settings are valid.");
     return 0;
   }
+  weigh_own_session();
+  set_precedence(Precedence::serves_waiters_soon);  // For every thread that does not choose another.
   FARFENCE_TRY(serve(*options, announce_ready));
   return 0;
 }

@@ -66,7 +66,7 @@ class PoolThreads::Thread final : public Worker {
   void run(const std::stop_token& stop) {
     const bool urgent = &pool_ == &owner_.pools_.urgent;
     pthread_setname_np(pthread_self(), urgent ? "urgent" : "bulk");
-    set_precedence(urgent ? Precedence::serves_waiters : Precedence::serves_waiters_soon);
+    set_precedence(urgent ? Precedence::serves_waiters : Precedence::ordinary);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
     for (Instant idle_since = kNever; !stop.stop_requested();) {

@@ -1,0 +1,50 @@
+"""The daemons' share of the processors. tests/scale/crowded_host.py measures what it gains."""
+
+import collections
+import os
+from pathlib import Path
+
+import pytest
+
+from cgroups import CpuCgroup, made_or_skipped
+from holder import Holder
+from local_cluster import farfence
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
+
+
+def nice_values(pid):
+    values = collections.defaultdict(set)
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            values[(thread / "comm").read_text().strip()].add(os.getpriority(os.PRIO_PROCESS, int(thread.name)))
+        except (FileNotFoundError, ProcessLookupError):
+            pass
+    return values
+
+
+def test_urgent_threads_come_first_and_bulk_ones_last(cluster):
+    Holder(cluster).check()
+    host, donor = nice_values(cluster.pid("host0")), nice_values(cluster.pid("donor0"))
+    assert [host[name] for name in ("urgent", "fleet", "door")] == [{-20}, {-10}, {-10}] and 0 in host["bulk"]
+    assert [donor[name] for name in ("donor-urgent", "farfence", "donor-bulk")] == [{-20}, {-10}, {0}]
+
+
+@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="needs a kernel that groups by session")
+def test_the_daemons_sessions_are_heavy_and_their_starters_is_not(make_cluster):
+    before = Path("/proc/self/autogroup").read_text()
+    cluster = make_cluster()
+    for node in "host0", "donor0":
+        assert Path(f"/proc/{cluster.pid(node)}/autogroup").read_text().endswith("nice -20\n")
+    assert Path("/proc/self/autogroup").read_text() == before
+
+
+def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("c")
+    with made_or_skipped(CpuCgroup, 2) as cgroup:
+        try:
+            farfence("up", "--dir", directory, "--cache=16M", "--donor-size=256M", preexec_fn=cgroup.enter)
+            for pid in (cgroup.path / "cgroup.procs").read_text().split():
+                assert "polling-cores" not in Path(f"/proc/{pid}/cmdline").read_text()
+        finally:
+            farfence("down", "--dir", directory, check=False)
