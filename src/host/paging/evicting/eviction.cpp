@@ -237,6 +237,7 @@ void Eviction::order_probes(Instant now) {
 
 void Eviction::take(Page page) {
   const bool dirty = is_mapped_dirty(context_.table.state(page));
+  habits_.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
   context_.table.set_state(page, dirty ? PageState::moving : PageState::dropping);
 }
@@ -285,6 +286,7 @@ PageRange Eviction::order_flush(PageRange pages) {
     if (state == PageState::dirty) context_.policy.forget(page);
     if (is_mapped_dirty(state)) take(page);
   }
+  habits_.forget();  // A program that makes memory read-only has ended some phase of writing.
   if (!victims_.empty()) issue_victims();
   return {page, page < pages.end() ? pages.end() - page : 0};
 }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "host/paging/evicting/outbox.h"
+#include "host/paging/evicting/write_habits.h"
 
 namespace farfence::host {
 
@@ -42,6 +43,9 @@ class Eviction {
   // help.
   void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
+  // For a page that a read has missed: whether to map it writable. While dirty pages cannot leave, none is
+  // made dirty on a guess.
+  bool expects_write(Page page) { return !short_of_replicas() && habits_.expects_write(page); }
 
  private:
   struct Victim {
@@ -69,6 +73,7 @@ class Eviction {
 
   Context& context_;
   Outbox& outbox_;
+  WriteHabits habits_;
   bool busy_ = false;
   uint32_t issued_ = 0;
   std::vector<Victim> victims_;  // Of the order under way, as in the channel.

@@ -156,6 +156,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   if (version != 0) {
     loader_.demand(page, fault.write, now);
     if (fault.thread != 0 && context_.run.latency_class) early_wakes_.on_read_started(page);
+    if (!fault.write && eviction_.expects_write(page)) loader_.expect_write(page);
   } else {
     context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());

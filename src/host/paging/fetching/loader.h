@@ -37,6 +37,9 @@ class Loader {
   // overdue.
   void await(Page page, bool write, Instant now);
 
+  // For a page that was demanded for a read: it is to be mapped writable, if its mapping allows that.
+  void expect_write(Page page) { load_of(page)->write_expected = true; }
+
   void queue(AheadPage page) { ahead_.push_back(page); }
   // At the front, if `last` has left the queue.
   void queue_after(Page last, AheadPage page);
@@ -75,6 +78,7 @@ class Loader {
  private:
   struct Load {
     bool write = false;
+    bool write_expected = false;
     bool speculative = false;  // It began as read-ahead.
     bool mend = false;         // A donor has a forged copy, so the page is to be written afresh.
     uint8_t attempts = 0;

@@ -118,7 +118,7 @@ void Loader::claim_overtaken(Page first, Delivery& delivery) {
 void Loader::claim_page(AheadPage page, const std::byte* contents, Delivery& delivery) {
   const Load* const load = load_of(page.page);
   const bool certain = load != nullptr && load->write && !load->speculative;
-  const bool likely = page.write || (load != nullptr && (load->write || load->mend));
+  const bool likely = page.write || (load != nullptr && (load->write || load->write_expected || load->mend));
   context_.table.set_state(page.page, PageState::installing);
   // A dirty page cannot leave a mapping that is not writable, so none is made dirty there on a guess.
   delivery.items.push_back({.page = page.page,
