@@ -11,6 +11,8 @@ namespace {
 
 constexpr const char* kPartition = "store";
 constexpr uint64_t kCacheForEachScan = 32 * kMiB;
+constexpr Duration kRest = 1500ms;
+constexpr double kRestingCores = 0.01;
 constexpr Duration kLongestNativeSave = 5min;
 constexpr uint64_t kWarmUpQueriesForEachFrame = 2;
 
@@ -29,9 +31,11 @@ class Twins {
 
   Results run() {
     const auto wanted = [&](const char* phase) { return std::ranges::count(options_.phases, phase) > 0; };
+    await_rest();
     show_progress("warming up");
     output_of(cluster_.command("set") + Command{kPartition, fmt::format("--limit={}", local_bytes_)});
-    far_clients_.warm_up(kWarmUpQueriesForEachFrame * local_bytes_ / kPageBytes);
+    for (Clients* clients : {&native_clients_, &far_clients_})
+      clients->warm_up(kWarmUpQueriesForEachFrame * local_bytes_ / kPageBytes);
     if (wanted("most")) most();
     const bool snapshot = wanted("snapshot") && far_->can_save();
     if (wanted("paced") || wanted("scans") || snapshot) {
@@ -47,6 +51,15 @@ class Twins {
     Answered native;
     Answered far;
   };
+
+  // For some seconds after it is loaded, memcached walks its newest items to demote them.
+  void await_rest() const {
+    await("the servers to come to rest", [&] {
+      const CpuUse use({native_->pid(), far_->pid()});
+      pause_for(kRest);
+      return use.cores().value_or(0) < kRestingCores;
+    });
+  }
 
   void most() {
     const auto [native, far] = in_turn("most", 0);

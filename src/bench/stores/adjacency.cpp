@@ -13,7 +13,7 @@ namespace {
 constexpr double kLeastDegree = 28;
 // Half of all accesses go to this share of the vertices. With a quarter cached, a query then misses about
 // once.
-constexpr double kHeadShare = 1.0 / 2000;
+constexpr double kHeadShare = 1.0 / 700;
 constexpr double kMostDegree = 500;  // Redis keeps sets of up to 512 integers compact, and in order.
 constexpr double kDegreeExponent = 1.5;
 constexpr uint64_t kScatter = 2'654'435'761;  // A prime above any size.
