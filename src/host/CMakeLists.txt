@@ -10,6 +10,7 @@ add_library(farfence_pager STATIC
   paging/evicting/eviction.cpp
   paging/evicting/outbox.cpp
   paging/fetching/faults.cpp
+  paging/fetching/first_writes.cpp
   paging/fetching/loader.cpp
   paging/fetching/loader_ahead.cpp
   paging/fetching/loader_delivery.cpp
@@ -38,8 +39,9 @@ target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
 farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
-farfence_unit_test(fetching_test SOURCES paging/fetching/faults_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(fetching_test SOURCES paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp
+  LIBRARIES farfence_pager)
 
 add_library(farfence_host STATIC
   daemon/arena/kernel_trial.cpp

@@ -10,16 +10,17 @@ namespace farfence::host {
 
 // Every state but `absent` holds a frame.
 enum class PageState : uint8_t {
-  absent,       // On the donors; or, by its version, zeros or lost.
-  loading,      // Asked for, or about to be.
-  installing,   // One thread is mapping it, outside the lock.
-  clean,        // Write-protected ever since it was mapped, so the donors have its contents.
-  dirty,        //
-  stuck_clean,  // Chosen, but it could not leave. Out of the replacement queue for a while.
-  stuck_dirty,  //
-  dropping,     // Under an order.
-  moving,       //
-  outbox,       // Waiting for acknowledgements.
+  absent,        // On the donors; or, by its version, zeros or lost.
+  loading,       // Asked for, or about to be.
+  installing,    // One thread is mapping it, outside the lock.
+  clean,         // Write-protected ever since it was mapped, so the donors have its contents.
+  unprotecting,  // Clean, but one thread is lifting its protection, outside the lock. See FirstWrites.
+  dirty,         //
+  stuck_clean,   // Chosen, but it could not leave. Out of the replacement queue for a while.
+  stuck_dirty,   //
+  dropping,      // Under an order.
+  moving,        //
+  outbox,        // Waiting for acknowledgements.
 };
 
 // Each page's state and version: nine bytes for each page that was touched.
@@ -51,16 +52,21 @@ class PageTable {
 
   [[nodiscard]] uint64_t count(PageState state) const { return counts_[static_cast<size_t>(state)]; }
   [[nodiscard]] uint64_t held() const { return kArenaPages - count(PageState::absent); }
-  [[nodiscard]] uint64_t queued() const { return count(PageState::clean) + count(PageState::dirty); }
+  [[nodiscard]] uint64_t queued() const {
+    return count(PageState::clean) + count(PageState::unprotecting) + count(PageState::dirty);
+  }
   [[nodiscard]] uint64_t stuck() const {
     return count(PageState::stuck_clean) + count(PageState::stuck_dirty);
+  }
+  [[nodiscard]] uint64_t in_calls() const {
+    return count(PageState::installing) + count(PageState::unprotecting);
   }
   [[nodiscard]] uint64_t mapped() const { return queued() + stuck(); }
   [[nodiscard]] uint64_t lost() const { return lost_; }
 
   // See StoredPages.
   void relied_on(Extent extent, ExtentVersions& versions) const;
-  // Adds the extent's mapped pages. None may be under an order or being installed.
+  // Adds the extent's mapped pages. None may be under an order or in a call.
   void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
   void copy_versions(Extent extent, PartitionRecord& child) const;
 
@@ -74,7 +80,11 @@ class PageTable {
   uint64_t lost_ = 0;
 };
 
-constexpr bool is_queued(PageState state) { return state == PageState::clean || state == PageState::dirty; }
+constexpr bool is_queued(PageState state) { return state >= PageState::clean && state <= PageState::dirty; }
+// Some thread is making a call on it, outside the lock.
+constexpr bool is_in_call(PageState state) {
+  return state == PageState::installing || state == PageState::unprotecting;
+}
 constexpr bool is_mapped(PageState state) {
   return state >= PageState::clean && state <= PageState::stuck_dirty;
 }

@@ -66,7 +66,8 @@ void Partition::take_over() {
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   Lock lock(mutex_);
   Delivery zeros;
-  const Instant retry_faults = faults_.serve(faults, zeros, now);
+  FirstWrites writes(context_);
+  const Instant retry_faults = faults_.serve(faults, zeros, writes, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
   demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
   const bool upkeep =
@@ -75,8 +76,11 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   lock.unlock();
   lane.outgoing.flush(lane.sender);
   for (const Page page : early) context_.space.wake({page, 1});
+  writes.lift();
   if (upkeep) context_.surroundings.wake_for_upkeep();
   lock.lock();
+  writes.finish();
+  if (!writes.empty()) wake_after_calls();
   deliver(zeros, lock, now);
   publish(now);
 }
@@ -196,6 +200,11 @@ void Partition::deliver(Delivery& delivery, Lock& lock, Instant now) {
   loader_.deliver(delivery);
   lock.lock();
   loader_.finish(delivery, now);
+  wake_after_calls();
+}
+
+// For whatever has waited for pages that were in a call.
+void Partition::wake_after_calls() {
   if (faults_.any_waiting()) context_.surroundings.wake_for_faults();
   if (calls_.in_progress()) context_.surroundings.wake_for_upkeep();
 }
@@ -257,7 +266,7 @@ void Partition::lose(Page page, wire::Version version) {
   }
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
-    if (context_.frozen() || !context_.space.unprotect(page)) return;
+    if (context_.frozen() || is_in_call(state) || !context_.space.unprotect(page)) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;
   }

@@ -73,6 +73,7 @@ class Partition final : private StoredPages {
   void take_pages(Lane& lane, Instant now);
   void take_answer(const wire::Header& header, wire::Reader reader, Instant now);
   void deliver(Delivery& delivery, Lock& lock, Instant now);
+  void wake_after_calls();
   [[nodiscard]] bool needs_waking(bool has_work) { return has_work && !std::exchange(upkeep_asked_, true); }
   void publish(Instant now);
   void relied_on(Extent extent, ExtentVersions& versions) const override;

@@ -80,8 +80,11 @@ Service::Installed Service::install(PageRange pages, const std::byte* contents, 
 }
 
 bool Service::unprotect(Page page) {
-  daemon_.checkpoint(true);
-  return process_.memory.unprotect(page);
+  const bool lock_held = partition_->is_locked();
+  daemon_.checkpoint(lock_held);
+  const bool done = process_.memory.unprotect(page);
+  daemon_.checkpoint(lock_held);
+  return done;
 }
 
 bool Service::poison(Page page) { return process_.memory.poison(page); }

@@ -142,14 +142,14 @@ Calls::Verdict Calls::discard(Call& call) {
   if (call.begun) return Refusal::none;
 
   bool mapped = context_.poisoned;
-  bool installing = false;
+  bool in_call = false;
   for (const PageRange part : parts_in_use(call.pages)) {
     for (Page page = part.first; page < part.end(); ++page) {
-      installing |= context_.table.state(page) == PageState::installing;
+      in_call |= is_in_call(context_.table.state(page));
       if (context_.table.state(page) == PageState::loading) loader_.cancel(page);
     }
   }
-  if (installing) return std::nullopt;
+  if (in_call) return std::nullopt;
   for (const PageRange part : parts_in_use(call.pages)) {
     for (Page page = part.first; page < part.end(); ++page) mapped |= forget(page);
   }

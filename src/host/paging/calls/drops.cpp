@@ -25,7 +25,7 @@ void Drops::forget(Page page) {
   if (!is_mapped(state) && state != PageState::absent) return;  // The list is rubbish.
   if (is_queued(state)) policy_.forget(page);
   table_.set_version(page, 0);
-  table_.set_state(page, PageState::absent);
+  table_.set_state(page, state == PageState::unprotecting ? PageState::installing : PageState::absent);
   table_.mark_empty(page);
 }
 

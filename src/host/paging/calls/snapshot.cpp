@@ -60,7 +60,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     loader_.cancel_read_ahead();
     stage_ = ForkStage::freezing;
   }
-  if (stage_ != ForkStage::freezing || context_.table.count(PageState::installing) != 0 ||
+  if (stage_ != ForkStage::freezing || context_.table.in_calls() != 0 ||
       !context_.surroundings.has_one_visitor())
     return std::nullopt;
   for (const Extent extent : clones.open_extents()) clones.commit(extent);

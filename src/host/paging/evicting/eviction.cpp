@@ -170,6 +170,10 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       exhausted_ = true;
       return;
     }
+    if (is_in_call(context_.table.state(*page))) {
+      context_.policy.put_back(*page);
+      continue;
+    }
     const bool dirty = context_.table.state(*page) == PageState::dirty;
     const bool no_replicas = dirty && context_.map.write_targets(extent_of(*page)).empty();
     if (no_replicas || (dirty && (clean_only || !outbox_.has_room()))) {
@@ -226,7 +230,9 @@ void Eviction::order_probes(Instant now) {
          !short_of_replicas()) {
     const auto page = context_.policy.choose_probe(now);
     if (!page) break;
-    if (table.state(*page) == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty()) {
+    const PageState state = table.state(*page);
+    if (is_in_call(state) ||
+        (state == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty())) {
       context_.policy.keep(*page);
     } else {
       take(*page);
@@ -282,7 +288,7 @@ PageRange Eviction::order_flush(PageRange pages) {
       continue;
     }
     const PageState state = context_.table.state(page);
-    if (state == PageState::installing || (is_mapped_dirty(state) && !outbox_.has_room())) break;
+    if (is_in_call(state) || (is_mapped_dirty(state) && !outbox_.has_room())) break;
     if (state == PageState::dirty) context_.policy.forget(page);
     if (is_mapped_dirty(state)) take(page);
   }

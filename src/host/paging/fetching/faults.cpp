@@ -18,8 +18,9 @@ constexpr Duration kStopAfter = 2s;
 
 }  // namespace
 
-Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, Instant now) {
+Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrites& writes, Instant now) {
   zeros_ = &zeros;
+  writes_ = &writes;
   context_.faults += faults.size();
   context_.write_protect_faults += std::ranges::count(faults, true, &Fault::protection);
   starved_ = false;
@@ -124,10 +125,13 @@ bool Faults::serve_mapped(const Fault& fault) {
     return true;
   }
   const PageState state = context_.table.state(page);
+  if (state == PageState::unprotecting) return true;
   if (!is_mapped_dirty(state) && writes_must_wait()) return false;
-  // Under the lock: a late call could otherwise unprotect the page's next, clean, life. A page that stays
-  // protected stays clean, as it would be to the next daemon, so repair must go on keeping its copies.
-  // The bit goes first for a thread that waits in its fault, and may call mprotect the moment that it wakes.
+  if (state == PageState::clean && !context_.frozen()) {
+    writes_->claim(fault);
+    return true;
+  }
+  // The rare cases take the same steps as FirstWrites, but under the lock.
   if (!fault.hinted) context_.channel.unprotected.set(page, true);
   if (!context_.space.unprotect(page)) {
     context_.channel.unprotected.set(page, is_mapped_dirty(state));

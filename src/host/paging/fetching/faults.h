@@ -5,6 +5,7 @@
 #include "host/paging/backoff.h"
 #include "host/paging/fetching/doubts.h"
 #include "host/paging/fetching/early_wakes.h"
+#include "host/paging/fetching/first_writes.h"
 #include "host/paging/fetching/prefetch.h"
 
 namespace farfence::host {
@@ -17,8 +18,9 @@ class Faults {
       : context_(context), loader_(loader), outbox_(outbox), eviction_(eviction), prefetch_(prefetch) {}
 
   // Serves these, the hints, and the faults that were waiting. Returns when to call again.
-  // `zeros` gets fresh pages that threads wait for, which the caller must deliver.
-  Instant serve(std::span<const Fault> faults, Delivery& zeros, Instant now);
+  // `zeros` gets fresh pages that threads wait for, which the caller must deliver, and `writes` gets pages
+  // whose protection it must lift.
+  Instant serve(std::span<const Fault> faults, Delivery& zeros, FirstWrites& writes, Instant now);
   // Without the lock.
   [[nodiscard]] bool has_hints() const {
     return context_.channel.hints.claimed.load(std::memory_order_acquire) != hints_read_;
@@ -58,7 +60,8 @@ class Faults {
   std::vector<Waiting> waiting_;
   Doubts doubts_;
   EarlyWakes early_wakes_;
-  Delivery* zeros_ = nullptr;  // During serve.
+  Delivery* zeros_ = nullptr;      // During serve.
+  FirstWrites* writes_ = nullptr;  // Likewise.
   ReadAhead ahead_;
   std::atomic<uint32_t> hints_read_ = 0;
   uint64_t overdrawn_by_reads_ = 0;  // Since replicas fell short. Writes may not have these frames.

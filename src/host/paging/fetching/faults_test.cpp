@@ -1,4 +1,5 @@
-// First touches. A bulk lane runs only when a test says so, and until then every thread overtakes it.
+// First touches and first writes. A bulk lane runs only when a test says so, and until then every thread
+// overtakes it.
 #include <gtest/gtest.h>
 
 #include <future>
@@ -21,13 +22,14 @@ struct NotingSpace : AddressSpace {
     return {.pages = pages.count};
   }
   bool unprotect(Page page) override {
+    if (meanwhile) std::exchange(meanwhile, {})();
     woken.push_back(page);
-    return true;
+    return stop == Stop::none;
   }
   bool poison(Page /*page*/) override { return false; }
   void wake(PageRange pages) override { woken.push_back(pages.first); }
 
-  std::function<void()> meanwhile;  // During the next call of install.
+  std::function<void()> meanwhile;  // During the next call of install or unprotect.
   Stop stop = Stop::none;           // Of every page.
   Pages installed;
   std::vector<Page> woken;
@@ -173,6 +175,84 @@ TEST_F(FirstTouch, DirtiesNoPageAheadWhileReplicasAreShort) {
   const Page queued = channel.resident.find(false, 0, kExtentPages);
   ASSERT_TRUE(channel.used.all(true, {queued, 16}));
   EXPECT_EQ(touch(queued), (Pages{{queued, 1}}));
+}
+
+// All of the extent is resident, and clean.
+class FirstWrite : public LoneProcess {
+ protected:
+  static constexpr Page kPage = 20;
+
+  FirstWrite() { member.frames->ask(2 * uint64_t{kExtentPages}); }
+
+  void serve(const Fault& fault) {
+    Lane lane(solitude, 1);
+    partition.serve({&fault, 1}, lane, now);
+  }
+  void write(Page page) { serve({.page = page, .write = true, .protection = true}); }
+  std::vector<ResidentRun> commit() {
+    replicas.map.open(0);
+    replicas.map.commit(0);
+    return {{.pages = {0, kExtentPages}}};
+  }
+
+  Partition partition{parts, commit(), false, now};
+};
+
+TEST_F(FirstWrite, LetsOtherLanesWorkMeanwhile) {
+  space.meanwhile = [&] {
+    ASSERT_FALSE(partition.is_locked());
+    write(kPage + 7);
+  };
+  write(kPage);
+  EXPECT_EQ(space.woken, (std::vector<Page>{kPage + 7, kPage}));
+}
+
+TEST_F(FirstWrite, KeepsItsPageFromEviction) {
+  space.meanwhile = [&] {
+    ASSERT_TRUE(run->change({.limit_bytes = 1 << 20}, now));
+    cache->tick(now);
+    for (int order = 0; order < 16; ++order) {
+      partition.maintain(bulk_lane, now);
+      for (channel::OrderedPage& page : channel.order.pages) page.outcome = channel::Outcome::gone;
+      channel.order.done = channel.order.issued.load();
+    }
+    EXPECT_FALSE(channel.resident.test(kPage - 1) || channel.resident.test(kPage + 1));
+    EXPECT_TRUE(channel.resident.test(kPage));
+  };
+  write(kPage);
+}
+
+TEST_F(FirstWrite, HoldsUpAFlush) {
+  space.meanwhile = [&] {
+    channel.mailbox.call = channel::Call::flush;
+    channel.mailbox.pages = {kPage, 1};
+    ++channel.mailbox.asked;
+    partition.maintain(bulk_lane, now);
+    EXPECT_EQ(channel.mailbox.answered, 0);
+  };
+  write(kPage);
+  partition.maintain(bulk_lane, now);
+  EXPECT_EQ(channel.order.steps[0].action, channel::Action::move);
+}
+
+TEST_F(FirstWrite, DelaysTheNextLifeOfAPageThatIsDroppedMeanwhile) {
+  space.meanwhile = [&] {
+    channel.drops.ranges[0] = {kPage, 1};
+    channel.drops.listed = 1;
+    serve({.page = kPage});
+    EXPECT_TRUE(space.installed.empty());
+  };
+  write(kPage);
+  EXPECT_FALSE(channel.resident.test(kPage));
+  serve({.page = kPage});
+  EXPECT_EQ(space.installed, (Pages{{kPage, 1}}));
+}
+
+TEST_F(FirstWrite, LeavesThePageCleanIfTheCallIsRefused) {
+  space.stop = AddressSpace::Stop::refused;
+  write(kPage);
+  EXPECT_TRUE(channel.resident.test(kPage));
+  EXPECT_FALSE(channel.unprotected.test(kPage));
 }
 
 class FreshRuns : public LoneProcess, protected StoredPages {

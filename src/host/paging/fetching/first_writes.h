@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "host/paging/context.h"
+
+namespace farfence::host {
+
+// Lifts the protection of clean pages outside the partition's lock, since each call flushes the TLB of every
+// CPU that runs the process. One turn of one thread claims pages, calls `lift` without the lock, and
+// finishes.
+//
+// A late call must not unprotect a page's next, clean, life. So a page that is `unprotecting` is not evicted,
+// and a discard, a flush or a fork waits for it. If the process drops it meanwhile, it stays `installing` to
+// the end. Repair counts it as clean, as the next daemon would if the call were never made.
+class FirstWrites {
+ public:
+  explicit FirstWrites(Context& context) : context_(context) {}
+
+  [[nodiscard]] bool empty() const { return lifts_.empty(); }
+  // For a write to a clean page.
+  void claim(const Fault& fault);
+  void lift();
+  void finish();
+
+ private:
+  struct Lift {
+    Page page = 0;
+    bool done = false;
+  };
+
+  Context& context_;
+  absl::InlinedVector<Lift, 8> lifts_;
+};
+
+}  // namespace farfence::host
