@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/linux.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -61,7 +62,8 @@ TEST(NewMapping, EveryOneOfManyHolesFaultsAndCanBeFilled) {
   constexpr size_t kHoles = 6000;
   const Bytes block = map_filled(2 * kHoles * kPage, 1);
   for (size_t hole = 0; hole < kHoles; ++hole) unmap(pages(block, 2 * hole));
-  EXPECT_TRUE(!runs_far() || mapping_count() < 9000);
+  const bool has_guard_marks = madvise(nullptr, 0, farfence::kernel::kMadvGuardInstall) == 0;
+  EXPECT_TRUE(!runs_far() || !has_guard_marks || mapping_count() < 9000);
   const auto check_holes = [&] {
     for (size_t hole = 0; hole < kHoles; hole += 7) {
       ASSERT_HOLDS(pages(block, 2 * hole + 1), 1);

@@ -8,6 +8,7 @@ from ctypes.util import find_library
 import pytest
 
 from local_cluster import BUILD, Cluster, MiB, execute
+from machines import LINUX_6_12
 
 PROGRAM = BUILD / "tests/programs/behaviour"
 LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
@@ -77,6 +78,11 @@ def test_case_with_a_local_heap(case, fast_cluster, tmp_path):
 @pytest.mark.parametrize("case", list_cases("OwnersDeath.*:Robust*-*/moving:*/dirty"))
 def test_robust_mutexes_with_a_local_heap(case, program, fast_cluster, tmp_path):
     assert_passed(run_cases(case, tmp_path, fast_cluster.prefix(heap="local"), program, QUOTA_BYTES=str(QUOTA)))
+
+
+@pytest.mark.parametrize("case", list_cases("*Holes*:*Churn*:*FewMappings:Mlock.*/clean"))
+def test_case_without_what_linux_6_12_lacks(case, fast_cluster, tmp_path):
+    assert_passed(run_cases(case, tmp_path, LINUX_6_12 + fast_cluster.prefix(limit=QUOTA), QUOTA_BYTES=str(QUOTA)))
 
 
 def test_jemalloc_that_purges_at_once(fast_cluster, tmp_path):
