@@ -77,7 +77,7 @@ class PoolThreads::Thread final : public Worker {
       const Instant now = clock_now();
       idle_since = std::min(idle_since, now);
       spinner.spin_for(1s, now);
-      const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now));
+      const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_);
       if (rest.retire) return;
       if (rest.sleep) {
         sleep(rest);
@@ -151,6 +151,15 @@ Result<> PoolThreads::hire(Pool& pool) {
   return threads_.emplace_back(*this, pool).start();
 }
 
+// The daemon outweighs programs, so a worker that spins on a core keeps them from it, however often it
+// yields.
+void PoolThreads::look_for_spare_cores(Instant now) {
+  constexpr Duration kEvery = 100ms;
+  constexpr double kLeastIdle = 0.25;
+  if (now - idle_cores_.measured_at() < kEvery || (has_spare_core_ && pools_.urgent.polling() == 0)) return;
+  has_spare_core_ = idle_cores_.measure(now) >= (has_spare_core_ ? kLeastIdle : 1 + kLeastIdle);
+}
+
 void PoolThreads::stand_by(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "standby");
   set_precedence(Precedence::serves_waiters);
@@ -169,6 +178,7 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
         std::this_thread::sleep_for(1s);
       }
     }
+    look_for_spare_cores(now);
     const uint64_t before = std::exchange(visits, pools_.urgent.visits() + pools_.bulk.visits());
     if (visits != before) active_at = now;
     const unsigned polling = pools_.urgent.polling();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "host/daemon/bell.h"
+#include "host/daemon/idle_cores.h"
 #include "host/pools/pooled_partition.h"
 #include "net/caller.h"
 
@@ -43,12 +44,15 @@ class PoolThreads {
   PoolThreads(net::Caller& caller, uint64_t incarnation, Pools::Cores cores);
   [[nodiscard]] Signals& signals_of(const Pool& pool) { return &pool == &pools_.urgent ? urgent_ : bulk_; }
   Result<> hire(Pool& pool);
+  void look_for_spare_cores(Instant now);
   void stand_by(const std::stop_token& stop);
 
   net::Caller& caller_;
   const uint64_t incarnation_;
   Bell standby_bell_;
   std::atomic<bool> standby_dozes_ = false;
+  IdleCores idle_cores_;
+  alignas(64) std::atomic<bool> has_spare_core_ = true;
   Signals urgent_{standby_bell_};
   Signals bulk_{standby_bell_};
   Pools pools_;

@@ -6,8 +6,9 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kWatchIdleFor = 1s;
-constexpr Duration kRetireAfter = 3s;        // Off duty.
-constexpr Duration kLongestDeafness = 10us;  // To signals, while hints keep coming.
+constexpr Duration kRetireAfter = 3s;  // Off duty.
+constexpr Duration kListenEvery =
+    3us;  // While polling. The call takes a microsecond, in which hints go unseen.
 // On a host that is short of cores every worker is held up now and then, and more threads would not help.
 // So beyond these spares, one is added only for a worker that is blocked.
 constexpr unsigned kSpareWorkers = 2;
@@ -69,7 +70,7 @@ void Pool::look_for_work(Worker& worker, Instant now) {
   watched_.scan([&](const Member& member) { hinted.push_back(member.number_); });
   ++worker.scans_;
   make_ready(hinted, false);
-  if (!hinted.empty() && now - worker.listened_at_ < kLongestDeafness) return;
+  if (worker.polling_ && now - worker.listened_at_ < kListenEvery) return;
   worker.listened_at_ = now;
   make_ready(system_.take_signals(), true);
 }
