@@ -172,12 +172,25 @@ Instant Pool::next_look_at_sockets(Instant now) const {
 
 void Pool::follow_load(Instant now, Rings& rings) {
   if (now < load_.window_ends()) return;
+  adjust_patience();
   load_.close_window(roster_.wanted(), now);
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
   worth_polling_ = settings_.polls && load_.worth_a_core();
   roster_.want(std::clamp(load_.threads_needed(settings_.margin), 1U, settings_.most_on_duty), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
   stop_watching([&](const Member& member) { return now - member.visited_at_ > kWatchIdleFor; });
+}
+
+// When the machine itself is slow, as under a busy hypervisor, relieving every worker only adds wake-ups.
+void Pool::adjust_patience() {
+  constexpr unsigned kTooManyReliefs = 2;
+  constexpr int kMostStretch = 20;
+  const Duration patience = patience_;
+  const Duration wanted =
+      std::exchange(reliefs_, 0) >= kTooManyReliefs ? 2 * patience : patience - patience / 64;
+  if (const Duration next = std::clamp(wanted, settings_.patience, kMostStretch * settings_.patience);
+      next != patience)
+    patience_ = next;
 }
 
 // Each gets a turn, in which to tell its process.
@@ -192,10 +205,10 @@ void Pool::stop_watching(Predicate&& unwanted) {
 
 void Pool::supervise(Instant now) {
   if (now < supervise_at_.load(std::memory_order_relaxed)) return;
-  supervise_at_.store(now + settings_.patience / 2, std::memory_order_relaxed);
+  supervise_at_.store(now + patience_.load() / 2, std::memory_order_relaxed);
   for (Worker* worker : roster_.workers()) {
     const auto is_overdue = [&] {
-      return !worker->asleep_ && !worker->held_up_ && now - worker->seen_at_.load() > settings_.patience;
+      return !worker->asleep_ && !worker->held_up_ && now - worker->seen_at_.load() > patience_.load();
     };
     if (!is_overdue()) continue;
     Rings rings;
@@ -209,6 +222,7 @@ void Pool::set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings) 
   if (worker.visiting_ != nullptr) worker.visiting_->held_up_visitors_ += held_up ? 1 : -1;
   roster_.set_held_up(worker, held_up, now, rings);
   if (held_up) roster_.wake_one(now, rings);
+  reliefs_ += held_up ? 1 : 0;
   if (roster_.short_handed()) system_.on_short_handed();
 }
 

@@ -89,6 +89,7 @@ class Pool {
   void make_ready(Member& member, bool signalled);
   void settle_debt(Member& member);
   void follow_load(Instant now, Rings& rings);
+  void adjust_patience();
   template <typename Predicate>
   void stop_watching(Predicate&& unwanted);
   [[nodiscard]] Instant next_look_at_sockets(Instant now) const;
@@ -102,11 +103,13 @@ class Pool {
   alignas(64) std::atomic<Instant> next_due_ = kNever;
   alignas(64) std::atomic<Instant> window_ends_{};
   std::atomic<bool> worth_polling_ = false;
+  std::atomic<Duration> patience_ = settings_.patience;
   alignas(64) std::atomic<Instant> supervise_at_{};
   alignas(64) Roster roster_;
 
   alignas(64) SpinningMutex mutex_;
   std::atomic<uint64_t> visits_ = 0;
+  unsigned reliefs_ = 0;  // In this window.
   TurnQueue queue_;
   Load load_{settings_.memory};
   absl::flat_hash_map<uint32_t, Member*> members_;
