@@ -15,7 +15,7 @@ class Load {
 
   void add(Duration busy, bool latency_class) {
     window_.threads += to_seconds(busy);
-    window_.visits += latency_class ? kLatencyClassWeight : 1;
+    ++(latency_class ? window_.service_visits : window_.other_visits);
   }
 
   [[nodiscard]] Instant window_ends() const { return since_ + kWindow; }
@@ -23,31 +23,37 @@ class Load {
   // `threads` were at work during the window.
   void close_window(unsigned threads, Instant now) {
     const double seconds = to_seconds(now - std::exchange(since_, now));
-    const Rates last{window_.threads / seconds, window_.visits / seconds};
-    window_ = {};
-    mean_.threads = std::lerp(last.threads, mean_.threads, std::exp(-seconds / to_seconds(memory_)));
-    mean_.visits = std::lerp(last.visits, mean_.visits, std::exp(-seconds / to_seconds(kVisitMemory)));
+    const Rates sums = std::exchange(window_, {});
+    const auto follow = [&](double& mean, double sum, Duration memory) {
+      mean = std::lerp(sum / seconds, mean, std::exp(-seconds / to_seconds(memory)));
+    };
+    follow(mean_.threads, sums.threads, memory_);
+    follow(mean_.service_visits, sums.service_visits, kVisitMemory);
+    follow(mean_.other_visits, sums.other_visits, kVisitMemory);
     // Threads that never rest may be far too few, so the mean is not waited for.
-    if (last.threads > kSaturated * threads) mean_.threads = std::max(mean_.threads, last.threads);
+    if (const double busy = sums.threads / seconds; busy > kSaturated * threads)
+      mean_.threads = std::max(mean_.threads, busy);
   }
 
   // Square-root staffing: the chance that work finds every thread busy depends on `margin`, not on the load.
   [[nodiscard]] unsigned threads_needed(double margin) const {
     return static_cast<unsigned>(std::ceil(mean_.threads + margin * std::sqrt(mean_.threads)));
   }
-  [[nodiscard]] bool worth_a_core() const { return mean_.visits >= kVisitsWorthACore; }
+  // A miss is two visits. So this is 250 misses a second of the latency class, or 2,000 of others.
+  [[nodiscard]] bool worth_a_core() const {
+    return mean_.service_visits / 500 + mean_.other_visits / 4000 >= 1;
+  }
+  [[nodiscard]] bool includes_a_service() const { return mean_.service_visits >= 5; }
 
  private:
   static constexpr Duration kWindow = 1ms;
   static constexpr Duration kVisitMemory = 50ms;
   static constexpr double kSaturated = 0.85;
-  // A miss is two visits. So this is 2,000 misses a second, or 250 of the latency class.
-  static constexpr double kVisitsWorthACore = 4000;
-  static constexpr double kLatencyClassWeight = 8;
 
   struct Rates {
     double threads = 0;
-    double visits = 0;
+    double service_visits = 0;
+    double other_visits = 0;
   };
 
   Duration memory_;

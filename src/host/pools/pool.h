@@ -18,7 +18,8 @@ class Pool {
  public:
   struct Settings {
     unsigned most_on_duty = 1;
-    double margin = 0;    // For Load::threads_needed.
+    double margin = 0;  // For Load::threads_needed.
+    double margin_beside_services = margin;
     Duration memory{};    // Of the load.
     Duration patience{};  // With a worker that is not seen.
     Duration linger{};    // How long a worker on duty stays awake after its last work.

@@ -3,8 +3,8 @@
 namespace farfence::host {
 namespace {
 
-constexpr unsigned kMostBulkWorkers = 10;  // Then the kernel's mapping of pages is the bound.
-constexpr Duration kWakeUp = 50us;         // Staying awake for longer than this would save nothing.
+constexpr unsigned kMostBulkWorkers = 8;  // Then the kernel's mapping of pages is the bound.
+constexpr Duration kWakeUp = 50us;        // Staying awake for longer than this would save nothing.
 
 Pool::Settings urgent_settings(Pools::Cores cores) {
   return {.most_on_duty = std::max({cores.polling, cores.all / 8, 1U}),
@@ -17,7 +17,8 @@ Pool::Settings urgent_settings(Pools::Cores cores) {
 
 Pool::Settings bulk_settings(Pools::Cores cores) {
   return {.most_on_duty = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers),
-          .margin = 0.35,
+          .margin = 1,
+          .margin_beside_services = 0.25,  // Every busy core slows their misses a little.
           .memory = 5ms,
           .patience = 300us,  // An ordinary visit can take 200.
           .linger = cores.polling != 0 ? kWakeUp : Duration()};
