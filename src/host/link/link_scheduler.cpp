@@ -13,10 +13,11 @@ struct Pace {
 
 constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::kMaxPagesPerMessage};
 // A demand read waits behind one bulk message at most.
-constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_message = 4};
+constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_message = 8};
 
 constexpr Duration kLongestQueue = 1ms;     // The workers' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
+constexpr size_t kFewestPagesPerMessage = 4;
 constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
 constexpr Duration kUrgentReadMemory = 20ms;
@@ -82,7 +83,7 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
 size_t LinkScheduler::pages_per_message(Instant now) const {
   if (bytes_per_second_ == 0) return kAlone.pages_per_message;
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
-  return std::clamp(pages_in(kLongestMessage), kBesideUrgentReads.pages_per_message, pace.pages_per_message);
+  return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage, pace.pages_per_message);
 }
 
 size_t LinkScheduler::pages_per_turn(Instant now) const {
