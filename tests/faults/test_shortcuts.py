@@ -13,7 +13,7 @@ SMALL = {"size": 8 * MiB, "limit": 2 * MiB}
 
 @pytest.fixture
 def rig(make_rig):
-    """With the usual single polling core, no assistant would ever get one."""
+    """With the usual single polling core, only one worker would serve faults."""
     return make_rig(donors=4, polling_cores=4)
 
 

@@ -52,7 +52,7 @@ class Fleet {
   Instant tick(Sender& sender, Instant now);
   void on_reply(Address from, Bytes message, Instant now);
 
-  // Rises whenever the view changes in anything but load. Bulk lanes should then be woken.
+  // Rises whenever the view changes in anything but load. Partitions should then be woken.
   [[nodiscard]] uint64_t revision() const { return revision_; }
   [[nodiscard]] FleetView view() const;
   [[nodiscard]] std::vector<DonorReport> report() const;

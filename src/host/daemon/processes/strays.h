@@ -20,7 +20,7 @@ void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>
 // runs in them is killed.
 class Strays {
  public:
-  // From any thread, once no lane uses the arena. `owner` is zero for a child of fork, which is killed at
+  // From any thread, once no worker uses the arena. `owner` is zero for a child of fork, which is killed at
   // once. Otherwise it is spared, since it may be in exec, and the others have a moment to follow it.
   void add(std::shared_ptr<Userfault> arena, int owner = 0);
 

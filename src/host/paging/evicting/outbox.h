@@ -9,7 +9,7 @@
 
 namespace farfence::host {
 
-// Pages that a lane has claimed, and seals and sends outside the lock.
+// Pages that a worker has claimed, and seals and sends outside the lock.
 struct Shipment {
   struct Item {
     uint32_t slot = 0;
@@ -74,7 +74,7 @@ class Outbox {
   };
   struct Slot {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
-    uint8_t readers = 0;  // Lanes that are sealing it. It is not reused until they have finished.
+    uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool sent_before = false;
     bool shown = false;
     std::optional<DonorIndex> refused_by;

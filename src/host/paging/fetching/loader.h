@@ -9,7 +9,7 @@
 
 namespace farfence::host {
 
-// Pages that a lane has claimed, and maps outside the lock.
+// Pages that a worker has claimed, and maps outside the lock.
 struct Delivery {
   struct Item {
     Page page = 0;
@@ -62,7 +62,7 @@ class Loader {
   // Takes the lane's reply. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);
-  // For a thread that has overtaken the bulk lanes: this fresh page, and the next few that are queued.
+  // For a thread that has overtaken the bulk pool: this fresh page, and the next few that are queued.
   void claim_overtaken(Page first, Delivery& delivery);
   void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);

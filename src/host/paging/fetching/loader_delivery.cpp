@@ -97,7 +97,7 @@ void Loader::on_forgery(Page page) {
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
 }
 
-// Runs take turns. So no thread waits behind another's whole window, and lanes that work side by side are
+// Runs take turns. So no thread waits behind another's whole window, and workers that work side by side are
 // seldom in the same page table, whose lock they would fight over for every page.
 void Loader::claim_fresh(Delivery& delivery) {
   for (size_t claimed = 0; !fresh_.empty() && claimed < kFreshPagesAtOnce; fresh_.pop_front()) {

@@ -49,7 +49,7 @@ void Prefetch::resume() {
   if (context_.frozen()) waiting_.clear();
   if (context_.free_frames() >= kFramesLeftForDemand + std::min(waiting_.size(), kFramesWorthResuming))
     grant_waiting();
-  queued_ = false;  // The caller is a bulk lane.
+  queued_ = false;  // The caller is the upkeep.
 }
 
 void Prefetch::enlist(const ReadAhead& ahead) {
