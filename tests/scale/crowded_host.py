@@ -81,7 +81,8 @@ def start():
         for name, far in ("native", False), ("far", True):
             service = start_service(cluster, SERVICE if far else None)
             batch = [Workload(cluster, {} if far else None, "graph", size="16M", rate=0) for _ in range(scaled(35))]
-            batch += [Workload(cluster, {"limit": "32M"} if far else None, "scan", size="128M") for _ in range(scaled(12))]
+            batch += [Workload(cluster, {"limit": "32M"} if far else None, "scan", size="128M")
+                      for _ in range(scaled(12))]
             figures[f"{name}_query_p99_ms"] = p99_of(service)
             for program in batch:
                 assert program.process.poll() is None, f"{program.process.args} has ended"
