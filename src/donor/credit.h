@@ -23,6 +23,7 @@ class CreditPool {
  public:
   explicit CreditPool(double link_rate);
 
+  void set_link_rate(double rate) { link_rate_ = rate; }
   // Records bulk bytes, and returns the caller's share.
   double spend(const CallerId& caller, Flow flow, size_t bytes, Instant now);
   void spend_urgent(size_t bytes) { urgent_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -43,7 +44,7 @@ class CreditPool {
 
   void advance(size_t repair_bytes, Instant now);
 
-  const double link_rate_;
+  std::atomic<double> link_rate_;
   std::atomic<uint64_t> urgent_bytes_ = 0;
   std::atomic<Instant> busy_until_{};
   std::mutex mutex_;

@@ -14,6 +14,8 @@ namespace {
 // One copy is scrubbed each time: about 0.2% of a core, and a day and a half for 2 TiB.
 constexpr Duration kUpkeepInterval = 250ms;
 
+constexpr double kUsableOfPath = 0.9;
+
 using PageItems = absl::InlinedVector<PageItem, wire::kMaxPagesPerMessage>;
 
 template <typename Items>
@@ -49,12 +51,13 @@ class Donor::Exchange {
   // The reply's head is good until this thread begins another.
   [[nodiscard]] wire::Writer& begin_reply(size_t count, Status status = Status::ok) const {
     thread_local wire::Writer head;
-    return head.clear().put(wire::Header{.kind = header.kind,
-                                         .status = status,
-                                         .count = static_cast<uint16_t>(count),
-                                         .credit_kib_per_s = to_kib(credit),
-                                         .id = header.id,
-                                         .stamp = generation});
+    return head.clear().put(
+        wire::Header{.kind = header.kind,
+                     .status = status,
+                     .count = static_cast<uint16_t>(count),
+                     .credit_kib_per_s = to_kib(std::min(credit, kUsableOfPath * request.path_rate)),
+                     .id = header.id,
+                     .stamp = generation});
   }
 
   Status send(const wire::Writer& head) const {
@@ -245,9 +248,8 @@ Status Donor::serve_sync(Exchange& exchange) {
 }
 
 Status Donor::serve_trial(Exchange& exchange) {
-  if (exchange.rest.rest().size() != wire::kTrialLoad.size()) return Status::malformed;
   if (store_.short_of_memory()) return Status::no_room;
-  exchange.responder.reply(exchange.request.path, exchange.begin_reply(0).bytes(), wire::kTrialLoad);
+  exchange.responder.reply(exchange.request.path, exchange.begin_reply(0).bytes(), exchange.rest.rest());
   return Status::ok;
 }
 

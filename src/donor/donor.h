@@ -54,6 +54,11 @@ class Donor {
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
   void forget_host(const CallerId& id);
+  // In bytes a second, each way.
+  void set_link_rate(double rate) {
+    inbound_.set_link_rate(rate);
+    outbound_.set_link_rate(rate);
+  }
   void add_seed(Address address) { directory_.add_seed(address); }
   bool forget_donor(Address address) { return directory_.forget(address); }
 

@@ -18,10 +18,11 @@ uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes
 Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
   const auto link = net::make_link(options.injection);
-  const auto listener = net::Listener::create({options.cluster_key, options.listen, link});
+  const auto gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second);
+  const auto listener = net::Listener::create({options.cluster_key, options.listen, link, gauge});
   FARFENCE_TRY(listener);
   const auto caller =
-      net::Caller::create({options.cluster_key, random_value<Key>(), options.listen.ip, link});
+      net::Caller::create({options.cluster_key, random_value<Key>(), options.listen.ip, link, gauge});
   FARFENCE_TRY(caller);
 
   const Address address = (*listener)->address();
@@ -29,8 +30,9 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .failure_domain = Name::from(options.failure_domain),
                .address = address,
                .seeds = options.seeds,
-               .link_bits_per_second = options.link_bits_per_second},
+               .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate())},
               store);
+  gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto resolver =
       net::keep_resolving(options.unresolved_seeds, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener);

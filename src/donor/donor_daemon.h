@@ -22,7 +22,7 @@ struct DonorOptions {
   std::vector<std::string> unresolved_seeds;
   std::filesystem::path store_path;  // A file on tmpfs.
   uint64_t capacity_bytes = 0;
-  uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Credit is shared out of it.
+  uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   bool unbacked = false;  // For tests: grants take no account of the memory that there is.
 };

@@ -16,7 +16,6 @@ namespace {
 
 constexpr size_t kMaxPartialReplies = 64;
 constexpr size_t kPageReadBytes = 88;  // What a rehearsal stands in for.
-constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
 // Requests wait for a handshake, up to this many for each listener and for this long.
 constexpr size_t kMaxWaitingRequests = 16;
 constexpr Duration kMaxWait = 1s;
@@ -63,7 +62,8 @@ class UdpCaller final : public Caller {
   explicit UdpCaller(const Options& options)
       : keys_{options.cluster_key, options.identity_key, public_key_of(options.identity_key)},
         bind_ip_(options.bind_ip),
-        link_(options.link) {}
+        link_(options.link),
+        gauge_(options.gauge) {}
 
   Result<std::unique_ptr<CallerPort>> open_port() override;
 
@@ -81,9 +81,10 @@ class UdpCaller final : public Caller {
   }
 
   [[nodiscard]] double framing() const override {
-    const double datagram = narrowest_datagram_.load(std::memory_order_relaxed);
-    return (datagram + kIpAndUdpHeaderBytes + kEthernetBytes) / (datagram - sizeof(Envelope));
+    return static_cast<double>(wire_bytes(kMaxMessageBytes, narrowest_datagram_)) / kMaxMessageBytes;
   }
+
+  [[nodiscard]] LinkGauge& gauge() const override { return *gauge_; }
 
   // A lost race is made good by the next send.
   void note_path(const Session& session) {
@@ -105,6 +106,7 @@ class UdpCaller final : public Caller {
   const CallerKeys keys_;
   const uint32_t bind_ip_;
   const std::shared_ptr<InjectedLink> link_;
+  const std::shared_ptr<LinkGauge> gauge_;
   mutable std::mutex mutex_;
   std::map<Address, Peer> peers_;
   std::vector<Seat> free_seats_;
@@ -137,7 +139,10 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   std::optional<Reply> receive() override {
-    if (const std::optional<Delivery> got = inbox_.receive(*this)) return Reply{got->from, got->message};
+    if (const std::optional<Delivery> got = inbox_.receive(*this)) {
+      if (traffic_of(got->lane) == Traffic::bulk) measure(*got);
+      return Reply{got->from, got->message};
+    }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
   }
@@ -189,14 +194,33 @@ class UdpCallerPort final : public CallerPort, Gate {
         (route.missed.on_request() || narrow) && route.session->probes.take_turn(clock_now());
     if (probing) narrow = true;
     const Purpose purpose = narrow ? Purpose::narrow_request : Purpose::request;
-    transmit(socket_, link_, *route.session, next_message(route, traffic, to, purpose, head, payload));
+    Outbound message = next_message(route, traffic, to, purpose, head, payload);
+    if (traffic == Traffic::bulk) stamp(message, route);
+    transmit(socket_, link_, *route.session, message);
     if (probing) probe_path(route);
     latest_ = &route;
     caller_.note_path(*route.session);
-    if (traffic == Traffic::bulk && route.probe_at == kNever) {
-      route.probe_at = clock_now() + kProbeAfter;
-      chase_at_ = std::min(chase_at_, route.probe_at);
-    }
+  }
+
+  void stamp(Outbound& request, Route& route) {
+    socket_.note_arrivals();
+    const Instant now = clock_now();
+    const size_t bytes =
+        wire_bytes(request.head.size() + request.payload.size(), route.session->path.usable_bytes());
+    request.stamp_ns = stamp_of(now);
+    request.echo = caller_.gauge().on_request_sent(route.session->transits, bytes, now);
+    route.probe_at = std::min(route.probe_at, now + kProbeAfter);
+    chase_at_ = std::min(chase_at_, route.probe_at);
+  }
+
+  void measure(const Delivery& reply) {
+    const auto found = seat_.by_session.find(reply.session);
+    const Duration transit(static_cast<int32_t>(stamp_of(reply.arrived) - reply.stamp_ns));
+    if (found == seat_.by_session.end() || transit < Duration::zero()) return;
+    CallerSession& session = *found->second->session;
+    caller_.gauge().on_reply_received(session.transits, reply.session, transit,
+                                      wire_bytes(reply.message.size(), session.path.usable_bytes()),
+                                      reply.arrived);
   }
 
   void probe_path(Route& route) {

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "crypto/page_seal.h"
+#include "net/link_gauge.h"
 #include "wire/transport.h"
 
 namespace farfence::net {
@@ -47,6 +48,7 @@ class Caller {
     Key identity_key{};  // Private. Listeners see its public half as the CallerId.
     uint32_t bind_ip = 0;
     std::shared_ptr<InjectedLink> link;
+    std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
   };
 
   static Result<std::unique_ptr<Caller>> create(const Options& options);
@@ -60,6 +62,7 @@ class Caller {
   [[nodiscard]] virtual std::optional<std::string> problem(Address listener) const = 0;
   // Whether the network loses large datagrams to or from there without a word, and passes small ones.
   [[nodiscard]] virtual bool drops_large_datagrams(Address listener) const = 0;
+  [[nodiscard]] virtual LinkGauge& gauge() const = 0;
   // The bytes that an Ethernet carries for each byte of a long message, on the narrowest path met so far.
   [[nodiscard]] virtual double framing() const = 0;
 };

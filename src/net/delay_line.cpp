@@ -32,6 +32,7 @@ std::optional<Delivery> DelayLine::release(Instant now) {
                              ? link_->arrive(held.delivery.message.size(), held.delivery.due, now)
                              : held.delivery.due;
     if (through) {
+      held.delivery.arrived += std::max(*through, now) - now;
       held.delivery.due = *through;
       queued_.splice(queued_.end(), in_flight_, in_flight_.begin());
     } else {

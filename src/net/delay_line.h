@@ -6,6 +6,7 @@
 
 #include "net/buffer.h"
 #include "net/injected_link.h"
+#include "net/link_gauge.h"
 
 namespace farfence::net {
 
@@ -17,6 +18,10 @@ struct Delivery {
   uint16_t lane = 0;
   CallerId caller{};  // Requests only.
   Instant due{};      // While it is held: when it leaves its present stage.
+  // Bulk only.
+  Instant arrived{};  // Off the link, however much later a thread took it.
+  uint32_t stamp_ns = 0;
+  QueueEcho echo;
 };
 
 class DelayLine {

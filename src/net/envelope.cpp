@@ -1,5 +1,6 @@
 #include "net/envelope.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -8,9 +9,12 @@ namespace farfence::net {
 std::optional<Piece> take_piece(std::span<std::byte>& received) {
   std::span<std::byte> rest = std::exchange(received, {});
   Envelope envelope;
-  if (rest.size() < sizeof envelope) return std::nullopt;
-  std::memcpy(&envelope, rest.data(), sizeof envelope);
-  rest = rest.subspan(sizeof envelope);
+  if (rest.size() < kShortestRefusalBytes) return std::nullopt;
+  const size_t size = std::min(rest.size(), sizeof envelope);
+  std::memcpy(&envelope, rest.data(), size);
+  rest = rest.subspan(size);
+  // Anything else may be answered, and no answer is to be larger than its question.
+  if (size != sizeof envelope && envelope.purpose != Purpose::wrong_version) return std::nullopt;
 
   if (envelope.magic != kMagic) return std::nullopt;
   if (envelope.version != kProtocolVersion) return Piece{envelope, {}};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "crypto/aes_gcm.h"
+#include "net/link_gauge.h"
 #include "wire/codec.h"
 
 namespace farfence::net {
@@ -40,7 +41,7 @@ inline constexpr size_t kMaxSealedHeadBytes =
     sizeof(wire::Header) + wire::kMaxPagesPerMessage * sizeof(wire::PageItem);
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
-// shorter than this one. So any two versions can tell each other that they differ.
+// under kShortestRefusalBytes. So any two versions can tell each other that they differ.
 struct Envelope {
   uint16_t magic = kMagic;
   uint8_t version = kProtocolVersion;
@@ -54,8 +55,17 @@ struct Envelope {
   uint16_t piece_offset = 0;
   uint16_t piece_bytes = 0;
   Tag tag{};
+  // Bulk only; see link_gauge.h. A request's stamp is the low bits of its sender's clock. A reply's is its
+  // request's, plus the time between that one's arrival and this one's leaving.
+  uint32_t stamp_ns = 0;
+  QueueEcho echo;
 };
-static_assert(wire::Part<Envelope> && sizeof(Envelope) == 48);
+static_assert(wire::Part<Envelope> && sizeof(Envelope) == 56);
+inline constexpr size_t kShortestRefusalBytes = 48;
+
+inline uint32_t stamp_of(Instant instant) {
+  return static_cast<uint32_t>(instant.time_since_epoch().count());
+}
 
 // A lane is one caller port's traffic of one class, with counters of its own in each direction.
 inline constexpr uint32_t kMaxPortsPerCaller = 16384;

@@ -18,7 +18,7 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
       while (clock_now() < released->due) continue;
       return released;
     }
-    if (unread_.empty()) unread_ = socket_.receive(*received_, from_);
+    if (unread_.empty()) unread_ = socket_.receive(*received_, from_, &arrived_);
     if (unread_.empty()) break;
     while (const std::optional<Piece> piece = take_piece(unread_)) {
       if (auto delivery = examine(*piece, gate)) return delivery;
@@ -35,7 +35,11 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
     message = {assembled_->data(), piece.envelope.message_bytes};
   }
   std::optional<Delivery> delivery = gate.admit(piece.envelope, message, from_);
-  if (!delivery || (!has_link_ && piece.envelope.delay_ns == 0)) return delivery;
+  if (!delivery) return std::nullopt;
+  delivery->arrived = arrived_ + Duration(piece.envelope.delay_ns);
+  delivery->stamp_ns = piece.envelope.stamp_ns;
+  delivery->echo = piece.envelope.echo;
+  if (!has_link_ && piece.envelope.delay_ns == 0) return delivery;
 
   // The delay line takes a whole buffer, and received_ cannot be spared while more datagrams lie in it.
   const bool in_received = piece.is_whole() && unread_.empty();

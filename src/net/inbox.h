@@ -37,6 +37,7 @@ class Inbox {
   Buffer received_ = make_buffer();
   std::span<std::byte> unread_;  // The part of received_ that is still to be examined.
   Address from_;
+  Instant arrived_{};
   Buffer assembled_ = make_buffer();
 };
 

@@ -28,13 +28,26 @@ Purpose purpose_of(const ReturnPath& path, Bytes head) {
 
 class UdpListenerPort final : public ListenerPort, Gate {
  public:
-  UdpListenerPort(Entrance& entrance, SessionTable& table, InjectedLink* link)
-      : entrance_(entrance), table_(table), link_(link), inbox_(entrance.socket, entrance.reassembly, link) {}
+  UdpListenerPort(Entrance& entrance, SessionTable& table, InjectedLink* link, LinkGauge& gauge)
+      : entrance_(entrance),
+        table_(table),
+        link_(link),
+        gauge_(gauge),
+        inbox_(entrance.socket, entrance.reassembly, link) {}
 
   std::optional<Request> receive() override {
     const std::optional<Delivery> got = inbox_.receive(*this);
     if (!got) return std::nullopt;
-    return Request{got->caller, {got->session, got->lane, got->from}, got->message};
+    Request request{got->caller, {got->session, got->lane, got->from}, got->message};
+    ListenerSession* session = find(got->session);
+    if (session == nullptr) return request;
+    request.path_rate = session->path_rate.rate();
+    if (entrance_.traffic == Traffic::bulk) {
+      request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
+      gauge_.on_request_received(session->path_rate, got->session, got->echo,
+                                 wire_bytes(got->message.size(), session->path.usable_bytes()), got->arrived);
+    }
+    return request;
   }
 
   void reply(const ReturnPath& path, Bytes head, Bytes payload) override {
@@ -42,8 +55,14 @@ class UdpListenerPort final : public ListenerPort, Gate {
     if (session == nullptr) return;
     const auto lane = static_cast<uint16_t>(path.lane);
     const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
-    transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session,
-             {to, purpose_of(path, head), lane, session->next_reply_counter(lane), to.port, head, payload});
+    Outbound message{to,     purpose_of(path, head), lane, session->next_reply_counter(lane), to.port, head,
+                     payload};
+    if (traffic_of(lane) == Traffic::bulk) {
+      message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
+      gauge_.on_reply_sent(session->path_rate,
+                           wire_bytes(head.size() + payload.size(), session->path.usable_bytes()));
+    }
+    transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session, message);
   }
 
   [[nodiscard]] int fd() const override { return entrance_.socket.fd(); }
@@ -103,6 +122,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
   Entrance& entrance_;
   SessionTable& table_;
   InjectedLink* link_;
+  LinkGauge& gauge_;
   Inbox inbox_;
   // This thread's copy of the table, which spares it the table's lock.
   absl::flat_hash_map<uint64_t, std::shared_ptr<ListenerSession>> known_;
@@ -116,13 +136,14 @@ class UdpListener final : public Listener {
       : urgent_{std::move(urgent), Traffic::urgent},
         bulk_{std::move(bulk), Traffic::bulk},
         table_(options.cluster_key, bulk_.socket.address().port),
-        link_(options.link) {}
+        link_(options.link),
+        gauge_(options.gauge) {}
 
   [[nodiscard]] Address address() const override { return urgent_.socket.address(); }
 
   std::unique_ptr<ListenerPort> open_port(Traffic traffic) override {
     return std::make_unique<UdpListenerPort>(traffic == Traffic::urgent ? urgent_ : bulk_, table_,
-                                             link_.get());
+                                             link_.get(), *gauge_);
   }
 
  private:
@@ -130,6 +151,7 @@ class UdpListener final : public Listener {
   Entrance bulk_;
   SessionTable table_;
   std::shared_ptr<InjectedLink> link_;
+  std::shared_ptr<LinkGauge> gauge_;
 };
 
 }  // namespace
@@ -140,6 +162,7 @@ Result<std::unique_ptr<Listener>> Listener::create(const Options& options) {
   urgent->set_class(Traffic::urgent);
   auto bulk = UdpSocket::bind({options.address.ip, 0});
   FARFENCE_TRY(bulk);
+  bulk->note_arrivals();
   return std::make_unique<UdpListener>(options, std::move(*urgent), std::move(*bulk));
 }
 

@@ -2,6 +2,7 @@
 // the address that they were made for, come out of it.
 #pragma once
 
+#include <cmath>
 #include <memory>
 #include <optional>
 
@@ -17,13 +18,15 @@ struct ReturnPath {
   // The payload is pages that the caller opens, which proves them. The transport then vouches for the head
   // only.
   bool sealed_payload = false;
-  bool rehearsal = false;  // The reply goes to the port itself, whose next receive drops it.
+  bool rehearsal = false;               // The reply goes to the port itself, whose next receive drops it.
+  uint32_t callers_clock_ahead_ns = 0;  // Of this node's, less the request's time on the way.
 };
 
 struct Request {
   CallerId caller{};
   ReturnPath path;
-  Bytes message;  // Aligned to 8 bytes. Valid until the next receive.
+  Bytes message;                // Aligned to 8 bytes. Valid until the next receive.
+  double path_rate = INFINITY;  // In bytes a second: what the way to the caller has been found to carry.
 };
 
 // One thread's way into one of the listener's two sockets. No call blocks.
@@ -44,6 +47,7 @@ class Listener {
     Key cluster_key{};
     Address address;  // Of the urgent socket. Port zero picks a free one.
     std::shared_ptr<InjectedLink> link;
+    std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
   };
 
   static Result<std::unique_ptr<Listener>> create(const Options& options);

@@ -92,6 +92,12 @@ bool adapt(Path& path, Sent refusal, const UdpSocket& socket, Address to) {
 
 }  // namespace
 
+size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes) {
+  constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
+  const size_t datagrams = 1 + message_bytes / (datagram_bytes - sizeof(Envelope));
+  return message_bytes + datagrams * (sizeof(Envelope) + kIpAndUdpHeaderBytes + kEthernetBytes);
+}
+
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message) {
   const size_t size = message.head.size() + message.payload.size();
   if (size > kMaxMessageBytes) {
@@ -103,7 +109,9 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
                     .lane = message.lane,
                     .message_bytes = static_cast<uint16_t>(size),
                     .token = session.id(),
-                    .counter = message.counter};
+                    .counter = message.counter,
+                    .stamp_ns = message.stamp_ns,
+                    .echo = message.echo};
   if (link != nullptr) {
     const std::optional<Duration> delay = link->depart(size, clock_now());
     if (!delay) return;

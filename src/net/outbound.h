@@ -15,7 +15,12 @@ struct Outbound {
   uint32_t callers_port = 0;
   Bytes head;
   Bytes payload;
+  uint32_t stamp_ns = 0;
+  QueueEcho echo;
 };
+
+// What an Ethernet carries for a message of this size.
+size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes);
 
 // One system call for nearly any message. `link` may be null.
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message);

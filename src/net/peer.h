@@ -27,6 +27,7 @@ struct CallerSession : Session {
   uint32_t bulk_port;
   std::atomic<bool> ended = false;
   PathProbes probes;
+  Transits transits;
 };
 
 class Peer {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "net/envelope.h"
 #include "net/path.h"
@@ -44,7 +45,9 @@ class Session {
       payload = payload.first(std::min(payload.size(), kMaxSealedHeadBytes - head.size()));
     }
     const uint32_t stream = static_cast<uint32_t>(envelope.purpose) << 16 | envelope.lane;
-    const std::array<uint32_t, 4> bound{envelope.delay_ns, envelope.message_bytes, callers_port, 0};
+    const std::array<uint32_t, 4> bound{envelope.delay_ns,
+                                        uint32_t{envelope.message_bytes} << 16 | callers_port,
+                                        envelope.stamp_ns, std::bit_cast<uint32_t>(envelope.echo)};
     return cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), head, payload});
   }
 

@@ -32,6 +32,7 @@ class ListenerSession : public Session {
   const CallerId caller;
   const uint32_t ip;
   const Tag welcome;
+  PathRate path_rate;
 
  private:
   // One for each class of traffic, so that urgent threads never wait for bulk ones.

@@ -4,7 +4,9 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "net/address.h"
 
@@ -44,6 +46,24 @@ UdpSocket::Sent send_joined(int fd, const sockaddr_in& name, std::span<const iov
   return outcome(sendto(fd, joined.data(), size, 0, reinterpret_cast<const sockaddr*>(&name), sizeof name));
 }
 
+ssize_t receive_timed(int fd, std::span<std::byte> buffer, sockaddr_in& name, Instant& arrived) {
+  iovec part{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
+  msghdr message{&name, sizeof name, &part, 1, control.data(), control.size()};
+  const ssize_t received = recvmsg(fd, &message, 0);
+  if (received <= 0) return received;
+  arrived = clock_now();
+  if (const cmsghdr* first = CMSG_FIRSTHDR(&message);
+      first != nullptr && first->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec taken{};
+    std::memcpy(&taken, CMSG_DATA(first), sizeof taken);
+    const Duration waited =
+        std::chrono::system_clock::now().time_since_epoch() - taken.tv_sec * 1s - taken.tv_nsec * 1ns;
+    arrived -= std::clamp<Duration>(waited, {}, 1s);  // The time of day can jump.
+  }
+  return received;
+}
+
 Fd open_bound(Address address) {
   Fd fd(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in name = to_sockaddr(address);
@@ -73,11 +93,17 @@ void UdpSocket::set_class(Traffic traffic) const {
                             traffic == Traffic::urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
 }
 
-std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from) const {
+void UdpSocket::note_arrivals() {
+  if (!std::exchange(notes_arrivals_, true)) FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_TIMESTAMPNS, 1));
+}
+
+std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from, Instant* arrived) const {
   sockaddr_in name{};
   socklen_t size = sizeof name;
   const ssize_t received =
-      recvfrom(fd(), buffer.data(), buffer.size(), 0, reinterpret_cast<sockaddr*>(&name), &size);
+      notes_arrivals_ && arrived != nullptr
+          ? receive_timed(fd(), buffer, name, *arrived)
+          : recvfrom(fd(), buffer.data(), buffer.size(), 0, reinterpret_cast<sockaddr*>(&name), &size);
   if (received <= 0) return {};
   from = from_sockaddr(name);
   return buffer.first(received);

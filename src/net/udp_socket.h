@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "wire/transport.h"
 
 namespace farfence::net {
@@ -30,8 +31,10 @@ class UdpSocket {
   // default.
   void set_class(Traffic traffic) const;
 
+  // From now on, receive says when the kernel took each datagram. Not while another thread receives.
+  void note_arrivals();
   // The kernel may join datagrams from one sender. Empty if there is none.
-  std::span<std::byte> receive(std::span<std::byte> buffer, Address& from) const;
+  std::span<std::byte> receive(std::span<std::byte> buffer, Address& from, Instant* arrived = nullptr) const;
 
   // Sends the parts joined together, and cut into datagrams of `segment_bytes` unless that is zero.
   [[nodiscard]] Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
@@ -45,6 +48,7 @@ class UdpSocket {
 
   Fd fd_;
   Address address_;
+  bool notes_arrivals_ = false;
 };
 
 inline constexpr uint32_t kIpAndUdpHeaderBytes = 28;

@@ -49,7 +49,7 @@ enum class Kind : uint8_t {
   survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
   rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
   list_rescues,   // List                       -> Holding[count], ascending
-  trial,          // kTrialLoad                 -> kTrialLoad
+  trial,          // Any part of kTrialLoad     -> the same
 };
 
 enum class Status : uint8_t {
@@ -168,7 +168,7 @@ struct SealedPage {
 };
 
 // Stands in for pages, when a host times a donor.
-inline constexpr std::array<std::byte, 8 * kPageBytes> kTrialLoad{};
+inline constexpr std::array<std::byte, kMaxPagesPerMessage * kPageBytes> kTrialLoad{};
 
 inline constexpr size_t kMaxSources = 3;
 

@@ -29,31 +29,42 @@ class ShapedFleet(Cluster):
         self.inside = {}
         super().__init__(**options)
 
-    def up(self, hosts, donors, rate, queue, believed_rate):
+    def up(self, hosts, donors, rate, queue, ceiling):
         assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "a network namespace needs root"
+        self.queue, self.daemons = queue, {}
         self.donors = [f"donor{index}" for index in range(donors)]
         self.hosts = [f"host{index}" for index in range(hosts)]
         self.ip = {node: f"10.0.0.{index + 1}" for index, node in enumerate(self.donors + self.hosts)}
         execute("ip link add switch up type bridge".split())
         farfence("keygen", self.dir / "key")
         for node in self.ip:
-            self.plug_in(node, f"tbf rate {rate} burst 64k limit {queue}")
-            self.start_node(node, believed_rate)
-        wait_until(lambda: self.cli("status", check=False).returncode == 0, what="a healthy fleet")
+            self.plug_in(node)
+            self.shape(node, rate)
+            self.start_node(node, ceiling)
+        wait_until(lambda: all(self.socket(host).exists() for host in range(hosts))
+                   and self.cli("status", check=False).returncode == 0, what="a healthy fleet")
 
     def close(self):
         super().close()
         shutil.rmtree(self.memory)
 
-    def plug_in(self, node, shaper):
+    def plug_in(self, node):
         holder = self.spawn(["unshare", "--net", "sh", "-c", "echo; exec cat"])
         holder.stdout.readline()
         inside = self.inside[node] = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
         execute(f"ip link add {node} up master switch type veth peer eth0 netns {holder.pid}".split())
-        execute(f"tc qdisc add dev {node} root {shaper}".split())
-        for command in (f"ip address add {self.ip[node]}/24 dev eth0", "ip link set eth0 up", "ip link set lo up",
-                        f"tc qdisc add dev eth0 root {shaper}"):
+        for command in f"ip address add {self.ip[node]}/24 dev eth0", "ip link set eth0 up", "ip link set lo up":
             execute(inside + command.split())
+
+    def shape(self, node, rate):
+        for inside, device in ([], node), (self.inside[node], "eth0"):
+            execute(inside + f"tc qdisc replace dev {device} root tbf rate {rate} burst 64k limit {self.queue}".split())
+
+    def lose(self, percent):
+        """Of what each node receives. The packets of one send are lost together."""
+        for inside in self.inside.values():
+            execute(inside + ["nft", "table ip loss { chain input { type filter hook input priority 0;",
+                              f"iif eth0 numgen random mod 100 < {percent} drop; }}; }}"])
 
     def start_node(self, node, link):
         if node in self.donors:
@@ -62,7 +73,7 @@ class ShapedFleet(Cluster):
             role, own = "host", flags(cache="128M", socket=self.socket(self.hosts.index(node)),
                                       state_dir=self.memory / node, identity_dir=self.dir / node)
         words = flags(name=node, listen=f"{self.ip[node]}:7400", link=link)
-        self.spawn(self.command(node, role, *words, *own), stderr=subprocess.DEVNULL)
+        self.daemons[node] = self.spawn(self.command(node, role, *words, *own), stderr=subprocess.DEVNULL)
 
     def command(self, node, verb, *words):
         seeds = [f"{self.ip[donor]}:7400" for donor in self.donors]
@@ -87,13 +98,15 @@ class ShapedFleet(Cluster):
     def report(self, name, before, **figures):
         drops = {queue: now["drops"] - before[queue]["drops"] for queue, now in self.queues().items()}
         dropped = {queue: count for queue, count in drops.items() if count}
-        print(json.dumps({"case": name, **figures, "dropped_packets": dropped}), flush=True)
+        hosts = json.loads(self.cli("status", "--json").stdout)["hosts"]
+        found = [round(host.get("link_bytes_per_second", 0) * 8e-9, 2) for host in hosts]
+        print(json.dumps({"case": name, **figures, "found_gbit": found, "dropped_packets": dropped}), flush=True)
 
     def measure(self, name, *words):
         """Runs a benchmark on the first host."""
         before = self.queues()
         trial = json.loads(farfence("bench", *words, "--json", "--socket", self.socket()).stdout)["trials"][0]
-        figures = {key: trial["workloads"][0][key] for key in ("access_p99_us", "miss_p99_us") if words[0] == "graph"}
+        figures = {key: trial["workloads"][0][key] for key in ("query_p99_us", "miss_p99_us") if words[0] == "graph"}
         self.report(name, before, **figures, scan_gbit=round((trial["scan_gib_per_second"] or 0) * 8.59, 2))
 
     def start_scans(self, hosts, *words):
@@ -124,11 +137,49 @@ def stop(scans):
 
 def check_one_host(links, graph, seconds):
     with ShapedFleet(hosts=1, donors=3, **links) as fleet:
-        fleet.measure("one scan", "scan", "--size=1G", f"--duration={seconds}s")
+        fleet.measure("one scan", "scan", "--size=512M", f"--duration={seconds}s")
         fleet.measure("service alone", *graph)
-        fleet.measure("service beside scans", *graph, "--scans=2")
-    with ShapedFleet(hosts=1, donors=3, **{**links, "believed_rate": "1000Gbit"}) as fleet:
-        fleet.measure("service beside unpaced scans", *graph, "--scans=2")
+        fleet.measure("service beside scans", *graph, "--scans=4")
+
+
+def check_loss(links, graph, seconds):
+    with ShapedFleet(hosts=1, donors=3, **links) as fleet:
+        for percent in 0, 1:
+            fleet.lose(percent)
+            for name, words in ("one scan", []), ("one rewriting scan", ["--rewrite"]):
+                scans = fleet.start_scans([0], *words)
+                fleet.measure_shares(f"{name}, {percent}% lost", seconds)
+                stop(scans)
+
+
+def check_changes(links, graph, seconds):
+    """The rate of the host's link, and then of a donor's, falls to 300 Mbit/s and comes back."""
+    with ShapedFleet(hosts=1, donors=2, **links) as fleet:
+        scans = fleet.start_scans([0, 0])
+        fleet.measure_shares("before", seconds)
+        for name, nodes in ("the host", fleet.hosts), ("one donor", fleet.donors[:1]):
+            for rate in "300Mbit", links["rate"]:
+                for node in nodes:
+                    fleet.shape(node, rate)
+                for second in range(max(seconds, 6)):
+                    fleet.measure_shares(f"{name} at {rate}, second {second}", 1)
+        stop(scans)
+
+
+def check_repair(links, graph, seconds):
+    """Four hosts fill the links of three donors, and one donor dies."""
+    with ShapedFleet(hosts=4, donors=3, **links) as fleet:
+        scans = fleet.start_scans([0, 1, 2, 3], "--rewrite")
+        fleet.measure_shares("before the death", seconds)
+
+        def status():
+            return json.loads(fleet.cli("status", "--json").stdout)
+
+        held, before, began = status()["donors"][-1]["committed_bytes"], fleet.queues(), time.monotonic()
+        fleet.daemons[fleet.donors[-1]].kill()
+        wait_until(lambda: status()["single_copy_bytes"] == 0, timeout=600)
+        fleet.report("repair", before, mib=held >> 20, seconds=round(time.monotonic() - began, 1))
+        stop(scans)
 
 
 def check_sharing(links, graph, seconds):
@@ -150,10 +201,12 @@ def main():
     parser.add_argument("--rate", default="5Gbit", help="of every link, each way (default: %(default)s)")
     parser.add_argument("--queue", default="1m", help="bytes that each end of a link can hold (default: %(default)s)")
     parser.add_argument("--seconds", type=int, default=3, help="of each case (default: %(default)s)")
-    checks = {"one-host": check_one_host, "sharing": check_sharing}
+    parser.add_argument("--link", help="a ceiling to give every node (default: none)")
+    checks = {"one-host": check_one_host, "sharing": check_sharing, "loss": check_loss, "changes": check_changes,
+              "repair": check_repair}
     parser.add_argument("--only", choices=checks)
     options = parser.parse_args()
-    links = {"rate": options.rate, "queue": options.queue, "believed_rate": options.rate}
+    links = {"rate": options.rate, "queue": options.queue, "ceiling": options.link}
     graph = ["graph", "--hints", "--rate=2000", "--warm-up=8", "--scan-size=256M", f"--duration={options.seconds}s"]
     for name, check in checks.items():
         if options.only in (None, name):

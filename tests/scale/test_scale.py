@@ -21,6 +21,12 @@ def test_a_modelled_repair_gets_its_share_and_spares_faults():
     assert model("kill", stored="2G", unpaced=True, limit="5s")["p99_us"] > 4 * outcome["p99_us"]
 
 
+def test_modelled_nodes_that_find_their_links_rate_do_nearly_as_well_as_those_that_are_told():
+    told, untold = (model("kill", stored="2G", untold=untold) for untold in (False, True))
+    assert untold["finished"] and untold["seconds"] <= 1.3 * told["seconds"]
+    assert untold["p99_us"] <= 1.5 * told["p99_us"]
+
+
 def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     outcome = model("join", hosts=300, donors=40, stored="2G", writing_scans=0, reading_scans=0, faults=0)
     assert outcome["finished"] and outcome["single_copy_bytes"] == 0

@@ -18,7 +18,7 @@ constexpr uint64_t kLeastLinkRate = 1'000'000;
 Options node_options() {
   return {
       {"name", Type::name, "This node's name (default: the machine's)"},
-      {"link", Type::rate, "What this machine's network link carries", "25Gbit"},
+      {"link", Type::rate, "Use no more of this machine's link (default: what it is found to carry)"},
       {"inject-latency", Type::duration, "For tests: delay every message by this much", "0"},
       {"inject-link", Type::rate, "For tests: cap the sending and receiving rate", "0"},
       {"unbacked", Type::flag, "For tests: promise more memory than there is, and be killed if it is used"},
@@ -52,7 +52,7 @@ Result<NodeOptions> node_from(const Settings& settings) {
   FARFENCE_TRY(listen);
   const Seeds seeds = resolve_seeds(settings);
   FARFENCE_TRY(check_addresses(settings, *listen, seeds.addresses));
-  if (settings.get<uint64_t>("link") < kLeastLinkRate) {
+  if (settings.has("link") && settings.get<uint64_t>("link") < kLeastLinkRate) {
     return settings.blame("link", "the least is " + format_rate(kLeastLinkRate));
   }
   NodeOptions node;
@@ -60,7 +60,7 @@ Result<NodeOptions> node_from(const Settings& settings) {
   node.listen = *listen;
   node.seeds = seeds.addresses;
   node.unresolved_seeds = seeds.unresolved;
-  node.link_bits_per_second = settings.get<uint64_t>("link");
+  if (settings.has("link")) node.link_bits_per_second = settings.get<uint64_t>("link");
   node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
   return node;
 }

@@ -118,6 +118,7 @@ Json Commands::status() const {
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
+              {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
               {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
               {"partitions", Json::array()},
               {"donors", Json::array()}};

@@ -64,7 +64,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .random_seed = random_value<uint64_t>(),
                              .restoring = true,
                              .wake = [&] { fleet_bell.ring(); }});
-  LinkScheduler link(options.cache.fence ? options.link_bits_per_second : 0);
+  LinkScheduler link(0);
+  if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
   Runs runs(
       cache, controller_bell,
       {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},
@@ -136,10 +137,12 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(cache);
   const auto state = StateDir::open(options.identity_dir, options.state_dir);
   FARFENCE_TRY(state);
-  const auto caller = net::Caller::create({.cluster_key = options.cluster_key,
-                                           .identity_key = state->identity_key(),
-                                           .bind_ip = options.listen.ip,
-                                           .link = net::make_link(options.injection)});
+  const auto caller =
+      net::Caller::create({.cluster_key = options.cluster_key,
+                           .identity_key = state->identity_key(),
+                           .bind_ip = options.listen.ip,
+                           .link = net::make_link(options.injection),
+                           .gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second)});
   FARFENCE_TRY(caller);
   return serve(options, *state, **cache, **caller, stop->get(), on_ready);
 }

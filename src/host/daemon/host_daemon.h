@@ -21,7 +21,7 @@ struct HostOptions {
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
   CacheOptions cache;
-  uint64_t link_bits_per_second = 25'000'000'000;  // What the link can carry. Bulk traffic is paced by it.
+  uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   uint64_t process_commit_limit_bytes = uint64_t{128} << 30;
   uint64_t user_reserve_limit_bytes = UINT64_MAX;  // For each user but root, over all their runs.

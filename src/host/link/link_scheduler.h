@@ -27,6 +27,7 @@ class LinkScheduler {
   [[nodiscard]] Instant free_at(Direction direction, DonorIndex donor) const {
     return sides_[static_cast<size_t>(direction)].donors[donor].queue.free_at.load(std::memory_order_relaxed);
   }
+  void set_rate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // The bytes on the wire for each byte of a message.
   void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
@@ -59,7 +60,7 @@ class LinkScheduler {
     std::vector<DonorShare> donors{kMaxDonors};
   };
 
-  double bytes_per_second_;
+  std::atomic<double> bytes_per_second_;
   std::atomic<double> framing_ = 1;
   std::array<Side, 2> sides_;
   std::atomic<Instant> last_urgent_read_{};

@@ -59,6 +59,7 @@ struct Context : PartitionParts {
     const auto donor = static_cast<DonorIndex>(header.id);
     if (donor >= map.view().size()) return false;
     if (header.status == wire::Status::not_joined) fleet.suspect(donor);
+    if (direction == Direction::out || header.id >> 32 != 0) fleet.note_work(donor);  // See Flights::id_of.
     link.set_credit(direction, donor, header.credit_kib_per_s);
     return true;
   }

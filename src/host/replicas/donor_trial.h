@@ -40,24 +40,26 @@ class DonorTrial {
     due_ = std::min(now + kResendAfter + round_trip, ends_);
     return now.time_since_epoch().count();
   }
-  void on_answer(uint64_t id, bool has_memory, Duration least_round_trip, Instant now) {
+  void on_answer(uint64_t id, size_t pages, bool has_memory, Duration least_round_trip, Instant now) {
     const Instant sent_at{Duration(id)};
     if (!running_ || sent_at > last_sent_ || sent_at < began_ - kLongest) return;
-    const Duration time = std::max(now - sent_at - least_round_trip, Duration{});
+    const Duration time = std::max(now - sent_at - least_round_trip, Duration{}) /
+                          std::max<int64_t>(static_cast<int64_t>(pages), 1);
     times_.insert(std::ranges::upper_bound(times_, time), time);
     out_of_memory_ = !has_memory;
     if (sent_at == last_sent_) due_ = now;
   }
 
   [[nodiscard]] unsigned sent() const { return sent_; }
-  // The median time of a message, beyond an empty one's. So neither a loss nor a pause counts as slowness.
+  [[nodiscard]] size_t answers() const { return times_.size(); }
+  // The median time for a page, beyond an empty message's. So neither a loss nor a pause counts as slowness.
   [[nodiscard]] std::optional<Duration> typical() const {
     return times_.empty() ? std::nullopt : std::optional(times_[times_.size() / 2]);
   }
   [[nodiscard]] bool out_of_memory() const { return out_of_memory_; }
 
  private:
-  static constexpr unsigned kMessages = 24;  // More than a shaper lets through in a burst.
+  static constexpr unsigned kMessages = 16;  // More than a shaper lets through in a burst.
   static constexpr Duration kLongest = 250ms;
   static constexpr Duration kResendAfter = 25ms;
   static constexpr Duration kLeastRest = 200ms;

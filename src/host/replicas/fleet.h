@@ -60,6 +60,10 @@ class Fleet {
 
   // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.
   void suspect(DonorIndex donor);
+  // It has answered a bulk read or write, so it is not mute.
+  void note_work(DonorIndex donor) {
+    if (!signals_[donor].worked.load(std::memory_order_relaxed)) signals_[donor].worked = true;
+  }
   // It has refused a write to a copy that it had granted.
   void note_out_of_memory(DonorIndex donor, Instant now);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
@@ -115,6 +119,7 @@ class Fleet {
   };
   struct Signals {
     std::atomic<bool> suspected = false;
+    std::atomic<bool> worked = false;  // Since its trial began.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
   };
@@ -162,7 +167,7 @@ class Fleet {
   Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
-  Duration par_{};  // For a message, in the last trial that a donor passed.
+  Duration par_{};  // For a page, in the last trial that a donor passed.
   uint64_t last_heartbeat_ = 0;
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.

@@ -8,10 +8,12 @@
 namespace farfence::host {
 namespace {
 
-// A donor is slow if a message takes it this long, and this many times as long as it takes its witness.
-constexpr Duration kLeastSlowness = 4ms;
+// A donor is slow if a page takes it this long, and this many times as long as it takes its witness.
+constexpr Duration kLeastSlowness = 1ms;
 constexpr int kTimesItsWitness = 8;
 constexpr unsigned kFailuresToAil = 2;
+constexpr size_t kAnswersOfAWitness = 3;
+constexpr size_t kPagesAtFirst = 4;  // Demand reads wait behind them.
 constexpr unsigned kLossesForMute = 6;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
 constexpr Duration kRestWhenAiling = 500ms;
@@ -40,27 +42,31 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
     if (now < trial.due()) return trial.due();
     begin_trial(index, now);
   }
-  // Nearly every trial ends at its first answer.
-  const bool quick = !donor.witness && donor.failed_trials == 0 && !trial.out_of_memory() &&
-                     trial.typical().value_or(Duration::max()) < slow_beside(par_) / 2;
+  // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
+  const bool quick = donor.failed_trials == 0 && !trial.out_of_memory() &&
+                     trial.answers() >= (donor.witness ? kAnswersOfAWitness : 1) &&
+                     trial.typical() < slow_beside(par_);
   if (quick || trial.over(now)) {
     end_trial(index, quick ? Ailment::none : verdict_on(index), now);
     return trial.due();
   }
   if (now < trial.due()) return trial.due();
-  if (trial.sent() != 0) {
-    if (!donor.witness) call_witness(index, now);
-    if (!trial.typical()) donor.pulse.hurry(now);
-  }
+  const bool needs_witness =
+      !donor.witness && (trial.typical() || (trial.sent() != 0 && signals_[index].worked));
+  if (needs_witness) call_witness(index, now);
+  if (trial.sent() != 0 && !trial.typical()) donor.pulse.hurry(now);
   const uint64_t id = trial.on_sent(now, donor.pulse.least_round_trip());
-  outgoing_.add(view_[index].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = id}, wire::kTrialLoad);
-  return trial.sent() == 2 ? now : trial.due();  // The witness may have had its tick already.
+  outgoing_.add(
+      view_[index].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = id},
+      Bytes(wire::kTrialLoad).first(donor.witness ? wire::kTrialLoad.size() : kPagesAtFirst * kPageBytes));
+  return needs_witness ? now : trial.due();  // The witness may have had its tick already.
 }
 
 void Fleet::begin_trial(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   donor.trial.begin(now, donor.pulse.least_round_trip());
   donor.witness.reset();
+  signals_[index].worked = false;
 }
 
 // A sound donor does the same work at the same time. If the fault is this host's, it does no better.
@@ -80,7 +86,7 @@ void Fleet::call_witness(DonorIndex accused, Instant now) {
 std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
   const Donor& donor = donors_[index];
   const std::optional<Duration> typical = donor.trial.typical();
-  if (!typical) {
+  if (!typical && !signals_[index].worked) {
     const bool answers_heartbeats = donor.pulse.confirmed_at() > donor.trial.began() + 100ms;
     return answers_heartbeats && donor.trial.sent() >= kLossesForMute ? std::optional(Ailment::mute)
                                                                       : std::nullopt;
@@ -89,7 +95,12 @@ std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
 
   const std::optional<Duration> peer = donor.witness ? donors_[*donor.witness].trial.typical() : std::nullopt;
   const bool was_slow = view_[index].ailment == Ailment::slow;
-  if (!peer || *typical < slow_beside(*peer) / (was_slow ? 2 : 1)) return Ailment::none;
+  const Duration time = typical.value_or(Duration::max());
+  if (was_slow) {  // A witness that is held up for a moment must not speak for it.
+    if (time < std::max(kLeastSlowness / 2, 2 * peer.value_or(Duration{}))) return Ailment::none;
+  } else if (!peer || *peer >= kLeastSlowness || time < slow_beside(*peer)) {
+    return Ailment::none;  // Beside a witness that is slow itself, it may merely be the busier.
+  }
   // If most are slow, that is the fleet's pace, and the rest could not take their work.
   const auto slow = std::ranges::count_if(
       view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });

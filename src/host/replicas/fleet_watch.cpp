@@ -70,7 +70,8 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   const auto donor = find(from);
   if (header == nullptr || !donor) return;
   if (header->kind == wire::Kind::trial) {
-    donors_[*donor].trial.on_answer(header->id, header->status != wire::Status::no_room,
+    donors_[*donor].trial.on_answer(header->id, reader.rest().size() / kPageBytes,
+                                    header->status != wire::Status::no_room,
                                     donors_[*donor].pulse.least_round_trip(), now);
   }
   if (header->status != wire::Status::ok) return;

@@ -59,15 +59,16 @@ void Process::relied_on(Extent /*extent*/, host::ExtentVersions& versions) const
 
 void Process::lose(Page /*page*/, wire::Version /*version*/) { throw std::runtime_error("a page was lost"); }
 
-HostNode::HostNode(Network& its_network, Address seed, uint64_t random_seed,
-                   uint64_t scheduled_bits_per_second)
+HostNode::HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced)
     : Task(its_network.timeline),
       Socket(its_network, its_network.add_node()),
       fleet(*record_.as<host::HostRecord>(), {.incarnation = kIncarnation,
                                               .seeds = {seed},
                                               .random_seed = random_seed,
                                               .wake = [this] { wake(); }}),
-      link(scheduled_bits_per_second) {}
+      link(0) {
+  if (paced) node.gauge.report_to([this](double rate) { link.set_rate(rate); });
+}
 
 Instant HostNode::step(Instant now) {
   const Instant due = fleet.tick(*this, now);

@@ -43,7 +43,7 @@ class HostNode final : public Task, public Socket {
   Mapping record_ = Mapping::zeroed(sizeof(host::HostRecord));
 
  public:
-  HostNode(Network& its_network, Address seed, uint64_t random_seed, uint64_t scheduled_bits_per_second);
+  HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced);
 
   host::Fleet fleet;
   host::LinkScheduler link;

@@ -160,6 +160,7 @@ int main(int argc, char** argv) try {
   app.add_option("--writing-scans", options.writing_scans, "On each host");
   app.add_option("--reading-scans", options.reading_scans, "On each host");
   app.add_option("--faults", options.faults_per_second, "A second, on each host");
+  app.add_flag("!--untold", options.told, "Nodes must find the rate of their links");
   app.add_flag("!--unpaced", options.paced, "No link scheduling and no credit");
   scale::add_quantity(app, "--stored", options.stored_bytes, parse_size, "On each donor [1.5TiB]");
   scale::add_quantity(app, "--link", options.link.bits_per_second, parse_rate, "Of each node [25Gbit]");

@@ -4,12 +4,19 @@
 
 namespace farfence::scale {
 
-void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload) {
+void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload,
+                    std::optional<Duration> request_took) {
   if (from.node.dead) return;
   const size_t size = head.size() + payload.size();
   Volume& volume = sent[static_cast<size_t>(wire::Reader(head).take<wire::Header>()->kind)];
   ++volume.messages;
   volume.bytes += size;
+  net::QueueEcho echo;
+  if (traffic == Traffic::bulk && request_took) {
+    from.node.gauge.on_reply_sent(from.node.path_rates[to.node.number], size);
+  } else if (traffic == Traffic::bulk) {
+    echo = from.node.gauge.on_request_sent(from.node.transits[to.node.number], size, timeline.now());
+  }
   const auto delay = from.node.link.depart(size, timeline.now());
   if (!delay) {
     ++dropped;
@@ -24,6 +31,9 @@ void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes
   packet.traffic = traffic;
   packet.queued = false;
   packet.size = size;
+  packet.is_reply = request_took.has_value();
+  packet.stamp = timeline.now() - request_took.value_or(Duration{});
+  packet.echo = echo;
   packet.head.assign(head.begin(), head.end());
   if (payload.size() < kPageBytes) packet.head.insert(packet.head.end(), payload.begin(), payload.end());
   timeline.schedule(packet, timeline.now() + *delay);
@@ -38,8 +48,15 @@ void Network::advance(Packet& packet, Instant now) {
     } else if (*through > now) {
       return timeline.schedule(packet, *through);
     } else {
+      const uint32_t peer = packet.from->node.number;
+      if (packet.traffic == Traffic::bulk && packet.is_reply) {
+        node.gauge.on_reply_received(node.transits[peer], peer, now - packet.stamp, packet.size, now);
+      } else if (packet.traffic == Traffic::bulk) {
+        node.gauge.on_request_received(node.path_rates[peer], peer, packet.echo, packet.size, now);
+      }
       std::memcpy(message_.data(), packet.head.data(), packet.head.size());
-      packet.to->receive({*packet.from, packet.traffic, Bytes(message_).first(packet.size)}, now);
+      packet.to->receive(
+          {*packet.from, packet.traffic, Bytes(message_).first(packet.size), now - packet.stamp}, now);
     }
   }
   spare_.push_back(&packet);

@@ -3,21 +3,29 @@
 // link, but their bytes are not carried.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 
 #include "model/timeline.h"
 #include "net/injected_link.h"
+#include "net/link_gauge.h"
 #include "wire/messages.h"
 
 namespace farfence::scale {
 
 struct Node {
-  Node(uint32_t node_number, net::LinkInjection injection) : number(node_number), link(injection) {}
+  Node(uint32_t node_number, net::LinkInjection injection, uint64_t ceiling)
+      : number(node_number), link(injection), gauge(ceiling) {}
 
   [[nodiscard]] Address address() const { return {.ip = number, .port = 1}; }
 
   uint32_t number;  // From 1.
   net::InjectedLink link;
+  net::LinkGauge gauge;
+  // By the other node's number.
+  absl::node_hash_map<uint32_t, net::Transits> transits;
+  absl::node_hash_map<uint32_t, net::PathRate> path_rates;
   bool dead = false;
   class Socket* listener = nullptr;
 };
@@ -26,6 +34,7 @@ struct Arrival {
   Socket& from;
   Traffic traffic;
   Bytes message;  // Its pages are rubbish.
+  Duration on_the_way;
 };
 
 // What was sent, by everyone, of one kind of message.
@@ -36,11 +45,14 @@ struct Volume {
 
 class Network {
  public:
-  explicit Network(net::LinkInjection injection) : injection_(injection) {}
+  // `ceiling` is what nodes are told of their links, if not zero.
+  Network(net::LinkInjection injection, uint64_t ceiling) : injection_(injection), ceiling_(ceiling) {}
 
-  Node& add_node() { return nodes_.emplace_back(nodes_.size() + 1, injection_); }
+  Node& add_node() { return nodes_.emplace_back(nodes_.size() + 1, injection_, ceiling_); }
   Node& node_at(Address address) { return nodes_[address.ip - 1]; }
-  void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload);
+  // For a reply, `request_took` is its request's time on the way.
+  void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload,
+             std::optional<Duration> request_took = {});
 
   Timeline timeline;
   std::array<Volume, UINT8_MAX> sent{};
@@ -57,12 +69,16 @@ class Network {
     Traffic traffic{};
     bool queued = false;  // On the receiver's link.
     size_t size = 0;
+    bool is_reply = false;
+    Instant stamp{};  // As in an envelope.
+    net::QueueEcho echo;
     std::vector<std::byte> head;
   };
 
   void advance(Packet& packet, Instant now);
 
   net::LinkInjection injection_;
+  uint64_t ceiling_;
   std::deque<Node> nodes_;
   std::deque<Packet> packets_;
   std::vector<Packet*> spare_;

@@ -6,13 +6,8 @@ namespace {
 using host::Copy;
 using host::Direction;
 
-constexpr Duration kHedgeAfter = 700us;
-constexpr Duration kLongestHedge = 40ms;
-constexpr Duration kResendAfter = 20ms;
 constexpr Duration kBlockedPoll = 1ms;
-constexpr size_t kReadWindow = 120;
-constexpr size_t kLeastWriteWindow = 60;
-constexpr size_t kLargestWriteWindow = 768;
+constexpr size_t kUnpacedReadAhead = 120;  // In pages. A real scan has its batch as a bound.
 
 const std::array<wire::SealedPage, wire::kMaxPagesPerMessage> kPages{};
 
@@ -82,19 +77,24 @@ Scan::Scan(HostNode& host, Process& process, Direction direction, Paging& paging
     : Flow(host, paging, dice),
       process_(process),
       direction_(direction),
-      next_page_(dice_.below(process.extents() * kExtentPages)),
-      window_(direction == Direction::in ? kReadWindow : kLargestWriteWindow / 2) {}
+      next_page_(dice_.below(process.extents() * kExtentPages)) {}
+
+bool Scan::has_room() const {
+  if (direction_ == Direction::out) return in_flight_ < write_window_.pages();
+  const size_t most = host_.link.most_in_flight(least_round_trip_);
+  return in_flight_ < (most == SIZE_MAX ? kUnpacedReadAhead : most);
+}
 
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
-  while (now >= next_turn_ && in_flight_ < window_) {
+  while (now >= next_turn_ && has_room()) {
     const auto count =
         std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
     in_flight_ += count;
     send_request(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
   }
-  return in_flight_ < window_ ? std::min(next_turn_, first_due_) : first_due_;
+  return has_room() ? std::min(next_turn_, first_due_) : first_due_;
 }
 
 Instant Scan::repeat_overdue(Instant now) {
@@ -108,7 +108,7 @@ Instant Scan::repeat_overdue(Instant now) {
     }
     first = std::min(first, request.due);
   }
-  if (timed_out && direction_ == Direction::out) window_ = std::max(window_ / 2, kLeastWriteWindow);
+  if (timed_out) write_window_.on_timeout();
   return first > now ? first : next_turn_;
 }
 
@@ -129,7 +129,11 @@ void Scan::send_request(Request& request, Instant now) {
     ask(request, copy, direction_ == Direction::in ? wire::Kind::read : wire::Kind::write, Traffic::bulk);
     next_turn_ = std::max(
         next_turn_, host_.link.book(direction_, copy.donor(), request.pages.count, copy.donor(), false, now));
-    request.due = now + kResendAfter + 4 * host_.fleet.round_trip(copy.donor());
+    const auto patience =
+        direction_ == Direction::in ? host::abandon_read_ahead_after : host::resend_write_after;
+    request.due = now + patience(host_.fleet.round_trip(copy.donor()));
+    least_round_trip_ = host_.fleet.least_round_trip(copy.donor());
+    write_window_.on_sent(host_.link, least_round_trip_);
   }
   if (request.asked.empty()) {
     on_answer(request, now);  // Those that have not answered may be targets no more.
@@ -152,7 +156,7 @@ void Scan::on_answer(Request& request, Instant now) {
     if (process_.map().has_changed()) process_.wake();
     paging_.pages_written += request.pages.count;
     paging_.longest_write = std::max(paging_.longest_write, now - request.began);
-    window_ = std::min(window_ + request.pages.count, kLargestWriteWindow);
+    write_window_.on_stored(request.pages.count);
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;
@@ -187,8 +191,7 @@ void Faults::hedge(Request& request, Instant now) {
     request.asked.clear();
   }
   ask(request, order[next], wire::Kind::read, Traffic::urgent);
-  const Duration backoff = std::min((now - request.began) / 4, kLongestHedge);
-  request.due = now + std::max(kHedgeAfter, backoff) + 3 * host_.fleet.round_trip(order[next].donor());
+  request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(order[next].donor()));
 }
 
 void Faults::on_answer(Request& request, Instant now) {

@@ -1,11 +1,12 @@
-// The traffic that paging makes. This part is a model: it keeps the windows and timeouts of
-// outbox.cpp and loader.cpp, and asks the shipped extent map where, and the shipped scheduler when.
+// The traffic that paging makes. This part is a model, since it has no pages. The shipped code says where,
+// when, how many at once, and when again.
 #pragma once
 
 #include <deque>
 
 #include "base/dice.h"
 #include "base/histogram.h"
+#include "host/link/retries.h"
 #include "model/host_node.h"
 
 namespace farfence::scale {
@@ -60,6 +61,7 @@ class Scan final : public Flow {
  private:
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
+  [[nodiscard]] bool has_room() const;
   Instant repeat_overdue(Instant now);
   void send_request(Request& request, Instant now);
   [[nodiscard]] host::Copies missing(const Request& request) const;
@@ -67,7 +69,8 @@ class Scan final : public Flow {
   Process& process_;
   host::Direction direction_;
   Page next_page_;
-  size_t window_;
+  host::WriteWindow write_window_;
+  Duration least_round_trip_{};
   size_t in_flight_ = 0;
   Instant next_turn_{};
   Instant first_due_ = kNever;  // No request is due sooner.

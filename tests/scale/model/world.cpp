@@ -12,15 +12,13 @@ constexpr uint64_t kBoundless = 1000;  // A donor that believes its link this mu
 
 }  // namespace
 
-World::World(const WorldOptions& options) : network(options.link), options_(options) {
+World::World(const WorldOptions& options)
+    : network(options.link, options.told ? options.link.bits_per_second : 0), options_(options) {
   while (donors.size() < options.donors) add_donor();
   run_for(kStartUp);
   Dice dice(options.seed);
   while (hosts_.size() < options.hosts) {
-    hosts_
-        .emplace_back(network, donors[0].node.address(), dice.next(),
-                      options.paced ? options.link.bits_per_second : 0)
-        .wake();
+    hosts_.emplace_back(network, donors[0].node.address(), dice.next(), options.paced).wake();
     run_for(kStartUp / options.hosts);
   }
   run_for(100ms);
@@ -37,7 +35,8 @@ DonorNode& World::add_donor() {
       .address = node.address(),
       .seeds = {(donors.empty() ? node : donors[0].node).address()},
       .link_bits_per_second = options_.link.bits_per_second * (options_.paced ? 1 : kBoundless)};
-  DonorNode& donor = donors.emplace_back(network, node, config, options_.stored_bytes * 4 / 3 / kExtentBytes);
+  DonorNode& donor = donors.emplace_back(network, node, config, options_.stored_bytes * 4 / 3 / kExtentBytes,
+                                         options_.paced);
   donor_at_[node.address()] = &donor;
   return donor;
 }

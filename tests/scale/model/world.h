@@ -17,6 +17,7 @@ struct WorldOptions {
   // The injected 3 µs, and 6 µs for the sockets and the code at both ends.
   net::LinkInjection link{.latency = 9us, .bits_per_second = 25'000'000'000};
   bool paced = true;
+  bool told = true;  // Nodes have their links' rate as a ceiling.
 };
 
 // A fleet whose processes have committed and written all their memory.

@@ -6,11 +6,7 @@
 namespace farfence::host {
 namespace {
 
-constexpr Duration kResendAfter = 20ms;
 constexpr Duration kStalledAfter = 2ms;
-// Pages in flight. It halves on a timeout and grows by one for each frame freed.
-constexpr size_t kLeastWindow = 60;
-constexpr size_t kLargestWindow = 768;
 
 bool is_zeros(std::span<const std::byte, kPageBytes> page) {
   return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
@@ -23,10 +19,7 @@ bool same_donors(const Copies& one, const Copies& other) {
 }  // namespace
 
 Outbox::Outbox(Context& context)
-    : context_(context),
-      slots_(channel::kOutboxSlots),
-      free_(channel::kOutboxSlots),
-      window_(kLargestWindow / 2) {
+    : context_(context), slots_(channel::kOutboxSlots), free_(channel::kOutboxSlots) {
   std::iota(free_.rbegin(), free_.rend(), 0);
 }
 
@@ -84,7 +77,9 @@ void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, 
 
 bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
 
-Instant Outbox::next_turn() const { return !queued_.empty() && in_flight_ < window_ ? next_turn_ : kNever; }
+Instant Outbox::next_turn() const {
+  return !queued_.empty() && in_flight_ < window_.pages() ? next_turn_ : kNever;
+}
 
 bool Outbox::stalled(Instant now) const {
   if (in_flight_ == 0) return !blocked_.empty() && blocked_.size() == slot_of_.size();
@@ -121,10 +116,17 @@ Copies Outbox::settle(uint32_t index) {
     context_.map.note_write(extent, targets);
     free_frame(index);
     ++context_.pages_written;
-    window_ = std::min(window_ + 1, kLargestWindow);
+    window_.on_stored(1);
     acknowledged_ = true;
   }
   return missing;
+}
+
+bool Outbox::overtaken(const Slot& slot, const Copies& missing) const {
+  return std::ranges::all_of(missing, [&](const Copy& copy) {
+    const auto latest = acknowledged_up_to_.find(copy.donor());
+    return latest != acknowledged_up_to_.end() && latest->second > slot.sent_at;
+  });
 }
 
 Instant Outbox::review(Instant now) {
@@ -133,17 +135,26 @@ Instant Outbox::review(Instant now) {
     while (!blocked_.empty()) post(queued_, *blocked_.begin(), Slot::Stage::queued, now);
   }
   bool timed_out = false;
-  for (; !sent_.empty() && (!is_live(sent_.front()) || now >= sent_.front().due); sent_.pop_front()) {
+  Instant next = kNever;
+  for (; !sent_.empty(); sent_.pop_front()) {
     if (!is_live(sent_.front())) continue;
     const uint32_t slot = sent_.front().slot;
+    const bool overdue = now >= sent_.front().due;
+    const Instant doubted_at = slots_[slot].sent_at + resend_overtaken_after(round_trip_);
+    next = now < doubted_at ? doubted_at : sent_.front().due;
+    if (!overdue && now < doubted_at) break;
     const Copies missing = settle(slot);
-    for (const Copy& copy : missing) context_.fleet.suspect(copy.donor());
-    if (!missing.empty()) post(queued_, slot, Slot::Stage::queued, now);
-    timed_out = true;
+    if (missing.empty()) continue;
+    if (!overtaken(slots_[slot], missing)) {
+      if (!overdue) break;
+      for (const Copy& copy : missing) context_.fleet.suspect(copy.donor());
+      timed_out = true;
+    }
+    post(queued_, slot, Slot::Stage::queued, now);
   }
-  if (timed_out) window_ = std::max(window_ / 2, kLeastWindow);
+  if (timed_out) window_.on_timeout();
 
-  Instant next = sent_.empty() ? kNever : sent_.front().due;
+  if (sent_.empty()) next = kNever;
   if (in_flight_ != 0 && !stalled(now))
     next = std::min(next, waiting_since_ + kStalledAfter + 2 * round_trip_);
   return next;
@@ -177,9 +188,10 @@ Shipment Outbox::claim(Instant now) {
     for (const Copy& copy : missing)
       round_trip_ = std::max(round_trip_, context_.fleet.round_trip(copy.donor()));
     if (in_flight_ == 0 && !slot.sent_before) waiting_since_ = now;
-    slot.sent_before = true;
+    slot.resent = std::exchange(slot.sent_before, true);
+    slot.sent_at = now;
     ++slot.readers;
-    post(sent_, index, Slot::Stage::sent, now + kResendAfter + 4 * round_trip_);
+    post(sent_, index, Slot::Stage::sent, now + resend_write_after(round_trip_));
     shipment.items.push_back(
         {.slot = index, .page = slot.page, .version = slot.version, .to = std::move(missing)});
   }
@@ -191,7 +203,7 @@ Shipment Outbox::claim(Instant now) {
     next_turn_ = std::max(next_turn_, context_.link.book(Direction::out, copy.donor(), shipment.items.size(),
                                                          copy.donor(), context_.run.latency_class, now));
   }
-  window_ = std::min(window_, context_.link.most_in_flight(least_round_trip) / 2);  // Each goes out twice.
+  window_.on_sent(context_.link, least_round_trip);
   return shipment;
 }
 
@@ -245,6 +257,9 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader, Instant n
       context_.fleet.note_out_of_memory(copy->donor(), now);
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
+      // Of a page that was sent twice, either sending may have been answered.
+      if (Instant& latest = acknowledged_up_to_[copy->donor()]; !slot.resent)
+        latest = std::max(latest, slot.sent_at);
       settle(item.tag);
     }
   }

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "host/link/retries.h"
 #include "host/paging/context.h"
 #include "host/paging/lane.h"
 
@@ -76,11 +77,13 @@ class Outbox {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool sent_before = false;
+    bool resent = false;
     bool shown = false;
     std::optional<DonorIndex> refused_by;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
-    uint64_t posting = 0;       // Tells its current place in a queue from earlier ones.
+    Instant sent_at{};
+    uint64_t posting = 0;  // Tells its current place in a queue from earlier ones.
     std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
   };
   struct Posting {
@@ -95,6 +98,8 @@ class Outbox {
   // The targets that have not acknowledged. If there is none, frees the frame; if the extent is short of
   // replicas, sets the page aside. In both cases nothing is returned.
   Copies settle(uint32_t slot);
+  // Whether each donor that has yet to acknowledge it has acknowledged a later one.
+  [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
   void free_frame(uint32_t slot);
 
   Context& context_;
@@ -104,8 +109,9 @@ class Outbox {
   std::deque<Posting> queued_;
   std::deque<Posting> sent_;
   absl::btree_set<uint32_t> blocked_;
+  absl::flat_hash_map<DonorIndex, Instant> acknowledged_up_to_;  // By the time of sending.
   size_t in_flight_ = 0;
-  size_t window_;
+  WriteWindow window_;
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;
   Instant next_turn_{};

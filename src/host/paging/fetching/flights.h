@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <ranges>
 
 #include "host/paging/lane.h"
 #include "host/state/records.h"
@@ -20,6 +21,7 @@ struct Flight {
   DonorIndex donor = 0;
   Instant sent_at;
   Instant due;
+  bool overtaken = false;  // Its donor has answered a later one.
   absl::InlinedVector<AheadPage, wire::kMaxPagesPerMessage> pages;
 };
 
@@ -49,13 +51,16 @@ class Flights {
     std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
     if (!flight) return std::nullopt;
     pages_ -= flight->pages.size();
+    for (std::optional<Flight>& earlier : flights_ | std::views::take(index)) {
+      if (earlier && earlier->donor == flight->donor) earlier->overtaken = true;
+    }
     for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
     return flight;
   }
 
   [[nodiscard]] bool numbers_left() const { return flights_.size() < UINT16_MAX / 2; }
   [[nodiscard]] size_t pages() const { return pages_; }
-  [[nodiscard]] Instant oldest_due() const { return flights_.empty() ? kNever : flights_.front()->due; }
+  [[nodiscard]] const Flight* oldest() const { return flights_.empty() ? nullptr : &*flights_.front(); }
   std::optional<Flight> remove_oldest() { return remove(first_number_); }
 
   [[nodiscard]] const Flight* carrying(Page page) const {

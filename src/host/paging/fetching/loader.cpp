@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "host/link/retries.h"
+
 namespace farfence::host {
 namespace {
 
-constexpr Duration kHedgeAfter = 700us;
-constexpr Duration kLongestHedge = 40ms;
 // Read-ahead that a thread waits for gets longer, since it queues behind other read-ahead.
 constexpr Duration kExpediteAfter = 3ms;
 constexpr Duration kAwaitBatchFor = 5ms;
@@ -110,8 +110,7 @@ void Loader::retry(Page page, Load& load, Instant now) {
   ask(order[next], page);
   load.donor = order[next].donor();
   if (load.attempts < UINT8_MAX) ++load.attempts;
-  const Duration backoff = std::min((now - load.wanted_at) / 4, kLongestHedge);
-  load.due = now + std::max(kHedgeAfter, backoff) + 3 * context_.fleet.round_trip(load.donor);
+  load.due = now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
 }
 
 void Loader::ask(const Copy& copy, Page page) {

@@ -1,14 +1,10 @@
 // Asking for read-ahead. Its books are kept by the message, since a scan brings a page every microsecond.
 #include <algorithm>
 
+#include "host/link/retries.h"
 #include "host/paging/fetching/loader.h"
 
 namespace farfence::host {
-namespace {
-
-constexpr Duration kAbandonAfter = 50ms;
-
-}  // namespace
 
 void Loader::read_ahead(Page page, bool write) {
   context_.table.set_state(page, PageState::loading);
@@ -91,7 +87,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   const size_t pages = asked_.size();
   if (pages == 0) return 0;
   least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
-  flight.due = now + kAbandonAfter + 4 * context_.fleet.round_trip(flight.donor);
+  flight.due = now + abandon_read_ahead_after(context_.fleet.round_trip(flight.donor));
   const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
   next_turn_ = context_.link.book(Direction::in, flight.donor, pages, next, context_.run.latency_class, now);
   send_asked(lane, flights_.add(std::move(flight)));
@@ -99,12 +95,23 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
 }
 
 Instant Loader::expire_read_ahead(Instant now) {
-  while (now >= flights_.oldest_due()) {
+  while (const Flight* oldest = flights_.oldest()) {
+    const Duration round_trip = context_.fleet.round_trip(oldest->donor);
+    const Instant due =
+        oldest->overtaken ? oldest->sent_at + resend_overtaken_after(round_trip) : oldest->due;
+    if (now < due) return due;
     const Flight flight = *flights_.remove_oldest();
-    context_.fleet.suspect(flight.donor);
-    for (const AheadPage ahead : flight.pages) abandon(ahead.page);
+    if (flight.overtaken) {
+      ahead_.insert(ahead_.begin(), flight.pages.begin(), flight.pages.end());
+      for (const AheadPage ahead : flight.pages) {
+        if (Load* load = load_of(ahead.page); load != nullptr && load->attempts == 1) load->attempts = 0;
+      }
+    } else {
+      context_.fleet.suspect(flight.donor);
+      for (const AheadPage ahead : flight.pages) abandon(ahead.page);
+    }
   }
-  return flights_.oldest_due();
+  return kNever;
 }
 
 }  // namespace farfence::host

@@ -1,0 +1,43 @@
+// When a request is sent again, and how many write-backs may be unanswered.
+#pragma once
+
+#include <algorithm>
+
+#include "host/link/link_scheduler.h"
+
+namespace farfence::host {
+
+inline constexpr Duration kHedgeAfter = 700us;
+inline constexpr Duration kLongestHedge = 40ms;
+
+// For a read that a thread has waited for so long: when to ask the next copy.
+constexpr Duration hedge_after(Duration waited, Duration round_trip) {
+  return std::clamp(waited / 4, kHedgeAfter, kLongestHedge) + 3 * round_trip;
+}
+
+constexpr Duration resend_write_after(Duration round_trip) { return 20ms + 4 * round_trip; }
+constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms + 4 * round_trip; }
+
+// A bulk request is lost once its donor has answered a later one, unless threads at either end have changed
+// their order. This allows for that.
+constexpr Duration resend_overtaken_after(Duration round_trip) { return 1ms + 2 * round_trip; }
+
+// One process's pages in flight. It halves on a timeout and grows by one for each page stored.
+class WriteWindow {
+ public:
+  [[nodiscard]] size_t pages() const { return pages_; }
+
+  void on_sent(const LinkScheduler& link, Duration least_round_trip) {
+    pages_ = std::min(pages_, link.most_in_flight(least_round_trip) / 2);  // Each goes out twice.
+  }
+  void on_stored(size_t pages) { pages_ = std::min(pages_ + pages, kLargest); }
+  void on_timeout() { pages_ = std::max(pages_ / 2, kLeast); }
+
+ private:
+  static constexpr size_t kLeast = 60;
+  static constexpr size_t kLargest = 768;
+
+  size_t pages_ = kLargest / 2;
+};
+
+}  // namespace farfence::host

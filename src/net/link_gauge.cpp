@@ -1,0 +1,71 @@
+#include "net/link_gauge.h"
+
+#include <algorithm>
+
+namespace farfence::net {
+
+// A delay that lasts for two periods is the path's own: its route has changed, or others keep its queue full.
+Duration Transits::add(Duration transit, Instant now) {
+  constexpr Duration kPeriod = 2s;
+  constexpr Duration kFreshFor = 5ms;
+  if (now >= period_ends_) {
+    least_ = {Duration::max(), least_[0]};
+    period_ends_ = now + kPeriod;
+  }
+  least_[0] = std::min(least_[0], transit);
+  const Duration queue = transit - std::ranges::min(least_);
+  latest_.store(queue, std::memory_order_relaxed);
+  fresh_until_.store(now + kFreshFor + transit, std::memory_order_relaxed);
+  return queue;
+}
+
+std::optional<Duration> Transits::take_latest(Instant now) {
+  if (now > fresh_until_.exchange({}, std::memory_order_relaxed)) return std::nullopt;
+  return latest_.load(std::memory_order_relaxed);
+}
+
+void LinkGauge::report_to(std::function<void(double)> follower) {
+  const std::lock_guard lock(mutex_);
+  follower_ = std::move(follower);
+  if (follower_) follower_(rate());
+}
+
+QueueEcho LinkGauge::on_request_sent(Transits& path, size_t bytes, Instant now) {
+  link_.count(0, bytes);
+  const std::optional<Duration> queue = path.take_latest(now);
+  if (!queue) return {};
+  return {
+      .queue = static_cast<uint16_t>(std::min<int64_t>(*queue / QueueEcho::kUnit, QueueEcho::kUnknown - 1)),
+      .callers_link_is_full = link_.full()};
+}
+
+void LinkGauge::on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes,
+                                  Instant now) {
+  link_.count(bytes, 0);
+  const std::lock_guard lock(mutex_);
+  observe(peer, path.add(transit, now), now);
+}
+
+void LinkGauge::on_request_received(PathRate& path, uint64_t peer, QueueEcho echo, size_t bytes,
+                                    Instant now) {
+  link_.count(bytes, 0);
+  path.count(bytes, 0);
+  if (echo.queue == QueueEcho::kUnknown) return;
+  const Duration queue = echo.queue * QueueEcho::kUnit;
+  const std::lock_guard lock(mutex_);
+  observe(peer, queue, now);
+  path.observe(peer, echo.callers_link_is_full != 0 || link_.full() ? Duration{} : queue, now);
+}
+
+void LinkGauge::on_reply_sent(PathRate& path, size_t bytes) {
+  link_.count(0, bytes);
+  path.count(0, bytes);
+}
+
+void LinkGauge::observe(uint64_t peer, Duration queue, Instant now) {
+  const double before = rate();
+  link_.observe(peer, queue, now);
+  if (rate() != before && follower_) follower_(rate());
+}
+
+}  // namespace farfence::net

@@ -1,0 +1,121 @@
+#include "net/rate_finder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace farfence::net {
+namespace {
+
+constexpr double kFirstRate = 25e9 / 8;
+constexpr double kLeastRate = 1e6;
+
+// Threads lose their processors at any time, so only the least delay of a spell says anything of the link.
+constexpr unsigned kMessagesPerSpell = 12;
+constexpr Duration kShortestSpell = 2ms;
+constexpr Duration kHarmlessQueue = 250us;  // Beyond the time of two messages.
+constexpr Duration kIdleAfter = 20ms;       // Likewise.
+
+constexpr double kDeepestCut = 1.0 / 8;
+constexpr double kAboutRight = 0.85;  // A queue at such a rate is left to drain for a while.
+constexpr unsigned kSpellsToDrain = 8;
+constexpr double kDrainingCut = 0.9;
+
+constexpr Duration kShortestHold = 50ms;
+constexpr Duration kLongestHold = 4s;  // A probe makes a queue for some 15 ms, which is to stay out of a p99.
+constexpr double kSameRate = 0.25;
+constexpr double kRise = 1.1;
+constexpr double kRiseNearKnownRate = 1.02;
+constexpr double kBusy = 0.4;  // Of the rate. Less traffic proves nothing of a higher one.
+
+Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 * bytes / rate)); }
+
+}  // namespace
+
+RateFinder::RateFinder(unsigned least_peers, double ceiling)
+    : least_peers_(least_peers),
+      ceiling_(ceiling != 0 ? ceiling : INFINITY),
+      rate_(ceiling != 0 ? ceiling : kFirstRate) {}
+
+void RateFinder::count(size_t received, size_t sent) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
+  (received != 0 ? received_ : sent_).fetch_add(received + sent, kRelaxed);
+  if (received + sent > largest_.load(kRelaxed)) largest_.store(received + sent, kRelaxed);
+}
+
+void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {
+  now = std::max(now, observed_at_);
+  if (now - std::exchange(observed_at_, now) > kIdleAfter + queue + harmless_queue()) {
+    full_spells_ = 0;
+    return begin_spell(now);
+  }
+  auto known = std::ranges::find(queues_, peer, &PeerQueue::peer);
+  if (known == queues_.end()) known = queues_.insert(known, {peer, queue});
+  known->least = std::min(known->least, queue);
+  // A spell outlasts the queue, so that it shows what the last one's verdict has done.
+  if (++spell_.messages < kMessagesPerSpell || now - spell_.began < std::max(kShortestSpell, 2 * last_.queue))
+    return;
+  const auto quartile = queues_.begin() + std::ssize(queues_) / 4;
+  std::ranges::nth_element(queues_, quartile, {}, &PeerQueue::least);
+  spell_.queue = quartile->least;
+  judge(now);
+  last_ = spell_;
+  begin_spell(now);
+}
+
+void RateFinder::begin_spell(Instant now) {
+  spell_ = {.began = now};
+  queues_.clear();
+  received_ = sent_ = largest_ = 0;
+}
+
+void RateFinder::judge(Instant now) {
+  const Duration length = now - spell_.began;
+  const Duration growth = full_spells_ == 0 ? Duration{} : spell_.queue - last_.queue;
+  const auto largest = static_cast<double>(largest_);
+  // Of what was sent, the part by which the queue has grown has yet to pass.
+  spell_.passed = std::max(static_cast<double>(received_) / to_seconds(length),
+                           static_cast<double>(sent_) / to_seconds(length + std::max(growth, Duration{})));
+
+  const bool queued = spell_.queue > harmless_queue();
+  full_ = queued && queues_.size() >= least_peers_;
+  if (!queued) {
+    full_spells_ = 0;
+    draining_ = false;
+    raise(now);
+  } else if (full_ && ++full_spells_ >= 2 && growth > -length / 16) {
+    // A thread that is late with its messages makes one spell look poor. And on a link that is hardly used,
+    // the delay may be no more than a message's own time.
+    lower(std::max({spell_.passed, full_spells_ > 2 ? last_.passed : 0, largest / to_seconds(spell_.queue)}),
+          now);
+  }
+}
+
+void RateFinder::lower(double found, Instant now) {
+  if ((draining_ || (!probing_ && found > kAboutRight * rate())) && full_spells_ < kSpellsToDrain) return;
+  found = std::min(found, kDrainingCut * rate());
+  draining_ = found > kDeepestCut * rate();
+  if (std::exchange(probing_, false)) {
+    const bool same = std::abs(found - std::exchange(found_, found)) < kSameRate * found;
+    hold_ = same ? std::min(4 * hold_, kLongestHold) : kShortestHold;
+  } else if (now >= held_until_ || found < (1 - kSameRate) * found_) {
+    found_ = found;
+    hold_ = kShortestHold;
+  }
+  held_until_ = now + hold_;
+  rate_ = std::min(std::max({found, kDeepestCut * rate(), kLeastRate}), rate());
+  full_spells_ = 0;
+}
+
+void RateFinder::raise(Instant now) {
+  probing_ = now >= held_until_ && spell_.passed > kBusy * rate() && rate() < ceiling_;
+  // Word of a queue comes late, so the first sign of one is heeded.
+  if (probing_ && spell_.queue <= harmless_queue() / 2)
+    rate_ = std::min(rate() * (rate() < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
+}
+
+Duration RateFinder::harmless_queue() const {
+  return kHarmlessQueue + time_for(2 * static_cast<double>(largest_), rate());
+}
+
+}  // namespace farfence::net

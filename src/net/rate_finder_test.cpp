@@ -1,0 +1,84 @@
+#include "net/rate_finder.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "base/dice.h"
+
+namespace farfence::net {
+namespace {
+
+constexpr double kGbit = 1e9 / 8;
+constexpr size_t kMessageBytes = 16 << 10;
+
+// Messages from two peers in turn, paced at a part of the rate that is found, through one queue of 10 ms at
+// most.
+class Bottleneck : public testing::Test {
+ protected:
+  struct Outcome {
+    double used = 0;    // Of the link.
+    double queued = 0;  // The part of the messages that waited for over 250 µs and two messages.
+  };
+
+  Outcome run(RateFinder& finder, double capacity, Duration time) {
+    const auto time_at = [](double rate) {
+      return Duration(static_cast<int64_t>(1e9 * kMessageBytes / rate));
+    };
+    double messages = 0;
+    double queued = 0;
+    for (const Instant end = now + time; now < end; ++messages) {
+      now = std::max(now + time_at(share * finder.rate()), free_at - 10ms);
+      const Duration queue = std::max(free_at, now) - now;
+      free_at = now + queue + time_at(capacity);
+      queued += queue > 250us + 2 * time_at(capacity) ? 1 : 0;
+      finder.count(kMessageBytes, 0);
+      finder.observe(turn++ % 2, queue + noise(), free_at);
+    }
+    return {messages * kMessageBytes / capacity / to_seconds(time), queued / messages};
+  }
+
+  double share = 0.97;
+  std::function<Duration()> noise = [] { return Duration{}; };
+  Instant now{1h};
+  Instant free_at{};
+  uint64_t turn = 0;
+};
+
+TEST_F(Bottleneck, TheRateIsFollowedDownAndUpWithShortQueues) {
+  RateFinder finder(2);
+  for (const double capacity : {1 * kGbit, 0.2 * kGbit, 40 * kGbit, 1 * kGbit}) {
+    run(finder, capacity, 6s);
+    const Outcome outcome = run(finder, capacity, 10s);
+    EXPECT_GT(outcome.used, 0.8) << capacity / kGbit;
+    EXPECT_LT(outcome.queued, 0.03) << capacity / kGbit;
+  }
+}
+
+TEST_F(Bottleneck, TrafficThatLeavesRoomGoesOnLeavingIt) {
+  RateFinder finder(2);
+  share = 0.6;
+  run(finder, kGbit, 6s);
+  const Outcome outcome = run(finder, kGbit, 20s);
+  EXPECT_NEAR(outcome.used, 0.6, 0.1);
+  EXPECT_LT(outcome.queued, 0.01);
+}
+
+TEST_F(Bottleneck, ACeilingHolds) {
+  RateFinder finder(2, kGbit);
+  run(finder, 10 * kGbit, 1s);
+  EXPECT_EQ(finder.rate(), kGbit);
+}
+
+TEST_F(Bottleneck, NeitherLateThreadsNorOneSlowPeerLowerTheRate) {
+  RateFinder finder(2, 25 * kGbit);
+  Dice dice(1);
+  noise = [&] { return dice.chance(0.3) ? 5ms : 0ms; };
+  EXPECT_GT(run(finder, 25 * kGbit, 1s).used, 0.96);
+  noise = [&] { return turn % 2 == 0 ? 5ms : 0ms; };
+  EXPECT_GT(run(finder, 25 * kGbit, 1s).used, 0.96);
+}
+
+}  // namespace
+}  // namespace farfence::net
