@@ -40,9 +40,10 @@ class Body {
   // For a body that nobody else has yet, while nobody writes the original.
   [[nodiscard]] bool fill_from(const Body& original);
 
-  // The store's: held shared while writing pages, and exclusively while the body gains or loses a clone.
+  // The store's: held shared while writing pages, and exclusively while the body gains a clone.
   std::shared_mutex writers;
-  uint32_t copies = 0;
+  std::mutex parting;   // Held while it is copied for one of its clones.
+  uint32_t copies = 0;  // One more meanwhile, so that it stays shared, and so unwritten.
 
  private:
   [[nodiscard]] std::mutex& lock_of(uint32_t offset) const;

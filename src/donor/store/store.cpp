@@ -314,19 +314,25 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
 }
 
 // Does nothing if another thread came first. False if the medium is full.
+// The old body may gain clones meanwhile: every grant would wait behind one that had to wait for the copying.
 bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
-  std::unique_lock<std::shared_mutex> no_writers;
+  const auto is_bound_to_old = [&] {
+    const auto* copy = catalog_.find(key);
+    return copy != nullptr && copy->body == old_body;
+  };
+  std::unique_lock<std::mutex> only_copier;
   if (old_body) {
-    no_writers = std::unique_lock(old_body->writers);
-    if (const Binding now = binding_of(key); now.body != old_body || !now.shared) return true;
+    only_copier = std::unique_lock(old_body->parting);
+    const std::lock_guard lock(catalog_mutex_);
+    if (!is_bound_to_old() || old_body->copies == 1) return true;
+    ++old_body->copies;
   }
   const auto body = pool_.allocate();
-  if (!body || (old_body && !body->fill_from(*old_body))) return false;
+  const bool filled = body && (!old_body || body->fill_from(*old_body));
   const std::lock_guard lock(catalog_mutex_);
-  if (const auto* copy = catalog_.find(key); copy != nullptr && copy->body == old_body) {
-    catalog_.set_body(key, body);
-  }
-  return true;
+  if (old_body) --old_body->copies;
+  if (filled && is_bound_to_old()) catalog_.set_body(key, body);
+  return filled;
 }
 
 std::optional<PageSet> Store::lacking(const CopyKey& key,

@@ -120,7 +120,7 @@ class Store {
   std::atomic<bool> short_of_memory_ = false;
   BodyPool pool_;
 
-  // Lock order: granting_, Body::writers, catalog_mutex_, a page's lock.
+  // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.
   std::mutex granting_;
   mutable std::shared_mutex catalog_mutex_;
   Catalog catalog_;

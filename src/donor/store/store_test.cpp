@@ -69,6 +69,25 @@ class StoreTest : public testing::Test {
   Rig rig{medium};
 };
 
+TEST(Store, ACloneIsGrantedWhileItsOriginalIsBeingCopied) {
+  struct Interrupted : MemoryMedium {
+    using MemoryMedium::MemoryMedium;
+    bool back(std::span<std::byte> range) override {
+      if (meanwhile) std::exchange(meanwhile, {})();
+      return MemoryMedium::back(range);
+    }
+    std::function<void()> meanwhile;
+  } medium(kCapacity);
+  const Rig rig(medium);
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  rig.grant(2, 1);
+  medium.meanwhile = [&] { EXPECT_EQ(rig.grant(3, 1), Status::ok); };
+  EXPECT_EQ(rig.write(2, 0, 6), Status::ok);
+  EXPECT_EQ(rig.write(1, 0, 7), Status::ok);
+  EXPECT_EQ((std::array{rig.read(1, 0), rig.read(2, 0), rig.read(3, 0)}), (std::array<Version, 3>{7, 6, 5}));
+}
+
 class TmpfsTest : public testing::Test {
  protected:
   ~TmpfsTest() override { std::filesystem::remove_all(directory); }
