@@ -1,0 +1,42 @@
+# Debian 13's kernel, and the kernel's own movers of pages
+
+Both were checked in a QEMU guest under software emulation, on a busy machine. It pages a few hundred pages a second, so it shows
+what is right and nothing about speed.
+
+## Movers
+
+We drop a clean page without looking at it, which is safe only if its write protection has never been lifted unseen. Same-page merging
+builds a new page-table entry without that bit. `tests/guest/test_page_movers.py` holds 512 clean and 512 dirty pages, lets one mover at
+them, rewrites every other page, evicts them all and counts the stale ones.
+
+| Mover | Clean pages moved, on 6.12.124 and 7.2.6 | Stale pages |
+|---|--:|--:|
+| Merging without our guard, inherited or asked for later (7.2.6 only) | 510 | 256, which is every clean page that was written |
+| Merging | 0 | 0 |
+| khugepaged, with huge pages set to `always` | 0 | 0 |
+| Compaction | 44 and 56 | 0 |
+| NUMA balancing | 512 | 0 |
+| Swap, also with the host daemon restarted meanwhile | 512 | 0 |
+
+Far memory is made `MADV_UNMERGEABLE` when it is registered. A later `PR_SET_MEMORY_MERGE` would mark every mapping again, so the
+filter refuses it. Serving that call instead would leave a moment in which a page could be merged.
+
+Compaction first moved nothing, since it fills only blocks that are partly used. The test now scatters holes beforehand.
+
+## Lowering the floor to 6.12
+
+Three things came from 6.13, and none was needed for a right answer.
+
+| From 6.13 | In its place | Cost |
+|---|---|---|
+| `process_madvise` that discards | A range that it leaves is tried with `madvise`, and only then page by page | A TLB flush for each range, as in every kernel before 6.16. [A probe](memory-mechanism.md) gave 27 µs against 1.8 µs for a scattered page, and no difference for long runs. We did not measure whole programs |
+| Guard marks, for holes beyond 8,192 regions | `mprotect` | A mapping for each hole. At `vm.max_map_count` the program is killed with a message |
+| `PIDFD_GET_INFO` | The pidfd's `fdinfo`, on every kernel | One small read at each attach |
+
+## What else a stock system showed
+
+- Debian 13's Docker 26 forbids `mseal` as well as `mbind`, so adding `CAP_SYS_NICE` is not enough. Without the seal a fixed mapping could
+  reach into far memory from below, so we kept the requirement, and the recipe amends a profile.
+- Without `CAP_SYS_ADMIN` a page map hides swap types, and so a restarted host took poison and guard marks for resident pages. The
+  host's trial of the kernel now poisons a page and looks for it.
+- `numactl --membind` does not reach far pages, because the daemon's thread allocates them.
