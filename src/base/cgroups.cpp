@@ -96,9 +96,9 @@ uint64_t number_in(const fs::path& path, std::string_view key) {
   return file >> number && number < kBeyondAnyMachine ? number : UINT64_MAX;
 }
 
-double cpu_quota(const fs::path& proc) {
+double cpu_quota(const std::string& pid, const fs::path& proc) {
   double cores = HUGE_VAL;
-  for (const Cgroup& cgroup : cgroups_of(cgroup_membership("self", proc), "cpu", proc))
+  for (const Cgroup& cgroup : cgroups_of(cgroup_membership(pid, proc), "cpu", proc))
     cores = std::min(cores, quota_of(cgroup));
   return cores;
 }

@@ -24,7 +24,7 @@ std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view c
 // The number after the word `key`, or at the file's start. UINT64_MAX for no limit, or for a missing file.
 uint64_t number_in(const std::filesystem::path& path, std::string_view key = {});
 
-// The processor time that this process's cgroups allow it, in cores. Infinite without a quota.
-double cpu_quota(const std::filesystem::path& proc = "/proc");
+// The processor time that a process's cgroups allow it, in cores. Infinite without a quota.
+double cpu_quota(const std::string& pid = "self", const std::filesystem::path& proc = "/proc");
 
 }  // namespace farfence

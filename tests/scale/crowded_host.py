@@ -138,6 +138,7 @@ def quota():
             time.sleep(SECONDS / 2)
             figures[f"{name}_cores"] = round((cpu_seconds(service.process.pid) - before) / (SECONDS / 2), 2)
             figures[f"{name}_query_p99_ms"] = p99_of(service)
+        figures["periods_throttled"] = int((cgroup.path / "cpu.stat").read_text().split("nr_throttled")[1].split()[0])
     return figures
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from cgroups import CpuCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import farfence
+from local_cluster import FARFENCE, Cluster, farfence, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
 
@@ -48,3 +48,12 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
                 assert "polling-cores" not in Path(f"/proc/{pid}/cmdline").read_text()
         finally:
             farfence("down", "--dir", directory, check=False)
+
+
+def test_a_program_with_a_quota_of_less_than_a_core_does_not_spin_through_its_misses():
+    with made_or_skipped(CpuCgroup, 0.9) as cgroup, Cluster(cache="64M", host_option="polling-cores=1") as cluster:
+        cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
+                       "--duration=1h"], preexec_fn=cgroup.enter)
+        wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
+        descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
+        assert not any("perf_event" in os.path.realpath(one) for one in descriptors)

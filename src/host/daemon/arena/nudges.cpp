@@ -10,6 +10,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "base/cgroups.h"
 #include "base/linux.h"
 
 namespace farfence::host {
@@ -164,13 +165,16 @@ void Nudges::add_counter(int pid, Instant now) {
   const Counter replaced = std::exchange(counters_[*index], {});
   lock.unlock();
 
-  Result<Fd> fd = open_counter(pid, tid);
+  // Spinning is charged to the process, so no more of its threads may spin than its CPU quota has cores.
+  const bool affordable = static_cast<double>(*index + 1) <= cpu_quota(std::to_string(pid));
+  Result<Fd> fd = affordable ? open_counter(pid, tid) : Fd();
   // Without write access the kernel overwrites old samples, and never waits for a reader.
   if (fd && *fd &&
       mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
     fd = fail_errno("cannot map a counter of page faults");
   lock.lock();
   adding_ = false;
+  if (!affordable) next_attempt_ = now + kAfterFailure;
   if (!fd) {
     next_attempt_ = now + kAfterFailure;
     static std::once_flag warned;
