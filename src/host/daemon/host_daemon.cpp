@@ -32,13 +32,10 @@ std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<In
   });
 }
 
-MemoryCgroups::Tenant tenant_of(const ServedProcess& process) {
-  return {process.pid(), cache_of(process.origin().run)};
-}
-
 std::vector<MemoryCgroups::Tenant> tenants_of(const Processes& processes) {
   std::vector<MemoryCgroups::Tenant> tenants;
-  for (const auto& process : processes.list()) tenants.push_back(tenant_of(*process));
+  for (const auto& process : processes.list())
+    tenants.push_back({process->pid(), cache_of(process->origin().run)});
   return tenants;
 }
 
@@ -90,8 +87,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       });
   const auto controller =
       keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
-  FARFENCE_TRY(processes.restore());
-  for (const auto& tenant : tenants_of(processes)) cgroups.take_in(tenant);
+  FARFENCE_TRY(processes.restore(
+      [&](int pid, const std::shared_ptr<Run>& run) { cgroups.take_in({pid, cache_of(run)}); }));
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 

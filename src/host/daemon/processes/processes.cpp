@@ -24,7 +24,7 @@ Processes::~Processes() {
   lock.unlock();
 }
 
-Result<> Processes::restore() {
+Result<> Processes::restore(const std::function<void(int, const std::shared_ptr<Run>&)>& on_taken_over) {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
   // Every reservation is opened before any partition starts to take free frames.
@@ -58,7 +58,9 @@ Result<> Processes::restore() {
                       std::count(record.groups_used.begin(), record.groups_used.end(), true));
   });
   for (auto& [record, evictor, run] : survivors) {
-    FARFENCE_TRY(take_over(std::move(record), std::move(evictor), std::move(run)));
+    const int pid = record.as<PartitionRecord>()->client.pid;
+    FARFENCE_TRY(take_over(std::move(record), std::move(evictor), run));
+    on_taken_over(pid, run);
   }
   orphan_search_ = std::jthread(kill_orphans, state_.channel_name(), [this](uint64_t inode) {
     return std::ranges::any_of(list(), [&](const auto& one) { return one->origin().link.inode() == inode; });

@@ -18,8 +18,8 @@ class Processes final : private Nursery {
   Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
   ~Processes() override;
 
-  // Takes over the processes that the last daemon served.
-  Result<> restore();
+  // Takes over the processes that the last daemon served, and tells of each as soon as it runs again.
+  Result<> restore(const std::function<void(int pid, const std::shared_ptr<Run>&)>& on_taken_over);
 
   // Keeps the run open for as long as the process lives, through any exec.
   void hold_run(int pid, std::shared_ptr<Run> run);
