@@ -1,7 +1,5 @@
 #include "client/preload/nudges.h"
 
-#include <csignal>
-
 namespace farfence::client {
 namespace {
 
@@ -10,19 +8,42 @@ constexpr uint64_t kSpinMicroseconds = 150;
 constexpr timespec kUnansweredNap{.tv_sec = 0, .tv_nsec = 100'000};
 // The program's own handlers run here too, if they ask for an alternate stack and it has set none.
 constexpr size_t kStackBytes = 1 << 20;
+constexpr size_t kLeastStackBytes = 32 << 10;  // For a handler of the program's, with a nudge on top.
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local uint32_t own_slot = 0;
 [[gnu::tls_model("initial-exec")]] constinit thread_local uintptr_t own_stack = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<bool> was_nudged = false;
 
 bool is_to_spin(const channel::RunSpec& spec) {
   return spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
+}
+
+bool is_roomy(const stack_t& stack) {
+  return (stack.ss_flags & SS_DISABLE) == 0 && stack.ss_size >= kLeastStackBytes;
+}
+
+void give_up_slot(const Attachment& attachment) {
+  auto tid = static_cast<int>(sys(SYS_gettid));
+  attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0);
+}
+
+// The daemon switches a counter off at the first fault after its thread has given up its slot.
+void fault_until_not_nudged() {
+  const long page = sys_mmap(0, kPageBytes, kReadWrite, kAnonymous);
+  if (page < 0) return;
+  do {
+    was_nudged = false;
+    sys(SYS_madvise, page, kPageBytes, MADV_DONTNEED);
+    *reinterpret_cast<volatile char*>(page) = 1;
+  } while (was_nudged);
+  sys(SYS_munmap, page, kPageBytes);
 }
 
 // A fault can come while the thread is on a coroutine's stack, with no room for a signal's frame.
 bool give_thread_a_signal_stack() {
   stack_t present{};
   sys(SYS_sigaltstack, nullptr, &present);
-  if ((present.ss_flags & SS_DISABLE) == 0) return true;
+  if ((present.ss_flags & SS_DISABLE) == 0) return is_roomy(present);
   const long address = sys_mmap(0, kStackBytes, kReadWrite, kAnonymous | MAP_STACK);
   if (address < 0) return false;
   own_stack = address;
@@ -53,14 +74,21 @@ void offer_thread_for_nudges(const Attachment& attachment) {
 
 void withdraw_thread_from_nudges(const Attachment& attachment) {
   if (!is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process()) return;
-  auto tid = static_cast<int>(sys(SYS_gettid));
-  if (!attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0)) return;
+  give_up_slot(attachment);
   // This fails if the thread is on that stack now, which then stays.
   constexpr stack_t kNone{.ss_flags = SS_DISABLE};
   if (own_stack != 0 && sys(SYS_sigaltstack, &kNone, nullptr) == 0) sys(SYS_munmap, own_stack, kStackBytes);
 }
 
+void expect_signal_stack(const Attachment& attachment, const stack_t& stack) {
+  if (is_roomy(stack) || !is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process())
+    return;
+  give_up_slot(attachment);
+  fault_until_not_nudged();
+}
+
 void await_nudged_page() {
+  was_nudged = true;
   const Attachment* attachment = current_attachment();
   if (attachment == nullptr) return;  // It was pending at an exec.
   channel::Channel& channel = attachment->host.evictor.channel();

@@ -138,6 +138,10 @@ extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
   return next_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad);
 }
 
+extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, stack_t* old) noexcept {
+  return static_cast<int>(syscall(SYS_sigaltstack, stack, old));
+}
+
 // The one call of libc's whose number is not fixed, and which so has no detour.
 extern "C" [[gnu::visibility("default")]] long syscall(long number, ...) noexcept {
   using namespace farfence::client;

@@ -108,6 +108,11 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
     case SYS_set_robust_list:
       offer_thread_for_nudges(attachment);  // libc begins each new thread, and child of fork, with this call.
       return handle_set_robust_list(attachment.arena, call);
+    case SYS_sigaltstack:
+      if (const auto* stack = reinterpret_cast<const stack_t*>(arguments[0]);
+          is_readable(stack) && is_readable(&stack->ss_size))
+        expect_signal_stack(attachment, *stack);
+      return std::nullopt;
     case SYS_futex:
       return handle_futex(attachment.arena, call);
     case SYS_mmap:

@@ -64,6 +64,14 @@ TEST_F(Nudged, AHandlerRunsOnItsThreadsOwnStack) {
   EXPECT_EQ(misplaced, 0);
 }
 
+TEST_F(Nudged, TheProgramsOwnSignalStackMayHaveNoRoom) {
+  static std::array<std::byte, 2048> tiny;
+  miss(kMisses);
+  const stack_t stack{.ss_sp = tiny.data(), .ss_size = tiny.size()};
+  ASSERT_EQ(sigaltstack(&stack, nullptr), 0);
+  miss(kMisses);
+}
+
 TEST_F(Nudged, NoCallIsInterrupted) {
   for (int round = 0; round < kMisses; ++round) {
     miss();

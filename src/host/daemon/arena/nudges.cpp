@@ -104,7 +104,7 @@ void Nudges::judge(Counter& counter, uint64_t address, uint32_t answer, Instant 
   counter.used_at = now;
   counter.credit = std::min(counter.credit + (answer != channel::kNothingToAwait ? 1 : -1), kMostCredit);
   if (counter.credit < 0) counter.muted_until = now + kMutedForLocalFaults;
-  if (again || counter.credit < 0) mute(counter);
+  if (again || counter.credit < 0 || channel_.nudges.threads[counter.slot] != counter.tid) mute(counter);
 }
 
 void Nudges::mute(Counter& counter) {
