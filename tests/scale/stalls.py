@@ -9,15 +9,15 @@ import statistics
 import time
 
 from crowd import Program, await_warm, finish
-from local_cluster import BUILD, Cluster, MiB
+from local_cluster import BUILD, Cluster, MiB, execute
 from one_machine import Spread, run_scenario
 
 
-def start_service(cluster, host=0, mib=128, rate=1000):
+def start_service(cluster, host=0, mib=128, rate=1000, **options):
     """A graph service that writes half its accesses."""
     quota = f"{mib // 4}M"
     return Program(cluster.socket(host), {"reserve": quota, "limit": quota}, "graph", size=f"{mib}M", rate=rate,
-                   writes=0.5)
+                   writes=0.5, **options)
 
 
 def tail(programs, start, end):
@@ -41,10 +41,30 @@ def watch(programs, seconds, meanwhile=lambda: None):
     return tail(programs, start, time.time())
 
 
+@contextlib.contextmanager
+def confined(cpus):
+    """What is started meanwhile stays on these."""
+    everywhere = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    yield
+    os.sched_setaffinity(0, everywhere)
+
+
+def keep_apart(cluster):
+    """Gives the donors the last half of the CPUs, and the host and whatever starts from now on the first."""
+    cpus = sorted(os.sched_getaffinity(0))
+    halves = {"hosts": cpus[:(len(cpus) + 1) // 2], "donors": cpus[len(cpus) // 2:]}
+    status = cluster.status()
+    for role, half in halves.items():
+        for node in status[role]:
+            execute(["taskset", "-acp", ",".join(map(str, half)), node["pid"]])
+    return confined(halves["hosts"])
+
+
 def snapshots(writers=4, writer_mib=1024, period="3s", seconds=12):
     """A service beside random writers, which first do not fork and then do."""
     with Cluster(donors=3, cache=f"{64 + 64 * writers}M", donor_size=f"{4 * writers * writer_mib + 512}M") as cluster, \
-            start_service(cluster) as service:
+            keep_apart(cluster), start_service(cluster) as service:
         await_warm([service])
         figures = {}
         for name, every in ("no_forks", "0s"), ("forks", period):
@@ -92,23 +112,14 @@ def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
         return figures | {"failed": finish([service])["failed"]}
 
 
-@contextlib.contextmanager
-def confined(cpus):
-    """What is started meanwhile stays on these."""
-    everywhere = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cpus)
-    yield
-    os.sched_setaffinity(0, everywhere)
-
-
 def donor_restarts(hosts=8, donors=4, scans=6, donor_mib=2048, rate=20, link="25Gbit", latency="1ms", away=0.7,
                    apart=3.0):
     """Donors of one CPU each are stopped in turn, and started `away` seconds later, with no regard for ok-to-stop."""
     cpus = sorted(os.sched_getaffinity(0))
-    with Cluster(hosts=hosts, donors=donors, cache=f"{32 + 4 * scans}M", donor_size=f"{3 * donor_mib}M", link=link,
-                 latency=latency) as cluster, contextlib.ExitStack() as stack:
+    with Cluster(hosts=hosts, donors=donors, cache=f"{32 + 4 * scans}M", link=link, latency=latency,
+                 donor_size=f"{3 * donor_mib + 64 * hosts}M") as cluster, contextlib.ExitStack() as stack:
         size = f"{donor_mib * donors // 2 // hosts // scans}M"
-        programs = [stack.enter_context(start_service(cluster, host, 32, rate=100)) for host in range(hosts)]
+        programs = [stack.enter_context(start_service(cluster, host, 8, rate=50, warm_up=0)) for host in range(hosts)]
         programs += [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "scan", size=size, rewrite=True,
                                                  rate=rate, warm_up=0)) for host in range(hosts) for _ in range(scans)]
         await_warm(programs)

@@ -183,6 +183,11 @@ bool Fleet::claim_move(DonorIndex from) {
   return true;
 }
 
+bool Fleet::begin_asking(DonorIndex donor, Instant now, Instant overdue) {
+  Instant next = signals_[donor].next_sync;
+  return now >= next && signals_[donor].next_sync.compare_exchange_strong(next, overdue);
+}
+
 bool Fleet::begin_repair() {
   if (++repairs_ <= kRepairsAtOnce) return true;
   --repairs_;

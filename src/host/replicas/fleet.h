@@ -101,6 +101,10 @@ class Fleet {
   // Bounds the repairs that the whole host has under way.
   [[nodiscard]] bool begin_repair();
   void end_repair() { --repairs_; }
+  // A request for a sync is as large as two pages, and every host has some for a donor that has restarted.
+  // So each leaves only one unanswered there, until `overdue`. False if it has one already.
+  [[nodiscard]] bool begin_asking(DonorIndex donor, Instant now, Instant overdue);
+  void end_asking(DonorIndex donor) { signals_[donor].next_sync = Instant(); }
   void count_repair() { ++copies_repaired_; }
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
@@ -122,6 +126,7 @@ class Fleet {
     std::atomic<bool> worked = false;  // Since its trial began.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
+    std::atomic<Instant> next_sync{};
   };
 
   [[nodiscard]] std::optional<DonorIndex> find(Address address) const;

@@ -14,6 +14,7 @@ constexpr size_t kChangesAtOnce = 256;       // Likewise.
 constexpr size_t kGrantsAtOnce = 512;        // For unwritten extents.
 constexpr unsigned kFailedPullsForDetour = 2;
 constexpr Duration kQueuePoll = 10ms;
+constexpr Duration kTurnPoll = 500us;
 constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
 constexpr Duration kLongestSyncPatience = 500ms;
@@ -234,17 +235,24 @@ Instant Repair::send_syncs(Outgoing& outgoing, Instant now) {
   for (auto& [extent, job] : jobs_) {
     if (!job.sync) continue;
     Sync& sync = *job.sync;
-    if (now >= sync.due) {
-      if (!std::exchange(sync.answered, false)) fleet_.suspect(sync.donor);
-      sync.request.rank = rank_of(extent);
-      outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
-          .put(sync.request);
-      sync.due = now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) +
-                 4 * fleet_.round_trip(sync.donor);
-    }
+    if (now >= sync.due) sync.due = ask_for(extent, sync, outgoing, now);
     next = std::min(next, sync.due);
   }
   return next;
+}
+
+// Returns when to ask again.
+Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now) {
+  const Duration round_trip = fleet_.round_trip(sync.donor);
+  sync.request.rank = rank_of(extent);
+  if (sync.request.rank != wire::SyncRank::awaited &&
+      !fleet_.begin_asking(sync.donor, now, now + kSyncPatience + 4 * round_trip)) {
+    return now + std::max(round_trip, kTurnPoll);
+  }
+  if (!std::exchange(sync.answered, false)) fleet_.suspect(sync.donor);
+  outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
+      .put(sync.request);
+  return now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) + 4 * round_trip;
 }
 
 void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
@@ -255,7 +263,7 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   std::unique_ptr<Sync>& sync = found->second.sync;
   if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor, header)) return;
 
-  sync->answered = true;
+  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor);
   if (header.status == wire::Status::no_such_copy) {
     map_.remove(extent, sync->request.copy);
   } else if (const auto* result = reader.take<wire::SyncResult>();

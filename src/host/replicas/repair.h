@@ -64,6 +64,7 @@ class Repair {
   [[nodiscard]] bool asked_everyone(Extent extent, const wire::Sync& request, Instant now) const;
   [[nodiscard]] wire::SyncRank rank_of(Extent extent) const;
   Instant send_syncs(Outgoing& outgoing, Instant now);
+  Instant ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
   void lose_all(Extent extent, Instant now);
