@@ -22,7 +22,10 @@ constexpr unsigned kSpellsToDrain = 8;
 constexpr double kDrainingCut = 0.9;
 
 constexpr Duration kShortestHold = 50ms;
-constexpr Duration kLongestHold = 4s;  // A probe makes a queue for some 15 ms, which is to stay out of a p99.
+constexpr Duration kLongestHold = 4s;
+// Traffic that leaves this much room does so for demand reads, whose p99 a probe is to stay out of.
+constexpr double kLeavesRoom = 0.85;
+constexpr int kFurtherHolds = 3;
 constexpr double kSameRate = 0.25;
 constexpr double kRise = 1.1;
 constexpr double kRiseNearKnownRate = 1.02;
@@ -108,7 +111,9 @@ void RateFinder::lower(double found, Instant now) {
 }
 
 void RateFinder::raise(Instant now) {
-  probing_ = now >= held_until_ && spell_.passed > kBusy * rate() && rate() < ceiling_;
+  const bool spares_reads = hold_ > kLongestHold / 2 && spell_.passed < kLeavesRoom * rate();
+  probing_ = now >= held_until_ + (spares_reads ? kFurtherHolds * hold_ : Duration{}) &&
+             spell_.passed > kBusy * rate() && rate() < ceiling_;
   // Word of a queue comes late, so the first sign of one is heeded.
   if (probing_ && spell_.queue <= harmless_queue() / 2)
     rate_ = std::min(rate() * (rate() < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);

@@ -158,6 +158,14 @@ def test_a_fault_that_all_donors_share_moves_no_copy(rig, fault):
     rig.verify()
 
 
+def test_an_allocation_waits_out_a_short_spell_in_which_no_donor_does_any_work(rig):
+    rig.load(roles="rwa")
+    with firewalled(rig, rig.donors):
+        time.sleep(5)
+    rig.await_progress()
+    rig.verify()
+
+
 def test_an_ailing_donor_is_the_last_resort_and_no_reason_to_stop_another(make_rig):
     set_mtu(9000)
     rig = make_rig(donors=3)

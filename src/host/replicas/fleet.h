@@ -145,6 +145,8 @@ class Fleet {
   void begin_trial(DonorIndex index, Instant now);
   void call_witness(DonorIndex accused, Instant now);
   [[nodiscard]] std::optional<Ailment> verdict_on(DonorIndex index) const;
+  [[nodiscard]] unsigned failures_needed(DonorIndex index, Ailment ailment) const;
+  [[nodiscard]] bool cut_off() const;
   void end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now);
   Instant balance(Instant now);
   void update(DonorIndex donor, const DonorView& view);

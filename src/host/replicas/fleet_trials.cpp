@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kLeastSlowness = 1ms;
 constexpr int kTimesItsWitness = 8;
 constexpr unsigned kFailuresToAil = 2;
+constexpr unsigned kFailuresOfMany = 24;  // Six seconds.
 constexpr size_t kAnswersOfAWitness = 3;
 constexpr size_t kPagesAtFirst = 4;  // Demand reads wait behind them.
 constexpr unsigned kLossesForMute = 6;
@@ -51,15 +52,15 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
     return trial.due();
   }
   if (now < trial.due()) return trial.due();
-  const bool needs_witness =
-      !donor.witness && (trial.typical() || (trial.sent() != 0 && signals_[index].worked));
+  const bool alive = signals_[index].worked || donor.pulse.confirmed_at() > trial.began();
+  const bool needs_witness = !donor.witness && trial.sent() != 0 && (trial.typical() || alive);
   if (needs_witness) call_witness(index, now);
   if (trial.sent() != 0 && !trial.typical()) donor.pulse.hurry(now);
   const uint64_t id = trial.on_sent(now, donor.pulse.least_round_trip());
   outgoing_.add(
       view_[index].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = id},
       Bytes(wire::kTrialLoad).first(donor.witness ? wire::kTrialLoad.size() : kPagesAtFirst * kPageBytes));
-  return needs_witness ? now : trial.due();  // The witness may have had its tick already.
+  return needs_witness && donor.witness ? now : trial.due();  // The witness may have had its tick already.
 }
 
 void Fleet::begin_trial(DonorIndex index, Instant now) {
@@ -108,15 +109,39 @@ std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
                                                                                      : Ailment::none;
 }
 
+// A mute donor counts as silent, so allocations may be refused for want of it. If its peers do no better,
+// they are more likely all short of processor time, and worth waiting for.
+unsigned Fleet::failures_needed(DonorIndex index, Ailment ailment) const {
+  if (ailment != Ailment::mute || view_[index].ailment == Ailment::mute) return kFailuresToAil;
+  const std::optional<DonorIndex> witness = donors_[index].witness;
+  const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
+  const bool stands_out = witness && donors_[*witness].trial.typical() && others >= 2 &&
+                          others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
+  return stands_out ? kFailuresToAil : kFailuresOfMany;
+}
+
+bool Fleet::cut_off() const {
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    const bool about_to_be_mute = !view_[donor].ailing() && donors_[donor].failed_trials >= kFailuresToAil;
+    if (view_[donor].up() && !about_to_be_mute) return false;
+  }
+  return true;
+}
+
 void Fleet::end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now) {
   Donor& donor = donors_[index];
   DonorView view = view_[index];
   if (!verdict) return donor.trial.end(now, {});
   if (verdict == Ailment::none) {
-    donor.failed_trials = 0;
+    if (std::exchange(donor.failed_trials, 0) != 0) {  // The fault may have been this host's.
+      for (size_t other = 0; other < view_.size(); ++other) {
+        if (view_[other].ailment == Ailment::mute) donors_[other].trial.hurry();
+      }
+      options_.wake();
+    }
     par_ = donor.trial.typical().value_or(par_);
     donor.trial.end(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
-  } else if (++donor.failed_trials < kFailuresToAil) {
+  } else if (++donor.failed_trials < failures_needed(index, *verdict)) {
     return donor.trial.end(now, {});
   } else {
     const unsigned doublings = std::min(donor.failed_trials - kFailuresToAil, kMostDoublings);
@@ -126,13 +151,7 @@ void Fleet::end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant 
 
   spdlog::info("donor {} is {}", record_.donors[index].name.view(), describe(*verdict));
   if (verdict == Ailment::mute) donor.mute_since = now;
-  if (view.ailment == Ailment::mute) {
-    donor.pulse.hurry(now);
-    for (size_t other = 0; other < view_.size(); ++other) {  // The fault may have been this host's.
-      if (other != index && view_[other].ailment == Ailment::mute) donors_[other].trial.hurry();
-    }
-    options_.wake();
-  }
+  if (view.ailment == Ailment::mute) donor.pulse.hurry(now);
   view.ailment = *verdict;
   update(index, view);
 }

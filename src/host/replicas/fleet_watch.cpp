@@ -23,7 +23,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   {
     const std::lock_guard lock(mutex_);
     watching_ = !restoring_;
-    if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
+    if (cut_off()) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
         next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
@@ -70,6 +70,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   const auto donor = find(from);
   if (header == nullptr || !donor) return;
   if (header->kind == wire::Kind::trial) {
+    if (view_[*donor].ailment == Ailment::mute) donors_[*donor].trial.hurry();  // However late it is.
     donors_[*donor].trial.on_answer(header->id, reader.rest().size() / kPageBytes,
                                     header->status != wire::Status::no_room,
                                     donors_[*donor].pulse.least_round_trip(), now);
@@ -93,7 +94,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (!donors_[asked].pulse.on_answer(header.id, now, rest)) return;
   if (identify(asked, *info) != asked) return;
 
-  if (std::ranges::none_of(view_, &DonorView::up)) cut_off_at_ = now;
+  if (cut_off()) cut_off_at_ = now;
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
