@@ -2,6 +2,7 @@
 
 import json
 
+import births
 import one_machine
 import stalls
 from local_cluster import BUILD, execute, flags
@@ -51,3 +52,8 @@ def test_snapshots_are_right_beside_a_service():
 def test_memory_that_was_never_written_has_two_copies_after_a_restart():
     figures = stalls.large_host(processes=2, space_mib=1100, seconds=3)
     assert figures["failed"] == 0 and "two_copies_seconds" in figures
+
+
+def test_a_service_forks_beside_shells():
+    figures = births.shells(neighbours=2, runs=2, seconds=1)
+    assert figures["fork"]["count"] > 0 and figures["failed"] == 0
