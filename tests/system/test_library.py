@@ -53,8 +53,9 @@ def test_examples(cluster):
     assert execute([BUILD / "examples" / "word_count"], env=cluster.env(), input="b a b").stdout == "1 a\n2 b\n"
 
 
-@pytest.mark.parametrize("library, others", [("libfarfence.so", []),
-                                             ("libfarfence-preload.so", ["malloc_trim", "syscall"])])
+@pytest.mark.parametrize("library, others", [
+    ("libfarfence.so", []),
+    ("libfarfence-preload.so", ["malloc_trim", "msync", "sigaltstack", "syscall"])])
 def test_needs_only_libc_and_exports_only_its_interface(library, others):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
