@@ -159,5 +159,30 @@ TEST_F(RunsTest, AreNoLongerFollowedOnceTheOrderChanges) {
   EXPECT_GT(counts.reported_waste, 0.01);
 }
 
+// Small record batches, roughly in order, each of eight columns of which the first few are read.
+class BatchesTest : public RunsTest {
+ protected:
+  Counts read_columns(uint32_t columns) {
+    Sweep sweep;
+    for (const PageRange group : blocks(256, 256)) {
+      Sweep runs;
+      for (Page batch = group.first; batch < group.end(); batch += 64) {
+        for (uint32_t column = 0; column < columns; ++column) runs.push_back({batch + 8 * column, 8});
+      }
+      std::ranges::copy(shuffled(runs), std::back_inserter(sweep));
+    }
+    return read(sweep, 4);
+  }
+};
+
+TEST_F(BatchesTest, AreFetchedByTheRegionOnlyWhileAllColumnsAreRead) {
+  read_columns(8);
+  const Counts all = read_columns(8);
+  EXPECT_LT(all.misses, 0.02);
+  EXPECT_LT(all.fetched, 1.1);
+  read_columns(2);
+  EXPECT_LT(read_columns(2).fetched, 1.25);
+}
+
 }  // namespace
 }  // namespace farfence::cache_sim

@@ -13,6 +13,8 @@ constexpr Duration kStreamedPageTime = 1500ns;
 
 SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
     : membership_(run.join(0, inherited, *title_, [] {}, now)), states_(pages), touched_(pages) {
+  membership_.policy->set_stored_test(
+      [this](Page page) { return page < states_.size() && states_[page] == State::remote; });
   std::fill_n(touched_.begin(), inherited, true);
   for (Page page = 0; page < inherited; ++page) load(page, host::Arrival::fresh);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -43,12 +44,17 @@ struct ReadAheadTotals {
   uint64_t wasted = 0;
 };
 
+// Whether the donors hold a page, as opposed to its being zeros.
+using IsStored = std::function<bool(Page)>;
+
 // Which of one partition's pages come early and which leave next. Called under the partition's lock, on the
 // fault path. It knows exactly the pages that were admitted and have not since been chosen or forgotten.
 class PagePolicy {
  public:
   virtual ~PagePolicy() = default;
 
+  // It is called only from on_absent. Until there is one, every page counts as stored.
+  virtual void set_stored_test(IsStored test) = 0;
   // The page is about to be named in a call, so what is known of it may be brought into the CPU's cache.
   virtual void anticipate(Page page) const = 0;
   // A thread needs a page. Comes before that page's admit. Fills `ahead`, which comes in empty.

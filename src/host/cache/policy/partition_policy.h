@@ -16,6 +16,7 @@ class PartitionPolicy final : public PagePolicy {
   PartitionPolicy(const FrameAccount& account, Gauge& gauge, bool fence, uint64_t seed)
       : account_(account), gauge_(gauge), fence_(fence), dice_(seed) {}
 
+  void set_stored_test(IsStored test) override { is_stored_ = std::move(test); }
   void anticipate(Page page) const override { queues_.anticipate(page); }
   void on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) override;
   [[nodiscard]] uint64_t headroom() const override;
@@ -40,9 +41,10 @@ class PartitionPolicy final : public PagePolicy {
   Dice dice_;
   PageQueues queues_;
   Replacement replacement_{queues_, dice_};
+  IsStored is_stored_ = [](Page) { return true; };
   Tally tally_;
   Streams streams_{queues_, tally_};
-  RunReader runs_{queues_, replacement_, tally_};
+  RunReader runs_{queues_, replacement_, is_stored_, tally_};
   Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };

@@ -18,6 +18,9 @@ constexpr uint64_t kMostHeadroom = 2048;
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
   const std::optional<Runs::Step> step = fetch_own_run(page, write, now, budget, ahead);
+  const Page first = step && step->run.count != 0 ? step->run.first : page;
+  const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
+  regions_.note_wanted(wanted);
   // The heads of runs that are read side by side would look like a stream with a stride.
   if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
   if (step->endless) return {Finding::stream};
@@ -27,10 +30,12 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   ahead.for_write = step->write;
   ahead.stored_only = true;
 
-  uint64_t pages = fetch_next_runs(step->run, budget, ahead);
-  const bool scan = step->scan || pages != 0;
-  const Page first = step->run.count != 0 ? step->run.first : page;
-  pages += replacement_.expect({first, page + 1 + step->fetch.count - first}, scan);
+  uint64_t pages = step->scan ? 0 : fetch_region(wanted, budget, ahead);
+  if (pages != 0 && regions_.ascend()) return {Finding::stream, pages};
+  const bool dense = !step->scan && regions_.pages_at_once() != 0;
+  if (!dense) pages += fetch_next_runs(step->run, budget, ahead);
+  const bool scan = step->scan || dense || pages != 0;
+  pages += replacement_.expect(wanted, scan);
   if (!scan) return {Finding::object};
   ahead.patient = true;
   scanning_until_ = reading_until_;
@@ -51,7 +56,7 @@ std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instan
   return step;
 }
 
-// Returns how many pages it has asked for.
+// These two return how many pages they have asked for.
 uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead) {
   if (run.count < kShortestFollowedRun) return 0;
   uint64_t pages = 0;
@@ -61,6 +66,20 @@ uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& a
     } else {
       pages += replacement_.expect(ahead.ranges.emplace_back(next.first + 1, next.count - 1), true);
     }
+  }
+  return pages;
+}
+
+uint64_t RunReader::fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead) {
+  const std::optional<PageRange> region = regions_.around(run, budget);
+  if (!region) return 0;
+  uint64_t pages = 0;
+  // What follows the run is likely to be read before what precedes it.
+  for (const auto& [first, end] :
+       {std::pair(run.end(), region->end()), std::pair(region->first, run.first)}) {
+    if (first >= end) continue;
+    pages += replacement_.expect(ahead.ranges.emplace_back(first, end - first), true);
+    ahead.batch_end = end - 1;
   }
   return pages;
 }
@@ -76,6 +95,8 @@ uint64_t RunReader::headroom(Instant now) const {
              : 0;
 }
 
-uint64_t RunReader::usual_step() const { return std::max(runs_.usual().pages, last_step_); }
+uint64_t RunReader::usual_step() const {
+  return std::max({runs_.usual().pages, last_step_, regions_.pages_at_once()});
+}
 
 }  // namespace farfence::host

@@ -1,24 +1,29 @@
 #pragma once
 
 #include "host/cache/page_policy.h"
+#include "host/cache/policy/regions.h"
 #include "host/cache/policy/replacement.h"
 #include "host/cache/policy/runs.h"
 #include "host/cache/policy/trail.h"
 
 namespace farfence::host {
 
-// Read-ahead for a process that jumps from run to run: the rest of this run, and the runs that came next the
-// last time.
+// Read-ahead for a process that jumps from run to run: the rest of this run, and either the runs that came
+// next the last time or those that lie around it.
 class RunReader {
  public:
-  RunReader(const PageQueues& queues, Replacement& replacement, Tally& tally)
-      : queues_(queues), replacement_(replacement), runs_(queues, tally), trail_(queues, tally) {}
+  RunReader(const PageQueues& queues, Replacement& replacement, const IsStored& is_stored, Tally& tally)
+      : queues_(queues),
+        replacement_(replacement),
+        runs_(queues, tally),
+        trail_(queues, tally),
+        regions_(queues, replacement, is_stored, tally) {}
 
   enum class Finding : uint8_t {
     nothing,
     object,  // A short run, or a lone miss among runs.
     scan,
-    stream,  // It is too long for a run, and nothing has been asked for.
+    stream,  // It goes on upwards, for longer than any run.
   };
   struct Outcome {
     Finding finding = Finding::nothing;
@@ -35,12 +40,14 @@ class RunReader {
   std::optional<Runs::Step> fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
                                           ReadAhead& ahead);
   uint64_t fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead);
+  uint64_t fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead);
   [[nodiscard]] uint64_t usual_step() const;
 
   const PageQueues& queues_;
   Replacement& replacement_;
   Runs runs_;
   Trail trail_;
+  Regions regions_;
   Instant reading_until_;
   Instant scanning_until_;
   double share_in_runs_ = 0;  // Of the latest misses.

@@ -15,7 +15,9 @@ namespace farfence::host {
 class Prefetch {
  public:
   Prefetch(Context& context, Loader& loader, const Eviction& eviction)
-      : context_(context), loader_(loader), eviction_(eviction) {}
+      : context_(context), loader_(loader), eviction_(eviction) {
+    context.policy.set_stored_test([&table = context.table](Page page) { return table.version(page) != 0; });
+  }
 
   // Whether the fault that led to `ahead` is for start_batch.
   [[nodiscard]] bool is_batch(const ReadAhead& ahead) const {
