@@ -47,7 +47,10 @@ std::optional<PageRange> Regions::around(PageRange run, uint64_t budget) {
 }
 
 bool Regions::ascend() const {
-  return fetched_.size() >= 2 && fetched_.end()[-2] + kPages == fetched_.back();
+  constexpr uint32_t kInARow = 4;  // One between them may have been watched.
+  if (fetched_.size() < kInARow) return false;
+  const auto first = fetched_.end() - kInARow;
+  return std::is_sorted(first, fetched_.end()) && fetched_.back() - *first <= kInARow * kPages;
 }
 
 void Regions::note_wanted(PageRange pages) {
