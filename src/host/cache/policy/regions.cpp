@@ -46,13 +46,6 @@ std::optional<PageRange> Regions::around(PageRange run, uint64_t budget) {
   return PageRange{first, kPages};
 }
 
-bool Regions::ascend() const {
-  constexpr uint32_t kInARow = 4;  // One between them may have been watched.
-  if (fetched_.size() < kInARow) return false;
-  const auto first = fetched_.end() - kInARow;
-  return std::is_sorted(first, fetched_.end()) && fetched_.back() - *first <= kInARow * kPages;
-}
-
 void Regions::note_wanted(PageRange pages) {
   for (Watched& region : watched_) {
     for (Page page = std::max(pages.first, region.first); page < std::min(pages.end(), region.first + kPages);

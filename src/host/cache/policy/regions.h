@@ -21,8 +21,6 @@ class Regions {
   void note_wanted(PageRange pages);
   // A run has begun. Returns the region to fetch, if any. Its pages can wait for `budget` others to be read.
   std::optional<PageRange> around(PageRange run, uint64_t budget);
-  // Whether the last few regions lie one above another, so that a stream would keep further ahead.
-  [[nodiscard]] bool ascend() const;
   [[nodiscard]] uint32_t pages_at_once() const { return dense_ ? kPages : 0; }
 
  private:

@@ -31,7 +31,6 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   ahead.stored_only = true;
 
   uint64_t pages = step->scan ? 0 : fetch_region(wanted, budget, ahead);
-  if (pages != 0 && regions_.ascend()) return {Finding::stream, pages};
   const bool dense = !step->scan && regions_.pages_at_once() != 0;
   if (!dense) pages += fetch_next_runs(step->run, budget, ahead);
   const bool scan = step->scan || dense || pages != 0;

@@ -23,7 +23,7 @@ class RunReader {
     nothing,
     object,  // A short run, or a lone miss among runs.
     scan,
-    stream,  // It goes on upwards, for longer than any run.
+    stream,  // It is too long for a run, and nothing has been asked for.
   };
   struct Outcome {
     Finding finding = Finding::nothing;
