@@ -266,7 +266,7 @@ void Partition::lose(Page page, wire::Version version) {
   }
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
-    if (context_.frozen() || is_in_call(state) || !context_.space.unprotect(page)) return;
+    if (context_.frozen() || is_in_call(state) || !context_.space.unprotect({page, 1})) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;
   }

@@ -49,9 +49,9 @@ class AddressSpace {
 
   // Maps pages, write-protected unless `writable`, and wakes the threads that wait for those mapped.
   virtual Installed install(PageRange pages, const std::byte* contents, bool writable) = 0;
-  // Lets a page be written, and wakes its waiters. Protection is never put back, so the kernel's own
+  // Lets pages be written, and wakes their waiters. Protection is never put back, so the kernel's own
   // protection bit always tells whether a mapped page is clean.
-  [[nodiscard]] virtual bool unprotect(Page page) = 0;
+  [[nodiscard]] virtual bool unprotect(PageRange pages) = 0;
   // Makes an absent page raise SIGBUS until it is discarded. False, and no effect, if it is mapped.
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.

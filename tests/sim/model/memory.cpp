@@ -64,10 +64,12 @@ Memory::Installed Memory::install(PageRange pages, const std::byte* contents, bo
   return installed;
 }
 
-bool Memory::unprotect(Page page) {
-  if (forking || page >= kPages) return false;
-  if (frames_[page].mapped()) frames_[page].state = State::writable;
-  wake({page, 1});
+bool Memory::unprotect(PageRange pages) {
+  if (forking || pages.end() > kPages) return false;
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (frames_[page].mapped()) frames_[page].state = State::writable;
+  }
+  wake(pages);
   return true;
 }
 

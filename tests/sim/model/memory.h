@@ -45,7 +45,7 @@ class Memory final : public host::AddressSpace {
   std::vector<host::Fault> read_faults() { return std::exchange(unread_, {}); }
   [[nodiscard]] std::vector<host::ResidentRun> resident() const;
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
-  bool unprotect(Page page) override;
+  bool unprotect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 

@@ -95,7 +95,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
   void signal(const host::Pool& pool) override;
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
-  bool unprotect(Page page) override;
+  bool unprotect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 

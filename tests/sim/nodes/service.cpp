@@ -79,10 +79,10 @@ Service::Installed Service::install(PageRange pages, const std::byte* contents, 
   return installed;
 }
 
-bool Service::unprotect(Page page) {
+bool Service::unprotect(PageRange pages) {
   const bool lock_held = partition_->is_locked();
   daemon_.checkpoint(lock_held);
-  const bool done = process_.memory.unprotect(page);
+  const bool done = process_.memory.unprotect(pages);
   daemon_.checkpoint(lock_held);
   return done;
 }

@@ -37,7 +37,8 @@ class Trial {
     FARFENCE_TRY(require(install() && holds({.pages = kTried}), "install a write-protected page"));
     toucher_ = std::jthread([this] { madvise(memory_.as<char>(), kPageBytes, MADV_POPULATE_WRITE); });
     FARFENCE_TRY(require(reports({.write = true, .protection = true}), "report a write to a protected page"));
-    FARFENCE_TRY(require(space_.unprotect(0) && holds({.pages = kTried, .dirty = true}), "lift protection"));
+    FARFENCE_TRY(
+        require(space_.unprotect({0, 1}) && holds({.pages = kTried, .dirty = true}), "lift protection"));
     toucher_.join();
     FARFENCE_TRY(require(move() && holds({.pages = {1, 1}, .dirty = true}) &&
                              memory_.as<std::byte>()[kPageBytes] == kContents[0],

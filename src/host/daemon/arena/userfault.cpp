@@ -137,11 +137,11 @@ AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* con
   return {.pages = done};
 }
 
-bool Userfault::unprotect(Page page) {
-  uffdio_writeprotect request{.range = {address_of(page), kPageBytes}};
+bool Userfault::unprotect(PageRange pages) {
+  uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes}};
   if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
   if (errno == EAGAIN) return false;
-  wake({page, 1});  // The mapping is gone, as the thread will find.
+  wake(pages);  // The mapping is gone, as the thread will find.
   return true;
 }
 

@@ -45,7 +45,7 @@ class Userfault final : public AddressSpace {
                                                           const absl::btree_set<Extent>& extents) const;
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
-  bool unprotect(Page page) override;
+  bool unprotect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 

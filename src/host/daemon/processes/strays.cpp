@@ -18,7 +18,7 @@ void refuse_faults(Userfault& arena) {
   std::vector<Fault> faults;
   if (arena.has_reports()) arena.read_reports(faults);
   for (const Fault& fault : faults) {
-    if (!(fault.protection ? arena.unprotect(fault.page) : arena.poison(fault.page)))
+    if (!(fault.protection ? arena.unprotect({fault.page, 1}) : arena.poison(fault.page)))
       arena.wake({fault.page, 1});
   }
 }

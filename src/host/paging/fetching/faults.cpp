@@ -101,7 +101,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       return serve_from_outbox(fault);
     case PageState::moving:
       // The evictor itself writes to a page that a fork has shared, to make it movable.
-      return fault.protection && context_.space.unprotect(page);
+      return fault.protection && context_.space.unprotect({page, 1});
     case PageState::installing:
       // Zeros wake their waiters, whether or not they can be mapped.
       return !fault.protection && context_.table.version(page) == 0;
@@ -128,12 +128,12 @@ bool Faults::serve_mapped(const Fault& fault) {
   if (state == PageState::unprotecting) return true;
   if (!is_mapped_dirty(state) && writes_must_wait()) return false;
   if (state == PageState::clean && !context_.frozen()) {
-    writes_->claim(fault);
+    writes_->claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
     return true;
   }
   // The rare cases take the same steps as FirstWrites, but under the lock.
   if (!fault.hinted) context_.channel.unprotected.set(page, true);
-  if (!context_.space.unprotect(page)) {
+  if (!context_.space.unprotect({page, 1})) {
     context_.channel.unprotected.set(page, is_mapped_dirty(state));
     return false;
   }
@@ -185,7 +185,7 @@ bool Faults::serve_from_outbox(const Fault& fault) {
   } else if (!fault.write) {
     context_.space.wake({page, 1});
     return true;
-  } else if (!context_.space.unprotect(page)) {
+  } else if (!context_.space.unprotect({page, 1})) {
     return false;
   }
   outbox_.withdraw(page);

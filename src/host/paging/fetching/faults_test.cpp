@@ -21,9 +21,9 @@ struct NotingSpace : AddressSpace {
     installed.emplace_back(pages.first, pages.count);
     return {.pages = pages.count};
   }
-  bool unprotect(Page page) override {
+  bool unprotect(PageRange pages) override {
     if (meanwhile) std::exchange(meanwhile, {})();
-    woken.push_back(page);
+    woken.push_back(pages.first);
     return stop == Stop::none;
   }
   bool poison(Page /*page*/) override { return false; }
@@ -220,6 +220,16 @@ TEST_F(FirstWrite, KeepsItsPageFromEviction) {
     EXPECT_TRUE(channel.resident.test(kPage));
   };
   write(kPage);
+}
+
+TEST_F(FirstWrite, TakesTheNextPagesTooOnceEightWereWrittenInOrder) {
+  channel.writable.set(kPage + 20, false);
+  for (Page page = kPage; page < kPage + 8; ++page) write(page);
+  EXPECT_EQ(channel.unprotected.find(false, kPage, kExtentPages), kPage + 8);
+  write(kPage + 8);
+  EXPECT_EQ(channel.unprotected.find(false, kPage, kExtentPages), kPage + 16);
+  write(kPage + 16);
+  EXPECT_EQ(channel.unprotected.find(false, kPage, kExtentPages), kPage + 20);
 }
 
 TEST_F(FirstWrite, HoldsUpAFlush) {

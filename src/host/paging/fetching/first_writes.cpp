@@ -2,29 +2,54 @@
 
 namespace farfence::host {
 
-void FirstWrites::claim(const Fault& fault) {
-  // The bit goes first for a thread that waits in its fault, and may call mprotect the moment that it wakes.
-  if (!fault.hinted) context_.channel.unprotected.set(fault.page, true);
-  context_.table.set_state(fault.page, PageState::unprotecting);
-  lifts_.push_back({fault.page});
+void FirstWrites::claim(const Fault& fault, bool look_ahead) {
+  const PageRange pages = look_ahead ? run_from(fault.page) : PageRange{fault.page, 1};
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    // The bit goes first, for a thread may call mprotect the moment that it has written. But one that has
+    // hinted waits for the bit.
+    if (!fault.hinted || page != fault.page) context_.channel.unprotected.set(page, true);
+    context_.table.set_state(page, PageState::unprotecting);
+  }
+  lifts_.push_back({pages});
+}
+
+// As many clean pages as there are dirty ones just behind, if those are too many to be chance.
+PageRange FirstWrites::run_from(Page first) const {
+  constexpr uint32_t kLeastEvidence = 8;
+  constexpr uint32_t kLongestRun = 32;
+  const PageTable& table = context_.table;
+  uint32_t behind = 0;
+  while (behind < std::min(kLongestRun, first) && table.state(first - behind - 1) == PageState::dirty)
+    ++behind;
+  const auto may_join = [&](Page page) {
+    return context_.committed(page) && table.state(page) == PageState::clean &&
+           context_.channel.writable.test(page);
+  };
+  PageRange run{first, 1};
+  while (behind >= kLeastEvidence && run.count < behind && may_join(run.end())) ++run.count;
+  return run;
 }
 
 void FirstWrites::lift() {
-  for (Lift& lift : lifts_) lift.done = context_.space.unprotect(lift.page);
+  for (Lift& lift : lifts_) lift.done = context_.space.unprotect(lift.pages);
 }
 
 void FirstWrites::finish() {
-  for (const auto [page, done] : lifts_) {
-    const bool dropped = context_.table.state(page) != PageState::unprotecting;
-    if (done && !dropped) {
-      context_.table.set_state(page, PageState::dirty);
-      context_.policy.on_first_write(page);
-      continue;
-    }
-    context_.table.set_state(page, dropped ? PageState::absent : PageState::clean);
-    context_.channel.unprotected.set(page, false);
-    context_.space.wake({page, 1});
+  for (const auto [pages, done] : lifts_) {
+    for (Page page = pages.first; page < pages.end(); ++page) finish(page, done);
   }
+}
+
+void FirstWrites::finish(Page page, bool done) {
+  const bool dropped = context_.table.state(page) != PageState::unprotecting;
+  if (done && !dropped) {
+    context_.table.set_state(page, PageState::dirty);
+    context_.policy.on_first_write(page);
+    return;
+  }
+  context_.table.set_state(page, dropped ? PageState::absent : PageState::clean);
+  context_.channel.unprotected.set(page, false);
+  context_.space.wake({page, 1});
 }
 
 }  // namespace farfence::host

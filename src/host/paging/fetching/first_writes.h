@@ -18,16 +18,20 @@ class FirstWrites {
   explicit FirstWrites(Context& context) : context_(context) {}
 
   [[nodiscard]] bool empty() const { return lifts_.empty(); }
-  // For a write to a clean page.
-  void claim(const Fault& fault);
+  // For a write to a clean page. With `look_ahead`, a thread that writes in order gets the next few pages
+  // too.
+  void claim(const Fault& fault, bool look_ahead);
   void lift();
   void finish();
 
  private:
   struct Lift {
-    Page page = 0;
+    PageRange pages;
     bool done = false;
   };
+
+  [[nodiscard]] PageRange run_from(Page first) const;
+  void finish(Page page, bool done);
 
   Context& context_;
   absl::InlinedVector<Lift, 8> lifts_;
