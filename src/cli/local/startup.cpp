@@ -17,7 +17,8 @@ namespace farfence::cli {
 namespace {
 
 constexpr Duration kLongestStart = 60s;
-constexpr Duration kPatience = 100ms;  // For one round of questions.
+// For one round of questions. Hundreds of hosts on one machine need longer, and asking again only slows them.
+constexpr Duration kLeastPatience = 100ms;
 // A node that was running already may be paused, cut off or dying. That is reported, and is no failure.
 constexpr Duration kLongestSilence = 2s;
 constexpr Duration kLongestSearchForDonors = 10s;
@@ -57,7 +58,7 @@ class Startup {
     const Instant start = clock_now();
     while (!waiting.empty()) {
       for (const LocalNode* node : waiting) FARFENCE_TRY(keep_running(*node));
-      waiting = unready_among(waiting);
+      waiting = unready_among(waiting, std::max(kLeastPatience, (clock_now() - start) / 2));
       const timespec pause{.tv_nsec = Duration(waiting.empty() ? 0ms : 10ms).count()};
       if (sigtimedwait(&interrupts_, nullptr, &pause) > 0) return fail("interrupted");
       const Duration waited = clock_now() - start;
@@ -85,10 +86,10 @@ class Startup {
     return {};
   }
 
-  std::vector<const LocalNode*> unready_among(const std::vector<const LocalNode*>& nodes) {
+  std::vector<const LocalNode*> unready_among(const std::vector<const LocalNode*>& nodes, Duration patience) {
     std::vector<Address> addresses(nodes.size());
     std::ranges::transform(nodes, addresses.begin(), &LocalNode::address);
-    const auto replies = client_.ask_all(addresses, {{"command", "status"}}, kPatience);
+    const auto replies = client_.ask_all(addresses, {{"command", "status"}}, patience);
     std::vector<const LocalNode*> unready;
     for (size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i]) answered_.insert(nodes[i]);
