@@ -1,8 +1,13 @@
 """Fixtures for every test on real processes."""
 
+import os
+
 import pytest
 
 from local_cluster import Cluster
+
+# Since 3.12, Python warns of farfence's threads at a fork.
+os.environ["PYTHONWARNINGS"] = "ignore:This process:DeprecationWarning"
 
 
 @pytest.fixture

@@ -97,11 +97,11 @@ def zeros(shape: SupportsIndex | Sequence[SupportsIndex], dtype: DTypeLike = flo
         raise MemoryError(f"cannot allocate {size} bytes of far memory: "
                           f"{library.farfence_error_message(error).decode()}")
     assert address.value is not None
-    memory = (ctypes.c_char * size).from_address(address.value)
+    memory: Any = (ctypes.c_char * size).from_address(address.value)
     # Not at exit, when other threads and handlers may still use the array.
     weakref.finalize(memory, _free, address.value, size).atexit = False
     _addresses.add(address.value)
-    return numpy.ndarray(lengths, element, buffer=memory)  # type: ignore[arg-type]
+    return numpy.ndarray(lengths, element, buffer=memory)
 
 
 def array(values: ArrayLike, dtype: DTypeLike = None) -> NDArray[Any]:

@@ -98,5 +98,5 @@ def test_numactl_places_local_memory_but_not_far_memory():
 
 def test_pythons_warning_at_fork_can_be_silenced():
     fork = "farfence run -- python3 -c 'import os; os.fork() and os.wait()'"
-    assert "is multi-threaded" in shell(fork).stderr
+    assert "is multi-threaded" in shell(f"PYTHONWARNINGS= {fork}").stderr
     assert shell(f"PYTHONWARNINGS='ignore:This process:DeprecationWarning' {fork}").stderr == ""

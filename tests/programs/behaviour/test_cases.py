@@ -98,6 +98,7 @@ def test_own_allocator(allocator, order, fast_cluster, tmp_path):
     cases = "Heap.*:Malloc.*/evicted:Fork.BothSidesWriteTheSamePages/evicted"
     preload = ["sh", "-c", f'LD_PRELOAD={order.format(allocator)} exec "$@"', "sh"]
     assert_passed(run_cases(cases, tmp_path, preload))
-    result = run_cases(cases, tmp_path, fast_cluster.prefix(limit=QUOTA) + preload, QUOTA_BYTES=str(QUOTA))
+    result = run_cases(cases, tmp_path, fast_cluster.prefix(limit=QUOTA) + preload, QUOTA_BYTES=str(QUOTA),
+                       MIMALLOC_ARENA_RESERVE="64MiB")  # Version 3 commits 1 GiB, too much for these donors to fork.
     assert_passed(result)
     assert result.stderr == ""

@@ -61,7 +61,8 @@ def digest(output: bytes) -> str:
 def igraph(trial: Trial) -> str:
     graph = trial.directory / "graph"
     if not graph.exists():
-        subprocess.run(["g++", "-O2", "-o", graph, HERE / "graph.cpp", "-ligraph"], check=True)
+        flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", "igraph"], text=True).split()
+        subprocess.run(["g++", "-O2", "-o", graph, HERE / "graph.cpp", *flags], check=True)
     # With several threads, PageRank's sums differ from run to run.
     return digest(trial.output_of("env", "OMP_NUM_THREADS=1", graph, trial.mib))
 
@@ -97,14 +98,16 @@ def sqlite(trial: Trial) -> str:
 def fio(trial: Trial) -> str:
     """Sixteen threads write and verify with direct I/O; their buffers together are the job's memory."""
     threads, depth = 16, 4
+    share = 2 * trial.mib * MIB // threads
     trial.output_of(
-        *"fio --name=direct --filename=blocks --direct=1 --thread --ioengine=libaio --rw=randwrite".split(),
-        *"--verify=pattern --verify_pattern=0xfa12%o --verify_fatal=1 --verify_state_save=0".split(),
-        f"--numjobs={threads}",
+        *"fio --filename=blocks --direct=1 --thread --ioengine=libaio --rw=randwrite".split(),
+        *"--verify=pattern --verify_fatal=1 --verify_state_save=0".split(),
         f"--iodepth={depth}",
         f"--bs={trial.mib * MIB // threads // depth}",
-        f"--size={2 * trial.mib * MIB // threads}",
-        f"--offset_increment={2 * trial.mib * MIB // threads}",
+        f"--size={share}",
+        # Not --numjobs: in fio 3.39 such threads share their pattern, and overwrite each other's offset in it.
+        *(word for job in range(threads)
+          for word in (f"--name=direct{job}", f"--offset={job * share}", "--verify_pattern=0xfa12%o")),
     )
     blocks = trial.directory / "blocks"
     checksum = subprocess.check_output(["cksum", blocks], text=True)
@@ -125,7 +128,7 @@ def stress_ng(trial: Trial, *stressors: str) -> str:
     chosen = " ".join(f"--{name} {options[name]}" for name in stressors)
     command = f"stress-ng --verify --oomable --seed 1 --metrics-brief --stdout {chosen}"
     report = trial.output_of(*command.split()).decode()
-    assert " successful run completed" in report and "fail" not in report, report
+    assert " successful run completed" in report and "fail" not in report.replace("failed: 0", ""), report
     worked = re.findall(r"metrc: \[\d+\] (\w+) +[1-9]\d* ", report)
     assert sorted(worked) == sorted(stressors), report
     return " ".join(worked)
