@@ -58,6 +58,11 @@ bool Eviction::settle(Instant now) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
+    } else if (dirty && context_.table.originals().donors_have(page, context_.table.version(page),
+                                                               context_.channel.outbox[slot].data(),
+                                                               context_.sealer)) {
+      outbox_.hand_back(slot);
+      context_.table.set_state(page, PageState::absent);
     } else if (dirty) {
       outbox_.fill(slot, page, now);
     } else {
