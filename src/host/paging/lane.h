@@ -13,7 +13,6 @@ namespace farfence::host {
 struct OpenedReply {
   struct Item : wire::PageItem {
     bool genuine = false;  // It opened under the version that the item gives.
-    decltype(wire::SealedPage::seal) seal{};
   };
   absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;
   std::vector<std::byte> plain = std::vector<std::byte>(wire::kMaxPagesPerMessage * kPageBytes);

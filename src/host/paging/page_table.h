@@ -3,7 +3,6 @@
 #include <array>
 #include <vector>
 
-#include "host/paging/evicting/originals.h"
 #include "host/paging/process.h"
 #include "host/replicas/repair.h"
 
@@ -70,7 +69,6 @@ class PageTable {
   // Adds the extent's mapped pages. None may be under an order or in a call.
   void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
   void copy_versions(Extent extent, PartitionRecord& child) const;
-  Originals& originals() { return originals_; }
 
  private:
   PartitionRecord& record_;
@@ -80,7 +78,6 @@ class PageTable {
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
   std::array<uint64_t, static_cast<size_t>(PageState::outbox) + 1> counts_{kArenaPages};
   uint64_t lost_ = 0;
-  Originals originals_{map_};
 };
 
 constexpr bool is_queued(PageState state) { return state >= PageState::clean && state <= PageState::dirty; }

@@ -1,7 +1,6 @@
 #include "host/paging/evicting/eviction.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace farfence::host {
@@ -19,7 +18,6 @@ constexpr Duration kRetryUnwritable = 20ms;
 constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
 // In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
 constexpr uint32_t kBlockPages = 128;
-constexpr uint32_t kRunPages = 16;
 constexpr uint64_t kLeftForReplacementOrder = 2048;
 
 // Roughly microseconds of the evictor's time, during which a fault on any page of the order waits.
@@ -60,11 +58,6 @@ bool Eviction::settle(Instant now) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
-    } else if (dirty && context_.table.originals().donors_have(page, context_.table.version(page),
-                                                               context_.channel.outbox[slot].data(),
-                                                               context_.sealer)) {
-      outbox_.hand_back(slot);
-      context_.table.set_state(page, PageState::absent);
     } else if (dirty) {
       outbox_.fill(slot, page, now);
     } else {
@@ -192,32 +185,11 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
                            (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
-    if (dirty && !by_block && take_dirty_run(*page)) {
-      ++steps;
-      cost += kCostOfMove + (kRunPages * kCostOfDrop);
-      continue;
-    }
     take(*page);
     const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
     steps += added;
     cost += added * (dirty ? kCostOfMove : kCostOfDrop);
   }
-}
-
-// If all of an aligned run is dirty, it leaves with one TLB flush. The policy has given up `page` already.
-bool Eviction::take_dirty_run(Page page) {
-  const auto run = std::views::iota(page - (page % kRunPages)) | std::views::take(kRunPages);
-  const auto is_dirty = [&](Page other) { return context_.table.state(other) == PageState::dirty; };
-  if (spare_pages() < kRunPages || victims_.size() + kRunPages > channel::kOrderPages ||
-      !std::ranges::all_of(run, is_dirty))
-    return false;
-  take(page);
-  for (const Page other : run) {
-    if (other == page || !outbox_.has_room()) continue;
-    context_.policy.forget(other);
-    take(other);
-  }
-  return true;
 }
 
 // Passing over the dirty pages can cost a process its best clean ones, so a short stall is left to the slack.

@@ -61,7 +61,6 @@ class Eviction {
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
-  bool take_dirty_run(Page page);
   [[nodiscard]] bool seeks_clean_pages(Instant now) const;
   [[nodiscard]] bool leaves_by_block() const;
   unsigned take_neighbours(Page page, uint64_t count);

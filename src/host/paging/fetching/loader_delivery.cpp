@@ -43,7 +43,6 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
     std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
     reply.items.push_back(
         {item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain)});
-    if (sealed != nullptr) reply.items.back().seal = sealed->seal;
   }
 }
 
@@ -63,9 +62,6 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
       on_forgery(item.tag);
     } else {
       const bool write = flight && index < flight->pages.size() && flight->pages[index].write;
-      const Load* const load = load_of(item.tag);
-      if (load != nullptr && load->write_expected && !load->mend)
-        context_.table.originals().note(item.tag, item.version, item.seal);
       claim_page({item.tag, write}, &lane.read.plain[index * kPageBytes], delivery);
     }
   }
