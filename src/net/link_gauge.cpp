@@ -13,7 +13,8 @@ Duration Transits::add(Duration transit, Instant now) {
     period_ends_ = now + kPeriod;
   }
   least_[0] = std::min(least_[0], transit);
-  const Duration queue = transit - std::ranges::min(least_);
+  // A long path also jitters more.
+  const Duration queue = std::max(transit - 2 * std::ranges::min(least_), Duration{});
   latest_.store(queue, std::memory_order_relaxed);
   fresh_until_.store(now + kFreshFor + transit, std::memory_order_relaxed);
   return queue;

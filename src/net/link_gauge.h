@@ -1,9 +1,9 @@
 // Finds the rate of one node's link, and of each path to it, from the delays of bulk messages.
 //
 // A message's *transit* is its round trip less the time that it spent at either end, in sockets or being
-// served. What a transit has over the least of its path is its *queue*. A caller measures that, and echoes it
-// in its later requests, so that a listener knows it too. A queue on all of a node's paths is at the node's
-// own link, and one that neither end finds at its own is on the path.
+// served. What a transit has over twice the least of its path is its *queue*. A caller measures that, and
+// echoes it in its later requests, so that a listener knows it too. A queue on all of a node's paths is at
+// the node's own link, and one that neither end finds at its own is on the path.
 #pragma once
 
 #include <array>

@@ -8,7 +8,7 @@ namespace farfence::net {
 namespace {
 
 constexpr double kFirstRate = 25e9 / 8;
-constexpr double kLeastRate = 1e6;
+constexpr double kLeastRate = 100e6 / 8;
 
 // Threads lose their processors at any time, so only the least delay of a spell says anything of the link.
 constexpr unsigned kMessagesPerSpell = 12;
@@ -16,9 +16,9 @@ constexpr Duration kShortestSpell = 2ms;
 constexpr Duration kHarmlessQueue = 250us;  // Beyond the time of two messages.
 constexpr Duration kIdleAfter = 20ms;       // Likewise.
 
+constexpr double kMessagesOfItsOwn = 3;  // A queue that holds fewer is not this node's doing.
 constexpr double kDeepestCut = 1.0 / 8;
-constexpr double kAboutRight = 0.85;  // A queue at such a rate is left to drain for a while.
-constexpr unsigned kSpellsToDrain = 8;
+constexpr unsigned kSpellsOfALastingQueue = 6;
 constexpr double kDrainingCut = 0.9;
 
 constexpr Duration kShortestHold = 50ms;
@@ -84,29 +84,31 @@ void RateFinder::judge(Instant now) {
   full_ = queued && queues_.size() >= least_peers_;
   if (!queued) {
     full_spells_ = 0;
-    draining_ = false;
     raise(now);
   } else if (full_ && ++full_spells_ >= 2 && growth > -length / 16) {
-    // A thread that is late with its messages makes one spell look poor. And on a link that is hardly used,
-    // the delay may be no more than a message's own time.
-    lower(std::max({spell_.passed, full_spells_ > 2 ? last_.passed : 0, largest / to_seconds(spell_.queue)}),
+    // A thread that is late with its messages makes one spell look poor.
+    lower(std::max({spell_.passed, full_spells_ > 2 ? last_.passed : 0,
+                    kMessagesOfItsOwn * largest / to_seconds(spell_.queue)}),
           now);
   }
 }
 
+// Delays that are none of this node's making come and go. If each lowered the rate to what happened to pass,
+// it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
 void RateFinder::lower(double found, Instant now) {
-  if ((draining_ || (!probing_ && found > kAboutRight * rate())) && full_spells_ < kSpellsToDrain) return;
+  const bool ends_probe = probing_ && found_ != 0 && rate() > found_;
+  if (!ends_probe && full_spells_ < kSpellsOfALastingQueue) return;
   found = std::min(found, kDrainingCut * rate());
-  draining_ = found > kDeepestCut * rate();
-  if (std::exchange(probing_, false)) {
-    const bool same = std::abs(found - std::exchange(found_, found)) < kSameRate * found;
-    hold_ = same ? std::min(4 * hold_, kLongestHold) : kShortestHold;
-  } else if (now >= held_until_ || found < (1 - kSameRate) * found_) {
-    found_ = found;
+  const bool same = std::abs(found - found_) < kSameRate * found;
+  if (ends_probe) {
+    hold_ = same ? std::min(8 * hold_, kLongestHold) : kShortestHold;
+    found = std::max(found, found_);
+  } else if (!same) {
     hold_ = kShortestHold;
   }
+  rate_ = found_ = std::min(std::max({found, kDeepestCut * rate(), kLeastRate}), rate());
   held_until_ = now + hold_;
-  rate_ = std::min(std::max({found, kDeepestCut * rate(), kLeastRate}), rate());
+  probing_ = false;
   full_spells_ = 0;
 }
 

@@ -60,8 +60,7 @@ class RateFinder {
   Instant observed_at_{};
   unsigned full_spells_ = 0;  // In a row, since the rate was last lowered.
   double found_ = 0;
-  bool draining_ = false;  // The rate has been lowered, and the queue has not yet gone.
-  bool probing_ = false;   // The last spell without a queue raised the rate.
+  bool probing_ = false;  // The last spell without a queue raised the rate.
   Duration hold_{};
   Instant held_until_{};
 };

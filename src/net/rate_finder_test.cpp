@@ -71,6 +71,21 @@ TEST_F(Bottleneck, ACeilingHolds) {
   EXPECT_EQ(finder.rate(), kGbit);
 }
 
+TEST_F(Bottleneck, DelaysThatComeAndGoDoNotRatchetTheRateDown) {
+  RateFinder finder(2);
+  Dice dice(1);
+  share = 0.6;
+  noise = [&, until = now, delay = Duration{}]() mutable {
+    if (now >= until) {
+      delay = dice.chance(0.3) ? 4ms * static_cast<int>(dice.below(100)) / 100 : 0ms;
+      until = now + 1ms * static_cast<int>(1 + dice.below(10));
+    }
+    return delay;
+  };
+  run(finder, kGbit, 5s);
+  EXPECT_GT(run(finder, kGbit, 30s).used, 0.5);
+}
+
 TEST_F(Bottleneck, NeitherLateThreadsNorOneSlowPeerLowerTheRate) {
   RateFinder finder(2, 25 * kGbit);
   Dice dice(1);

@@ -34,10 +34,16 @@ LinkScheduler::LinkScheduler(uint64_t bits_per_second)
     : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
 
 Instant LinkScheduler::Queue::book(Duration cost, Instant earliest) {
+  // The latency class books without waiting, so a spell of low credit could otherwise hold others for
+  // seconds.
+  constexpr Duration kLongestDebt = 200ms;
+  const auto after = [&](Instant before) {
+    return std::clamp(before, earliest, earliest + kLongestDebt) + cost;
+  };
   Instant before = free_at.load(std::memory_order_relaxed);
-  while (!free_at.compare_exchange_weak(before, std::max(before, earliest) + cost)) {
+  while (!free_at.compare_exchange_weak(before, after(before))) {
   }
-  return std::max(before, earliest) + cost;
+  return after(before);
 }
 
 Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
