@@ -143,7 +143,7 @@ void Partition::maintain(Lane& lane, Instant now) {
 // One turn each way, if the link's pace allows. Returns when the next is due.
 Instant Partition::use_link(Lane& lane, Shipment& shipment, Instant now) {
   if (loader_.next_turn() <= now) loader_.take_turn(lane, now);
-  if (outbox_.next_turn() <= now) shipment = outbox_.claim(now);
+  if (outbox_.next_turn() <= now) shipment = outbox_.claim(lane, now);
   return std::min(loader_.next_turn(), outbox_.next_turn());
 }
 

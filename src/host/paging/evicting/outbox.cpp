@@ -124,7 +124,7 @@ Copies Outbox::settle(uint32_t index) {
 
 bool Outbox::overtaken(const Slot& slot, const Copies& missing) const {
   return std::ranges::all_of(missing, [&](const Copy& copy) {
-    const auto latest = acknowledged_up_to_.find(copy.donor());
+    const auto latest = acknowledged_up_to_.find(std::pair(copy.donor(), slot.socket));
     return latest != acknowledged_up_to_.end() && latest->second > slot.sent_at;
   });
 }
@@ -160,7 +160,7 @@ Instant Outbox::review(Instant now) {
   return next;
 }
 
-Shipment Outbox::claim(Instant now) {
+Shipment Outbox::claim(const Lane& lane, Instant now) {
   Shipment shipment;
   const size_t most = context_.link.pages_per_message(now);
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
@@ -190,6 +190,7 @@ Shipment Outbox::claim(Instant now) {
     if (in_flight_ == 0 && !slot.sent_before) waiting_since_ = now;
     slot.resent = std::exchange(slot.sent_before, true);
     slot.sent_at = now;
+    slot.socket = &lane.sender;
     ++slot.readers;
     post(sent_, index, Slot::Stage::sent, now + resend_write_after(round_trip_));
     shipment.items.push_back(
@@ -258,7 +259,7 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader, Instant n
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.
-      if (Instant& latest = acknowledged_up_to_[copy->donor()]; !slot.resent)
+      if (Instant& latest = acknowledged_up_to_[{copy->donor(), slot.socket}]; !slot.resent)
         latest = std::max(latest, slot.sent_at);
       settle(item.tag);
     }

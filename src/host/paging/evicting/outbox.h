@@ -53,7 +53,7 @@ class Outbox {
   // When the next shipment may be claimed.
   [[nodiscard]] Instant next_turn() const;
   // claim, then send outside the lock, then finish.
-  Shipment claim(Instant now);
+  Shipment claim(const Lane& lane, Instant now);
   void send(const Shipment& shipment, Lane& lane) const;
   void finish(const Shipment& shipment);
   void on_reply(const wire::Header& header, wire::Reader reader, Instant now);
@@ -83,6 +83,7 @@ class Outbox {
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     Instant sent_at{};
+    const Sender* socket = nullptr;
     uint64_t posting = 0;  // Tells its current place in a queue from earlier ones.
     std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
   };
@@ -109,7 +110,8 @@ class Outbox {
   std::deque<Posting> queued_;
   std::deque<Posting> sent_;
   absl::btree_set<uint32_t> blocked_;
-  absl::flat_hash_map<DonorIndex, Instant> acknowledged_up_to_;  // By the time of sending.
+  // By the time of sending. Answers keep their order only on one socket.
+  absl::flat_hash_map<std::pair<DonorIndex, const Sender*>, Instant> acknowledged_up_to_;
   size_t in_flight_ = 0;
   WriteWindow window_;
   uint64_t last_posting_ = 0;

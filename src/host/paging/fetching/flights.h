@@ -18,10 +18,11 @@ struct AheadPage {
 
 // One message of read-ahead that has been asked for.
 struct Flight {
+  const Sender* socket = nullptr;
   DonorIndex donor = 0;
   Instant sent_at;
   Instant due;
-  bool overtaken = false;  // Its donor has answered a later one.
+  bool overtaken = false;  // Its donor has answered a later one on the same socket.
   absl::InlinedVector<AheadPage, wire::kMaxPagesPerMessage> pages;
 };
 
@@ -52,7 +53,8 @@ class Flights {
     if (!flight) return std::nullopt;
     pages_ -= flight->pages.size();
     for (std::optional<Flight>& earlier : flights_ | std::views::take(index)) {
-      if (earlier && earlier->donor == flight->donor) earlier->overtaken = true;
+      if (earlier && earlier->donor == flight->donor && earlier->socket == flight->socket)
+        earlier->overtaken = true;
     }
     for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
     return flight;
