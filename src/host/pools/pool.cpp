@@ -176,8 +176,8 @@ void Pool::follow_load(Instant now, Rings& rings) {
   load_.close_window(roster_.wanted(), now);
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
   worth_polling_ = settings_.polls && load_.worth_a_core();
-  const double margin = load_.includes_a_service() ? settings_.margin_beside_services : settings_.margin;
-  roster_.want(std::clamp(load_.threads_needed(margin), 1U, settings_.most_on_duty), now, rings);
+  const auto [most, margin] = load_.includes_a_service() ? settings_.beside_services : settings_.staffing;
+  roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
   stop_watching([&](const Member& member) { return now - member.visited_at_ > kWatchIdleFor; });
 }

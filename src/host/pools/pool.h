@@ -16,10 +16,14 @@ namespace farfence::host {
 // pages that it was mapping.
 class Pool {
  public:
-  struct Settings {
-    unsigned most_on_duty = 1;
+  struct Staffing {
+    unsigned most = 1;  // On duty.
     double margin = 0;  // For Load::threads_needed.
-    double margin_beside_services = margin;
+  };
+
+  struct Settings {
+    Staffing staffing;
+    Staffing beside_services = staffing;
     Duration memory{};    // Of the load.
     Duration patience{};  // With a worker that is not seen.
     Duration linger{};    // How long a worker on duty stays awake after its last work.

@@ -79,7 +79,7 @@ class OnePool : public testing::Test {
 
   static constexpr Instant kAlways{};
   FakeSystem system;
-  Pool pool{{.most_on_duty = 1, .margin = 1, .memory = 5ms, .patience = 100us, .polls = true}, system};
+  Pool pool{{.staffing = {.most = 1}, .memory = 5ms, .patience = 100us, .polls = true}, system};
   FakeWorker first;
   FakeWorker second;
   RunTerms service_run;

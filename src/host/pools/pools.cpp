@@ -7,8 +7,7 @@ constexpr unsigned kMostBulkWorkers = 8;  // Then the kernel's mapping of pages 
 constexpr Duration kWakeUp = 50us;        // Staying awake for longer than this would save nothing.
 
 Pool::Settings urgent_settings(Pools::Cores cores) {
-  return {.most_on_duty = std::max({cores.polling, cores.all / 8, 1U}),
-          .margin = 1.5,
+  return {.staffing = {.most = std::max({cores.polling, cores.all / 8, 1U}), .margin = 1.1},
           .memory = 20ms,
           .patience = 100us,
           .linger = cores.polling != 0 ? kWakeUp : Duration(),
@@ -16,9 +15,11 @@ Pool::Settings urgent_settings(Pools::Cores cores) {
 }
 
 Pool::Settings bulk_settings(Pools::Cores cores) {
-  return {.most_on_duty = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers),
-          .margin = 1,
-          .margin_beside_services = 0.25,  // Every busy core slows their misses a little.
+  const unsigned most = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers);
+  // Every busy core slows the services' misses a little, through the kernel's locks and the shared caches.
+  const unsigned most_beside_services = std::min(most, std::max((cores.all + 2) / 5, 4U));
+  return {.staffing = {.most = most, .margin = 1},
+          .beside_services = {.most = most_beside_services, .margin = 0.25},
           .memory = 5ms,
           .patience = 300us,  // An ordinary visit can take 200.
           .linger = cores.polling != 0 ? kWakeUp : Duration()};
