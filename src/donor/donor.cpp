@@ -144,6 +144,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .identity = store_.identity(),
                              .directory_digest = listing.digest,
                              .capacity_extents = store_.capacity_extents(),
+                             .configured_extents = store_.configured_extents(),
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
                              .draining = store_.draining() ? 1U : 0U,

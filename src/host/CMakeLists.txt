@@ -38,7 +38,7 @@ add_library(farfence_pager STATIC
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
-farfence_unit_test(replicas_test SOURCES replicas/pulse_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(replicas_test SOURCES replicas/fleet_test.cpp replicas/pulse_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp
   LIBRARIES farfence_pager)

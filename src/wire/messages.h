@@ -93,10 +93,12 @@ struct DonorInfo {
   Name failure_domain;
   uint64_t identity = 0;  // Of the store. Another identity at the same address means that the store is gone.
   uint64_t directory_digest = 0;
-  uint32_t capacity_extents = 0;
+  uint32_t capacity_extents = 0;  // Below what was configured while the donor is short of memory.
+  uint32_t configured_extents = 0;
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;
+  uint32_t unused = 0;
   uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
 };
 

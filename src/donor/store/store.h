@@ -42,6 +42,7 @@ class Store {
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // Less than was configured while the medium has no room for more.
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
+  [[nodiscard]] uint32_t configured_extents() const { return configured_capacity_; }
   [[nodiscard]] uint32_t committed_extents() const;
   [[nodiscard]] bool draining() const { return draining_; }
   void set_draining(bool draining);

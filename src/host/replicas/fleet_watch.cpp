@@ -57,6 +57,8 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
     const bool past_grace = now - std::max(silent_since, cut_off_at_) > grace;
     view.health = past_grace ? Health::down : Health::silent;
+    // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
+    if (past_grace && donor.pulse.silent(now)) view.capacity_extents = record_.donors[index].capacity_extents;
     update(index, view);
   }
   if (view.up()) donor.copies.send(view.address, outgoing_, now);
@@ -154,7 +156,7 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
 // Room is kept back for a donor's repair from now on, whether or not it is up.
 void Fleet::remember_size(DonorIndex donor, const wire::DonorInfo& info) {
   record_.donors[donor].failure_domain = info.failure_domain;
-  record_.donors[donor].capacity_extents = info.capacity_extents;
+  record_.donors[donor].capacity_extents = info.configured_extents;
   DonorView view = view_[donor];
   view.domain = domain_named(info.failure_domain);
   view.capacity_extents = info.capacity_extents;

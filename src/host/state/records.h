@@ -28,7 +28,7 @@ struct DonorRecord {
   Name name;
   // As last heard. A daemon that starts while the donor is dead must still keep room back for its repair.
   Name failure_domain;
-  std::atomic<uint32_t> capacity_extents;
+  std::atomic<uint32_t> capacity_extents;  // As configured.
 };
 
 struct HostRecord {
