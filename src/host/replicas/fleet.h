@@ -174,7 +174,7 @@ class Fleet {
   Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
-  Duration par_{};  // For a page, in the last trial that a donor passed.
+  Duration par_{};  // For a page, in the trials that donors have passed of late.
   uint64_t last_heartbeat_ = 0;
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.

@@ -14,6 +14,7 @@ constexpr int kTimesItsWitness = 8;
 constexpr unsigned kFailuresToAil = 2;
 constexpr unsigned kFailuresOfMany = 24;  // Six seconds.
 constexpr size_t kAnswersOfAWitness = 3;
+constexpr size_t kAnswersToVouch = 8;
 constexpr size_t kPagesAtFirst = 4;  // Demand reads wait behind them.
 constexpr unsigned kLossesForMute = 6;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
@@ -98,7 +99,9 @@ std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
   const bool was_slow = view_[index].ailment == Ailment::slow;
   const Duration time = typical.value_or(Duration::max());
   if (was_slow) {  // A witness that is held up for a moment must not speak for it.
-    if (time < std::max(kLeastSlowness / 2, 2 * peer.value_or(Duration{}))) return Ailment::none;
+    const bool vouched = donor.witness && donors_[*donor.witness].trial.answers() >= kAnswersToVouch;
+    const bool no_worse = vouched && time < 2 * peer.value_or(Duration{});
+    if (time < kLeastSlowness / 2 || no_worse) return Ailment::none;
   } else if (!peer || *peer >= kLeastSlowness || time < slow_beside(*peer)) {
     return Ailment::none;  // Beside a witness that is slow itself, it may merely be the busier.
   }
@@ -139,7 +142,8 @@ void Fleet::end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant 
       }
       options_.wake();
     }
-    par_ = donor.trial.typical().value_or(par_);
+    // It rises by steps, or one donor that passes by luck would set the mark for itself.
+    par_ = std::min(donor.trial.typical().value_or(par_), par_ * 3 / 2 + kLeastSlowness / 32);
     donor.trial.end(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
   } else if (++donor.failed_trials < failures_needed(index, *verdict)) {
     return donor.trial.end(now, {});
