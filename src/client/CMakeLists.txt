@@ -18,9 +18,9 @@ farfence_loaded_code(farfence_door)
 
 add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
-  evictor/blank_pages.cpp evictor/desertion.cpp evictor/evictor.cpp evictor/kept_pages.cpp
+  evictor/unreachable_zeros.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/memory_tie.cpp evictor/page_remover.cpp
-  evictor/held/fuse_servers.cpp evictor/held/held_pages.cpp evictor/held/holders.cpp
+  evictor/held/fuse_servers.cpp evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 
@@ -40,7 +40,7 @@ farfence_loaded_code(farfence_detours)
 farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
   memory/memory_calls.cpp memory/remap.cpp
   preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
-  preload/robust_mutexes.cpp preload/served_calls.cpp preload/spared_pages.cpp preload/thread_exit.cpp
+  preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
   traps/futexes.cpp traps/go_runtime.cpp traps/trapped_calls.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
@@ -50,6 +50,6 @@ target_link_libraries(farfence_launch PUBLIC farfence_base)
 add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test
-  SOURCES evictor/held/held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp
+  SOURCES evictor/held/kernel_held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp
   LIBRARIES farfence_base farfence_client farfence_detours farfence_door farfence_invitation Zydis)

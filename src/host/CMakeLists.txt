@@ -55,12 +55,12 @@ add_library(farfence_host STATIC
   daemon/wait_watch.cpp
   daemon/processes/client.cpp
   daemon/processes/memory_cgroups.cpp
-  daemon/processes/orphans.cpp
+  daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
-  daemon/processes/strays.cpp
+  daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
   state/state_dir.cpp)

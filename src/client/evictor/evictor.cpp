@@ -4,7 +4,7 @@
 #include <sched.h>
 
 #include "base/linux.h"
-#include "client/evictor/desertion.h"
+#include "client/evictor/last_thread.h"
 #include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
 
@@ -78,7 +78,7 @@ int Evictor::run() {
     publish(phase_, serving);
     serve();
   }
-  if (channel_ != nullptr) {  // A daemon takes a process with a channel and no evictor for an orphan.
+  if (channel_ != nullptr) {  // A new daemon kills a process that has a channel and no evictor.
     sys(SYS_munmap, channel_, sizeof *channel_);
     remover_.close();
   }
@@ -110,10 +110,10 @@ MaybeFailure Evictor::join_daemon() {
   socket.say_ready(ready_, std::array{ready_.userfaultfd, pidfd});
   sys(SYS_close, pidfd);
 
-  DesertionWatch::open();  // Before the descriptors that the thread can do without.
+  LastThreadWatch::open();  // Before the descriptors that the thread can do without.
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory()) return failure;
-  if (auto failure = HeldPages::check_test_is_allowed()) return failure;
+  if (auto failure = KernelHeldPages::check_test_is_allowed()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = filter_ == Filter::inherited ? confine_this_thread() : std::nullopt) return failure;
 
@@ -141,7 +141,7 @@ void Evictor::serve() {
     sys(SYS_write, ready_.doorbell, &one, sizeof one);
   };
   uint32_t announced = channel.mailbox.answered;
-  DesertionWatch watch;
+  LastThreadWatch watch;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {

@@ -34,7 +34,9 @@ class Evictor {
   }
 
   // Before the process gets a ring, or a child that shares its memory.
-  void expect_unlisted_descriptors() { remover_.held_pages().fuse_servers().expect_unlisted_descriptors(); }
+  void expect_unlisted_descriptors() {
+    remover_.kernel_held_pages().fuse_servers().expect_unlisted_descriptors();
+  }
 
   // Makes the thread look at the mailbox.
   void ring();
@@ -42,7 +44,7 @@ class Evictor {
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
-  BlankPages& blank_pages() { return remover_.blank_pages(); }
+  UnreachableZeros& unreachable_zeros() { return remover_.unreachable_zeros(); }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };

@@ -2,14 +2,14 @@
 
 #include <numeric>
 
-#include "client/evictor/kept_pages.h"
+#include "client/evictor/staying_pages.h"
 
 namespace farfence::client {
 namespace {
 
 using channel::Action;
 using channel::Outcome;
-using Answer = HeldPages::Answer;
+using Answer = KernelHeldPages::Answer;
 
 constexpr size_t kStagingBytes = channel::kOrderPages * kPageBytes;
 
@@ -44,7 +44,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   arena_ = arena_address;
   staging_ = 0;
   userfaultfd_ = userfaultfd;
-  blank_pages_.forget_drop();
+  unreachable_zeros_.forget_drop();
   Departure::end();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
@@ -55,7 +55,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
   sys(SYS_madvise, staging_, kStagingBytes, MADV_UNMERGEABLE);  // A merged page could not be put back.
   if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
-  held_pages_.open();  // Last, as it can do without its descriptors.
+  kernel_held_pages_.open();  // Last, as it can do without its descriptors.
   return std::nullopt;
 }
 
@@ -108,7 +108,7 @@ void PageRemover::settle(size_t staged_count) {
   // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
   sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
   // The first test is of the whole area, which thereby stays one mapping.
-  if (held_pages_.are_possible() && HeldPages::any_among(staging_, kStagingBytes) != Answer::no)
+  if (kernel_held_pages_.are_possible() && KernelHeldPages::any_among(staging_, kStagingBytes) != Answer::no)
     return_held(0, staged_count);
 }
 
@@ -116,7 +116,7 @@ void PageRemover::settle(size_t staged_count) {
 void PageRemover::return_held(size_t first, size_t end) {
   constexpr size_t kMostUntested = 8;
   const auto any_held = [&](size_t from, size_t to) {
-    return HeldPages::any_among(staged_at(from), (to - from) * kPageBytes);
+    return KernelHeldPages::any_among(staged_at(from), (to - from) * kPageBytes);
   };
   if (end - first > kMostUntested) {
     const size_t middle = std::midpoint(first, end);
@@ -125,7 +125,8 @@ void PageRemover::return_held(size_t first, size_t end) {
     return;
   }
   for (size_t i = first; i < end; ++i) {
-    // One whose place has changed its protection can only be waited for. A blank one is not there at all.
+    // One whose place has changed its protection can only be waited for. One that was dropped is not there at
+    // all.
     for (Outcome& outcome = staged_[i].ordered->outcome; outcome == Outcome::gone;) {
       if (move_run(address_of(staged_[i].page), staged_at(i), 1).pages == 1) {
         outcome = Outcome::stayed;
@@ -174,7 +175,7 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
   for (size_t next = 0; next < pages.size();) {
     const size_t offset = next * kPageBytes;
     const PageRange rest{static_cast<Page>(first + next), static_cast<uint32_t>(pages.size() - next)};
-    if (const uint32_t dropped = blank_pages_.drop(rest, source + offset)) {
+    if (const uint32_t dropped = unreachable_zeros_.drop(rest, source + offset)) {
       report(pages.subspan(next, dropped), Outcome::gone);  // Their place in the staging area reads as zeros.
       next += dropped;
       continue;

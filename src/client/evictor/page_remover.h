@@ -4,9 +4,9 @@
 
 #include <span>
 
-#include "client/evictor/blank_pages.h"
-#include "client/evictor/held/held_pages.h"
+#include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/memory_tie.h"
+#include "client/evictor/unreachable_zeros.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -25,8 +25,8 @@ class PageRemover {
   void carry_out(channel::Channel& channel);
 
   // For the process's other threads too.
-  BlankPages& blank_pages() { return blank_pages_; }
-  HeldPages& held_pages() { return held_pages_; }
+  UnreachableZeros& unreachable_zeros() { return unreachable_zeros_; }
+  KernelHeldPages& kernel_held_pages() { return kernel_held_pages_; }
 
  private:
   using Pages = std::span<channel::OrderedPage>;
@@ -48,8 +48,8 @@ class PageRemover {
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
-  BlankPages blank_pages_;
-  HeldPages held_pages_;
+  UnreachableZeros unreachable_zeros_;
+  KernelHeldPages kernel_held_pages_;
   MemoryTie tie_;
   std::array<Staged, channel::kOrderPages> staged_;  // By place in the staging area.
   // The order's drop steps, and where each one's outcomes go.

@@ -13,7 +13,7 @@
 #include "base/fd.h"
 #include "base/linux.h"
 #include "base/mapping.h"
-#include "client/evictor/kept_pages.h"
+#include "client/evictor/staying_pages.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -86,7 +86,7 @@ TEST_F(PageRemoverTest, MovesAroundLockedAndReadOnlyPages) {
 }
 
 TEST_F(PageRemoverTest, MovesAroundPagesForAsLongAsAnyoneKeepsThem) {
-  for (const Page kept : {0, 3, 3, 5}) keep_page(kept);
+  for (const Page kept : {0, 3, 3, 5}) make_page_stay(kept);
   for (const Page freed : {3, 5}) let_page_go(freed);
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "=bc=efgh");
   EXPECT_EQ(contents(), "a..d....");
@@ -99,7 +99,7 @@ TEST_F(PageRemoverTest, NoMoveOvertakesAThreadThatKeepsAPage) {
   });
   volatile char* byte = page(kPages - 1);
   for (int round = 0; round < 2000; ++round) {
-    keep_page(kPages - 1);
+    make_page_stay(kPages - 1);
     *byte = 1;
     for (const SpinBudget spin(10); spin.pause();) {
     }
@@ -113,17 +113,17 @@ TEST_F(PageRemoverTest, NoMoveOvertakesAThreadThatKeepsAPage) {
 
 TEST(KeptPages, KeepingWaitsOnlyForAMoveOfThatPage) {
   std::optional<Departure> departure(std::in_place, PageRange{100, 2});
-  keep_page(102);
-  const std::future<void> keeping = std::async(std::launch::async, keep_page, 101);
+  make_page_stay(102);
+  const std::future<void> keeping = std::async(std::launch::async, make_page_stay, 101);
   EXPECT_EQ(keeping.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
   departure.reset();
   keeping.wait();
 }
 
-TEST_F(PageRemoverTest, DropsInaccessiblePagesOnlyWhileTheyAreMarkedBlank) {
+TEST_F(PageRemoverTest, DropsInaccessiblePagesOnlyWhileTheyAreMarked) {
   ASSERT_EQ(mprotect(page(2), 4 * kPageBytes, PROT_NONE), 0);
-  ASSERT_TRUE(remover_.blank_pages().mark({2, 3}));
-  remover_.blank_pages().unmark({2, 1});
+  ASSERT_TRUE(remover_.unreachable_zeros().mark({2, 3}));
+  remover_.unreachable_zeros().unmark({2, 1});
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=..=gh");
   ASSERT_EQ(mprotect(page(2), 4 * kPageBytes, PROT_READ), 0);
   EXPECT_EQ(contents(), "..c..f..");
@@ -136,9 +136,10 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
   EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "abcdefgh");
 }
 
-// A pipe stands for the readers in held_pages.h. A process that cannot be looked at may have any of them.
+// A pipe stands for the readers in kernel_held_pages.h. A process that cannot be looked at may have any of
+// them.
 TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
-  remover_.held_pages().open("/nowhere");
+  remover_.kernel_held_pages().open("/nowhere");
   uffdio_register registration{.range = {reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes},
                                .mode = UFFDIO_REGISTER_MODE_WP};
   ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);

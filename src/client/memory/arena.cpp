@@ -15,7 +15,7 @@ constexpr size_t kMostRegionsAsMappings = 8192;
 constexpr uint64_t kAlwaysLockablePages = 1024;
 
 // As the daemon sees it.
-bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.blank; }
+bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
 
 }  // namespace
 
@@ -125,7 +125,7 @@ farfence_error Arena::protect(PageRange pages, int protection) {
 
 void Arena::discard(PageRange pages) {
   regions_.for_each(pages, [&](Region region) {
-    if (!region.usage.backed || region.usage.blank) return;
+    if (!region.usage.backed || region.usage.unreachable_zeros) return;
     region.usage.backed = region.usage.protection != PROT_NONE;
     if (!region.usage.backed) regions_.assign(region.pages, region.usage);
     commitment_.empty(region.pages);
@@ -135,8 +135,8 @@ void Arena::discard(PageRange pages) {
 bool Arena::fill_ahead(PageRange pages) {
   if (commitment_.back(pages) != FARFENCE_OK) return false;
   set_flag(pages, &Usage::backed, true);
-  if (!host_.evictor.blank_pages().mark(pages)) return false;
-  set_flag(pages, &Usage::blank, true);
+  if (!host_.evictor.unreachable_zeros().mark(pages)) return false;
+  set_flag(pages, &Usage::unreachable_zeros, true);
   mark_writable(pages, true);
   return true;
 }
@@ -145,18 +145,18 @@ void Arena::fill_ahead_as_writable(PageRange pages) {
   if (!fill_ahead(pages)) return;
   regions_.for_each(pages, [&](Region region) {
     region.usage.protection = kReadWrite;
-    region.usage.blank = false;
+    region.usage.unreachable_zeros = false;
     regions_.assign(region.pages, region.usage);
   });
 }
 
 bool Arena::open_filled(PageRange pages, uint32_t following) {
-  BlankPages& blank_pages = host_.evictor.blank_pages();
+  UnreachableZeros& unreachable_zeros = host_.evictor.unreachable_zeros();
   if (following > kArenaPages - pages.end() ||
-      !blank_pages.all_marked({pages.first, pages.count + following}))
+      !unreachable_zeros.all_marked({pages.first, pages.count + following}))
     return false;
   if (on_pages(SYS_mprotect, pages, kReadWrite) < 0) return false;
-  blank_pages.unmark(pages);
+  unreachable_zeros.unmark(pages);
   return true;
 }
 
@@ -271,8 +271,8 @@ void Arena::replace(PageRange pages, Usage usage) {
 void Arena::stop_filling(PageRange pages) {
   regions_.for_each(pages, [&](const Region& region) {
     if (!is_writable(region.usage) || !is_filled_ahead(region.pages)) return;
-    host_.evictor.blank_pages().unmark(region.pages);
-    set_flag(region.pages, &Usage::blank, false);
+    host_.evictor.unreachable_zeros().unmark(region.pages);
+    set_flag(region.pages, &Usage::unreachable_zeros, false);
   });
 }
 

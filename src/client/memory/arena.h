@@ -54,7 +54,7 @@ class Arena {
   // Opens such pages if `following` more come after. It needs no mutex, but no other call may change them.
   bool open_filled(PageRange pages, uint32_t following);
   [[nodiscard]] bool is_filled_ahead(PageRange pages) const {
-    return host_.evictor.blank_pages().any_marked(pages);
+    return host_.evictor.unreachable_zeros().any_marked(pages);
   }
   [[nodiscard]] bool is_readable(Page page) const;
   // These three need no mutex, and err towards no.

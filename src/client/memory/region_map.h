@@ -25,8 +25,8 @@ struct Usage {
   bool locked = false;
   bool kept_from_child = false;
   bool wiped_in_child = false;
-  bool ahead_of_break = false;  // Mapped for the break to grow into.
-  bool blank = false;           // Inaccessible and empty, but filled ahead like writable pages.
+  bool ahead_of_break = false;     // Mapped for the break to grow into.
+  bool unreachable_zeros = false;  // Inaccessible and empty, but filled ahead like writable pages.
 
   [[nodiscard]] bool is_free() const { return kind == Kind::free; }
   [[nodiscard]] bool is_far() const { return kind == Kind::far; }

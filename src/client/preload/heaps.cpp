@@ -22,7 +22,7 @@ uint32_t lead_for(uint32_t growth) { return std::min(growth / 4, kMostPagesAhead
 Page end_of_lead(const Arena& arena, Page end) {
   if (end == kArenaPages) return end;
   const Region region = arena.regions().at(end);
-  const bool untouched = region.usage.ahead_of_break && region.usage.blank;
+  const bool untouched = region.usage.ahead_of_break && region.usage.unreachable_zeros;
   return untouched ? region.pages.end() : end;
 }
 

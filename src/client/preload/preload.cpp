@@ -13,7 +13,7 @@
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/served_calls.h"
-#include "client/preload/spared_pages.h"
+#include "client/preload/zeroed_purges.h"
 
 namespace farfence::client {
 namespace {
@@ -25,7 +25,7 @@ constinit Attachment* own_attachment = nullptr;
 constinit Invitation runs_invitation;
 constinit bool heap_is_far = false;
 constinit ProgramBreak program_break;
-constinit SparedPages spared_pages;
+constinit ZeroedPurges zeroed_purges;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
 
 std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
@@ -51,7 +51,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
     case SYS_mprotect:
       return handle_mprotect(*attachment, call);
     case SYS_madvise:
-      return spared_pages.serve(*attachment, call) ? 0 : handle_system_call(*attachment, call);
+      return zeroed_purges.serve(*attachment, call) ? 0 : handle_system_call(*attachment, call);
     case SYS_brk: {
       const std::lock_guard lock(attachment->host.mutex);
       return program_break.move(attachment->arena, call.arguments[0]);

@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "client/evictor/kept_pages.h"
+#include "client/evictor/staying_pages.h"
 
 namespace farfence::client {
 namespace {
@@ -74,7 +74,7 @@ __pthread_mutex_s& mutex_of(Link entry) {
 short& is_kept(Link entry) { return mutex_of(entry).__spins; }
 
 void keep(const Arena& arena, uintptr_t address) {
-  if (arena.holds(address)) keep_page(arena.page_of(address));
+  if (arena.holds(address)) make_page_stay(arena.page_of(address));
 }
 
 // A mutex may span two pages. libc writes to both before it links it.
@@ -209,7 +209,7 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
 
 void bring_in_to_stay(const Arena& arena, uintptr_t address) {
   if (!arena.holds(address)) return;
-  keep_page(arena.page_of(address));
+  make_page_stay(arena.page_of(address));
   sys(SYS_madvise, address / kPageBytes * kPageBytes, kPageBytes, MADV_POPULATE_WRITE);
 }
 

@@ -7,7 +7,7 @@
 
 #include <mutex>
 
-#include "client/evictor/desertion.h"
+#include "client/evictor/last_thread.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
 #include "client/preload/nudges.h"

@@ -173,7 +173,7 @@ void Door::attend() {
       continue;
     }
     connection.conclude(greet(connection));
-    processes_.restock();
+    processes_.premake();
     const std::lock_guard lock(mutex_);
     users_.erase(users_.find(connection.user()));
     if (idle_porters_ == kMostIdlePorters) return;

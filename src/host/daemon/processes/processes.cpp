@@ -7,17 +7,17 @@
 
 #include "base/process.h"
 #include "base/scheduling.h"
-#include "host/daemon/processes/orphans.h"
+#include "host/daemon/processes/without_evictor.h"
 
 namespace farfence::host {
 
 Processes::Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link,
                      PoolThreads& threads)
-    : state_(state), runs_(runs), services_{fleet, link, threads, *this, strays_} {}
+    : state_(state), runs_(runs), services_{fleet, link, threads, *this, unserved_} {}
 
 // Partitions call back as they end, so they go while the rest still stands.
 Processes::~Processes() {
-  orphan_search_ = {};
+  evictor_search_ = {};
   std::unique_lock lock(mutex_);
   auto watched = std::exchange(watched_, {});
   auto children = std::exchange(children_, {});
@@ -62,9 +62,11 @@ Result<> Processes::restore(const std::function<void(int, const std::shared_ptr<
     FARFENCE_TRY(take_over(std::move(record), std::move(evictor), run));
     on_taken_over(pid, run);
   }
-  orphan_search_ = std::jthread(kill_orphans, state_.channel_name(), [this](uint64_t inode) {
-    return std::ranges::any_of(list(), [&](const auto& one) { return one->origin().link.inode() == inode; });
-  });
+  evictor_search_ =
+      std::jthread(kill_processes_without_evictor, state_.channel_name(), [this](uint64_t inode) {
+        return std::ranges::any_of(list(),
+                                   [&](const auto& one) { return one->origin().link.inode() == inode; });
+      });
   return {};
 }
 
@@ -160,7 +162,7 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
   return {};
 }
 
-void Processes::restock() {
+void Processes::premake() {
   replicas_.refill();
   links_.refill();
 }

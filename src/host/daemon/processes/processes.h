@@ -4,9 +4,9 @@
 #include <functional>
 #include <map>
 
+#include "host/daemon/premade.h"
 #include "host/daemon/processes/served_process.h"
 #include "host/daemon/processes/tender.h"
-#include "host/daemon/stock.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -33,7 +33,7 @@ class Processes final : private Nursery {
 
   Result<ClientLink> new_link() { return links_.take(); }
   // Makes what the next processes will need. For a thread that nobody waits for.
-  void restock();
+  void premake();
 
   // Starts children and ends partitions, until `stop` is readable.
   void tend(int stop);
@@ -72,10 +72,10 @@ class Processes final : private Nursery {
 
   const StateDir& state_;
   Runs& runs_;
-  Strays strays_;
+  UnservedArenas unserved_;
   HostServices services_;
-  Stock<ClientLink> links_{[this] { return ClientLink::create(state_.channel_name()); }};
-  Stock<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
+  Premade<ClientLink> links_{[this] { return ClientLink::create(state_.channel_name()); }};
+  Premade<std::unique_ptr<Replicas>> replicas_{[this] { return new_replicas(); }};
   // One chore can take long, and batch work makes most of them.
   Tender services_tender_;
   Tender batch_tender_;
@@ -84,7 +84,7 @@ class Processes final : private Nursery {
   std::condition_variable child_started_;
   std::map<uint64_t, Child> children_;  // By ticket.
   std::map<int, Watched> watched_;      // By descriptor.
-  std::jthread orphan_search_;          // Reading another process's /proc can block.
+  std::jthread evictor_search_;         // Reading another process's /proc can block.
 };
 
 }  // namespace farfence::host

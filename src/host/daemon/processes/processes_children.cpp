@@ -59,7 +59,7 @@ void Processes::drop_child(uint64_t ticket) {
 Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
   auto link = new_link();
   if (!link) {
-    strays_.add(birth.arena);
+    unserved_.add(birth.arena);
     birth.inheritance.record.replicas->release_all();
   }
   FARFENCE_TRY(link);

@@ -46,7 +46,7 @@ ServedProcess::~ServedProcess() {
   host_.threads.stop_listening(origin_.link.doorbell.get());
   if (!ended_) return;
   // With no extent, zeros are right. That spares a process that failed to attach, and may try again.
-  if (!origin_.replicas->map.open_extents().empty()) host_.strays.add(origin_.arena, pid_);
+  if (!origin_.replicas->map.open_extents().empty()) host_.unserved.add(origin_.arena, pid_);
   origin_.replicas->release_all();
 }
 
@@ -69,14 +69,14 @@ void ServedProcess::stop_expecting_child(uint64_t ticket) {
   host_.nursery.stop_expecting_child(ticket);
 }
 
-// If the library made a stray, it forks again.
+// If the library made a child that is not served, it forks again.
 void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
   auto inheritance = ticket != 0 ? partition_->on_fork() : std::nullopt;
   if (inheritance && inheritance->record.ticket == ticket) {
     return host_.nursery.on_birth(
         {.inheritance = std::move(*inheritance), .arena = std::move(child), .run = origin_.run});
   }
-  host_.strays.add(std::move(child));
+  host_.unserved.add(std::move(child));
   if (inheritance) inheritance->record.replicas->release_all();
 }
 

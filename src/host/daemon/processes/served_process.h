@@ -7,7 +7,7 @@
 #include "host/daemon/pool_threads.h"
 #include "host/daemon/processes/client.h"
 #include "host/daemon/processes/runs.h"
-#include "host/daemon/processes/strays.h"
+#include "host/daemon/processes/unserved_arenas.h"
 
 namespace farfence::host {
 
@@ -33,7 +33,7 @@ struct HostServices {
   LinkScheduler& link;
   PoolThreads& threads;
   Nursery& nursery;
-  Strays& strays;
+  UnservedArenas& unserved;
 };
 
 // One process's partition, tied to its descriptors and to the pools.

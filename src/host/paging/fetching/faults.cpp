@@ -38,7 +38,7 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
   serve_hints(now);
-  doubts_.wake_threads(context_.space);
+  stale_faults_.wake_threads(context_.space);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 
@@ -80,7 +80,7 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
-  if (dubious && !doubts_.came_back(page, context_.map.revision())) return true;
+  if (dubious && !stale_faults_.came_back(page, context_.map.revision())) return true;
   switch (context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);

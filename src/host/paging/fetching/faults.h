@@ -3,10 +3,10 @@
 #include <vector>
 
 #include "host/paging/backoff.h"
-#include "host/paging/fetching/doubts.h"
 #include "host/paging/fetching/early_wakes.h"
 #include "host/paging/fetching/first_writes.h"
 #include "host/paging/fetching/prefetch.h"
+#include "host/paging/fetching/stale_faults.h"
 
 namespace farfence::host {
 
@@ -58,7 +58,7 @@ class Faults {
   Eviction& eviction_;
   Prefetch& prefetch_;
   std::vector<Waiting> waiting_;
-  Doubts doubts_;
+  StaleFaults stale_faults_;
   EarlyWakes early_wakes_;
   Delivery* zeros_ = nullptr;      // During serve.
   FirstWrites* writes_ = nullptr;  // Likewise.

@@ -13,7 +13,7 @@ namespace farfence::client {
 bool note_thread_exit(long process_id, int status);
 
 // On the evictor's thread.
-class DesertionWatch {
+class LastThreadWatch {
  public:
   // Before the thread is confined. Without /proc nothing is ever noticed.
   static void open();

@@ -18,14 +18,14 @@ void kill_unserved(std::span<const int> pids, const std::function<bool(int pid)>
 // Address spaces that have far memory and no partition: children of fork that were not adopted, and those of
 // ended processes, which a child of vfork may still be in. Nothing will fetch their absent pages, so whatever
 // runs in them is killed.
-class Strays {
+class UnservedArenas {
  public:
   // From any thread, once no worker uses the arena. `owner` is zero for a child of fork, which is killed at
   // once. Otherwise it is spared, since it may be in exec, and the others have a moment to follow it.
   void add(std::shared_ptr<Userfault> arena, int owner = 0);
 
  private:
-  struct Stray {
+  struct Entry {
     std::shared_ptr<Userfault> arena;
     int owner = 0;
     Instant since;
@@ -34,12 +34,12 @@ class Strays {
   };
 
   void run(const std::stop_token& stop);
-  bool mark(Stray& stray);
-  static void kill_occupants(const Stray& stray);
+  bool mark(Entry& entry);
+  static void kill_occupants(const Entry& entry);
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<Stray> added_;
+  std::vector<Entry> added_;
   // Of its own, since reading another process's /proc can block.
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };

@@ -1,4 +1,4 @@
-#include "client/evictor/blank_pages.h"
+#include "client/evictor/unreachable_zeros.h"
 
 namespace farfence::client {
 
@@ -25,7 +25,7 @@ void set_bits(channel::PageBits& bits, PageRange pages, bool value) {
   }
 }
 
-bool BlankPages::mark(PageRange pages) {
+bool UnreachableZeros::mark(PageRange pages) {
   if (marks_ == nullptr) marks_ = make_page_bits();
   if (marks_ == nullptr) return false;
   set_bits(*marks_, pages, true);
@@ -33,13 +33,13 @@ bool BlankPages::mark(PageRange pages) {
 }
 
 // Each side writes, fences and then reads: either the evictor sees the marks gone, or its drop is awaited.
-void BlankPages::unmark(PageRange pages) {
+void UnreachableZeros::unmark(PageRange pages) {
   set_bits(*marks_, pages, false);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   while (dropping_ != 0) sleep_while(dropping_, 1);
 }
 
-uint32_t BlankPages::drop(PageRange pages, uintptr_t address) {
+uint32_t UnreachableZeros::drop(PageRange pages, uintptr_t address) {
   const channel::PageBits* marks = marks_;
   if (marks == nullptr || !marks->test(pages.first)) return 0;
   dropping_ = 1;

@@ -10,9 +10,9 @@ namespace farfence::host {
 
 // A few unused things of a kind that every new process needs, made while none waits. Safe for any thread.
 template <typename Thing>
-class Stock {
+class Premade {
  public:
-  explicit Stock(std::function<Result<Thing>()> make) : make_(std::move(make)) {}
+  explicit Premade(std::function<Result<Thing>()> make) : make_(std::move(make)) {}
 
   // Makes one if none is left.
   Result<Thing> take() {

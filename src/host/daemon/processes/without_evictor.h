@@ -10,6 +10,7 @@ namespace farfence::host {
 
 // For a daemon that has just started. Kills the processes that map a channel of this name which nobody
 // serves. It takes a second if there are any.
-void kill_orphans(std::string_view channel_name, const std::function<bool(uint64_t inode)>& is_served);
+void kill_processes_without_evictor(std::string_view channel_name,
+                                    const std::function<bool(uint64_t inode)>& is_served);
 
 }  // namespace farfence::host

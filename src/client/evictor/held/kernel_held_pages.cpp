@@ -1,4 +1,4 @@
-#include "client/evictor/held/held_pages.h"
+#include "client/evictor/held/kernel_held_pages.h"
 
 #include <linux/mempolicy.h>
 
@@ -6,7 +6,7 @@
 
 namespace farfence::client {
 
-MaybeFailure HeldPages::check_test_is_allowed() {
+MaybeFailure KernelHeldPages::check_test_is_allowed() {
   if (any_among(0, 0) != Answer::unknown) return std::nullopt;
   return Failure{
       FARFENCE_ERROR_SYSTEM,
@@ -14,20 +14,20 @@ MaybeFailure HeldPages::check_test_is_allowed() {
                "allow that call (in a container, add CAP_SYS_NICE)"})};
 }
 
-void HeldPages::open(const char* proc, const char* sysfs) {
+void KernelHeldPages::open(const char* proc, const char* sysfs) {
   const long proc_directory = open_in(AT_FDCWD, proc, O_PATH);
   holders_.open(proc_directory, open_in(AT_FDCWD, sysfs, O_PATH));
   fuse_servers_.open(proc_directory);
 }
 
-bool HeldPages::are_possible() {
+bool KernelHeldPages::are_possible() {
   const Holders::Kind kind = holders_.look();
   if (kind != Holders::Kind::fuse_servers) return kind == Holders::Kind::anyone;
   return fuse_servers_.may_include_this_process();
 }
 
 // Migration fails for a page with a reference to spare. With no nodes named, every page is migrated.
-HeldPages::Answer HeldPages::any_among(uintptr_t address, size_t bytes) {
+KernelHeldPages::Answer KernelHeldPages::any_among(uintptr_t address, size_t bytes) {
   const long result =
       raw_system_call(SYS_mbind, {address, bytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE | MPOL_MF_STRICT});
   if (result == -EIO) return Answer::yes;

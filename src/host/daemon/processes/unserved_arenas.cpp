@@ -1,4 +1,4 @@
-#include "host/daemon/processes/strays.h"
+#include "host/daemon/processes/unserved_arenas.h"
 
 #include <spdlog/spdlog.h>
 
@@ -25,7 +25,7 @@ void refuse_faults(Userfault& arena) {
 
 }  // namespace
 
-void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
+void UnservedArenas::add(std::shared_ptr<Userfault> arena, int owner) {
   if (!arena->address_space_lives()) return;
   arena->set_previews(nullptr);  // They have gone with the partition.
   arena->set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
@@ -38,50 +38,50 @@ void Strays::add(std::shared_ptr<Userfault> arena, int owner) {
   changed_.notify_one();
 }
 
-void Strays::run(const std::stop_token& stop) {
-  std::vector<Stray> strays;
+void UnservedArenas::run(const std::stop_token& stop) {
+  std::vector<Entry> entries;
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     const auto has_news = [&] { return !added_.empty(); };
-    if (strays.empty()) {
+    if (entries.empty()) {
       changed_.wait(lock, stop, has_news);
     } else {
       changed_.wait_for(lock, kBetweenLooks, has_news);
     }
-    std::ranges::move(std::exchange(added_, {}), std::back_inserter(strays));
+    std::ranges::move(std::exchange(added_, {}), std::back_inserter(entries));
     lock.unlock();
 
-    std::erase_if(strays, [](const Stray& stray) { return !stray.arena->address_space_lives(); });
-    for (Stray& stray : strays) {
-      if (stray.owner != 0 && !stray.marks.empty()) refuse_faults(*stray.arena);
-      if (clock_now() < stray.due || !mark(stray)) continue;
-      kill_occupants(stray);
-      stray.arena->wake({0, kArenaPages});  // Faults that were read and not answered are reported again.
+    std::erase_if(entries, [](const Entry& entry) { return !entry.arena->address_space_lives(); });
+    for (Entry& entry : entries) {
+      if (entry.owner != 0 && !entry.marks.empty()) refuse_faults(*entry.arena);
+      if (clock_now() < entry.due || !mark(entry)) continue;
+      kill_occupants(entry);
+      entry.arena->wake({0, kArenaPages});  // Faults that were read and not answered are reported again.
       const Instant now = clock_now();
-      stray.due = now + (now - stray.since);  // A child shows in /proc only when its fork is over.
+      entry.due = now + (now - entry.since);  // A child shows in /proc only when its fork is over.
     }
   }
 }
 
 // The kernel does not say whose a userfaultfd is. So random pages are poisoned through it, and looked for.
-bool Strays::mark(Stray& stray) {
+bool UnservedArenas::mark(Entry& entry) {
   constexpr size_t kMarks = 2;
-  Userfault& arena = *stray.arena;
+  Userfault& arena = *entry.arena;
   // No page can be marked while a fork waits for its report to be read.
   if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved);
 
   // A child may have inherited only part of the arena.
   for (const Page random : random_value<std::array<Page, 1024>>()) {
     const Page page = random % kArenaPages;
-    if (stray.marks.size() < kMarks && arena.poison(page)) stray.marks.push_back(page);
+    if (entry.marks.size() < kMarks && arena.poison(page)) entry.marks.push_back(page);
   }
-  return stray.marks.size() == kMarks;
+  return entry.marks.size() == kMarks;
 }
 
-void Strays::kill_occupants(const Stray& stray) {
+void UnservedArenas::kill_occupants(const Entry& entry) {
   kill_unserved(all_process_ids(), [&](int pid) {
-    const auto shows = [&](Page page) { return stray.arena->is_poisoned_in(pid, page); };
-    return pid != stray.owner && std::ranges::all_of(stray.marks, shows);
+    const auto shows = [&](Page page) { return entry.arena->is_poisoned_in(pid, page); };
+    return pid != entry.owner && std::ranges::all_of(entry.marks, shows);
   });
 }
 

@@ -13,7 +13,7 @@
 
 namespace farfence::client {
 
-class HeldPages {
+class KernelHeldPages {
  public:
   enum class Answer : uint8_t { no, yes, unknown };
 

@@ -9,7 +9,7 @@
 namespace farfence::client {
 
 // For any thread, without a mutex. Calls nest. The first returns once no move of the page is under way.
-void keep_page(Page page);
+void make_page_stay(Page page);
 void let_page_go(Page page);
 
 // On the evictor thread, for as long as it moves these pages.

@@ -1,6 +1,6 @@
 // Each side writes and then reads, in one total order: either the evictor sees the count, or its move is
 // awaited.
-#include "client/evictor/kept_pages.h"
+#include "client/evictor/staying_pages.h"
 
 #include "client/os/kernel.h"
 #include "client/os/message.h"
@@ -24,7 +24,7 @@ alignas(64) constinit std::atomic<PageRange> departing;
 
 }  // namespace
 
-void keep_page(Page page) {
+void make_page_stay(Page page) {
   constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
   if (counts == nullptr) make_counts();
   ++counts.load()[page];

@@ -1,5 +1,5 @@
 // On a made-up /proc and /sys.
-#include "client/evictor/held/held_pages.h"
+#include "client/evictor/held/kernel_held_pages.h"
 
 #include <gtest/gtest.h>
 
@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class HeldPagesTest : public testing::Test {
+class KernelHeldPagesTest : public testing::Test {
  protected:
   void SetUp() override {
     std::string name = testing::TempDir() + "held-pages-XXXXXX";
@@ -57,13 +57,13 @@ class HeldPagesTest : public testing::Test {
   }
 
   fs::path root_;
-  HeldPages held_;
+  KernelHeldPages held_;
 
  private:
   int events_ = 0;
 };
 
-TEST_F(HeldPagesTest, CephMayHoldPagesWhileItIsMountedAnywhere) {
+TEST_F(KernelHeldPagesTest, CephMayHoldPagesWhileItIsMountedAnywhere) {
   add_backing_device("ceph-1");
   EXPECT_TRUE(held_.are_possible());
   fs::remove(root_ / "sys/class/bdi/ceph-1");
@@ -71,12 +71,12 @@ TEST_F(HeldPagesTest, CephMayHoldPagesWhileItIsMountedAnywhere) {
   EXPECT_FALSE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, SoMayAFileSystemThatIsNotKnown) {
+TEST_F(KernelHeldPagesTest, SoMayAFileSystemThatIsNotKnown) {
   add_backing_device("newfs-1");
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, NfsMayFromItsFirstDirectRead) {
+TEST_F(KernelHeldPagesTest, NfsMayFromItsFirstDirectRead) {
   append("proc/filesystems", "nodev\tnfs\n");
   mount("nfs4");
   EXPECT_FALSE(held_.are_possible());
@@ -84,7 +84,7 @@ TEST_F(HeldPagesTest, NfsMayFromItsFirstDirectRead) {
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, AMountOutOfSightIsNfsIfTheKernelHasThat) {
+TEST_F(KernelHeldPagesTest, AMountOutOfSightIsNfsIfTheKernelHasThat) {
   add_backing_device("0:52");
   EXPECT_FALSE(held_.are_possible());
   append("proc/filesystems", "nodev\tnfs\n");
@@ -92,28 +92,28 @@ TEST_F(HeldPagesTest, AMountOutOfSightIsNfsIfTheKernelHasThat) {
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, FuseMayAsSoonAsItsDeviceComes) {
+TEST_F(KernelHeldPagesTest, FuseMayAsSoonAsItsDeviceComes) {
   mount("fuse.sshfs");
   EXPECT_FALSE(held_.are_possible());
   give_descriptor("7", "/fuse");
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, FuseMayOnlyOnceItIsMounted) {
+TEST_F(KernelHeldPagesTest, FuseMayOnlyOnceItIsMounted) {
   give_descriptor("7", "/dev/fuse (deleted)");
   EXPECT_FALSE(held_.are_possible());
   add_backing_device("8:1-fuseblk");
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, CuseNeedsNoMount) {
+TEST_F(KernelHeldPagesTest, CuseNeedsNoMount) {
   give_descriptor("7", "/dev/cuse");
   write("sys/class/cuse/any", "");
   count_device_event();
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, UblkMayInAProcessWithARing) {
+TEST_F(KernelHeldPagesTest, UblkMayInAProcessWithARing) {
   write("sys/class/ublk-char/ublkc0", "");
   count_device_event();
   EXPECT_FALSE(held_.are_possible());
@@ -121,14 +121,14 @@ TEST_F(HeldPagesTest, UblkMayInAProcessWithARing) {
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, FuseMayBesideTooManyDescriptors) {
+TEST_F(KernelHeldPagesTest, FuseMayBesideTooManyDescriptors) {
   for (int number = 1; number < 300; ++number) give_descriptor(std::to_string(number), "socket:[1]");
   EXPECT_FALSE(held_.are_possible());
   mount("fuse");
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, TlsMayWhileAnySocketHasIt) {
+TEST_F(KernelHeldPagesTest, TlsMayWhileAnySocketHasIt) {
   write("proc/thread-self/net/tls_stat", "");
   write("sys/module/tls/holders/bonding", "");
   write("sys/module/tls/refcnt", "1\n");
@@ -137,7 +137,7 @@ TEST_F(HeldPagesTest, TlsMayWhileAnySocketHasIt) {
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, TlsMayIfItsSocketsCannotBeCounted) {
+TEST_F(KernelHeldPagesTest, TlsMayIfItsSocketsCannotBeCounted) {
   fs::remove_all(root_ / "sys/module/tls");
   open();
   EXPECT_FALSE(held_.are_possible());
@@ -145,7 +145,7 @@ TEST_F(HeldPagesTest, TlsMayIfItsSocketsCannotBeCounted) {
   EXPECT_TRUE(held_.are_possible());
 }
 
-TEST_F(HeldPagesTest, AnythingMayWithoutSysfs) {
+TEST_F(KernelHeldPagesTest, AnythingMayWithoutSysfs) {
   fs::remove_all(root_ / "sys");
   open();
   EXPECT_TRUE(held_.are_possible());

@@ -9,7 +9,7 @@ namespace farfence::host {
 // A report of a fault may be older than the call that released its page or took writing away. Acting on it
 // would leave poison that outlasts the next commitment, or a dirty page that can never leave. So a thread
 // whose fault makes no sense is first woken, and only one that comes back is believed.
-class Doubts {
+class StaleFaults {
  public:
   // `revision` is that of the extent map.
   bool came_back(Page page, uint64_t revision) {

@@ -1,4 +1,4 @@
-#include "client/preload/spared_pages.h"
+#include "client/preload/zeroed_purges.h"
 
 #include <dlfcn.h>
 #include <link.h>
@@ -35,7 +35,7 @@ bool holds_zeros(uintptr_t address) {
 
 }  // namespace
 
-bool SparedPages::serve(Attachment& attachment, const SystemCall& call) {
+bool ZeroedPurges::serve(Attachment& attachment, const SystemCall& call) {
   const Arena& arena = attachment.arena;
   const auto advice = static_cast<int>(call.arguments[2]);
   if ((advice != MADV_DONTNEED && advice != MADV_FREE) ||
@@ -64,7 +64,7 @@ bool SparedPages::serve(Attachment& attachment, const SystemCall& call) {
   return true;
 }
 
-bool SparedPages::admit(Attachment& attachment, PageRange pages, uint32_t newcomers, uint32_t allowance) {
+bool ZeroedPurges::admit(Attachment& attachment, PageRange pages, uint32_t newcomers, uint32_t allowance) {
   const std::lock_guard lock(attachment.host.mutex);
   if (counted_ == nullptr) counted_ = make_page_bits();
   if (counted_ == nullptr) return false;
@@ -80,7 +80,7 @@ bool SparedPages::admit(Attachment& attachment, PageRange pages, uint32_t newcom
 }
 
 // Returns whether it still counts.
-bool SparedPages::review_oldest(const Attachment& attachment) {
+bool ZeroedPurges::review_oldest(const Attachment& attachment) {
   const Page page = queue_[oldest_];
   oldest_ = (oldest_ + 1) % kMostPages;
   --count_;
@@ -95,7 +95,7 @@ bool SparedPages::review_oldest(const Attachment& attachment) {
   return idle;
 }
 
-void SparedPages::enter(Page page) {
+void ZeroedPurges::enter(Page page) {
   queue_[(oldest_ + count_++) % kMostPages] = page;
   counted_.load()->set(page, true);
 }

@@ -10,7 +10,7 @@
 
 namespace farfence::client {
 
-class SparedPages {
+class ZeroedPurges {
  public:
   // For madvise. False if the call is still to be made.
   bool serve(Attachment& attachment, const SystemCall& call);

@@ -1,4 +1,4 @@
-#include "host/daemon/processes/orphans.h"
+#include "host/daemon/processes/without_evictor.h"
 
 #include <fmt/format.h>
 
@@ -9,7 +9,7 @@
 
 #include "base/geometry.h"
 #include "base/process.h"
-#include "host/daemon/processes/strays.h"
+#include "host/daemon/processes/unserved_arenas.h"
 
 namespace farfence::host {
 namespace {
@@ -38,16 +38,17 @@ std::optional<uint64_t> channel_of_lone_thread(int pid, std::string_view channel
 
 }  // namespace
 
-void kill_orphans(std::string_view channel_name, const std::function<bool(uint64_t inode)>& is_served) {
-  const auto is_orphan = [&](int pid) {
+void kill_processes_without_evictor(std::string_view channel_name,
+                                    const std::function<bool(uint64_t inode)>& is_served) {
+  const auto is_unserved = [&](int pid) {
     const std::optional<uint64_t> inode = channel_of_lone_thread(pid, channel_name);
     return inode && !is_served(*inode);
   };
   std::vector<int> suspects;
-  std::ranges::copy_if(all_process_ids(), std::back_inserter(suspects), is_orphan);
+  std::ranges::copy_if(all_process_ids(), std::back_inserter(suspects), is_unserved);
   if (suspects.empty()) return;
   std::this_thread::sleep_for(kTimeToLeave);  // A process passes through this state in exec.
-  kill_unserved(suspects, is_orphan);
+  kill_unserved(suspects, is_unserved);
 }
 
 }  // namespace farfence::host

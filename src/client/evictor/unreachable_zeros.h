@@ -15,7 +15,7 @@ channel::PageBits* make_page_bits();
 // Other threads may change other pages' bits meanwhile.
 void set_bits(channel::PageBits& bits, PageRange pages, bool value);
 
-class BlankPages {
+class UnreachableZeros {
  public:
   // Under the host link's mutex. False if there is no memory for the marks.
   bool mark(PageRange pages);

@@ -1,4 +1,4 @@
-#include "client/evictor/desertion.h"
+#include "client/evictor/last_thread.h"
 
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -14,7 +14,7 @@ constinit long stat_file = -1;  // In the evictor's table.
 constinit Word exits = 0;       // From the first thread's on: until then none can be the last.
 constinit std::atomic<int> last_status = 0;
 
-void end_if_deserted() {
+void end_if_last_thread_left() {
   const TaskStat first_thread(stat_file);
   if (!first_thread.is_zombie() || first_thread.number(TaskStat::threads) != 2) return;
   constexpr int kSignalled = 128;  // As shells report it.
@@ -33,17 +33,17 @@ bool note_thread_exit(long process_id, int status) {
   return true;
 }
 
-void DesertionWatch::open() {
+void LastThreadWatch::open() {
   exits = 0;
   stat_file = sys(SYS_open, "/proc/self/stat", O_RDONLY | O_CLOEXEC);
 }
 
-void DesertionWatch::sleep_while(const Word& bell, uint32_t value) {
+void LastThreadWatch::sleep_while(const Word& bell, uint32_t value) {
   if (const uint32_t count = exits; std::exchange(exits_seen_, count) != count)
     nanoseconds_ = kShortestNanoseconds;
   const timespec timeout{.tv_sec = 0, .tv_nsec = nanoseconds_};
   if (client::sleep_while(bell, value, &timeout)) return;
-  end_if_deserted();
+  end_if_last_thread_left();
   nanoseconds_ = std::min(2 * nanoseconds_, kLongestNanoseconds);
 }
 
