@@ -271,7 +271,7 @@ or stricter but two: `inline_exec.cpp` no longer blocks `SIGSYS`, for which real
   The soak's excuse after a free was not needed in any of these runs, and its 96 pages are no proven bound.
 - Tests that admit no refusal assume that a restart takes under 4 s. Under this load the slowest took about 3.
 - Real packets were dropped and garbled, but not reordered or repeated: this kernel has no `netem`.
-- Stall and speed targets. Repair at full size, separate machines and power loss: see [scale.md](../docs/scale.md).
+- Stall and speed targets. Repair at full size, separate machines and power loss: see [scale-runs.md](scale-runs.md).
 
 ## Repeating it
 

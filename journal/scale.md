@@ -23,7 +23,7 @@ It was worth it: the credit had passed a fluid test.
 | Writes still wait up to 1.5 s while donors restart 2 s apart | 300 hosts | Open. Donors were silent for up to 1.1 s, their audits overlapped, and 1% of the datagrams sent to them in the run overflowed a socket. Which of these matters is not known |
 | An access waited 0.76 s on separate one-core machines | A real run | Cause not isolated |
 
-The records of the first run on 300 separate hosts were lost before its figures had been written down. [The figures](../docs/scale.md)
+The records of the first run on 300 separate hosts were lost before its figures had been written down. [The figures](scale-runs.md)
 are from a second, for which only 206 hosts' machines could be had.
 
 ## A test that I loosened, and tightened again

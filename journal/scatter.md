@@ -31,4 +31,4 @@ The price: with 40 donors, two simultaneous deaths in different domains take som
 process, where narrow scatter would usually have cost nothing. A fleet that cannot accept this needs a third copy.
 
 The 8 s in the last row is arithmetic alone. The one model run with 400 donors held 96 GiB on each, and its repair ran
-at a tenth of that rate, beside rebalancing; see [scale.md](../docs/scale.md).
+at a tenth of that rate, beside rebalancing; see [scale-runs.md](scale-runs.md).

@@ -9,7 +9,7 @@
 
 namespace farfence::bench {
 
-// One workload's figures over one interval. docs/benchmarks.md defines each.
+// One workload's figures over one interval. journal/benchmark-details.md defines each.
 struct Report {
   Duration duration{};
   uint64_t accesses = 0;

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times skewed two-hop queries on a power-law graph in igraph, natively and with a quarter of its memory local.
 
-The twins take turns, and their answers must agree. See docs/benchmarks.md.
+The twins take turns, and their answers must agree. See journal/benchmark-details.md.
 """
 
 import argparse

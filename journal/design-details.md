@@ -1,0 +1,134 @@
+# Details of the design
+
+These are the rules and constants of 0.4.0 that are too fine for the manual. [The architecture](../docs/architecture.md) defines the terms.
+
+## The host's folders
+
+| Folder in `src/host` | Job |
+|---|---|
+| `paging` | One process's pages: `fetching` them, `evicting` them, and its `calls` |
+| `cache` | Who holds how many frames, and which pages leave |
+| `replicas` | The donors as this host knows them; placement, grants and repair. Hosts need not agree on which donors are alive |
+| `link` | Pacing of bulk traffic |
+| `state` | What a daemon leaves to its successor |
+| `pools` | Which thread serves which process, and when |
+| `daemon` | The `door`, the pools' real threads, attached `processes`, and userfaultfd in `arena` |
+
+The code that is loaded into programs has no policy. The interfaces that the simulators replace are `Sender`, `AddressSpace` and `Surroundings`.
+A frame is charged to its partition whether it is mapped, loading or awaiting acknowledgements.
+
+## The pools
+
+Each worker has a socket of its own. It *visits* one partition at a time, to take a reply or a turn, and replies come first. The latency class has a head start of 200 µs.
+
+| Pool | Most workers on duty | When they sleep |
+|---|---|---|
+| Urgent | `polling-cores` or an eighth of the cores, whichever is more | They poll while there are 250 misses a second of the latency class, or 2,000 of others, and the host has a core to spare |
+| Bulk | Half of the cores, and eight at most. Beside a service, a fifth of the cores or four, whichever is more | After 50 µs without work |
+
+The bulk pool also fills new memory and serves the processes' calls. A worker that has been off duty for 3 s ends.
+
+Sealing, opening, sending and mapping happen outside the partition's lock. The exceptions are a fault's single page of zeros, and a page from the outbox.
+
+When a worker is relieved, the others read its socket. It keeps its buffer and its claim on the pages, so a late call cannot map an old version.
+Workers watch each other, and a standby thread watches when none is awake. If workers are relieved all the time then the machine is slow, and the
+time limit stretches up to twentyfold.
+
+## Nudges
+
+A thread gets a counter once it has missed a few dozen times, and a process has at most 32 counters. As a fault begins, the counter writes the address to a
+ring, which the urgent pool polls. The kernel does not let a thread sleep with a signal pending, so the thread reaches its handler.
+The counter cannot tell a write from a read, so a fault on a mapped page is taken for a write.
+
+The daemon switches a counter off if the same fault comes twice, if most faults are on local memory, or if no worker polls. The thread then
+sleeps in its next fault, whose report switches the counter on again.
+
+A sleeping thread of the latency class is woken as soon as its read has been sent, so that the wake-up and the read overlap.
+
+## Reading ahead
+
+The unfetched first page of a batch is its *marker*. Outside the latency class the marker is fetched last, so that a scan sleeps once for each batch.
+A batch waits for frames, so a scan that rewrites goes at the pace of its write-backs. A flow has at most a round trip and 1 ms of the link unanswered, and
+a shared donor spaces its bulk replies.
+
+New memory is filled with zeros ahead of its first touch, 64 pages at a time, and the queued ranges take turns. A thread that
+overtakes the bulk pool gets up to 16 of its pages at once. A discard or a fork waits for pages that are being mapped.
+
+## Finding the rate
+
+Both ends take the kernel's time of arrival of each bulk message, so a caller knows how long a round trip spent on the network alone.
+Whatever exceeds twice the path's least such time is its *queue*, which the caller reports to the donor in its next request.
+
+A queue counts once every message has been delayed by 250 µs and two messages' time, for six spells of 2 ms or more. Two spells are enough while the rate is being raised.
+A queue that is too shallow to delay anything is not noticed. The lowered rate is held for 50 ms at first, and for up to 4 s once it has been confirmed, or 16 s while room is
+being left for demand reads.
+
+A link's rate paces a host's bulk traffic. On a donor it sets the credits, and so repair's share. A bulk request is sent again after 1 ms and two round trips if its
+donor has answered a later one on the same socket.
+
+## The door
+
+| Step | The process's evictor | The daemon |
+|---|---|---|
+| 1 | Sends its run's token, or as a child of `fork` the number that its parent was given | Sends a channel, its doorbell, and `/dev/userfaultfd` or the child's userfaultfd |
+| 2 | Sends the userfaultfd and its own pidfd | Checks them, and starts the partition, unless a fork has already done so |
+| 3 | Meanwhile maps the channel | Names the partition's record, so that the next daemon will find it, and answers |
+
+One to four threads wait in `accept`, and each carries out the handshake that it accepts. The last starts another first. A user may have 512 handshakes under way, and
+each message is waited for 30 s. After a handshake, its thread prepares spare channels and records, up to two of each. If none is ready, one is made on the spot.
+
+Each class has one thread that starts the partitions of children and ends those of dead processes, and runs take turns on it. Within a run the ends come first. Otherwise a process
+that forks in a loop would fill the donors with dead children.
+
+## First writes
+
+A first write lifts the page's protection outside the partition's lock. Until that call returns the page cannot leave, and repair
+keeps its copies. A thread that writes in order gets up to 32 pages with one call. A page that a read has missed is mapped
+dirty from the start if most pages like it went on to be written. Neither guess is made while replicas are short.
+
+## Eviction and discards
+
+The evictor gets numbered orders, one at a time, and drops hundreds of clean pages in a call. A fault on a page under an order waits for the outcome.
+A read of a read-only page in the outbox maps it while its write-back goes on.
+
+A process discards resident pages by itself, and lists them in the channel. It and the daemon take turns, without either waiting, so
+no order or call meets a discarded page that is not yet listed. The frames stay charged until the daemon's next turn, which any fault, call or change of quota brings.
+
+## Commitment and repair
+
+- A donor that is short of memory counts towards the ceiling at the size that it can back, and at its configured size once it is down.
+- Before a refusal, the host waits 200 ms for a donor that is down.
+- After a read has gone to the other copy, later reads avoid the first donor until it answers a heartbeat.
+- A host that was cut off starts the 3 s of grace again when it gets back in touch.
+- A sync moves pages only from donor to donor. The audit that follows a change of generation covers restarts, old stores and damaged pages.
+- If a donor holds more copies than the host wants, the host asks for its list and frees the surplus.
+
+## Ailing donors
+
+A trial goes there and back on the donor's bulk port. A quick answer to its first four pages ends it. Otherwise it runs for up to 250 ms, while a healthy donor, the
+*witness*, does the same. A fault of the host's own slows the witness too, or makes every donor mute.
+
+- A donor is slow only if its witness takes under 1 ms for a page. At most half of the donors are called slow. An extent that needs a write gets a copy elsewhere at once.
+- A donor is called mute only after six seconds if its witness is mute too, or if few healthy donors would remain.
+- A donor is out of memory if it refuses a write to a granted copy, or says that its tmpfs cannot hold what it has granted.
+
+## Rescue
+
+Donors compare copies by a digest of the pages' versions. A donor that does not answer for 3 s is taken to hold nothing. A rescue whose sources die is rescued in turn, and
+an extent that was never written gets none. Once repairs use the last 1/256 of a donor, it gives up the rescues that a host's copy can stand in for.
+
+A returning host needs no new room for the rescues that it adopts, and drops them only when two other copies are complete. It frees those of ended processes.
+It waits for the donors' lists after every start, and after a long silence.
+
+## Fork
+
+The first write to a clone copies its 4 MiB, on threads of the donor's that serve no other writes. The daemon learns the instant of a fork from the kernel's report.
+It finds the children that it must kill by poisoning two pages through the userfaultfd, and reading page maps.
+
+## Restart
+
+- An address space keeps its userfaultfd open even after its evictor has ended. The new daemon kills whatever still maps a channel that has no evictor.
+- The page map's write-protection bit shows which pages are clean, because protection is never put back.
+- A call that was unanswered is repeated. No fault is served before the versions of the pages that were discarded meanwhile have been forgotten.
+- An extent that was never written is audited by repeating its grant.
+- Within the latency class, the smallest process is taken over first. No surplus copy is freed until every process has been taken over.

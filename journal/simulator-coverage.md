@@ -1,0 +1,47 @@
+# What the simulator covers
+
+[The manual](../docs/simulator.md) says how to run it. Its summary counts how often each kind of fault came up. A long run is
+`seq 1 500 100000 | xargs -P10 -I@ build/tests/simulator @ 500`, and [one such run](simulator.md#100000-seeds) is recorded.
+
+## What is real and what is modelled
+
+| Shipped code | Models |
+|---|---|
+| `Partition`, `Fleet`, `LinkScheduler`, `Cache` | The daemon's threads and its handling of children |
+| `Donor` and its store, over ordinary memory | Sockets, with no limit on bandwidth |
+| Sealing and checksums | The kernel's userfaultfd, the library's evictor, and programs |
+
+A fleet has three to five donors and one or two hosts. Each host has a 2 MiB cache and a few processes, whose
+threads read, write, scan, hint, pin, commit, discard, release, protect, fork and exit. Like the library, they settle
+small discards and protections without the daemon when they can.
+
+A daemon's thread can be preempted wherever it sends or installs a page without the partition's lock, and killed at
+its calls on the kernel or the network. Races and kills between those points are left to the tests on real processes.
+
+## Faults
+
+| Of | Kinds |
+|---|---|
+| Messages | Lost, repeated, delayed by up to 300 ms, reordered; links cut one way or both |
+| Donors | Paused, drained, restarted (singly or all at once), dead for good; answering heartbeats, but slow, out of memory, or deaf to bulk or large messages |
+| Stores | Emptied, rolled back, corrupted while down, rotting while in use |
+| Hosts | Daemon paused or killed (for up to a minute), machine rebooted, process stopped |
+
+Most seeds destroy data on one donor at a time, and may strike the next as soon as the hosts report two copies
+again. The others do not wait, and so reach true loss. Some destroy two or three donors 25 s apart while a daemon is away,
+and require that nothing is lost.
+
+## Checks
+
+| Promise | Check |
+|---|---|
+| Two copies | When a page is dropped, a dirty frame is freed, a copy is given up or a donor writes or frees, the stores of two failure domains hold the page. It is decrypted and compared with what the program wrote |
+| Latest write | Every access reads the last word written. `SIGBUS` comes only for a page that at some moment no store held |
+| Reservation | Eviction never takes a reservation's owner below it, whatever its children do, and no owner or run that needs its reserved frames goes 100 ms without them |
+| Refusal | Each committed extent has a copy in two failure domains, from the answer onwards |
+| Repair | Within 30 s of the last fault every page has two copies, every access is answered, and then no copy is left over. When one donor fails alone, no access waits 250 ms; reads over 10 ms are counted |
+
+After true loss the run forgets the dead donor, as an operator would. Repair may lack room only if some host granted
+memory without knowing every donor's size; the run then replaces the dead donor.
+
+`host_fuzz` runs the same fleet under libFuzzer, with rubbish in donors' replies or in one process's channel.
