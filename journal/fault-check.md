@@ -2,7 +2,7 @@
 
 The checker was written from the requirements and the documents, by a model that wrote none of the product before it. It
 shares no paging or replica code with farfence. It did then write the fixes below, so those are checked only by the
-tests that found them and by the simulator. [docs/guarantees.md](../docs/guarantees.md) maps each promise to its tests.
+tests that found them and by the simulator. [promise-tests.md](promise-tests.md) maps each promise to its tests.
 
 ## What was promised
 

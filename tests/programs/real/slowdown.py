@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints each real program's slowdown at full size, as the table in docs/programs.md.
+"""Prints each real program's slowdown at full size, as the table in journal/program-costs.md.
 
 Every output is compared with the native one. 100% is the most that the job holds when nothing limits it.
 """
