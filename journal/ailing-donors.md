@@ -17,6 +17,16 @@ A donor that answers nothing on its bulk port needed no state of its own: it cou
 the rule for a host that is cut off all apply unchanged. A slow donor must stay a source for repair, so it stays up, and only
 loses its writes. Its other copies leave as rebalancing moves, which yield to repair.
 
+Three things were wrong at first.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| In the fleet model, a donor's death took the faults' p99 to 120 ms | Trials are not paced. Every host called a witness for the dead donor, and their queues started more trials | Only a donor that is alive gets a witness, and a sound donor's trial ends after three answers |
+| On a starved machine all donors were called mute, and allocations were refused | A mute verdict needed no witness | Without one that does better, it takes six seconds. Any real work or late answer counts for the donor |
+| A slow donor was taken back every second or two | One pause of its witness cleared it | It must be quick itself, or its witness slow for eight answers |
+
+With a load average over 100, a sound donor is still called slow now and then, for about a second.
+
 ## Large packets
 
 Proving a black hole takes several lost probes, and programs would wait meanwhile. So the order is reversed: any missed reply

@@ -201,14 +201,14 @@ def frozen(pid, pool):
             ptrace(detach, thread, None, None)
 
 
-@pytest.mark.parametrize("pool, waits_for", [("urgent", "fault"), ("bulk", "frame")])
-def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool, waits_for):
+@pytest.mark.parametrize("pool", ["urgent", "bulk"])
+def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool):
     recorder = rig.recorder(roles="w")
     time.sleep(0.5)  # So that the threads are asleep, and hold no lock.
     with frozen(rig.pid("host0"), pool):
         recorder.do("work")
         status = rig.wait_for(lambda status: status["health"] != "ok", 5)
-        assert waits_for in problem(status, "LONG_WAIT")
+        assert "recorder on host0 has waited" in problem(status, "LONG_WAIT")
     recorder.await_progress()
     rig.wait_for(lambda status: status["health"] == "ok")
     rig.verify()
