@@ -39,10 +39,10 @@ grows with the round trip, and there is a floor. The same machines then filled t
 | Found, earlier builds | 4.1, 1,023, 9,127, 47 | 1.3, 13, 1.5, 1.3 | 0.74, 0.53, 0.64, 0.60 |
 | Told, first run | 98 | 10.1 | 0.51 |
 | Found, first run | 68 | 8.1 | 0.65 |
-| Told, second run |  | |  |
+| Told, second run | 570 | 14.5 | 0.41 |
 | Found, second run | 41 | 1.4 | 0.60 |
 
-**So the target of 1.5 times the told tail is not shown on real processes,** and the quieter runs miss it. We did not trace why queries
+**So the target of 1.5 times the told tail is not shown on real processes,** and the best told runs are better than the best found ones. We did not trace why queries
 suffer more than misses; one queue that lasts 100 ms in a run of 8 s would do it. Setting `link` to the true rate avoids all probing.
 
 | In the model, three seeds | Told | Found |
