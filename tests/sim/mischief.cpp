@@ -202,7 +202,7 @@ void Mischief::drain(DonorNode& donor) {
 
 void Mischief::send_away(HostNode& host, Duration absence) {
   stage_.note(host.state().name, "a daemon stays away");
-  if (stage_.dice.chance(0.7)) return kill_daemon(host, absence);
+  if (stage_.dice.chance(0.5)) return kill_daemon(host, absence);
   host.state().paused_until = std::max(host.state().paused_until, stage_.now() + absence);
   later(absence, [] {});
 }

@@ -97,16 +97,18 @@ class Scenario {
             to_seconds(longest));
   }
 
-  // The last one may be destroyed at any time before the daemon returns.
+  // The last is often destroyed just before the daemon returns, and so is not back to say that it is empty.
   void lose_donors_while_a_daemon_is_away() {
     constexpr Duration kApart = 25s;
     world_.stir(200);
     stage_.schedule.run_for(stage_.draw(1ms, 20ms));
     const uint32_t losses = stage_.between(2, 3);
-    mischief_.send_away(world_.hosts.front(), (losses - 1) * kApart + stage_.draw(5ms, 10s));
+    mischief_.send_away(world_.hosts.front(),
+                        (losses - 1) * kApart + stage_.draw(5ms, stage_.dice.chance(0.7) ? 20ms : 10s));
+    const size_t first = stage_.dice.below(world_.donors.size());
     for (uint32_t loss = 0; loss < losses; ++loss) {
       if (loss != 0) stage_.schedule.run_for(kApart);
-      auto& donor = *std::next(world_.donors.begin(), stage_.dice.below(world_.donors.size()));
+      auto& donor = *std::next(world_.donors.begin(), (first + loss) % world_.donors.size());
       // Of three donors, the two that are left would have nowhere to copy to.
       mischief_.destroy(donor, world_.donors.size() > 3 && stage_.dice.chance(0.7));
     }

@@ -1,0 +1,70 @@
+# Snapshots, large hosts and rolling restarts
+
+`tests/scale/stalls.py` has a benchmark for each. [scale.md](../docs/scale.md#snapshots-and-restarts) has the current figures.
+
+## Snapshots
+
+Four writers of 1 GiB that fork every 3 s make donors copy 2,048 bodies of 4 MiB each time. That ran on the bulk threads, at raised
+priority, in front of every write-back. Writes to clones now wait in a queue for each process, which threads of ordinary priority serve in
+turn. The copy also lost its checksums and page locks. Both are in `5cfd038`.
+
+| One run each: the service's query p99 in the median second | No forks | Forks | Writes a second during forks |
+|---|--:|--:|--:|
+| Eight CPUs shared by all, before | 1.5 ms | 13.1 ms | 5,190 |
+| The same, after | 1.6 ms | 17.3 ms | 6,450 |
+| Four for the host and four for the donors, before | 1.6 ms | 22.7 ms | 5,060 |
+| The same, after | 2.3 ms | 4.9 ms | 8,510 |
+
+The machine's other CPUs were overloaded; in a second run of the first row, that made 4.1 ms with no forks. The second row was a surprise.
+Donors that share the service's CPUs still take them for copying, so the benchmark now keeps them apart.
+
+**With 32 CPUs to itself the service gains nothing, and misses its target of 1.5x.** These runs alternated, with half the CPUs for the
+donors. The later commit has other changes too. One earlier run timed out.
+
+| | p99 without forks, and with | Writes a second during forks |
+|---|---|--:|
+| `e72ed34` | 0.7, 3.0 ms; 2.0, 1.8 ms | 10,100; 20,800 |
+| `a3d7628` | 0.5, 4.3 ms; 0.7, 2.5 ms; 1.8, 4.0 ms | 23,800; 25,900; 15,800 |
+
+There a donor had enough bulk threads before. The 2 to 4 ms that remain were not traced; the host's own work for a fork is one suspect.
+
+What was not built:
+
+- **Charging the copy to credit.** Credit is the host's, so the service would pay for its neighbours' forks.
+- **Copying single pages.** That removes the work, but needs a new store format, and chains of bodies for a process that forks again.
+- **Telling the host that a write waits.** It resends such writes meanwhile. Its bulk pool took 0.69 cores during forks and 0.08 without.
+
+## A host of 47 processes that commit 117 GiB each
+
+The machine was overloaded throughout (load 80 to 190 on 24 CPUs), so only the large steps mean anything.
+
+| Change, each on top of the last | The service's stall | Two copies after |
+|---|--:|--:|
+| None | 14.1 s | Not within 50 s |
+| `PAGEMAP_SCAN` skips empty extents; unwritten ones are confirmed by grants, not syncs (`b22346d`) | 2.5 s, 2.7 s | 4.3 s, 4.8 s |
+| Large commitments leave their versions unmapped, so the old daemon exits in 0.1 s, not 1.6; the fleet runs during the takeover | 1.3 to 3.6 s | 1.8 to 4.0 s |
+| The smallest go first within a class (with the last, `ac28f84`) | 0.32 s, 0.20 s | 3.7 s, 3.1 s |
+
+The third row looked like a deadlock, and the controller was suspected. In truth the benchmark's neighbours have reservations, so they are
+in the latency class too. A service that is itself the last of 47 such processes still waits for all of them, 20 to 70 ms each.
+
+`status` now reads totals that are kept as extents change: it took 193 ms before, and 29 ms after. A donor's change of state still walks a process's extents once.
+
+## Donors that restart in turn
+
+On 340 machines, writes stalled for 1.46 s. **That was not reproduced, and its cause is not isolated.**
+
+| Suspect | Tried | Longest write |
+|---|---|--:|
+| The host's logic | The simulator, 223 seeds, with donors away 0.5 to 1.1 s. It is now a scenario | Under 250 ms |
+| A restarted donor's audits and page faults | Real donors of one CPU and 2 GiB, 8 hosts, 25 Gbit/s | 176 ms |
+| A slow link | 24 hosts and 6 donors, 1 Gbit/s, lightly loaded | 168 ms |
+| | 16 hosts and 4 donors, saturated; 60 ms when steady | 298 ms |
+| Every host's sync requests at once | The fleet model with a throwaway restart: 280 hosts, 1 Gbit/s, 1 ms each way, no trials | 149 ms |
+
+The model did show the burst: each host sent sixteen requests of 8 KiB, and three restarts dropped 6,500 messages. With one
+unanswered for each host and donor (`a3d7628`) they dropped 1,340, and the longest write was 155 ms. The injected link drops what queues for
+5 ms. A real path that queues it instead may stall for longer, so this stays the first suspect.
+
+The second is overload that feeds itself. With 28 hosts on links of 100 Mbit/s, accesses took 1 to 2 s with no restart at all. That was
+before rates were found from delay, and there, as in the large run, the hosts' least credits added up to twice a donor's link.
