@@ -56,7 +56,7 @@ BUGS = {
     ],
     "a returning host calls pages lost before it has looked for rescues": [
         Edit("src/host/replicas/fleet_rescues.cpp", "if (now - in_touch_at_ > kLongestUnnoticedGap ||",
-             "if (now > Instant()) return true; if ("),
+             "if (now > Instant()) { return true; } if ("),
     ],
     "a host that was paused trusts its copies over a rescue": [
         Edit("src/host/replicas/extent_map.cpp", "set_complete(extent, known.id(), false);", "std::ignore = known;"),
