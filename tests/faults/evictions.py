@@ -45,6 +45,11 @@ def finished_calls(thread):
         ptrace(request, thread, None, passed_on)
 
 
+def is_held(thread):
+    """False once its process is ending, which lets it go."""
+    return ptrace(GET_SYSCALL_INFO, thread, 0, None) >= 0
+
+
 def main(pid, path):
     [evictor] = [task for task in Path(f"/proc/{pid}/task").iterdir()
                  if (task / "comm").read_text() == "farfence-evict\n"]
@@ -54,7 +59,9 @@ def main(pid, path):
             moved |= number == IOCTL and request == UFFDIO_MOVE
             # Without a move before it, DONTNEED_LOCKED is a discard that the program asked for.
             if number == PROCESS_MADVISE or (number == MADVISE and advice in (DONTNEED, moved and DONTNEED_LOCKED)):
-                print(resident_bytes(pid), file=counts)
+                left = resident_bytes(pid)
+                if is_held(int(evictor.name)):
+                    print(left, file=counts)
                 moved = False
 
 
