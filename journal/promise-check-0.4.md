@@ -1,0 +1,113 @@
+# The check of 0.4.0
+
+A model that had written none of the product made this check, while the last changes were still landing. So each run names its commit.
+No recorder had a wrong read, a `SIGBUS` or a sample below its reservation. The earlier checks are in [final-check.md](final-check.md).
+
+## What is promised
+
+| Promise | What the record must show |
+|---|---|
+| 1. One donor's loss loses nothing | No `SIGBUS` and no lost bytes, with donors destroyed one at a time |
+| 2. A process reads its latest write | Each access sees what the last one left, also in a child of `fork`, and after a discard, a move or a hint |
+| 3. A reservation is kept, by its owner | The kernel's count never falls below it, while the owner forks too |
+| 4. Memory is refused, never lost | Each refusal has a cause that the faults explain, and no donor grants past its capacity |
+| 5. Two copies within ten minutes | Status returns to two copies, and donors make them while the host daemon is away |
+| A donor that half works stalls no access for a second, and is named | The longest access, and the problems in status |
+| Status is not OK while something has waited five seconds | `LONG_WAIT` |
+| A program computes the same in a run, however its threads wait | Native output under `--wait spin` |
+
+The library's contract has its own cases, which we read and did not run again. We did not try the upgrade from 0.3.0.
+
+No test overlapped the pools, spinning threads, ailing donors and rescues, so `tests/faults/soak_services.py` now does. It has eleven
+recorders on one daemon, and fails unless the daemon really had counters on their threads.
+
+## What it found
+
+| Finding | Outcome |
+|---|---|
+| With rates found from delay (`28c6189`), writers on separate machines stood still for 12-14 s with no fault. Five hosts of six had not filled their memory after 60 s. With that commit undone they took 5-17 s | Fixed by `d67b5e1`: 5-15 s |
+| Under `--wait spin`, a program whose own signal stack had 2,048 bytes died of `SIGSEGV` | Fixed by `8999a99` |
+| Under `--wait spin`, `sigtimedwait` in a handler that blocks everything returns `SIGSYS`, if the handler has missed | **Stays.** programs.md says so |
+| At a load of 200, trials called every donor deaf, and `fork` and `malloc` were refused for lack of replicas. Two runs of three | `9c056aa` waits instead. We did not have that load again |
+| Simulator seed 7103602: a donor died while short of memory, and a host then refused everything | Fixed by `abb227b`, which its author tested |
+| `evictions.py` took its last count of a process that was ending. That failed two soaks, and 4 short runs of 29 | The test's fault. Mended: none of 68 |
+| `plant_bugs.py`: one edit no longer compiled, and no seed caught another | The edit is mended, and `d52e7c7` reaches the other case |
+| At a load of 200, one wait for a rescue ran out after 60 s | **Not traced.** It wanted two copies that are alike, which is more than is promised. It now asks for two holders of each page, and the eleven later runs passed |
+| The soak's `unequal_and_roomy` fleet did not start on a machine of 16 GiB | Inferred: a donor now refuses to lend 32 GiB there. The fleet passed on a larger machine |
+
+## What was run
+
+The shared machine had 32 cores and a load of 60-250. The others had four cores each, and nothing else to do.
+
+| Run | Commit | Result |
+|---|---|---|
+| `soak.py`, 100 s a fleet, shared machine | `983d4a5` | 8 of 10 passed, and two failed by the tracer. 22.6 million accesses |
+| `soak.py`, 70 s a fleet | `abb7749` | 8 of 9 passed, and one did not start. 30.6 million accesses |
+| `soak_services.py`, three seeds, shared machine | `983d4a5` | One passed. The other two are above |
+| `soak_services.py`, ten seeds of 60 s | `a3d7628` without `28c6189` | All passed. 8.7 million accesses, with counters in 99% of looks or more |
+| `soak_services.py`, one seed of 70 s | `abb7749` | Passed |
+| The starved form, in twenty parts of two cores each | `390e674` | 175 of 176 passed. We stopped the thousand neighbours' test after 145 s, to use its machine. jemalloc was missing there, so its cases ran on glibc's allocator |
+| The real programs, and the Go, stray and whole-program tests, all with `--wait spin` | `983d4a5` | 72 passed. Each real program had a counter; the JVM had 10 and fio 17 |
+| The two mending tests and the restart that copies nothing, eight times | `abb7749` | 24 passed |
+| Simulator, 10,000 new seeds | `983d4a5` | One failed, as above |
+| Simulator, 6,000 new seeds | `abb7749` | None failed |
+| `plant_bugs.py` | Seven at `983d4a5`, one at `8095537`, two at `2b04092` | All ten were caught, four of them by only 3 to 11 seeds of 500 |
+
+## On ten machines
+
+Six hosts and four donors had four virtual cores each, joined by tunnels with round trips of 2-7 ms, and `link` was not set. Four hosts had sixteen recorders, which
+filled their cores, and two had three. The tunnels use the machines' own cores, so the times compare only with each other. Each of two runs lasted 240 s.
+The first was of `a3d7628` without `28c6189`, and the second of `abb7749`.
+
+They had 33.5 and 30.6 million accesses, with **none wrong, lost or refused.** Outside their absences, the host daemons had counters on spinning threads in about 98% of looks.
+
+A worst second is the accesses begun in it, over the median before the faults. Each cell has the first run and then the second.
+
+| Fault | Worst second, fleet | Worst second, one host | Services' worst p99 in a second, ms | Longest access, s |
+|---|--:|--:|--:|--:|
+| None | 92%, 91% | 76%, 56% | 37, 25 | 0.10, 0.40 |
+| A donor is destroyed | 84%, 84% | 32%, 38% | 57, 36 | 0.31, 0.49 |
+| One is slowed to 20 Mbit/s for 20 s | 85%, 76% | 18%, 30% | 56, 27 | 0.81, 0.48 |
+| One is cut off for 20 s | 87%, 82% | 50%, 30% | 34, 24 | 0.13, 0.46 |
+| All four restart, 5 s apart | 101%, 86% | 67%, 45% | 38, 26 | 0.18, 0.43 |
+| Two host daemons are killed and started at once. The last column is of those hosts, and the rest of the others | 102%, 92% | 71%, 44% | 29, 21 | 0.11, 0.37 |
+| Two host daemons are away for 48 s, and two donors are destroyed 40 s apart. The other hosts | 91%, 82% | 65%, 36% | 66, 28 | 0.44, 0.43 |
+
+Programs on the absent hosts waited those 48 s, and lost nothing. The longest spell with single copies was 68 s, around that absence.
+Status showed `DONOR_AILING` while the donor was slow. In the first run it also did so at times when no donor had been slowed.
+
+The second run has better tails for services, and longer stalls for the rest: on a full host the longest access of a typical second rose from 0.07 to 0.21 s.
+Its longest `fork` took 10 s, where the first run's took 1.8, and status showed `LONG_WAIT` for it. That was not traced. There is one run of each.
+
+## The fault tests that had been loosened
+
+| Excuse | Verdict |
+|---|---|
+| Recorders that fork were not sampled | **Confirmed.** Those that fork or start programs are. Those that also discard or protect their pages still are not |
+| 96 pages after a free | **Confirmed.** Each eviction is counted with no excuse, and a test shows that the count can fail. Only the soak and one test use it, and the tracer slows the evictor that it holds |
+| The sleep of 1.1 s | **Confirmed.** It is gone, and the cause has a fix and a unit test. Our 24 runs are too few to show a failure of 1 in 96 |
+| Pages pulled in mending, and the bounds on a grant | **Confirmed.** Both are as they were, and so is the fleet with the wide domain. The wait for copies to move to a new donor stays, as the guarantees allow |
+| Larger donors, and 2 s for one that returns | **Confirmed, with one remainder.** The sizes and 1 s are back, and a down donor is asked first. But four of the soak's fleets now admit a refused `fork` where `room.py` finds no room, and at first they admitted none. The roomy fleet admits none |
+| A session for each test, and a larger share | **Confirmed.** The starved form has neither, and judges every record as usual. CI keeps both |
+
+## The other edits to tests
+
+We read those from `f85139e` to `2b04092`, except for some of the fleet model's plumbing.
+
+| Edit | Verdict |
+|---|---|
+| The simulator admits a refusal if the hosts have *placed* enough copies, and not only if donors hold them | **Slightly looser.** It trusts the hosts' own count. It still found seed 7103602 |
+| The simulator has new scenarios and long absences | Stricter in kind. But they take about a third of the roomy seeds from mixed faults, and a sixth of the daemon's kills |
+| The simulator counts rescues as holders, with two donors damaged | As strict. They never stand in for a host's own two copies |
+| The simulator judges an owner that has forked; the ledger's test wants the whole reservation behind a wrapper | Stricter. The old case of a child's share now runs with the flag that keeps that behaviour |
+| `test_ailing.py` no longer asks what a long wait is for | **Looser,** after a failure that was not traced. The test is new in this release, and still requires the wait to be reported |
+| Library recorders that fork, seal or make memory calls, and the linked behaviour cases, run under `--heap local` | As strict for that form. **The library alone is tested for less,** since it promises less |
+| Deleted: the inline forks' warden, `SIGSYS` by address, the fixed executable, earlier rings, the comparison of descriptor tables | Mechanisms that are gone. The general cases of `fork`, discards and far stacks moved, and kept their assertions |
+| Deleted: two tests that a program runs without `mbind` | **A behaviour that is gone.** Such a program is now refused, which a test checks and the changelog says |
+| Deleted: the keepers' priority, and the lanes of a scan. The sandbox case and the meddler lose their keepers | Mechanisms that are gone |
+| Raw calls from generated code, a second libc, a Go child, and children's own `SIGSYS` must now succeed | Stricter |
+| A host starts without `process_madvise`; many holes may take many mappings on a kernel without guard marks | A requirement that is gone. As strict on newer kernels |
+| mimalloc reserves 64 MiB; fio's threads are separate jobs; stress-ng may print `failed: 0`; Python's warning at `fork` is silenced | As strict, for newer versions of those programs. mimalloc 3's default of 1 GiB is not tested |
+| A crowded host's metadata counts whole shared files | Stricter |
+| The cache model leaves untouched zeros unsent; the fleet model uses the shipped windows | As strict, and nearer to the product |
+| The sample configuration and the largest spaces are `unbacked`; changed messages, exports, signatures and names; `forget` by identity | As strict |
