@@ -20,6 +20,9 @@ constexpr unsigned kLossesForMute = 6;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
 constexpr Duration kRestWhenAiling = 500ms;
 constexpr unsigned kMostDoublings = 3;
+// Witnesses aside. When everything is slow, trying every donor at once would keep it so.
+constexpr int kMostTrialsAtOnce = 4;
+constexpr Duration kWaitForTrial = 50ms;
 
 Duration slow_beside(Duration peer) { return std::max(kLeastSlowness, kTimesItsWitness * peer); }
 
@@ -42,6 +45,10 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
     if (trial.due() == kNever) end_trial(index, Ailment::none, now);
     if (suspected(index) && donor.failed_trials == 0) trial.hurry();
     if (now < trial.due()) return trial.due();
+    const auto on_trial = [](const Donor& other) { return other.trial.running(); };
+    if (std::ranges::count_if(donors_.begin(), donors_.begin() + std::ssize(view_), on_trial) >=
+        kMostTrialsAtOnce)
+      return now + kWaitForTrial;
     begin_trial(index, now);
   }
   // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
