@@ -15,7 +15,6 @@ namespace farfence::net {
 namespace {
 
 constexpr size_t kMaxPartialReplies = 64;
-constexpr size_t kPageReadBytes = 88;  // What a rehearsal stands in for.
 // Requests wait for a handshake, up to this many for each listener and for this long.
 constexpr size_t kMaxWaitingRequests = 16;
 constexpr Duration kMaxWait = 1s;
@@ -27,8 +26,7 @@ constexpr Duration kStepRetry = 50ms;
 constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
-  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::rehearsal ||
-         purpose == Purpose::path_echo;
+  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::path_echo;
 }
 
 struct WaitingRequest {
@@ -150,13 +148,6 @@ class UdpCallerPort final : public CallerPort, Gate {
   [[nodiscard]] int fd() const override { return socket_.fd(); }
   [[nodiscard]] Instant next_due() const override { return std::min(inbox_.next_due(), chase_at_); }
 
-  void rehearse() override {
-    if (latest_ == nullptr) return;
-    const std::array<std::byte, kPageReadBytes> blank{};
-    transmit(socket_, nullptr, *latest_->session,
-             next_message(*latest_, Traffic::urgent, socket_.self(), Purpose::rehearsal, blank, {}));
-  }
-
  private:
   Route& route_to(Address listener) {
     auto& route = seat_.by_address[uint64_t{listener.ip} << 32 | listener.port];
@@ -198,7 +189,6 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (traffic == Traffic::bulk) stamp(message, route);
     transmit(socket_, link_, *route.session, message);
     if (probing) probe_path(route);
-    latest_ = &route;
     caller_.note_path(*route.session);
   }
 
@@ -297,7 +287,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address /*from*/) override {
     ReplayWindow& window = screened_->lanes[static_cast<size_t>(traffic_of(envelope.lane))].received;
     if (!screened_->session->verify(envelope, socket_.address().port, message) ||
-        envelope.purpose == Purpose::rehearsal || !window.admit(envelope.counter)) {
+        !window.admit(envelope.counter)) {
       return std::nullopt;
     }
     CallerSession& session = *screened_->session;
@@ -320,7 +310,6 @@ class UdpCallerPort final : public CallerPort, Gate {
   Inbox inbox_{socket_, reassembly_, link_};
   Traffic class_ = Traffic::bulk;  // Of the socket. Most ports send one kind only.
   Route* screened_ = nullptr;
-  Route* latest_ = nullptr;  // Of the latest request.
   Instant chase_at_ = kNever;
 };
 

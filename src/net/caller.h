@@ -34,9 +34,6 @@ class CallerPort : public Sender {
   // Call receive again when this is readable, or at next_due, which any send or receive may change.
   [[nodiscard]] virtual int fd() const = 0;
   [[nodiscard]] virtual Instant next_due() const = 0;
-  // Sends itself a message as if to the latest listener, so that the next real one finds the path warm.
-  // It never leaves the machine. The next receive drops it.
-  virtual void rehearse() = 0;
 };
 
 // A node's identity and its sessions, one for each listener, shared by its ports. Safe for any thread.

@@ -71,8 +71,6 @@ class Rival {
   // Empty until the answer is there.
   virtual Bytes poll_answer(size_t size) = 0;
   virtual void serve() = 0;
-  // The caller has nothing to ask.
-  virtual void idle() {}
 };
 
 class Transport final : public Rival {
@@ -86,13 +84,6 @@ class Transport final : public Rival {
 
   void ask(const Question& question) override {
     port_->send(listener_->address(), Traffic::urgent, question.bytes(), {});
-    caller_spinner_.spin_for(kTurn, clock_now());
-  }
-
-  void idle() override {
-    if (!caller_spinner_.rehearsal_due(clock_now())) return;
-    port_->rehearse();
-    FARFENCE_CHECK(!port_->receive());
   }
 
   Bytes poll_answer(size_t /*size*/) override { return port_->receive().value_or(Reply{}).message; }
@@ -119,7 +110,6 @@ class Transport final : public Rival {
   std::unique_ptr<CallerPort> port_ = caller_->open_port().value();
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<ListenerPort> server_port_;
-  Spinner caller_spinner_;
   Spinner server_spinner_;
   ReturnPath path_;
 };
@@ -233,7 +223,7 @@ std::vector<double> time_round_trips(Rival& rival, Duration pause) {
     const Instant start = clock_now();
     rival.ask(question);
     times.push_back(to_seconds(await_answer(rival, question) - start) * 1e6);
-    for (const Instant resume = clock_now() + pause; clock_now() < resume;) rival.idle();
+    for (const Instant resume = clock_now() + pause; clock_now() < resume;) continue;
   }
   std::ranges::sort(times);
   return times;

@@ -164,12 +164,10 @@ TEST(Transport, ABusyAddressIsNamed) {
 TEST(Transport, ARehearsalReachesNobodyAndLosesNothing) {
   EchoServer server;
   TestCaller client;
-  client.port->rehearse();  // Before there is a session.
   ASSERT_TRUE(client.call(server, make_message(8)));
   ReturnPath to_nobody = server.heard.at(0).path;
   to_nobody.rehearsal = true;
   for (uint64_t i = 0; i < 2 * ReplayWindow::kSize; ++i) {
-    client.port->rehearse();
     server.urgent->reply(to_nobody, {}, make_message(4096));
     server.serve();
     client.collect();

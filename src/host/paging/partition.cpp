@@ -72,10 +72,8 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
   const bool upkeep =
       needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
-  const EarlyWakes::Pages early = faults_.take_early_wakes();
   lock.unlock();
   lane.outgoing.flush(lane.sender);
-  for (const Page page : early) context_.space.wake({page, 1});
   writes.lift();
   if (upkeep) context_.surroundings.wake_for_upkeep();
   lock.lock();

@@ -23,7 +23,7 @@ Memory::Touch Memory::touch(Page page, bool write, Actor& thread) {
   const Frame& frame = frames_.at(page);
   if (frame.state == State::poisoned) return Touch::bus_error;
   if (frame.state == State::writable || (frame.mapped() && !write)) return Touch::done;
-  unread_.push_back({.page = page, .write = write, .protection = frame.mapped(), .thread = 1});
+  unread_.push_back({.page = page, .write = write, .protection = frame.mapped()});
   sleepers_.push_back({page, &thread});
   return Touch::blocked;
 }

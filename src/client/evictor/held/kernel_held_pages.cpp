@@ -11,7 +11,7 @@ MaybeFailure KernelHeldPages::check_test_is_allowed() {
   return Failure{
       FARFENCE_ERROR_SYSTEM,
       Message({"mbind is forbidden, but paging needs it to find pages that the kernel is writing to: "
-               "allow that call (in a container, add CAP_SYS_NICE)"})};
+               "allow that call (for a container, see docs/deploy.md)"})};
 }
 
 void KernelHeldPages::open(const char* proc, const char* sysfs) {

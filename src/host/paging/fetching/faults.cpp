@@ -87,7 +87,6 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::loading:
       if (context_.table.version(page) != 0) {
         loader_.expedite(page, fault.write && !writes_must_wait(), now);
-        if (early_wakes_.came_too_soon(page)) return true;
       } else if (eviction_.short_of_replicas()) {
         loader_.cancel(page);  // It may have to stay clean.
         return serve_absent(fault, now);
@@ -159,7 +158,6 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   }
   if (version != 0) {
     loader_.demand(page, fault.write, now);
-    if (fault.thread != 0 && context_.run.latency_class) early_wakes_.on_read_started(page);
     if (!fault.write && eviction_.expects_write(page)) loader_.expect_write(page);
   } else {
     context_.table.mark_used(page);

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "host/paging/backoff.h"
-#include "host/paging/fetching/early_wakes.h"
 #include "host/paging/fetching/first_writes.h"
 #include "host/paging/fetching/prefetch.h"
 #include "host/paging/fetching/stale_faults.h"
@@ -30,8 +29,6 @@ class Faults {
   [[nodiscard]] Instant waiting_since() const { return waiting_.empty() ? kNever : waiting_.front().since; }
   // Since when a fault has been waiting for a frame.
   [[nodiscard]] Instant starved_since() const { return starved_since_; }
-  // Pages whose threads are to be woken once their reads have been sent.
-  EarlyWakes::Pages take_early_wakes() { return early_wakes_.take(); }
 
  private:
   struct Waiting : Fault {
@@ -59,7 +56,6 @@ class Faults {
   Prefetch& prefetch_;
   std::vector<Waiting> waiting_;
   StaleFaults stale_faults_;
-  EarlyWakes early_wakes_;
   Delivery* zeros_ = nullptr;      // During serve.
   FirstWrites* writes_ = nullptr;  // Likewise.
   ReadAhead ahead_;
