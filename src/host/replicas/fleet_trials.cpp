@@ -125,8 +125,10 @@ unsigned Fleet::failures_needed(DonorIndex index, Ailment ailment) const {
   if (ailment != Ailment::mute || view_[index].ailment == Ailment::mute) return kFailuresToAil;
   const std::optional<DonorIndex> witness = donors_[index].witness;
   const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
-  const bool stands_out = witness && donors_[*witness].trial.typical() && others >= 2 &&
-                          others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
+  const bool peer_is_quick = witness && donors_[*witness].trial.answers() >= kAnswersOfAWitness &&
+                             donors_[*witness].trial.typical() < kLeastSlowness;
+  const bool stands_out =
+      peer_is_quick && others >= 2 && others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
   return stands_out ? kFailuresToAil : kFailuresOfMany;
 }
 
