@@ -22,6 +22,7 @@ constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr double kLatencyClassShare = 0.5;
+constexpr double kLeastBatchShare = 0.1;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
 
 Duration time_for(double bytes, double bytes_per_second) {
@@ -55,9 +56,12 @@ Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages,
   const double bytes = static_cast<double>(pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
 
   Instant turn = side.all.book(time_for(bytes, bytes_per_second_ * pace.share), earliest);
+  Instant latest{};
   DonorShare& share = side.donors[donor];
   if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
     share.queue.book(time_for(bytes, credit * 1024.0), earliest);
+    if (!latency_class)
+      latest = share.batch_class.book(time_for(bytes, credit * 1024.0 * kLeastBatchShare), earliest);
   }
   turn = std::max(turn, std::min(free_at(direction, donor), free_at(direction, next)));
   // The latency class is charged like the rest, but waits only for its own kind.
@@ -65,7 +69,10 @@ Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages,
     const Duration cost = time_for(bytes, bytes_per_second_ * kLatencyClassShare);
     return std::min(turn, side.latency_class.book(cost, earliest));
   }
-  return turn;
+  // However far it overdraws the link or a donor's credit, the batch class keeps a little of both.
+  latest = std::max(latest,
+                    side.batch_class.book(time_for(bytes, bytes_per_second_ * kLeastBatchShare), earliest));
+  return std::min(turn, latest);
 }
 
 void LinkScheduler::set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second) {

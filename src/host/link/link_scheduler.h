@@ -52,11 +52,13 @@ class LinkScheduler {
   };
   struct DonorShare {
     Queue queue;
+    Queue batch_class;
     std::atomic<uint32_t> kib_per_second = 0;
   };
   struct Side {
     Queue all;
     Queue latency_class;
+    Queue batch_class;
     std::vector<DonorShare> donors{kMaxDonors};
   };
 
