@@ -52,7 +52,7 @@ Fd make_event() {
 
 }  // namespace
 
-Server::Server(Donor& donor, net::Listener& listener)
+Server::Server(Donor& donor, net::Listener& listener, bool polls)
     : donor_(donor),
       listener_(listener),
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); }),
@@ -63,7 +63,7 @@ Server::Server(Donor& donor, net::Listener& listener)
               [this](net::ListenerPort& port, const net::Request& write) {
                 dispatch(port, write, Traffic::bulk, clock_now());
               }),
-      urgent_([this] { serve_urgent(); }) {
+      urgent_([this, polls] { serve_urgent(polls); }) {
   summon(0);
 }
 
@@ -86,11 +86,11 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   return kind;
 }
 
-void Server::serve_urgent() {
+void Server::serve_urgent(bool polls) {
   pthread_setname_np(pthread_self(), "donor-urgent");
   set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::urgent);
-  const Duration spin_for = cores_to_spin_on() != 0 ? kSpinFor : Duration();
+  const Duration spin_for = polls ? kSpinFor : Duration();
   Spinner spinner;
   LatestRead latest;
   while (!stopping_) {

@@ -17,7 +17,7 @@ namespace farfence::donor {
 class Server {
  public:
   // Starts serving requests.
-  Server(Donor& donor, net::Listener& listener);
+  Server(Donor& donor, net::Listener& listener, bool polls);
   ~Server();
 
   // Returns when `stop_fd` is readable.
@@ -35,7 +35,7 @@ class Server {
 
   // Returns the request's kind.
   wire::Kind dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic, Instant now);
-  void serve_urgent();
+  void serve_urgent(bool polls);
   void serve_bulk(size_t index);
   void summon(size_t index);
   void pull(size_t index, net::CallerPort& caller, int stop_fd);

@@ -69,12 +69,18 @@ class NodeFlags {
   std::vector<std::string> words_;
 };
 
+// A node that spins would then keep another from its core.
+bool outnumber_cores(const Settings& up) {
+  return cores_to_spin_on() != 0 &&
+         up.get<uint64_t>("hosts") + up.get<uint64_t>("donors") > 2 * uint64_t{usable_cores()};
+}
+
 Result<std::vector<std::string>> host_flags(const Settings& up) {
   NodeFlags flags(up, host_options());
   for (const char* name : {"cache", "reservations", "no-fence", "no-damping"}) FARFENCE_TRY(flags.copy(name));
   // The hosts share one machine, and so one budget of spinning cores.
   if (const uint64_t cores = cores_to_spin_on(); cores != 0) {
-    const uint64_t each = std::max<uint64_t>(cores / up.get<uint64_t>("hosts"), 1);
+    const uint64_t each = outnumber_cores(up) ? 0 : std::max<uint64_t>(cores / up.get<uint64_t>("hosts"), 1);
     FARFENCE_TRY(flags.set("polling-cores", fmt::to_string(each), "hosts"));
   }
   return flags.finish("host-option", host_from);
@@ -83,6 +89,7 @@ Result<std::vector<std::string>> host_flags(const Settings& up) {
 Result<std::vector<std::string>> donor_flags(const Settings& up, const std::string& name, size_t index) {
   NodeFlags flags(up, donor_options());
   FARFENCE_TRY(flags.deal("size", "donor-size", index));
+  if (outnumber_cores(up)) FARFENCE_TRY(flags.set("polling-cores", "0", "donors"));
   FARFENCE_TRY(up.has("failure-domains") ? flags.deal("failure-domain", "failure-domains", index)
                                          : flags.set("failure-domain", name, "failure-domains"));
   return flags.finish("donor-option", donor_from);

@@ -137,6 +137,7 @@ Options donor_options() {
              {"listen", Type::address, "This donor's address", "127.0.0.1:7400"},
              {"failure-domain", Type::name,
               "Donors that fail together share one (default: the machine's name)"},
+             {"polling-cores", Type::count, "With 0 it never spins for reads (default: 1, given four cores)"},
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
          } +
          node_options();
@@ -172,6 +173,7 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
   donor->capacity_bytes = *capacity;
   donor->failure_domain = settings.get_or("failure-domain", machine_name());
   donor->unbacked = settings.flag("unbacked");
+  donor->polls = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on()) != 0;
   donor->store_path = settings.get("store");
   return donor;
 }
