@@ -111,3 +111,79 @@ We read those from `f85139e` to `2b04092`, except for some of the fleet model's 
 | A crowded host's metadata counts whole shared files | Stricter |
 | The cache model leaves untouched zeros unsent; the fleet model uses the shipped windows | As strict, and nearer to the product |
 | The sample configuration and the largest spaces are `unbacked`; changed messages, exports, signatures and names; `forget` by identity | As strict |
+
+## The release candidate
+
+Another model that had written none of the product checked `02d7282` against the same promises, and then `31ff02a` more briefly.
+No recorder had a wrong read, a `SIGBUS` or a sample below its reservation. On the ten machines, nothing was refused.
+Three things remain at `31ff02a`: forks of up to 13 s on full hosts, stalls of just over a second beside an ailing donor, and one simulator seed.
+
+### Ten machines, at `02d7282`
+
+The machines, load and faults were as above. One full host lost 35-45% of its processor time to the hypervisor, and it took 26-70 s to fill its memory where the others took 4-18 s.
+The first run left `link` unset, and the second set it to 2 Gbit/s on every node. They had 27.9 and 27.7 million accesses, and 3,341 and 3,485 forks.
+
+| Fault | Worst second, fleet | Worst second, one host | Services' worst p99 in a second, ms | Longest access, s |
+|---|--:|--:|--:|--:|
+| None | 90%, 92% | 52%, 83% | 75, 43 | 0.43, 0.26 |
+| A donor is destroyed | 74%, 80% | 18%, 35% | 74, 59 | 0.44, 0.42 |
+| One is slowed to 20 Mbit/s for 20 s | 78%, 71% | 27%, 32% | 52, 50 | 0.42, 0.55 |
+| One is cut off for 20 s | 73%, 74% | 21%, 29% | 84, 47 | 0.42, 0.45 |
+| All four restart, 5 s apart | 84%, 75% | 42%, 56% | 61, 44 | 0.41, 0.29 |
+| Two host daemons are killed and started at once. The last column is of those hosts | 99%, 87% | 71%, 50% | 48, 48 | 0.19, 0.19 |
+| Two host daemons are away for 48 s, and two donors are destroyed 40 s apart. The other hosts | 87%, 75% | 33%, 37% | 71, 125 | 0.43, 0.43 |
+
+The longest spell with single copies was 80 s. In the first run, a second donor was cut off while the slow host still called the first one ailing.
+
+**The long `fork` recurred, and setting `link` did not help.** Each full host had one of 8-14 s in each run, where the median took 0.02-0.17 s.
+Status always named the same batch program, which had no single copies and was writing back only 10-30 pages a second. A `fork` waits for those writes.
+We inferred the cause from the code. The link's queues can stay 200 ms in debt, and a batch program then sends one message of four pages in each 200 ms.
+In 100 s with no fault, that program's longest `fork` on each full host took 1.4, 1.8, 5.5 and 12.6 s. Its twin in the latency class took 0.3, 0.1, 0.6 and 1.1 s.
+
+### Other runs, at `02d7282`
+
+These had machines of eight cores and 32 GiB to themselves.
+
+| Run | Result |
+|---|---|
+| `soak.py`, 100 s a fleet | 9 of 10 passed. `unequal_and_roomy` did not start, since a donor refuses to lend 32 GiB there |
+| `soak_services.py`, six seeds of 100 s | All passed |
+| Simulator, 16,000 new seeds | None failed |
+| The starved form, in twenty parts of two cores each, without jemalloc | **171 of 177 passed** |
+
+We ran those six tests again to see how often they fail, and counted the runs that had ended after about three minutes. With cores to spare they passed 31 of 31.
+
+| Failure when starved | Recurred | Verdict |
+|---|---|---|
+| A slow donor, and a firewalled one, stalled an access for 1.1-2.4 s | 5 of 10 | **The limit of one second is missed** when six fleets share two cores. Not traced |
+| An allocation was refused while every donor was firewalled | 7 of 7 | The test asks for a spell of 5 s, and a write stalled for 9 s. A host waits about 6 s, and then refuses loudly, as promise 4 allows |
+| A repair was over before the test's second fault | 4 of 8 | The test missed its case |
+| `drain` said that there was no donor named `donor0`, and listed only addresses | 1 of 5 | Inferred: no donor answered in time. The message gives the wrong cause |
+| A program's `fork` was rightly refused with one donor left, and the program had not ended 60 s later | 0 of 8 | Inferred: it had to write a page back, which waits for a second donor |
+
+Status can overstate `longest_wait_seconds` by half a second, because it counts from its last look even if faults were served since.
+
+### After two changes, at `31ff02a`
+
+`31ff02a` leaves the batch class a tenth of the link and of each credit, and `304bf4a` asks more of a witness. The ten machines ran for 130 s with `link` unset.
+The faults were shorter, no daemon stayed away, and one donor also had its bulk port firewalled for 15 s.
+
+| Run | Result |
+|---|---|
+| Ten machines | 14.9 million accesses, with none wrong, lost or refused |
+| Its forks | **The long `fork` is not fixed.** The batch program's longest on each full host took 5.4, 6.6, 11.2 and 12.0 s. On the slow host, a service's took 12.6 s while a donor was slowed |
+| Its firewalled donor | **Writes on two hosts stalled for 1.1 and 1.2 s,** where the guarantees allow less than one. The run's longest allocation took 1.4 s. Status named the donor within a second |
+| Simulator, 16,000 new seeds | **Seed 9253193 fails, and was not traced.** Of donors of 10, 12 and 4 extents, the largest dies just after its memory is taken. One extent then stays single for lack of room, and two writes wait |
+| `soak.py` on two fleets and `soak_services.py` on two seeds, 60 s each | All passed |
+| `test_ailing.py`, three times | All passed |
+| The three tests of ailing donors that failed when starved, twice each | Four of six failed, as before |
+
+`f1331b7` then changed when donors spin. It had only 500 new seeds of the simulator, which passed, and seed 9253193, which still fails.
+
+### The edits to tests since `66f8f50`
+
+| Edit | Verdict |
+|---|---|
+| The transport's test and benchmark no longer have the caller rehearse | A mechanism that is gone. The donor's rehearsal keeps every assertion |
+| The simulator's faults no longer name a thread | A mechanism that is gone. In the simulated code only early wake-ups read it |
+| `link_scheduler_test.cpp` is new | Stricter. It covers the batch class's share of a donor's credit, but not its share of the link |
