@@ -73,3 +73,23 @@ On another guest eight workers gave 115 µs and 1.69 GiB/s, and four gave 89 µs
 
 The kernel wakes a thread while it holds the userfaultfd's lock, and the wake-up takes 12-15 µs here. So sleeping threads of one process get about 55,000 misses a second
 however many workers serve them: with 16 threads a `read` of the userfaultfd took 40 µs and a `UFFDIO_COPY` 56. Each wake-up also walks the list of all waiters, which is what slows 1,000 threads.
+
+## What each change gains by itself
+
+Each row is one run of a small full host, with one thing taken out of the finished code. So differences under a tenth are noise.
+
+| Variant | Access p99 alone, µs | Beside scans | What we did |
+|---|--:|--:|---|
+| As released | 66-71 | 94-100 | |
+| No [nudges](nudges.md) | 114 | 141 | Kept them |
+| No nudges, and no early wake-up of the sleeping thread | 111 | 147 | Deleted the early wake-up |
+| Donors do not rehearse a read to keep their caches warm | No change | No change | Kept it, since a lone service went from 36 to 46 µs. Deleted the hosts' rehearsal |
+| Four bulk workers instead of five | | 84 | Kept five. Four scan at 1.46 GiB/s instead of 1.6-1.8, on 7.0 cores |
+| No drain at a scan's marker | | 92 | Kept it, though it shows no gain in p99 by itself. The scans' own CPU time doubles without it |
+
+0.3.0 gives 246 µs beside scans at the full size, so the pools without nudges account for most of the gain, and nudges for a third of what was left.
+
+## What got worse
+
+- Redis's p99 at a paced load went from 3.8 to 45 ms in one run, and from 9.8 to 19.7 ms in another. We suspect the nudges, but have not compared `--wait sleep`.
+- On two cores one scan went from 1.12 to 0.85 GiB/s, and the query p99 beside scans from 4.3 to 12.3 ms. We have not traced either.
