@@ -63,3 +63,9 @@ suffer more than misses; one queue that lasts 100 ms in a run of 8 s would do it
 | The injected 25 Gbit/s, three alternating runs | Scans 1.2-2.2 GiB/s before and 1.3-2.2 after. No rate was lowered in two traced scans |
 
 The first three of these predate the change for jitter. The loss is of whole sends; a network that loses single packets spoils more messages.
+
+## A floor for the batch class did not cure long forks
+
+On full hosts a batch program wrote back 10-30 pages a second, and its `fork` took 8-14 s. We guessed that services, which book the link without waiting, kept its queues 200 ms in debt.
+So `31ff02a` gave the batch class queues of its own, at a tenth of the link and of each credit. A unit test shows that tenth. But on ten machines the forks still took
+[5-12 s](promise-check-0.4.md), so it has no shown gain there. The next guess is that a tenth of a low credit, shared by ten flows, is again 200 ms a message.
