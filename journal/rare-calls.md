@@ -119,7 +119,7 @@ FUSE is tested with real mounts, and the others only with imitations of `/proc` 
 | `behaviour/test_cases.py` | Each case in `behaviour/*_test.cpp`, natively and then with a limit of 8 MiB. Most run four times: with their pages dirty, clean, evicted, and in transit on a slow link. The heap cases also run beside jemalloc, mimalloc and tcmalloc, and the cases that bypass libc also with `--heap local` |
 | `behaviour/model_test.cpp` | Seeded random `mmap`, `munmap`, `mremap`, `mprotect`, `madvise` and `fork` from six threads, against a model |
 | `behaviour/test_whole_program.py` | A heap eight times the cache, resident size, the return of frames and extents, a killed donor or host daemon, refusals, an ordinary user |
-| `behaviour/test_strays.py` | Children and dying threads that have far memory but no partition, also with the daemon away |
+| `behaviour/test_unserved.py` | Children and dying threads that have far memory but no partition, also with the daemon away |
 | `behaviour/test_held_pages.py` | A FUSE server that mounts, or is handed its device from this namespace or another |
 | `behaviour/test_late_exec.py`, `test_shared_log.py` | A daemon that dies or starts at the worst moment |
 | `behaviour/test_go.py` | Go as an executable, as a library, and as a library program's child |

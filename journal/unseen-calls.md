@@ -67,7 +67,7 @@ refuse it in our process alone. That also stopped `mremap` onto such a range, wh
 
 **The action of `SIGSYS`.** Inline changes are now served, except in Go's form, which is known by an action in the heap. So a program that resets it
 from an ordinary stack with all signals blocked, which used to work, is now killed; we preferred that to ignoring every inline handler.
-A library program's children must keep their handlers; [strays.md](strays.md) says how they are told from our other code.
+A library program's children must keep their handlers; [unserved-children.md](unserved-children.md) says how they are told from our other code.
 
 | Instead | Why not |
 |---|---|
@@ -77,6 +77,6 @@ A library program's children must keep their handlers; [strays.md](strays.md) sa
 
 **Forks that are not served** were said to get `SIGSEGV`. But children inherit the arena during another thread's `fork`, and the daemon takes the
 first that the kernel reports for the one it expects. A test of the two at once hung in all five forms. Such forks are now served or refused
-wherever the filter can tell that they are ours. [strays.md](strays.md) has the rest.
+wherever the filter can tell that they are ours. [unserved-children.md](unserved-children.md) has the rest.
 
 Attaching also left `SIGSYS` seeming blocked, since the mask was read under a mutex that blocks everything.

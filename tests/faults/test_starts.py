@@ -49,7 +49,7 @@ def test_the_host_daemon_restarts(rig, signal_number):
     rig.verify()
 
 
-def test_without_a_fault_no_child_is_taken_for_a_stray(larger_share, rig):
+def test_without_a_fault_no_child_is_killed_as_unserved(larger_share, rig):
     """Its parent would fork again, but a thread that waits for any child would learn of a stranger's death."""
     start_storm(rig)
     rig.recorder("forking", plain=True, roles="ffww", size=4 * MiB, limit=2 * MiB, run_class="latency").do("work")
@@ -63,7 +63,7 @@ def test_without_a_fault_no_child_is_taken_for_a_stray(larger_share, rig):
     assert "killed process" not in rig.logs()["host0"]
 
 
-def test_waiting_longer_than_a_stray_may_live(rig):
+def test_waiting_longer_than_an_unserved_child_may_live(rig):
     start_storm(rig)
     for nodes in rig.hosts, rig.donors:
         await_children(rig, 30)

@@ -73,8 +73,8 @@ target_link_libraries(inline_exec PRIVATE behaviour_support)
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 
-add_executable(stray behaviour/stray.cpp)
-target_link_libraries(stray PRIVATE behaviour_support)
+add_executable(unserved behaviour/unserved.cpp)
+target_link_libraries(unserved PRIVATE behaviour_support)
 
 add_executable(fuse_server behaviour/fuse_server.cpp)
 target_link_libraries(fuse_server PRIVATE behaviour_support)

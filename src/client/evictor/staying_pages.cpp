@@ -39,13 +39,13 @@ void let_page_go(Page page) {
 
 Departure::Departure(PageRange pages) {
   departing = pages;
-  any_kept_ = counts != nullptr;
+  any_staying_ = counts != nullptr;
 }
 
 void Departure::end() { departing.store({}, std::memory_order_release); }
 
 uint32_t Departure::count_free(PageRange pages) const {
-  if (!any_kept_) return pages.count;
+  if (!any_staying_) return pages.count;
   const Word* first = counts.load() + pages.first;
   uint32_t count = 0;
   while (count < pages.count && first[count] == 0) ++count;

@@ -1,7 +1,7 @@
-// Pages that the evictor leaves where they are. Unlike mlock, keeping one takes no system call or mapping.
+// Pages that the evictor leaves where they are. Unlike mlock, that takes no system call or mapping.
 //
-// A page that is kept and then written stays resident and writable: only a clean page is ever dropped or
-// protected, and a dirty one leaves only by a move. A child of fork keeps none of its parent's.
+// A page that is made to stay and then written is resident and writable: only a clean page is ever dropped or
+// protected, and a dirty one leaves only by a move. In a child of fork, none of its parent's stay.
 #pragma once
 
 #include "base/geometry.h"
@@ -26,7 +26,7 @@ class Departure {
   [[nodiscard]] uint32_t count_free(PageRange pages) const;
 
  private:
-  bool any_kept_ = false;  // Ever.
+  bool any_staying_ = false;  // Ever.
 };
 
 }  // namespace farfence::client

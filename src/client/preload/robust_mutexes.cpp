@@ -11,8 +11,8 @@ namespace farfence::client {
 namespace {
 
 // Far mutexes on the kernel's lists. The first few of each thread touch no shared count.
-constexpr uint32_t kKeptByAnyThread = 4;
-constexpr int kKeptBeyondThose = 512;
+constexpr uint32_t kListedByAnyThread = 4;
+constexpr int kListedBeyondThose = 512;
 
 // The address of an entry's `next`. Its low bit says that the mutex inherits priority.
 using Link = uintptr_t;
@@ -53,27 +53,27 @@ struct [[gnu::may_alias]] LibcThread {
 // A far mutex that libc is working on.
 struct Operation {
   Link entry = 0;
-  Link previous = 0;  // If the thread held it at the start. Otherwise its pages are kept for the operation.
-  bool was_kept = false;
+  Link previous = 0;  // If the thread held it at the start. Otherwise its pages stay for the operation.
+  bool was_listed = false;
 };
 
 struct ThreadState {
   Operation operation;
   Entry aside{};  // The head of the second list.
-  uint32_t kept_mutexes = 0;
+  uint32_t listed_mutexes = 0;
 };
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local ThreadState own;
-alignas(64) constinit std::atomic<int> kept_beyond = 0;
+alignas(64) constinit std::atomic<int> listed_beyond = 0;
 
 __pthread_mutex_s& mutex_of(Link entry) {
   return *reinterpret_cast<__pthread_mutex_s*>((entry & ~Link{1}) + kToLockWord);
 }
 
 // Whether a far mutex is on the kernel's list. For its owner only. Robust mutexes do not use this field.
-short& is_kept(Link entry) { return mutex_of(entry).__spins; }
+short& is_listed(Link entry) { return mutex_of(entry).__spins; }
 
-void keep(const Arena& arena, uintptr_t address) {
+void make_stay(const Arena& arena, uintptr_t address) {
   if (arena.holds(address)) make_page_stay(arena.page_of(address));
 }
 
@@ -83,8 +83,8 @@ void on_pages_of(const Arena& arena, Link entry, AddressVisitor change) {
   if (entry % kPageBytes < -kToLockWord) change(arena, entry + kToLockWord);
 }
 
-void stop_keeping(const Arena& arena, Link entry) {
-  if (own.kept_mutexes-- > kKeptByAnyThread) --kept_beyond;
+void note_unlisted(const Arena& arena, Link entry) {
+  if (own.listed_mutexes-- > kListedByAnyThread) --listed_beyond;
   on_pages_of(arena, entry, let_go);
 }
 
@@ -99,29 +99,30 @@ void set_aside(Head& head, const Arena& arena) {
   entry = {.previous = own.aside.link(), .next = own.aside.next != 0 ? own.aside.next : own.aside.link()};
   Entry::at(entry.next).previous = entry.link();
   own.aside.next = link;
-  is_kept(link) = 0;
-  stop_keeping(arena, link);
+  is_listed(link) = 0;
+  note_unlisted(arena, link);
 }
 
 void begin(const LibcThread& thread, const Arena& arena) {
   const Link entry = thread.head.pending & ~Link{1};
   const auto word = static_cast<uint32_t>(__atomic_load_n(&mutex_of(entry).__lock, __ATOMIC_RELAXED));
   const Link previous = (word & FUTEX_TID_MASK) == thread.id ? Entry::at(entry).previous : 0;
-  if (previous == 0) on_pages_of(arena, entry, keep);
-  own.operation = {.entry = entry, .previous = previous, .was_kept = previous != 0 && is_kept(entry) != 0};
+  if (previous == 0) on_pages_of(arena, entry, make_stay);
+  own.operation = {
+      .entry = entry, .previous = previous, .was_listed = previous != 0 && is_listed(entry) != 0};
 }
 
 // A mutex that has been unlocked may be gone already, so only its neighbour can tell what happened.
 void finish(Head& head, const Arena& arena) {
-  const auto [entry, previous, was_kept] = std::exchange(own.operation, {});
+  const auto [entry, previous, was_listed] = std::exchange(own.operation, {});
   if (previous != 0) {
-    if (was_kept && (Entry::at(previous).next & ~Link{1}) != entry) stop_keeping(arena, entry);
+    if (was_listed && (Entry::at(previous).next & ~Link{1}) != entry) note_unlisted(arena, entry);
     return;
   }
   if ((head.first & ~Link{1}) != entry) return on_pages_of(arena, entry, let_go);
-  is_kept(entry) = 1;
+  is_listed(entry) = 1;
   // A shared mapping can lie at a far address.
-  if (++own.kept_mutexes > kKeptByAnyThread && ++kept_beyond > kKeptBeyondThose &&
+  if (++own.listed_mutexes > kListedByAnyThread && ++listed_beyond > kListedBeyondThose &&
       arena.is_far_and_writable(arena.page_of(entry)))
     set_aside(head, arena);
 }
@@ -198,7 +199,7 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     head.first = Entry::at(entry).next;
     mark_owner_dead(head, entry, self);
-    if (arena.holds(entry)) stop_keeping(arena, entry);
+    if (arena.holds(entry)) note_unlisted(arena, entry);
   });
   walk(head, own.aside.next, own.aside.link(), [&](Link entry) { mark_owner_dead(head, entry, self); });
   head.pending = pending;
@@ -231,7 +232,7 @@ long handle_set_robust_list(const Arena& arena, const SystemCall& call) {
   // libc starts a list: for a new thread, or in a child of fork, which owns no mutex.
   own = {};
   bring_in_to_stay(arena, call.arguments[0]);  // And so the tid word, with which it is let go.
-  if (kept_beyond != 0 && sys(SYS_gettid) == sys(SYS_getpid)) kept_beyond = 0;
+  if (listed_beyond != 0 && sys(SYS_gettid) == sys(SYS_getpid)) listed_beyond = 0;
   return sys(SYS_set_robust_list, head, call.arguments[1]);
 }
 

@@ -192,15 +192,15 @@ Copies ExtentMap::write_targets(Extent extent) const {
 
 Copies ExtentMap::read_order(Extent extent) const {
   Copies order;
-  std::array<int, kMaxCopies> doubts{};
+  std::array<int, kMaxCopies> penalties{};
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
     const DonorView& donor = view_[copy.donor()];
-    const int doubt = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.ailing()} +
-                      int{fleet_.suspected(copy.donor())};
+    const int penalty = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.ailing()} +
+                        int{fleet_.suspected(copy.donor())};
     size_t place = order.size();
-    for (; place > 0 && doubts[place - 1] > doubt; --place) doubts[place] = doubts[place - 1];
-    doubts[place] = doubt;
+    for (; place > 0 && penalties[place - 1] > penalty; --place) penalties[place] = penalties[place - 1];
+    penalties[place] = penalty;
     order.insert(order.begin() + place, copy);
   }
   return order;

@@ -56,7 +56,7 @@ class Pulse {
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
     unanswered_ = 0;
-    due_ = now + (in_doubt_ ? kRetry : rest);
+    due_ = now + (last_was_slow_ ? kRetry : rest);
     return true;
   }
 
@@ -79,8 +79,8 @@ class Pulse {
   void measure(Duration sample) {
     least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
-    const bool doubted = std::exchange(in_doubt_, sample > credible);
-    if (doubted || !in_doubt_) round_trip_ += (std::min(sample, credible) - round_trip_) / 4;
+    const bool previous_was_slow = std::exchange(last_was_slow_, sample > credible);
+    if (previous_was_slow || !last_was_slow_) round_trip_ += (std::min(sample, credible) - round_trip_) / 4;
   }
 
   std::deque<Sent> in_flight_;
@@ -91,7 +91,7 @@ class Pulse {
   Instant due_{};
   Duration round_trip_ = 100us;
   std::optional<Duration> least_round_trip_;
-  bool in_doubt_ = false;
+  bool last_was_slow_ = false;
 };
 
 }  // namespace farfence::host

@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a process scans.
 constexpr uint64_t kTrialPages = 512;
-constexpr uint64_t kScannedPerStray = 64;  // Finding a scan's streams costs some misses that no quota saves.
+constexpr uint64_t kScannedPerStart = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
 constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
@@ -25,14 +25,14 @@ constexpr double kProbePatienceSeconds = 4;
 
 }  // namespace
 
-void Gauge::set_sizes(uint64_t kept, uint64_t spent) {
-  kept_.store(kept, std::memory_order_relaxed);
+void Gauge::set_sizes(uint64_t reusable, uint64_t spent) {
+  reusable_.store(reusable, std::memory_order_relaxed);
   spent_.store(spent, std::memory_order_relaxed);
 }
 
 void Gauge::watch_victim(Page page) {
   const std::scoped_lock lock(mutex_);
-  victims_.watch(page, victim_clock(), static_cast<double>(kept_ + spent_) / Evidence::kMisses, dice_);
+  victims_.watch(page, victim_clock(), static_cast<double>(reusable_ + spent_) / Evidence::kMisses, dice_);
 }
 
 void Gauge::watch_probe(Page page, Instant now) {
@@ -81,7 +81,7 @@ void Gauge::classify(Instant now) {
     valued_spent_ = spent_;
   }
   values_spent_ = valued_spent_ > 0;
-  valued_pages_ = kept_ + valued_spent_;
+  valued_pages_ = reusable_ + valued_spent_;
 }
 
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
@@ -109,7 +109,7 @@ Curve Gauge::read(Instant now, Duration memory) {
   const double elapsed = to_seconds(now - std::exchange(last_read_, now));
   const Traffic before = std::exchange(at_last_read_, total_);
   const uint64_t misses = total_.misses - before.misses;
-  const uint64_t stream_starts = std::min(misses, (total_.scanned - before.scanned) / kScannedPerStray);
+  const uint64_t stream_starts = std::min(misses, (total_.scanned - before.scanned) / kScannedPerStart);
   miss_rate_ = elapsed > 0 ? static_cast<double>(misses - stream_starts) / elapsed : 0;
 
   // Evidence gathered at another size describes other pages.

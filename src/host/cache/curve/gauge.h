@@ -24,7 +24,7 @@ class Gauge {
 
   void count_miss() { add(misses_, 1); }
   void count_streamed(uint64_t pages, bool fresh) { add(fresh ? filled_ : scanned_, pages); }
-  void set_sizes(uint64_t kept, uint64_t spent);
+  void set_sizes(uint64_t reusable, uint64_t spent);
   [[nodiscard]] bool values_spent_pages() const { return values_spent_.load(std::memory_order_relaxed); }
   bool take_probe() { return take(probes_due_); }
   // A trial evicts one run of spent pages. If they come back in order, the process is a scan that fits.
@@ -68,7 +68,7 @@ class Gauge {
   Counter misses_;  // That no scan's read-ahead could have saved, and that no probe caused.
   Counter scanned_;
   Counter filled_;
-  Counter kept_;
+  Counter reusable_;
   Counter spent_;
   Counter probes_due_;
   Counter trial_pages_due_;

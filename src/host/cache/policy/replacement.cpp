@@ -88,10 +88,10 @@ void Replacement::limit_unread(uint64_t most) {
 }
 
 std::optional<Replacement::Victim> Replacement::choose_victim() {
-  const bool displacing = looping_ && loop_credit_ >= kCreditPerEviction && kept() > 0;
+  const bool displacing = looping_ && loop_credit_ >= kCreditPerEviction && reusable() > 0;
   if (queues_.size(Place::spent) > 0 && !displacing) return Victim{evict_spent(), true};
   if (displacing) loop_credit_ -= kCreditPerEviction;
-  if (kept() > 0) return Victim{evict_kept(), false};
+  if (reusable() > 0) return Victim{evict_reusable(), false};
   if (queues_.size(Place::unread) == 0) return std::nullopt;
   const Page page = queues_.oldest(Place::unread);
   queues_.move(page, Place::away, kWasSpent);
@@ -99,11 +99,11 @@ std::optional<Replacement::Victim> Replacement::choose_victim() {
 }
 
 std::optional<Page> Replacement::choose_at_random(bool including_spent) {
-  const uint64_t candidates = kept() + (including_spent ? queues_.size(Place::spent) : 0);
+  const uint64_t candidates = reusable() + (including_spent ? queues_.size(Place::spent) : 0);
   if (candidates == 0) return std::nullopt;
   const uint64_t drawn = dice_.below(candidates);
   const Place queue = drawn < queues_.size(Place::main) ? Place::main
-                      : drawn < kept()                  ? Place::probation
+                      : drawn < reusable()              ? Place::probation
                                                         : Place::spent;
   const Page page = queues_.any(queue, dice_);
   queues_.move(page, Place::probed, queues_.note_on(page));
@@ -118,17 +118,17 @@ std::optional<Page> Replacement::choose_oldest_spent() {
 }
 
 uint64_t Replacement::resident() const {
-  return kept() + queues_.size(Place::unread) + queues_.size(Place::spent);
+  return reusable() + queues_.size(Place::unread) + queues_.size(Place::spent);
 }
 
-uint64_t Replacement::probation_length() const { return 16 + kept() / 40; }
+uint64_t Replacement::probation_length() const { return 16 + reusable() / 40; }
 
 // While spent pages leave first, probation costs nothing, and what is known of its victims grows stale.
 bool Replacement::skips_probation() const {
   return ghosts_.probation_is_futile() && queues_.size(Place::spent) == 0;
 }
 
-uint64_t Replacement::kept() const { return queues_.size(Place::probation) + queues_.size(Place::main); }
+uint64_t Replacement::reusable() const { return queues_.size(Place::probation) + queues_.size(Place::main); }
 
 void Replacement::put_on_probation(Page page, bool missed) {
   queues_.move(page, Place::probation);
@@ -137,7 +137,8 @@ void Replacement::put_on_probation(Page page, bool missed) {
   const Page oldest = queues_.oldest(Place::probation);
   if (!missed) return queues_.move(oldest, Place::main);
   // The hottest pages miss first. In that order they would also leave first, and miss again in one burst.
-  queues_.move(oldest, Place::main, lives_for(static_cast<double>(resident()) / static_cast<double>(kept())));
+  queues_.move(oldest, Place::main,
+               lives_for(static_cast<double>(resident()) / static_cast<double>(reusable())));
   queues_.shuffle_newest(Place::main, dice_);
 }
 
@@ -160,7 +161,7 @@ Page Replacement::evict_spent() {
   return page;
 }
 
-Page Replacement::evict_kept() {
+Page Replacement::evict_reusable() {
   const bool from_main =
       queues_.size(Place::probation) <= probation_length() && queues_.size(Place::main) > 0;
   Page page = queues_.oldest(from_main ? Place::main : Place::probation);

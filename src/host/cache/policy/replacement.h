@@ -51,11 +51,11 @@ class Replacement {
 
   [[nodiscard]] uint64_t probation_length() const;
   [[nodiscard]] bool skips_probation() const;
-  [[nodiscard]] uint64_t kept() const;
+  [[nodiscard]] uint64_t reusable() const;
   void put_on_probation(Page page, bool missed);
   void notice_scout(Page page);
   Page evict_spent();
-  Page evict_kept();
+  Page evict_reusable();
 
   PageQueues& queues_;
   Dice& dice_;

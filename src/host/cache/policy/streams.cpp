@@ -89,7 +89,7 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
   // A stream found by chance must end before chance extends it.
   end_if([&](const Stream& stream) {
     return now - stream.last_fault > kStreamLifetime ||
-           strays_ - stream.strays_before > kHistory + 8 * stream.window;
+           unmatched_ - stream.unmatched_before > kHistory + 8 * stream.window;
   });
   const auto stream =
       std::ranges::find_if(streams_, [&](Stream& each) { return advance(each, page, absence); });
@@ -111,7 +111,7 @@ Stream* Streams::detect(Page page, Absence absence, Instant now) {
   });
   const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
   const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
-  history_[strays_++ % kHistory] = static_cast<int32_t>(page);
+  history_[unmatched_++ % kHistory] = static_cast<int32_t>(page);
   if (stride == 0) return nullptr;
   return start({.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0}, now);
 }
@@ -129,7 +129,7 @@ Stream* Streams::take_over(Page page, Instant now) {
 }
 
 void Streams::note_run(bool scan, Instant now) {
-  history_[strays_++ % kHistory] = kNowhere;
+  history_[unmatched_++ % kHistory] = kNowhere;
   if (scan) end_if([&](const Stream& stream) { return now - stream.last_fault > kStoppedAfter; });
 }
 
@@ -143,7 +143,7 @@ Stream* Streams::start(const Stream& stream, Instant now) {
 
 Stream* Streams::note_fault(Stream& stream, Instant now) {
   stream.last_fault = now;
-  stream.strays_before = strays_;
+  stream.unmatched_before = unmatched_;
   return &stream;
 }
 

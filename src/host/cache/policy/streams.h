@@ -26,7 +26,7 @@ struct Stream {
   bool fresh = false;        // Its pages are new, not fetched.
   Instant last_fault;
   Instant last_extended;
-  uint64_t strays_before = 0;  // The partition's count of stray faults at `last_fault`.
+  uint64_t unmatched_before = 0;  // The partition's count of unmatched faults at `last_fault`.
 
   void note_write() { batches_to_write = 2; }
   // A shorter stream is more likely one large object.
@@ -82,8 +82,8 @@ class Streams {
   const PageQueues& queues_;
   Tally& tally_;
   std::vector<Stream> streams_;
-  std::array<int32_t, kHistory> history_;  // The last strays: faults that belonged to no stream.
-  uint64_t strays_ = 0;
+  std::array<int32_t, kHistory> history_;  // The last faults that matched no stream.
+  uint64_t unmatched_ = 0;
 };
 
 }  // namespace farfence::host

@@ -140,9 +140,9 @@ Instant Outbox::review(Instant now) {
     if (!is_live(sent_.front())) continue;
     const uint32_t slot = sent_.front().slot;
     const bool overdue = now >= sent_.front().due;
-    const Instant doubted_at = slots_[slot].sent_at + resend_overtaken_after(round_trip_);
-    next = now < doubted_at ? doubted_at : sent_.front().due;
-    if (!overdue && now < doubted_at) break;
+    const Instant resend_at = slots_[slot].sent_at + resend_overtaken_after(round_trip_);
+    next = now < resend_at ? resend_at : sent_.front().due;
+    if (!overdue && now < resend_at) break;
     const Copies missing = settle(slot);
     if (missing.empty()) continue;
     if (!overtaken(slots_[slot], missing)) {

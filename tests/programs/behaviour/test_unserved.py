@@ -10,7 +10,7 @@ import pytest
 from local_cluster import BUILD, process_state, wait_until, waits_for_a_page
 from machines import IO_SETUP, IO_URING_SETUP, KILL, faking
 
-STRAY = BUILD / "tests/programs/stray"
+UNSERVED = BUILD / "tests/programs/unserved"
 WITHOUT_RINGS = faking(IO_URING_SETUP, error=errno.EPERM)
 
 
@@ -24,12 +24,12 @@ def has_thread_waiting(pid):
 
 
 def start_vfork(cluster):
-    parent = cluster.start([STRAY, "vfork"])
+    parent = cluster.start([UNSERVED, "vfork"])
     return parent, int(parent.stdout.readline())
 
 
 def test_an_unexpected_child_is_killed_before_a_restart_can_let_go_of_it(cluster):
-    assert cluster.start([STRAY, "fork"]).wait(timeout=30) == signal.SIGKILL
+    assert cluster.start([UNSERVED, "fork"]).wait(timeout=30) == signal.SIGKILL
     wait_until(lambda: "had far memory but no partition" in cluster.logs()["host0"])
 
 
@@ -49,7 +49,7 @@ def test_a_child_of_vfork_ends_with_its_parent(cluster):
 
 
 def test_a_child_of_clone_ends_with_its_parent(cluster):
-    parent = cluster.start([STRAY, "clone"])
+    parent = cluster.start([UNSERVED, "clone"])
     child = int(parent.stdout.readline())
     parent.kill()
     wait_until(lambda: process_state(child) is None)
@@ -59,7 +59,7 @@ def test_a_child_of_clone_ends_with_its_parent(cluster):
 @pytest.mark.parametrize("waits_already", [False, True])
 @pytest.mark.parametrize("kind", ["vfork", "reader", "clone"])
 def test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(cluster, kind, waits_already, machine):
-    parent = cluster.start([*machine, STRAY, kind])
+    parent = cluster.start([*machine, UNSERVED, kind])
     child = int(parent.stdout.readline())
     cluster.kill("host0")
     if waits_already:
@@ -78,7 +78,7 @@ def test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(clu
 @pytest.mark.parametrize("machine", [[], WITHOUT_RINGS], ids=["rings", "no rings"])
 def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
     for _ in range(5):
-        program = cluster.start([*machine, STRAY, "threads"])
+        program = cluster.start([*machine, UNSERVED, "threads"])
         program.stdout.readline()
         cluster.kill("host0")
         print(file=program.stdin, flush=True)

@@ -1,10 +1,10 @@
 // Leaves a child in far memory that has no partition. The child prints its pid, waits for a line, and gives
 // an evicted text to echo. The status is the signal that killed it. Usage:
-//   stray fork    a child of a fork that the daemon did not expect
-//   stray vfork   a child that shares memory
-//   stray reader  the same, but it prints the text itself
-//   stray clone   so does this one, whose parent is not suspended
-//   stray threads no child, but many threads that print the text, and may outlast the evictor
+//   unserved fork    a child of a fork that the daemon did not expect
+//   unserved vfork   a child that shares memory
+//   unserved reader  the same, but it prints the text itself
+//   unserved clone   so does this one, whose parent is not suspended
+//   unserved threads no child, but many threads that print the text, and may outlast the evictor
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
