@@ -1,6 +1,8 @@
 // Starting, watching and signalling processes.
 #pragma once
 
+#include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 
 #include <filesystem>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/linux.h"
 
 namespace farfence {
 
@@ -23,6 +26,12 @@ inline Fd take_descriptor(const Fd& pidfd, int number) {
 
 inline bool send_signal(const Fd& pidfd, int signal) {
   return syscall(SYS_pidfd_send_signal, pidfd.get(), signal, nullptr, 0) == 0;
+}
+
+// The id, in the caller's namespace, of the thread that the process knows as `tid`.
+inline int outer_tid(int pid, int tid) {
+  const Fd pid_namespace(open(("/proc/" + std::to_string(pid) + "/ns/pid").c_str(), O_RDONLY | O_CLOEXEC));
+  return ioctl(pid_namespace.get(), kernel::kPidFromNamespace, tid);
 }
 
 inline std::vector<int> all_process_ids() {

@@ -85,6 +85,7 @@ struct Mailbox {
   alignas(64) std::atomic<uint32_t> asked;  // By the process, after call and pages.
   Call call;
   PageRange pages;
+  std::atomic<uint32_t> fork_edges;  // By the process, for status. Odd throughout a fork, between calls too.
   alignas(64) std::atomic<uint32_t> answered;  // By the daemon, to equal `asked`. A shared futex.
   Refusal refusal;
   uint64_t value;

@@ -3,51 +3,180 @@
 import contextlib
 import ctypes
 import os
+import signal
 import sys
 import time
 from pathlib import Path
 
 import pytest
 
-from test_ailing import problem
+from local_cluster import MiB, wait_until
+from record import CLIENTS
+
+TOUCHER = """
+import ctypes, mmap, threading, time
+one, others = (mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE) for _ in range(2))
+page = ctypes.addressof(ctypes.c_char.from_buffer(one))
+def fault_on():
+    while True:
+        for offset in range(0, len(others), 1 << 16):
+            others[offset] = 1
+            time.sleep(0.01)
+threading.Thread(target=fault_on, daemon=True).start()
+print(page, flush=True)
+input()
+ctypes.memset(page, 1, 1)  # Unlike an assignment, it lets the other thread run.
+"""
+SLEEPING_CALLS = ["7", "219", "271", "288"]  # poll, restart_syscall, ppoll and accept4.
+ptrace, SEIZE, INTERRUPT, DETACH, ANY_TASK = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17, 0x40000000
+
+
+def stop_in_its_sleep(task, name, stack):
+    """A thread that is stopped at work may hold a lock. Returns whether it has that name, and has not ended."""
+    thread = int(task.name)
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        while (task / "comm").read_text().strip() == name and ptrace(SEIZE, thread, None, None) == 0:
+            ptrace(INTERRUPT, thread, None, None)
+            os.waitpid(thread, ANY_TASK)
+            if (task / "syscall").read_text().split()[0] in SLEEPING_CALLS:
+                return stack.callback(ptrace, DETACH, thread, None, None)
+            ptrace(DETACH, thread, None, None)
+            time.sleep(0.01)
+    return False
 
 
 @contextlib.contextmanager
 def frozen(pid, pool):
     """Stops a daemon's threads of one pool, and the one that would replace them."""
-    ptrace, seize, interrupt, detach, any_task = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17, 0x40000000
-    threads = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
-               if (task / "comm").read_text().strip() in (pool, "standby")]
-    assert threads
-    for thread in threads:
-        assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
-        os.waitpid(thread, any_task)
-    try:
+    with contextlib.ExitStack() as stack:
+        for name in "standby", pool:
+            tasks = Path(f"/proc/{pid}/task")
+            wait_until(lambda: any([stop_in_its_sleep(task, name, stack) for task in tasks.iterdir()]))
         yield
-    finally:
-        for thread in threads:
-            ptrace(detach, thread, None, None)
 
 
-@pytest.mark.parametrize("pool", ["urgent", "bulk"])
-def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool):
-    recorder = rig.recorder(roles="w")
-    time.sleep(0.5)  # So that the threads are asleep, and hold no lock.
+def long_wait_in(status):
+    return next((problem["what"] for problem in status["problems"] if problem["code"] == "LONG_WAIT"), None)
+
+
+def await_long_wait(rig):
+    """Returns what status says of it."""
+    status = rig.wait_for(long_wait_in, 5)
+    assert status["health"] != "ok"
+    return long_wait_in(status)
+
+
+def await_calm(rig):
+    rig.wait_for(lambda status: status["health"] == "ok")
+
+
+def start_paused(rig, statement):
+    """A program that carries out the statement once it is given a line."""
+    program = rig.start([sys.executable, "-c", f"import mmap, os; print(flush=True); input(); {statement}"], name="own")
+    program.stdout.readline()
+    time.sleep(0.5)
+    return program
+
+
+@pytest.mark.parametrize("pool, waits_for", [("urgent", "fault"), ("bulk", "frame")])
+def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool, waits_for):
+    """A batch program that seems to scan has its faults served by the bulk pool, and so could wait for either."""
+    recorder = rig.recorder(roles="w", run_class="latency")
+    time.sleep(0.5)  # For its last write-backs.
     with frozen(rig.pid("host0"), pool):
         recorder.do("work")
-        status = rig.wait_for(lambda status: status["health"] != "ok", 5)
-        assert "recorder on host0 has waited" in problem(status, "LONG_WAIT")
+        what = await_long_wait(rig)
+        assert "recorder on host0 has waited" in what and waits_for in what
     recorder.await_progress()
-    rig.wait_for(lambda status: status["health"] == "ok")
+    await_calm(rig)
     rig.verify()
 
 
 def test_status_is_not_ok_while_a_call_waits(rig):
-    program = "import mmap; print(flush=True); input(); mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)"
-    caller = rig.start([sys.executable, "-c", program])
-    caller.stdout.readline()
-    time.sleep(0.5)
+    caller = start_paused(rig, "mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)")
     with frozen(rig.pid("host0"), "bulk"):
         print(file=caller.stdin, flush=True)
-        assert "allocation" in problem(rig.wait_for(lambda status: status["health"] != "ok", 5), "LONG_WAIT")
+        assert "allocation" in await_long_wait(rig)
     assert caller.wait() == 0
+
+
+def test_status_is_not_ok_while_a_fork_waits_for_its_child(rig):
+    parent = start_paused(rig, "os.fork() and os.wait()")
+    with frozen(rig.pid("host0"), "tender"):
+        print(file=parent.stdin, flush=True)
+        assert "for a fork" in await_long_wait(rig)
+    assert parent.wait() == 0
+    await_calm(rig)
+
+
+def test_status_is_not_ok_while_the_door_takes_nobody_in(rig):
+    with frozen(rig.pid("host0"), "door"):
+        program = rig.start(["true"])
+        assert "a program on host0 has waited" in await_long_wait(rig)
+    assert program.wait() == 0
+    await_calm(rig)
+
+
+def test_status_is_not_ok_while_a_program_waits_for_its_reservation(make_rig):
+    """Its neighbour's changed pages must leave first, over a slow link."""
+    rig = make_rig(link="100Mbit", cache="64M")
+    rig.recorder(roles="w", size=44 * MiB, limit=0)
+    program = rig.start(["true"], name="service", reserve="56M")
+    what = await_long_wait(rig)
+    assert "service on host0 has waited" in what and "to attach" in what
+    assert program.wait() == 0
+    await_calm(rig)
+
+
+def test_status_is_not_ok_while_the_socket_is_gone(rig):
+    rig.socket().unlink()
+    assert "socket has been removed" in str(rig.status()["problems"])
+
+
+@pytest.fixture
+def spoil(rig, monkeypatch, tmp_path):
+    """Starts a program, of whose threads one then faults in vain. See clients/spoiled_mapping.cpp."""
+    order = tmp_path / "order"
+
+    def restart_host():
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(CLIENTS / "libspoiled_mapping.so"))
+            patch.setenv("SPOIL_MAPPING", str(order))
+            rig.restart("host0")
+
+    @contextlib.contextmanager
+    def spoiled(how):
+        restart_host()
+        rig.await_health()
+        program = rig.start([sys.executable, "-c", TOUCHER], limit="8M")
+        order.write_text(f"{how} {program.stdout.readline()}")
+        print(file=program.stdin, flush=True)
+        yield restart_host
+        order.unlink()
+        program.send_signal(signal.SIGSTOP)  # Its threads then try their accesses again.
+        program.send_signal(signal.SIGCONT)
+        assert program.wait() == 0
+
+    return spoiled
+
+
+def test_status_is_not_ok_while_one_thread_is_never_woken(rig, spoil):
+    with spoil("forget"):
+        assert "a fault that is served and does not end" in await_long_wait(rig)
+
+
+def test_status_is_not_ok_while_one_fault_recurs_and_a_restart_does_not_hide_how_long(rig, spoil):
+    with spoil("refuse") as restart_host:
+        assert "a fault that is served and does not end" in await_long_wait(rig)
+        restarted = time.monotonic()
+        restart_host()
+        wait_until(lambda: any(partition["longest_wait_seconds"] > time.monotonic() - restarted + 2
+                               for partition in rig.partitions()))
+
+
+def test_a_thread_that_faults_on_one_page_time_and_again_waits_for_nothing(rig):
+    program = ("import mmap; page = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE); print(flush=True)\n"
+               "while True: page[0] = 1; page.madvise(mmap.MADV_DONTNEED)")
+    rig.start([sys.executable, "-c", program]).stdout.readline()
+    time.sleep(2)
+    assert rig.partitions()[0]["waits_for"] != "a fault that is served and does not end"

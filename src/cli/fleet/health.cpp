@@ -91,11 +91,19 @@ void check_waits(const Survey& survey, Problems& problems) {
   constexpr double kLongWaitSeconds = 2.5;
   std::vector<std::string> waits;
   for (const Node& host : survey.hosts) {
+    const auto note = [&](const Json& who, double seconds, const Json& what) {
+      if (seconds < kLongWaitSeconds) return;
+      waits.push_back(fmt::format("{} on {} has waited {:.0f} s for {}",
+                                  who.is_string() ? who.get<std::string>() : "a program", host.name, seconds,
+                                  what.get<std::string>()));
+    };
     for (const Json& partition : list_of(host, "partitions")) {
-      const double seconds = partition.value("longest_wait_seconds", 0.0);
-      if (seconds < kLongWaitSeconds) continue;
-      waits.push_back(fmt::format("{} on {} has waited {:.0f} s for {}", partition.value("name", ""),
-                                  host.name, seconds, partition.value("waits_for", "")));
+      note(partition.value("name", Json()), partition.value("longest_wait_seconds", 0.0),
+           partition.value("waits_for", Json()));
+    }
+    if (host.status) {
+      note(host.status->value("attaching", Json()), host.status->value("attach_wait_seconds", 0.0),
+           "the host daemon to attach it");
     }
   }
   if (waits.empty()) return;

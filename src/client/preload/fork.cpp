@@ -92,7 +92,10 @@ long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth
 long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   if (shared < 0) return shared;
+  std::atomic<uint32_t>& edges = attachment.host.evictor.channel().mailbox.fork_edges;
+  ++edges;
   const long child = fork_persistently(attachment, arguments, *reinterpret_cast<Birth*>(shared));
+  if (child != 0) ++edges;
   sys(SYS_munmap, shared, sizeof(Birth));
   return child;
 }

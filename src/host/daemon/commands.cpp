@@ -56,6 +56,11 @@ Json describe(const RefusalLog& log, Instant now) {
   return refusals;
 }
 
+Json describe(const WaitWatch::Attaching& attaching, Instant now) {
+  return {{"attach_wait_seconds", to_seconds(now - std::min(attaching.since, now))},
+          {"attaching", attaching.run.view().empty() ? Json() : Json(attaching.run.view())}};
+}
+
 // Quotas move between processes all the time. Only those of one instant add up.
 auto survey(const Processes& processes, Cache& cache) {
   std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
@@ -149,6 +154,9 @@ Json Commands::status() const {
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors);
+  if (access(options_.socket_path.c_str(), F_OK) != 0)
+    status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
+  status.update(describe(waits_.longest_attaching(), clock_now()));
   status.update(describe(runs_.refusals(), clock_now()));
 
   for (size_t index = 0; index < donors.size(); ++index) {

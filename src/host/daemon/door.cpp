@@ -124,20 +124,22 @@ Result<Fd> Door::listen_at(const std::filesystem::path& path) {
 }
 
 Result<std::unique_ptr<Door>> Door::open(Fd listening, Runs& runs, Processes& processes,
-                                         MemoryCgroups& cgroups) {
+                                         MemoryCgroups& cgroups, WaitWatch& waits) {
   auto device = Userfault::open_device();
   FARFENCE_TRY(device);
-  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), runs, processes, cgroups));
+  std::unique_ptr<Door> door(
+      new Door(std::move(listening), std::move(*device), runs, processes, cgroups, waits));
   if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
   return door;
 }
 
-Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups)
+Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups, WaitWatch& waits)
     : socket_(std::move(socket)),
       device_(std::move(device)),
       runs_(runs),
       processes_(processes),
-      cgroups_(cgroups) {}
+      cgroups_(cgroups),
+      waits_(waits) {}
 
 // The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
 Door::~Door() {
@@ -167,6 +169,7 @@ void Door::attend() {
       std::this_thread::sleep_for(10ms);  // Out of descriptors, until some process ends.
       continue;
     }
+    waits_.on_accepted();
     const Connection connection(std::move(accepted));
     if (const Outcome begun = begin_handshake(connection.user()); !begun) {
       connection.conclude(begun);
@@ -203,7 +206,9 @@ Door::Outcome Door::greet(const Connection& connection) {
   if (!whole) return refuse(Refusal::invalid, "malformed greeting");
   if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
 
+  const auto handshake = waits_.begin_handshake({hello.spec.name, connection.pid(), clock_now()});
   Outcome outcome = admit(connection, hello);
+  waits_.end_handshake(handshake);
   if (!outcome && outcome.error().refusal != Refusal::invalid)
     runs_.refusals().note(hello.spec.name.view(), outcome.error().refusal, outcome.error().reason,
                           clock_now());

@@ -6,6 +6,7 @@
 
 #include "host/daemon/processes/memory_cgroups.h"
 #include "host/daemon/processes/processes.h"
+#include "host/daemon/wait_watch.h"
 
 namespace farfence::host {
 
@@ -16,14 +17,14 @@ class Door {
   // Callers queue at this socket until the door is opened on it.
   static Result<Fd> listen_at(const std::filesystem::path& path);
   static Result<std::unique_ptr<Door>> open(Fd listening, Runs& runs, Processes& processes,
-                                            MemoryCgroups& cgroups);
+                                            MemoryCgroups& cgroups, WaitWatch& waits);
   ~Door();
 
  private:
   class Connection;
   using Outcome = tl::expected<void, Refused>;
 
-  Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups);
+  Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups, WaitWatch& waits);
   [[nodiscard]] bool add_porter();  // Under the lock.
   void attend();
   Outcome begin_handshake(uint32_t user);
@@ -38,6 +39,7 @@ class Door {
   Runs& runs_;
   Processes& processes_;
   MemoryCgroups& cgroups_;
+  WaitWatch& waits_;
 
   // A porter is a thread that accepts a connection and carries out its handshake. One at least is idle.
   std::mutex mutex_;

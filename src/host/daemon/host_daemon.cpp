@@ -92,7 +92,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 
-  WaitWatch waits(processes);
+  WaitWatch waits(processes, socket->get());
   const auto operators = admin::Service::start(
       {.cluster_key = options.cluster_key, .address = options.listen},
       Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, processes, caller, waits));
@@ -107,7 +107,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
-  const auto door = Door::open(std::move(*socket), runs, processes, cgroups);
+  const auto door = Door::open(std::move(*socket), runs, processes, cgroups, waits);
   FARFENCE_TRY(door);
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,

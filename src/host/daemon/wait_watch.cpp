@@ -1,11 +1,22 @@
 #include "host/daemon/wait_watch.h"
 
+#include <poll.h>
+
 #include <fstream>
+
+#include "base/process.h"
 
 namespace farfence::host {
 namespace {
 
 constexpr Duration kInterval = 500ms;
+constexpr Duration kTimeToNotice = 3 * kInterval;  // A thread's wait is dated from the third look at worst.
+
+std::string first_line(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
 
 // The word after `key` in a file of /proc.
 std::string proc_field(const std::string& path, std::string_view key) {
@@ -25,38 +36,118 @@ bool is_stopped(int pid) {
   return state == "T" || state == "t";
 }
 
+// The kernel counts a fault only once it is over, however often it was tried.
+uint64_t faults_completed(const std::string& task) {
+  const std::string stat = first_line(task + "/stat");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  uint64_t minor = 0;
+  uint64_t major = 0;
+  for (int field = 3; field < 10; ++field) fields >> skipped;  // As numbered in proc_pid_stat(5).
+  fields >> minor >> skipped >> major;
+  return minor + major;
+}
+
 }  // namespace
 
-void WaitWatch::Standstill::observe(bool awaited, uint64_t progress, Instant now) {
+// The clock is read last. A look may be held up, and must not date a wait from before it began.
+void WaitWatch::Standstill::observe(bool awaited, uint64_t progress) {
   const bool moved = std::exchange(count, progress) != progress;
-  since = !awaited ? kNever : moved ? now : std::min(since, now);
+  since = !awaited ? kNever : moved ? clock_now() : std::min(since, clock_now());
+}
+
+void WaitWatch::Watched::look(ServedProcess& process, Instant now) {
+  const ServedProcess::Origin& origin = process.origin();
+  std::atomic<Instant>& calm_at = origin.replicas->record.calm_at;
+  if (first_look == kNever) {
+    first_look = now;
+    if (origin.taking_over && calm_at.load() != Instant{}) calm_before_restart = calm_at;
+  }
+  const channel::Channel& channel = origin.link.channel();
+  const uint32_t fork_edges = channel.mailbox.fork_edges;
+  fork.observe(fork_edges % 2 != 0, fork_edges);
+  const uint32_t answered = channel.mailbox.answered;
+  call.observe(channel.mailbox.asked != answered, answered);
+  const bool any_sleeps = has_sleepers(*origin.arena);
+  faults.observe(any_sleeps, channel.statistics.faults);
+  look_at_threads(process, any_sleeps, now);
+  calm_at = std::min(now, longest(process, {}, now).since);
+}
+
+// Finds a thread whose fault keeps recurring, or that sleeps on while others are served. Only those that have
+// not moved on to another page cost a look at /proc.
+void WaitWatch::Watched::look_at_threads(ServedProcess& process, bool any_sleeps, Instant now) {
+  const LastFaults::ByThread reported = process.take_last_faults();
+  std::map<int, Access> earlier = std::exchange(accesses, {});
+  for (const auto& [thread, page] : reported) accesses[thread].page = page;
+  oldest_access = kNever;
+  for (auto& [thread, access] : earlier) {
+    const auto again = reported.find(thread);
+    if (again != reported.end() ? again->second != access.page : !any_sleeps) continue;
+    const std::string task = fmt::format("/proc/{}/task/{}", process.pid(), outer_tid(process.pid(), thread));
+    if (again == reported.end() && first_line(task + "/wchan") != "handle_userfault") continue;
+    access.standstill.observe(true, faults_completed(task));
+    accesses[thread] = access;
+    if (access.standstill.since < now) oldest_access = std::min(oldest_access, access.standstill.since);
+  }
+}
+
+// A wait that was there when this daemon started may have begun as soon as the last one looked away.
+Wait WaitWatch::Watched::longest(const ServedProcess& process, Wait reported, Instant now) const {
+  const channel::Channel& channel = process.origin().link.channel();
+  const Wait seen =
+      std::min({Wait{fork.since_if_still(channel.mailbox.fork_edges), "a fork"},
+                Wait{call.since_if_still(channel.mailbox.answered), "an allocation or another call"},
+                Wait{faults.since_if_still(channel.statistics.faults), "the host daemon to serve a fault"},
+                Wait{oldest_access, "a fault that is served and does not end"}});
+  Wait longest = std::min(reported, seen);
+  if (longest.since < std::min(first_look + kTimeToNotice, now - kInterval))
+    longest.since = std::min(longest.since, calm_before_restart);
+  return longest;
 }
 
 Instant WaitWatch::tick(Instant now) {
-  const auto processes = processes_.list();
-  const std::lock_guard lock(mutex_);
-  std::map<int, Watched> before = std::exchange(by_pid_, {});
-  for (const auto& process : processes) {
-    if (process->pid() == 0) continue;
-    const channel::Channel& channel = process->origin().link.channel();
-    Watched& watched = by_pid_[process->pid()] = before[process->pid()];
-    const uint32_t answered = channel.mailbox.answered;
-    watched.call.observe(channel.mailbox.asked != answered, answered, now);
-    watched.fault.observe(has_sleepers(*process->origin().arena), channel.statistics.faults, now);
+  std::map<uint64_t, Watched> watched;
+  for (const auto& process : processes_.list()) {
+    const uint64_t channel = process->origin().link.inode();
+    if (const auto known = by_channel_.find(channel); known != by_channel_.end()) watched.insert(*known);
+    watched[channel].look(*process, now);
   }
+  const std::lock_guard lock(mutex_);
+  by_channel_.swap(watched);
+  const uint64_t accepted = accepted_;
+  pollfd queue{.fd = door_socket_, .events = POLLIN};
+  door_queue_.observe(poll(&queue, 1, 0) == 1, accepted);
   return now + kInterval;
 }
 
+WaitWatch::Handshake WaitWatch::begin_handshake(const Attaching& attaching) {
+  const std::lock_guard lock(mutex_);
+  return handshakes_.insert(handshakes_.end(), attaching);
+}
+
+void WaitWatch::end_handshake(Handshake handshake) {
+  const std::lock_guard lock(mutex_);
+  handshakes_.erase(handshake);
+}
+
 Wait WaitWatch::longest(const ServedProcess& process, Wait reported, Instant now) const {
-  Wait longest = reported;
-  {
-    const std::lock_guard lock(mutex_);
-    if (const auto watched = by_pid_.find(process.pid()); watched != by_pid_.end()) {
-      longest = std::min({longest, Wait{watched->second.call.since, "an allocation, a fork or another call"},
-                          Wait{watched->second.fault.since, "the host daemon to serve a fault"}});
-    }
-  }
+  std::unique_lock lock(mutex_);
+  const auto watched = by_channel_.find(process.origin().link.inode());
+  const Wait longest =
+      watched != by_channel_.end() ? watched->second.longest(process, reported, now) : reported;
+  lock.unlock();
   return longest.since < now - kInterval && is_stopped(process.pid()) ? Wait{} : longest;
+}
+
+WaitWatch::Attaching WaitWatch::longest_attaching() const {
+  std::unique_lock lock(mutex_);
+  const Attaching queued{.since = door_queue_.since_if_still(accepted_)};
+  const std::list<Attaching> handshakes = handshakes_;
+  lock.unlock();
+  const auto oldest =
+      std::ranges::find_if(handshakes, [](const Attaching& one) { return !is_stopped(one.pid); });
+  return oldest != handshakes.end() && oldest->since < queued.since ? *oldest : queued;
 }
 
 }  // namespace farfence::host

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <mutex>
 
@@ -8,17 +9,29 @@
 namespace farfence::host {
 
 // Watches from outside for waits that a partition may know nothing of, because its threads are stuck or have
-// missed something: a call that has no answer, and threads that sleep in faults while none is served.
-// Safe for any thread.
+// missed something, or because there is no partition yet. A process that is stopped waits for nothing.
+// Safe for any thread, but only one may tick.
 class WaitWatch {
  public:
-  explicit WaitWatch(const Processes& processes) : processes_(processes) {}
+  struct Attaching {
+    Name run;  // Empty if the door has yet to take the caller from its queue.
+    int pid = 0;
+    Instant since = kNever;
+  };
+  using Handshake = std::list<Attaching>::const_iterator;
+
+  WaitWatch(const Processes& processes, int door_socket) : processes_(processes), door_socket_(door_socket) {}
 
   // Returns when to call again.
   Instant tick(Instant now);
-  // The process's longest wait, of those seen here and the one that its partition reports. A process that is
-  // stopped waits for nothing.
+
+  void on_accepted() { ++accepted_; }
+  Handshake begin_handshake(const Attaching& attaching);
+  void end_handshake(Handshake handshake);
+
+  // The process's longest wait, of those seen here and the one that its partition reports.
   [[nodiscard]] Wait longest(const ServedProcess& process, Wait reported, Instant now) const;
+  [[nodiscard]] Attaching longest_attaching() const;
 
  private:
   // Since when something has been awaited, with no change in a count of its progress.
@@ -26,16 +39,38 @@ class WaitWatch {
     uint64_t count = 0;
     Instant since = kNever;
 
-    void observe(bool awaited, uint64_t progress, Instant now);
+    void observe(bool awaited, uint64_t progress);
+    [[nodiscard]] Instant since_if_still(uint64_t progress) const {
+      return progress == count ? since : kNever;
+    }
+  };
+  // A thread's latest fault, which it may have reported any number of times.
+  struct Access {
+    Page page = 0;
+    Standstill standstill;
   };
   struct Watched {
+    Instant first_look = kNever;
+    Instant calm_before_restart = kNever;
+    Standstill fork;
     Standstill call;
-    Standstill fault;
+    Standstill faults;  // Threads sleep, and no report is read.
+    std::map<int, Access> accesses;
+    Instant oldest_access = kNever;
+
+    void look(ServedProcess& process, Instant now);
+    void look_at_threads(ServedProcess& process, bool any_sleeps, Instant now);
+    [[nodiscard]] Wait longest(const ServedProcess& process, Wait reported, Instant now) const;
   };
 
   const Processes& processes_;
-  mutable std::mutex mutex_;
-  std::map<int, Watched> by_pid_;
+  const int door_socket_;
+  std::atomic<uint64_t> accepted_ = 0;
+
+  mutable std::mutex mutex_;  // Not held over /proc, which can block.
+  std::map<uint64_t, Watched> by_channel_;
+  Standstill door_queue_;
+  std::list<Attaching> handshakes_;  // The oldest first.
 };
 
 }  // namespace farfence::host

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/time.h"
 #include "channel/attach.h"
 #include "crypto/page_seal.h"
 #include "wire/messages.h"
@@ -79,6 +80,7 @@ struct PartitionRecord {
   uint64_t ticket;  // A secret from which its extents' tickets derive.
   uint64_t fork;    // Tells it from its relatives. Zero unless it is a child.
   std::atomic<bool> owns_reservation;
+  std::atomic<Instant> calm_at;  // No wait that is still going on began before this. Zero until it is known.
   std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.

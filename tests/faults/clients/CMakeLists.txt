@@ -11,7 +11,8 @@ add_executable(neighbour neighbour.cpp)
 target_link_libraries(neighbour PRIVATE fmt::fmt Threads::Threads uring)
 
 add_library(unsegmented MODULE unsegmented.cpp)
-set_target_properties(unsegmented PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
+add_library(spoiled_mapping MODULE spoiled_mapping.cpp)
+set_target_properties(unsegmented spoiled_mapping PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
 
 set_target_properties(recorder_plain recorder_library neighbour
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)

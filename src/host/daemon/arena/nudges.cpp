@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "base/cgroups.h"
-#include "base/linux.h"
+#include "base/process.h"
 
 namespace farfence::host {
 namespace {
@@ -27,12 +27,6 @@ struct Sample {
   perf_event_header header;
   uint64_t address;
 };
-
-// The thread's id in the daemon's namespace.
-int outer_tid(int pid, int tid) {
-  const Fd pid_namespace(open(fmt::format("/proc/{}/ns/pid", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  return ioctl(pid_namespace.get(), kernel::kPidFromNamespace, tid);
-}
 
 // Counts the thread's faults in user mode, once it is enabled. It ends with an exec.
 Result<Fd> open_counter(int pid, int inner_tid) {

@@ -82,6 +82,7 @@ void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
 
 bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
   const bool more = signalled && origin_.arena->read_reports(faults);
+  last_faults_.note(faults);
   for (const Fault& fault : faults) {
     if (nudges_.on_sleeping_fault(fault.thread, now)) wake_for_upkeep();
   }

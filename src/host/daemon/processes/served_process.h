@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "host/daemon/arena/last_faults.h"
 #include "host/daemon/arena/nudges.h"
 #include "host/daemon/arena/userfault.h"
 #include "host/daemon/pool_threads.h"
@@ -63,6 +64,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] PartitionReport report() { return partition_->report(); }
   [[nodiscard]] const FrameAccount& frames() const { return *membership_.frames; }
+  LastFaults::ByThread take_last_faults() { return last_faults_.take(); }
 
  private:
   ServedProcess(HostServices& host, Origin origin);
@@ -90,6 +92,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
   Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
+  LastFaults last_faults_;
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};
   Membership membership_;
   std::optional<Partition> partition_;

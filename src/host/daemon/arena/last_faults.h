@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "base/spinning_mutex.h"
+#include "host/paging/process.h"
+
+namespace farfence::host {
+
+// The page for which each of a process's threads last went to sleep. Safe for any thread.
+class LastFaults {
+ public:
+  using ByThread = absl::flat_hash_map<int, Page>;
+
+  void note(std::span<const Fault> faults) {
+    if (faults.empty()) return;
+    const std::lock_guard lock(mutex_);
+    for (const Fault& fault : faults) pages_[fault.thread] = fault.page;
+  }
+
+  // Those since the last call.
+  ByThread take() {
+    const std::lock_guard lock(mutex_);
+    ByThread taken = pages_;
+    pages_.clear();
+    return taken;
+  }
+
+ private:
+  SpinningMutex mutex_;
+  ByThread pages_;
+};
+
+}  // namespace farfence::host
