@@ -143,7 +143,11 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + items.size());
   const uint32_t room = claim(wanted);
-  if (room < wanted) capacity_ = std::min(std::max(room, committed), lendable_);
+  if (room < wanted) {
+    capacity_ = std::min(std::max(room, committed), lendable_);
+  } else if (wanted > capacity_) {
+    capacity_ = lendable_;  // The medium has room again.
+  }
   for (wire::GrantItem& item : items) {
     item.status =
         grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, std::min<uint64_t>(allowed, room));

@@ -134,6 +134,15 @@ TEST_F(StoreTest, AFullMediumRefusesGrantsAndWritesUntilItHasRoom) {
   EXPECT_EQ(rig.write(1, 0, 1), Status::ok);
 }
 
+TEST_F(StoreTest, ItsCapacityRisesBeforeItGrantsMore) {
+  medium.room = medium.backed().size() * kPageBytes + sizeof(layout::Body);
+  rig.grant(1);
+  EXPECT_EQ(rig.grant(2), Status::no_room);
+  medium.room = UINT64_MAX;
+  EXPECT_EQ(rig.grant(2), Status::ok);
+  EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
+}
+
 TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
   rig.grant(1);
   rig.write(1, 0, 1);
