@@ -1,6 +1,7 @@
 """What local users and other hosts cannot do. src/net/security_test.cpp covers the wire."""
 
 import os
+import select
 import shutil
 import socket
 import struct
@@ -84,6 +85,15 @@ def test_a_user_cannot_keep_a_service_from_its_standing_reservation(make_rig):
     assert own.stdout.readline()
     rig.recorder("graph", limit=0)
     assert {each["name"]: each["reserved_bytes"] for each in rig.partitions()} == {"graph": 32 * MiB, "own": 8 * MiB}
+
+
+def test_a_pause_of_the_daemon_breaks_off_no_handshake(rig):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as caller:
+        caller.connect(str(rig.socket()))
+        rig.run(["true"])  # Callers are taken in turn, so the daemon now waits for the first one's greeting.
+        rig.pause("host0")
+        rig.resume("host0")
+        assert not select.select([caller], [], [], 0.5)[0]
 
 
 def test_bad_and_idle_callers_do_not_shut_the_door(rig):

@@ -51,7 +51,9 @@ class Door::Connection {
   template <typename Message>
   bool receive(Message& message, std::vector<Fd>& descriptors) const {
     Envelope envelope(std::as_writable_bytes(std::span(&message, 1)));
-    const ssize_t size = recvmsg(socket_.get(), &envelope.header, MSG_CMSG_CLOEXEC | MSG_TRUNC);
+    // A call with a timeout is interrupted even by a pause of the daemon.
+    const ssize_t size =
+        TEMP_FAILURE_RETRY(recvmsg(socket_.get(), &envelope.header, MSG_CMSG_CLOEXEC | MSG_TRUNC));
     const cmsghdr* rights = size < 0 ? nullptr : CMSG_FIRSTHDR(&envelope.header);
     if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
       const size_t count = (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int);
