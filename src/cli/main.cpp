@@ -78,11 +78,11 @@ std::vector<std::string> take_program(const Command& command, std::vector<std::s
 
 // A local cluster describes itself, so --dir leaves the machine's configuration unread.
 Result<Settings> configured(const Command& command, const Settings& flags) {
-  if (flags.has("config")) return read_config_file(flags.get("config"), command.name);
+  if (flags.has("config")) return read_config_file(flags.get("config"), command.section);
   std::error_code ignored;
   const bool use_default = find_option(command.options, "config") != nullptr && !flags.has("dir") &&
                            std::filesystem::exists(kDefaultConfigPath, ignored);
-  return use_default ? read_config_file(kDefaultConfigPath, command.name) : Settings();
+  return use_default ? read_config_file(kDefaultConfigPath, command.section) : Settings();
 }
 
 Result<> gather(const CLI::App& parser, const Command& command, Invocation& invocation) {

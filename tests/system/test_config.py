@@ -179,6 +179,9 @@ def fleet():
 def test_one_seed_finds_the_whole_fleet_and_its_dead(fleet):
     assert [host["cache_bytes"] for host in fleet.status()["hosts"]] == [32 * MiB] * 2
     fleet.cli("doctor", "--socket", f"{fleet.dir}/host-1.sock")
+    configured = Path(fleet.config)
+    configured.write_text(configured.read_text().replace("[host]", '[host]\nsocket = "host-0.sock"'))
+    fleet.cli("doctor")
 
     fleet.stop("host-1")
     fleet.stop("donor-2")

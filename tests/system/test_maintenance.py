@@ -78,7 +78,7 @@ def test_forgetting_a_dead_donor_clears_the_warning(cluster):
     assert "is running" in cluster.cli("forget", "donor0", "--force", check=False).stderr
     cluster.kill("donor0")
     cluster.cli("forget", "donor0")
-    cluster.up()
+    assert "2 donor(s)" in cluster.cli("up").stdout
     status = cluster.wait_for(lambda status: status["health"] == "ok")
     assert [donor["name"] for donor in status["donors"]] == ["donor1", "donor2"]
     holder.check()

@@ -127,6 +127,7 @@ def test_set_changes_a_run_and_explain_shows_it(make_cluster):
     assert cluster.cli("set", "graph", "--reserve", "1G", "--limit", "0", check=False).returncode == 1
     assert cluster.partitions("graph")[0]["reserved_bytes"] == 24 * MiB
     assert "no host has a run" in cluster.cli("explain", "other", check=False).stderr
+    assert "no run named 'other'" in cluster.cli("explain", "other", "--host", "1", check=False).stderr
     holder.check()
 
     Holder(cluster, mib=1, name="graph", host=0)

@@ -22,7 +22,8 @@ struct Command {
   Options options;
   // Returns the exit status. An error is printed, and exits with kExitFailure.
   std::function<Result<int>(const Invocation&)> run;
-  bool takes_program = false;  // Everything from the first operand on.
+  bool takes_program = false;       // Everything from the first operand on.
+  std::string_view section = name;  // Of the configuration file.
 };
 
 inline constexpr Option kConfigOption{"config", Type::path,

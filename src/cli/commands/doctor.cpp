@@ -108,8 +108,11 @@ Result<int> doctor(const Invocation& call) {
 }  // namespace
 
 Command doctor_command() {
-  return {"doctor", "Check this machine and its donors, and page once for real",
-          operator_options() + socket_options() + Options{kJsonOption}, doctor};
+  return {.name = "doctor",
+          .summary = "Check this machine and its donors, and page once for real",
+          .options = operator_options() + socket_options() + Options{kJsonOption},
+          .run = doctor,
+          .section = "host"};
 }
 
 }  // namespace farfence::cli

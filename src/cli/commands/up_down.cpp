@@ -80,9 +80,12 @@ Result<int> up_in(const fs::path& dir, const Invocation& call) {
   const auto started = start(cluster, call, interrupts);
   if (!started) undo(cluster, before);
   FARFENCE_TRY(started);
-  const size_t hosts = std::ranges::count_if(cluster.nodes, &LocalNode::is_host);
-  say(fmt::format("The cluster in {} is up: {} host(s), {} donor(s); started {}.", dir.string(), hosts,
-                  cluster.nodes.size() - hosts, *started));
+  const auto count = [&](std::string_view role) {
+    return std::ranges::count_if(cluster.nodes,
+                                 [&](const LocalNode& node) { return node.role == role && !node.forgotten; });
+  };
+  say(fmt::format("The cluster in {} is up: {} host(s), {} donor(s); started {}.", dir.string(),
+                  count("host"), count("donor"), *started));
   return 0;
 }
 

@@ -1,6 +1,7 @@
 #include "cli/fleet/health.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/units.h"
 #include "net/address.h"
@@ -161,6 +162,24 @@ void check_donors(const Survey& survey, Problems& problems) {
   }
 }
 
+// A node that is down may have been replaced under its name, so only those that answer count.
+void check_names(const Survey& survey, Problems& problems) {
+  std::vector<std::string> shared;
+  for (const std::vector<Node>* nodes : {&survey.hosts, &survey.donors}) {
+    std::map<std::string, std::vector<std::string>> addresses;
+    for (const Node& node : *nodes) {
+      if (node.status) addresses[node.name].push_back(net::to_string(node.address));
+    }
+    for (const auto& [name, bearers] : addresses) {
+      if (bearers.size() > 1) shared.push_back(fmt::format("{} ({})", name, some_of(bearers)));
+    }
+  }
+  if (shared.empty()) return;
+  problems.push_back({"NAME_SHARED", "warn", "several nodes are named " + some_of(shared),
+                      "Metrics cannot tell them apart, and commands need their addresses.",
+                      "Give each its own `name`, and restart it."});
+}
+
 // A refused program has often ended by now, so a refusal stays a problem for a while.
 void check_refusals(const Survey& survey, Problems& problems) {
   constexpr double kSecondsShown = 60;
@@ -192,6 +211,7 @@ Problems problems_in(const Survey& survey) {
   check_refusals(survey, problems);
   check_work(survey, problems);
   check_waits(survey, problems);
+  check_names(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;
 }

@@ -101,6 +101,13 @@ TEST_F(Health, ARefusalIsAProblemForAMinute) {
   EXPECT_EQ(verdict(), "ok");
 }
 
+TEST_F(Health, TwoRunningDonorsOfOneNameAreAProblem) {
+  survey.donors[1].name = "d0";
+  EXPECT_EQ(verdict(), "warn NAME_SHARED");
+  survey.donors[1].status = fail("no answer");
+  EXPECT_EQ(verdict(), "warn DONOR_DOWN");
+}
+
 TEST_F(Health, ErrorsComeFirst) {
   survey.donors[0].status = fail("no answer");
   host()["single_copy_bytes"] = kExtentBytes;

@@ -103,7 +103,10 @@ Json Commands::operator()(const Json& request) const {
 
   const auto name = request.at("name").get<std::string>();
   const auto runs = runs_.named(name);
-  if (runs.size() != 1) return admin::error(fmt::format("{} runs here are named '{}'", runs.size(), name));
+  if (runs.empty())
+    return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
+  if (runs.size() > 1)
+    return admin::error(fmt::format("{} runs are named '{}'; give each its own --name", runs.size(), name));
   return command == "explain" ? runs.front()->cache->explain() : set(*runs.front(), request);
 }
 

@@ -18,10 +18,11 @@ void RefusalLog::note(std::string_view run, Refusal cause, std::string_view reas
   std::unique_lock lock(mutex_);
   ++counts_[static_cast<size_t>(cause)];
   Entry& entry = bring_forward(run, cause, now);
-  entry.reason = reason;
+  const bool logged = may_log(entry, now);
+  if (logged || entry.count == 0 || now - entry.latest > kRetriesWithin) entry.reason = reason;
   entry.latest = now;
   const uint64_t count = ++entry.count;
-  if (!may_log(entry, now)) return;
+  if (!logged) return;
   lock.unlock();
   spdlog::warn("refused the run {:?}{}: {}", run, count == 1 ? "" : fmt::format(", {} times so far", count),
                reason);

@@ -21,12 +21,15 @@ class RefusalLog {
   static constexpr Duration kMemory = 1h;
   // In this time an entry gets one line in the log, and all of them together kMostEntries.
   static constexpr Duration kLogPeriod = 1min;
+  // An allocator that is refused asks again at once, for other sizes. Only the first size is the program's
+  // own.
+  static constexpr Duration kRetriesWithin = 1s;
 
   // The refusals of one kind to the runs of one name.
   struct Entry {
     std::string run;
     channel::Refusal cause{};
-    std::string reason;  // Of the latest.
+    std::string reason;  // Of the latest that was no retry.
     uint64_t count = 0;
     Instant latest;
     Instant quiet_until;

@@ -33,6 +33,14 @@ TEST_F(Refusals, ARunThatKeepsAskingGetsALineAMinuteAndHidesNoOther) {
   EXPECT_EQ(log.recent(start + 150s).at(1).count, 150);
 }
 
+TEST_F(Refusals, AnAllocatorsRetryDoesNotHideWhatTheProgramAskedFor) {
+  log.note("scan", Refusal::limit, "500 MiB", start);
+  log.note("scan", Refusal::limit, "501 MiB", start + 1ms);
+  EXPECT_EQ(log.recent(start + 1s).front().reason, "500 MiB");
+  log.note("scan", Refusal::limit, "2 GiB", start + 5s);
+  EXPECT_EQ(log.recent(start + 5s).front().reason, "2 GiB");
+}
+
 TEST_F(Refusals, ManyNamesFillNeitherTheLogNorTheStatus) {
   for (int run = 0; run < 1000; ++run) log.note(std::to_string(run), Refusal::limit, "too much", start);
   EXPECT_EQ(lines(), RefusalLog::kMostEntries);
