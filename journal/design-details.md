@@ -30,7 +30,7 @@ The bulk pool also fills new memory and serves the processes' calls. A worker th
 
 Sealing, opening, sending and mapping happen outside the partition's lock. The exceptions are a fault's single page of zeros, and a page from the outbox.
 
-When a worker is relieved, the others read its socket. It keeps its buffer and its claim on the pages, so a late call cannot map an old version.
+A worker is relieved after 100 µs in one call, or 300 µs in the bulk pool. When that happens, the others read its socket. It keeps its buffer and its claim on the pages, so a late call cannot map an old version.
 Workers watch each other, and a standby thread watches when none is awake. If workers are relieved all the time then the machine is slow, and the
 time limit stretches up to twentyfold.
 
@@ -63,7 +63,7 @@ A queue counts once every message has been delayed by 250 µs and two messages' 
 A queue that is too shallow to delay anything is not noticed. The lowered rate is held for 50 ms at first, and for up to 4 s once it has been confirmed, or 16 s while room is
 being left for demand reads.
 
-A link's rate paces a host's bulk traffic. On a donor it sets the credits, and so repair's share. A bulk request is sent again after 1 ms and two round trips if its
+A rate starts at 25 Gbit/s or at the `link` setting, and falls when the paths to three quarters of a node's peers have a queue. It paces a host's bulk traffic. On a donor it sets the credits, and so repair's share. A bulk request is sent again after 1 ms and two round trips if its
 donor has answered a later one on the same socket.
 
 ## The door

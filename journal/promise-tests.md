@@ -130,4 +130,4 @@ forks may have failed for that too, and `--loss` if both copies of something wer
 `scripts/test starved` runs the fault tests six at a time on two cores, with each process in a session of its own, as under systemd. Waits for progress are ten
 times as long, and every promise is judged as usual. `STARVED_CPUS` chooses the cores.
 
-The [seeded simulator](../docs/simulator.md) checks the same promises on the shipped logic, at every step that could break one.
+The [seeded simulator](simulator-coverage.md) checks the same promises on the shipped logic, at every step that could break one.

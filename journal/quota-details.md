@@ -42,3 +42,8 @@ The code calls a column store's short stretches of pages *runs*. The policy star
 | That runs under 160 KiB cluster | The 2 MiB around a run | A quarter of the regions that it watches goes unread |
 
 The policy keeps two bytes for each page touched, 4 to 12 more for each resident page, and about 30 for each run whose order it remembers.
+
+## Measuring the controller
+
+`farfence bench quotas CASE...` runs real processes on a cluster of its own, and `build/tests/cache-sim` runs the same cases in simulation. The cases are
+`scans`, `hog`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.

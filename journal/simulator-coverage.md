@@ -1,6 +1,15 @@
 # What the simulator covers
 
-[The manual](../docs/simulator.md) says how to run it. Its summary counts how often each kind of fault came up. A long run is
+`tests/sim` runs the shipped host logic, cache and donor on one thread with a virtual clock. A seed decides the
+fleet, the programs, the faults and the order of every event, so a failure replays exactly. A seed takes about 25 ms.
+
+```sh
+build/tests/simulator 1 500    # seeds 1 to 500, as `make test` does
+build/tests/simulator 2947     # one seed, with a trace of its events and messages
+tests/sim/plant_bugs.py        # shows that it catches planted bugs
+```
+
+Its summary counts how often each kind of fault came up. A long run is
 `seq 1 500 100000 | xargs -P10 -I@ build/tests/simulator @ 500`, and [one such run](simulator.md#100000-seeds) is recorded.
 
 ## What is real and what is modelled

@@ -1,6 +1,6 @@
 # The simulator, and what it found
 
-`docs/simulator.md` says what it runs and checks. Seeds below are as they were when the bug was found; any
+[simulator-coverage.md](simulator-coverage.md) says what it runs and checks. Seeds below are as they were when the bug was found; any
 change to the logic reshuffles them.
 
 ## Choices

@@ -4,7 +4,7 @@
 
 | Stage | Runs |
 |---|---|
-| `unit` | GoogleTest programs, the [simulator](../docs/simulator.md) and the cache's simulator |
+| `unit` | GoogleTest programs, the [simulator](simulator-coverage.md) and the cache's simulator |
 | `system` | The commands, the library, the package and [real programs](../docs/programs.md), on local clusters |
 | `faults` | [The promises](../docs/guarantees.md), with nodes killed, paused and cut off |
 | `starved` | The same with far too little processor time. It runs only if it is named |
