@@ -10,13 +10,33 @@
 
 namespace farfence {
 
+// The time that a spinner has lost to other threads on its core, which it pays off by not spinning.
+// A rest makes each miss several times as long, and a busy service then falls behind. So a slice or two, as
+// any passing thread may take, starts none. See journal/store-stalls.md.
+class LostTime {
+ public:
+  void add(Duration lost, Instant now) {
+    paid_off_at_ = std::max(paid_off_at_, now) + kRestFactor * std::min(lost, kLongestSlice);
+  }
+  [[nodiscard]] bool calls_for_rest(Instant now) const {
+    return paid_off_at_ > now + kRestFactor * kForgiven;
+  }
+
+ private:
+  static constexpr Duration kLongestSlice = 4ms;
+  static constexpr Duration kForgiven = 2 * kLongestSlice;
+  static constexpr int kRestFactor = 50;  // Bounds the loss at two percent.
+
+  Instant paid_off_at_{};
+};
+
 // Spinning saves a wake-up, which costs more than a whole miss. But on a core that another thread wants, a
 // spinner waits out that thread's whole slice, where a sleeper would have preempted it. So it often offers
-// the core, and sleeps for a while if the offer was taken. For one thread.
+// the core, and sleeps for a while if the offer is often taken. For one thread.
 class Spinner {
  public:
   void spin_for(Duration time, Instant now) {
-    if (now >= crowded_until_) until_ = now + time;
+    if (!lost_.calls_for_rest(now)) until_ = now + time;
     warmed_at_ = now;
   }
   [[nodiscard]] bool spinning(Instant now) const { return now < until_; }
@@ -37,8 +57,8 @@ class Spinner {
     next_offer_ = before + kOfferEvery;
     sched_yield();
     if (const Instant after = clock_now(); after - before > kTaken && was_preempted()) {
-      crowded_until_ = after + kCrowdedFactor * std::min<Duration>(after - before, kLongestSlice);
-      until_ = {};
+      lost_.add(after - before, after);
+      if (lost_.calls_for_rest(after)) until_ = {};
     }
     return true;
   }
@@ -47,8 +67,6 @@ class Spinner {
   static constexpr Duration kOfferEvery = 8us;  // An offer takes a microsecond, in which work goes unseen.
   static constexpr Duration kRehearseEvery = 80us;  // One takes about six.
   static constexpr Duration kTaken = 500us;
-  static constexpr Duration kLongestSlice = 4ms;
-  static constexpr int kCrowdedFactor = 50;  // Bounds the time lost to offers at two percent.
 
   // Rather than held up by an interrupt or the hypervisor, which sleeping would not help with.
   bool was_preempted() {
@@ -60,7 +78,7 @@ class Spinner {
   Instant until_{};
   Instant next_offer_{};
   Instant warmed_at_{};
-  Instant crowded_until_{};
+  LostTime lost_;
   long preemptions_ = 0;
 };
 
