@@ -125,21 +125,10 @@ bool Faults::serve_mapped(const Fault& fault) {
   }
   const PageState state = context_.table.state(page);
   if (state == PageState::unprotecting) return true;
-  if (!is_mapped_dirty(state) && writes_must_wait()) return false;
-  if (state == PageState::clean && !context_.frozen()) {
-    writes_->claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
-    return true;
-  }
-  // The rare cases take the same steps as FirstWrites, but under the lock.
-  if (!fault.hinted) context_.channel.unprotected.set(page, true);
-  if (!context_.space.unprotect({page, 1})) {
-    context_.channel.unprotected.set(page, is_mapped_dirty(state));
-    return false;
-  }
-  if (!is_mapped_dirty(state)) {
-    context_.table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
-    context_.policy.on_first_write(page);
-  }
+  if (is_mapped_dirty(state)) return context_.space.unprotect({page, 1});
+  if (writes_must_wait()) return false;
+  if (state == PageState::stuck_clean || context_.frozen()) return FirstWrites::lift_at_once(context_, fault);
+  writes_->claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
   return true;
 }
 

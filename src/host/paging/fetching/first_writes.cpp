@@ -4,13 +4,13 @@ namespace farfence::host {
 
 void FirstWrites::claim(const Fault& fault, bool look_ahead) {
   const PageRange pages = look_ahead ? run_from(fault.page) : PageRange{fault.page, 1};
+  lifts_.push_back({.pages = pages, .stuck = context_.table.state(fault.page) == PageState::stuck_clean});
   for (Page page = pages.first; page < pages.end(); ++page) {
     // The bit goes first, for a thread may call mprotect the moment that it has written. But one that has
     // hinted waits for the bit.
     if (!fault.hinted || page != fault.page) context_.channel.unprotected.set(page, true);
     context_.table.set_state(page, PageState::unprotecting);
   }
-  lifts_.push_back({pages});
 }
 
 // As many clean pages as there are dirty ones just behind, if those are too many to be chance.
@@ -35,21 +35,31 @@ void FirstWrites::lift() {
 }
 
 void FirstWrites::finish() {
-  for (const auto [pages, done] : lifts_) {
-    for (Page page = pages.first; page < pages.end(); ++page) finish(page, done);
+  for (const Lift& lift : lifts_) {
+    for (Page page = lift.pages.first; page < lift.pages.end(); ++page) {
+      if (!enter(page, lift)) context_.space.wake({page, 1});
+    }
   }
 }
 
-void FirstWrites::finish(Page page, bool done) {
+bool FirstWrites::lift_at_once(Context& context, const Fault& fault) {
+  FirstWrites write(context);
+  write.claim(fault, /*look_ahead=*/false);
+  write.lift();
+  return write.enter(fault.page, write.lifts_.front());
+}
+
+bool FirstWrites::enter(Page page, const Lift& lift) {
   const bool dropped = context_.table.state(page) != PageState::unprotecting;
-  if (done && !dropped) {
-    context_.table.set_state(page, PageState::dirty);
+  if (lift.done && !dropped) {
+    context_.table.set_state(page, lift.stuck ? PageState::stuck_dirty : PageState::dirty);
     context_.policy.on_first_write(page);
-    return;
+    return true;
   }
-  context_.table.set_state(page, dropped ? PageState::absent : PageState::clean);
+  const PageState clean = lift.stuck ? PageState::stuck_clean : PageState::clean;
+  context_.table.set_state(page, dropped ? PageState::absent : clean);
   context_.channel.unprotected.set(page, false);
-  context_.space.wake({page, 1});
+  return false;
 }
 
 }  // namespace farfence::host

@@ -24,14 +24,20 @@ class FirstWrites {
   void lift();
   void finish();
 
+  // All three steps under the lock, for a page that is stuck or a process that is about to fork. If it fails,
+  // the thread sleeps on.
+  [[nodiscard]] static bool lift_at_once(Context& context, const Fault& fault);
+
  private:
   struct Lift {
     PageRange pages;
+    bool stuck = false;
     bool done = false;
   };
 
   [[nodiscard]] PageRange run_from(Page first) const;
-  void finish(Page page, bool done);
+  // Returns whether the page is now dirty.
+  bool enter(Page page, const Lift& lift);
 
   Context& context_;
   absl::InlinedVector<Lift, 8> lifts_;
