@@ -173,10 +173,25 @@ TEST_F(LedgerTest, BusyChildrenTakeNothingOfTheOwnersReservation) {
       ASSERT_EQ(owner.process.account().reserved(), 8000);
     }
     const uint64_t others = forked.process.account().allowance() + spawned.process.account().allowance();
-    EXPECT_GE(others, limit == 8000 ? 128 : 380);
-    EXPECT_LE(others, (limit == 0 ? kFrames : limit) - 8000 + 128);
+    EXPECT_GE(others, 380);
+    EXPECT_LE(others, limit == 8000 ? 384 : (limit == 0 ? kFrames : limit) - 8000 + 128);
     EXPECT_LE(total_allowance(), kFrames);
   }
+}
+
+TEST_F(LedgerTest, OnlyRelativesGetAWindowBeyondTheLimit) {
+  const auto run = open(spec("service", 8000, 8000));
+  const Reader& owner = start(run, 2 * kFrames);
+  run_for(1s);
+  const uint64_t alone = owner.process.account().target();
+  EXPECT_LT(alone, 8000 + 384);
+  const Reader& child = start(run, 2 * kFrames, owner.process.held());
+  run_for(1s);
+  EXPECT_EQ(child.process.account().target(), 384);
+  EXPECT_EQ(owner.process.account().target(), alone);
+  readers_.pop_back();
+  run_for(1s);
+  EXPECT_EQ(owner.process.account().target(), alone);
 }
 
 TEST_F(LedgerTest, ChildGetsNoFrameThatTheOwnerHasYetToUse) {

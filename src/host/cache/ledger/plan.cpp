@@ -84,7 +84,16 @@ class Planner {
     const uint64_t own = with_slack(run.reservation);
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
-    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, run.limit()), own)};
+    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, limit_of(run)), own)};
+  }
+
+  // For the same reason, the relatives' window may also lie beyond the run's stated limit.
+  [[nodiscard]] uint64_t limit_of(const Run& run) const {
+    if (run.owner == nullptr) return run.limit();
+    uint64_t wanted = 0;
+    for (const Member& member : run.members)
+      wanted += &member != run.owner ? need_of(member, Tier::window).ceiling : 0;
+    return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)), run.room);
   }
 
   void divide(Run& run, uint64_t frames) const {
