@@ -148,6 +148,8 @@ class StoreCommand {
         ->check(CLI::Range(1, 1000))
         ->capture_default_str();
     add_time(app, "--snapshot-for", store_.save_patience, "How long a snapshot is followed", 100ms);
+    app.add_option("--scanner", store_.scanner,
+                   "A shell command to run in place of the two scans. It must print once it is scanning");
     app.add_option("--only", store_.phases, "These phases")
         ->delimiter(',')
         ->check(CLI::IsMember(kGraphStorePhases));

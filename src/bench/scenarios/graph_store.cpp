@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "bench/harness/pace.h"
+#include "bench/must.h"
 #include "bench/stores/clients.h"
 
 namespace farfence::bench {
@@ -40,7 +41,7 @@ class Twins {
     const bool snapshot = wanted("snapshot") && far_->can_save();
     if (wanted("paced") || wanted("scans") || snapshot) {
       const double alone = paced();
-      if (wanted("scans")) beside_scans(alone);
+      if (wanted("scans")) options_.scanner.empty() ? beside_scans(alone) : beside_scanner(alone);
       if (snapshot) during_snapshot(alone);
     }
     return results_;
@@ -68,9 +69,9 @@ class Twins {
   }
 
   double paced() {
-    const nlohmann::json before = partition();
+    const nlohmann::json before = partitions().at(0);
     const auto [native, far] = in_turn("paced", options_.rate);
-    const nlohmann::json after = partition();
+    const nlohmann::json after = partitions().at(0);
     add({"paced", "query p99", Unit::seconds, p99(far), "native", p99(native), at_most(2)});
     for (const char* counter : {"misses", "faults", "pages_written"}) {
       const double count = after.at(counter).get<double>() - before.at(counter).get<double>();
@@ -95,9 +96,40 @@ class Twins {
     jobs.stop();
   }
 
+  void beside_scanner(double alone) {
+    show_progress("starting the scanner");
+    const Fd output = new_shared_file(0);
+    Process scanner(cluster_.run("scanner", 0, 4 * kCacheForEachScan) + Command{"sh", "-c", options_.scanner},
+                    output.get(), STDOUT_FILENO, Session::own);
+    const auto insist_on_scanner = [&] {
+      if (const auto ending = scanner.wait(0s))
+        give_up("the scanner {}", ending->empty() ? "ended" : *ending);
+    };
+    await("the scanner's first output", [&] {
+      insist_on_scanner();
+      return lseek(output.get(), 0, SEEK_CUR) > 0;
+    });
+    show_progress("scans");
+    const double before = bytes_read_beside();
+    const Answered far =
+        far_clients_.query(options_.rate, [&] { pause_for(setup_.duration * options_.rounds); });
+    insist_on_scanner();
+    add({"scans", "query p99", Unit::seconds, p99(far), "alone", alone, at_most(1.25)});
+    add({"scans", "fetch rate", Unit::gib_per_second,
+         (bytes_read_beside() - before) / kGiB / to_seconds(far.duration)});
+  }
+
+  [[nodiscard]] double bytes_read_beside() const {
+    double pages = 0;
+    for (const nlohmann::json& one : partitions())
+      pages += one.at("name") != kPartition ? one.at("pages_read").get<double>() : 0;
+    return pages * kPageBytes;
+  }
+
   void during_snapshot(double alone) {
     show_progress("snapshot");
     const Answered native = native_clients_.query(options_.rate, [&] { native_->save(kLongestNativeSave); });
+    show_progress("snapshot in far memory");
     bool saved = false;
     const Answered far =
         far_clients_.query(options_.rate, [&] { saved = far_->save(options_.save_patience); });
@@ -120,8 +152,8 @@ class Twins {
 
   void add(const Figure& figure) { results_.figures.push_back(figure); }
 
-  [[nodiscard]] nlohmann::json partition() const {
-    return cluster_.status().at("hosts").at(0).at("partitions").at(0);
+  [[nodiscard]] nlohmann::json partitions() const {
+    return cluster_.status().at("hosts").at(0).at("partitions");
   }
 
   [[nodiscard]] bool is_memcached() const { return options_.server.ends_with("memcached"); }
@@ -143,7 +175,7 @@ class Twins {
   [[nodiscard]] ClusterOptions cluster_options() const {
     ClusterOptions cluster = setup_.cluster;
     cluster.cache_bytes = loading_bytes() + (4 * kCacheForEachScan);
-    cluster.donor_bytes = (4 * options_.bytes) + (2 * kGiB);  // A snapshot's child commits as much again.
+    cluster.donor_bytes = (4 * options_.bytes) + (4 * kGiB);  // A snapshot's child commits as much again.
     return cluster;
   }
 

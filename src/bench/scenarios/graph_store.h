@@ -15,6 +15,8 @@ struct GraphStore {
   double rate = 3000;
   unsigned rounds = 3;
   Duration save_patience = 20s;
+  std::string
+      scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.
   std::vector<std::string> phases{kGraphStorePhases.begin(), kGraphStorePhases.end()};
 };
 
