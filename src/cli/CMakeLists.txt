@@ -9,6 +9,7 @@ add_library(farfence_operator STATIC
   fleet/health.cpp
   fleet/metrics.cpp
   fleet/objections.cpp
+  fleet/past_counts.cpp
   fleet/survey.cpp
   local/cluster.cpp
   local/layout.cpp

@@ -227,6 +227,24 @@ def test_every_query_of_the_dashboard_has_an_answer(cluster, tmp_path):
         assert set(labels) <= set(wait_until(lambda: ask(query), timeout=60, what=query)[0]["metric"]), query
 
 
+def test_a_runs_counters_do_not_fall_when_one_of_its_processes_ends(cluster):
+    def counters():
+        text = get(f"http://{target}/metrics")
+        lines = re.findall(r"^(farfence_partition_\w+_(?:total|bucket){.*}) (.*)", text, re.M)
+        return {series: float(value) for series, value in lines}
+
+    target = start_exporter(cluster)
+    Holder(cluster, mib=1, name="graph")
+    larger = Holder(cluster, name="graph", limit="4M")
+    larger.check()
+    before = counters()
+    larger.process.kill()
+    wait_until(lambda: len(cluster.partitions("graph")) == 1)
+    for after in counters(), counters():
+        assert before and all(count <= after[series] for series, count in before.items())
+        assert sum(after.values()) < 1.5 * sum(before.values())
+
+
 def test_the_exporter_cuts_off_an_endless_request(cluster):
     target = start_exporter(cluster)
     host, port = target.split(":")

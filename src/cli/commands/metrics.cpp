@@ -10,6 +10,7 @@
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
 #include "cli/fleet/health.h"
+#include "cli/fleet/past_counts.h"
 #include "cli/terminal.h"
 #include "net/address.h"
 
@@ -23,12 +24,15 @@ class FleetCollector : public prometheus::Collectable {
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     const std::scoped_lock lock(mutex_);
-    return to_metrics(report_on(fleet_.survey()));
+    Json report = report_on(fleet_.survey());
+    past_counts_.add_to(report);
+    return to_metrics(report);
   }
 
  private:
   mutable std::mutex mutex_;
   mutable Fleet fleet_;
+  mutable PastCounts past_counts_;
 };
 
 Result<std::unique_ptr<prometheus::Exposer>> listen_on(Address address) {

@@ -112,6 +112,14 @@ void add_host(Exposition& out, const Json& host) {
 
 }  // namespace
 
+Json counters_of(const Json& partition) {
+  Json counters{{"miss_counts", partition.at("miss_counts")}};
+  for (const Metric& metric : kPartitionMetrics) {
+    if (metric.name.ends_with("_total")) counters[metric.key] = partition.at(metric.key);
+  }
+  return counters;
+}
+
 std::vector<prometheus::MetricFamily> to_metrics(const Json& report) {
   Exposition out;
   for (const char* verdict : {"ok", "warn", "error"}) {
