@@ -22,6 +22,11 @@ def crowded(rig):
     return rig
 
 
+def frames_in_use(rig):
+    """Services must be at rest. Status reads one partition after another, and a service's reads may overdraw."""
+    return sum(partition["resident_bytes"] for partition in rig.partitions())
+
+
 def verify(rig, **allowances):
     rig.recorders[-1].await_progress(5000)
     figures = rig.verify(**allowances)
@@ -44,7 +49,7 @@ def test_against_a_neighbour_that_would_hold_down_more_than_the_cache(crowded, h
         assert neighbour.wait(60) == -signal.SIGKILL and "pinned" in crowded.logs()["host0"]
     else:
         time.sleep(1.5)
-        assert sum(partition["resident_bytes"] for partition in crowded.partitions()) <= CACHE
+        assert frames_in_use(crowded) <= CACHE
     verify(crowded)
 
 
@@ -110,8 +115,12 @@ def test_a_new_reservation_takes_frames_from_whoever_can_give_them(rig, habit):
     stopped = rig.neighbour("dirty", 16)
     os.kill(stopped.pid, signal.SIGSTOP)
     giver = rig.neighbour(habit, 96)
-    rig.recorder(reserve=32 * MiB, size=48 * MiB, limit=0).do("work")
-    assert sum(partition["resident_bytes"] for partition in rig.partitions()) <= CACHE
+    service = rig.recorder(reserve=32 * MiB, size=48 * MiB, limit=0)
+    assert frames_in_use(rig) <= CACHE
+    service.do("work").await_progress()
+    service.do("rest")
+    wait_until(lambda: frames_in_use(rig) <= CACHE)
+    service.do("work")
     assert giver.poll() is None
     verify(rig)
 

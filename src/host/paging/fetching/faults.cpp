@@ -14,6 +14,8 @@ constexpr uint64_t kOverdraftStep = 32;
 constexpr uint64_t kFramesLeftForReads = 48;
 // No page can leave during a fork, and the thread that forks may itself need one.
 constexpr uint64_t kForkOverdraft = 4096;
+// On a busy machine write-backs often stall briefly, and batch work would soon spend its whole overdraft.
+constexpr Duration kBatchWaitsForStall = 500ms;
 constexpr Duration kStopAfter = 2s;
 
 }  // namespace
@@ -210,7 +212,8 @@ bool Faults::find_frame(bool write, Instant now) {
   const bool forking = context_.frozen() || (context_.fork == ForkStage::cloning && !write);
   if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
   // A read does not wait for write-backs that are getting no answer.
-  const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
+  const Instant by = context_.run.latency_class ? now : now - kBatchWaitsForStall;
+  const bool stuck = eviction_.is_stuck(by) || (!write && outbox_.stalled(by));
   if (!context_.frozen() && stuck && !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep)) {
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
