@@ -29,25 +29,26 @@ Result<Json> parse_reply(const std::string& text) {
 class Exchange {
  public:
   Exchange(Address node, uint64_t id, Instant start, Duration patience)
-      : node_(node), id_(id), patience_(patience), start_(start), heard_(start), next_send_(start) {}
+      : node_(node), id_(id), patience_(patience), start_(start), next_send_(start) {}
 
   // Sends or gives up if it is time to, and returns when to call again.
   Instant advance(Sender& sender, Bytes request, Instant now) {
     if (outcome_) return kNever;
     if (now < next_send_) return next_send_;
-    if (now - heard_ > patience_) return finish(fail("no answer"));
+    if (waited_ > patience_) return finish(fail("no answer"));
     if (now - start_ > kLongestCommand + patience_) return finish(fail("it did not finish the command"));
     const wire::Header header{.kind = wire::Kind::admin, .id = id_};
     const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
     sender.send(node_, Traffic::urgent, wire::Writer().put(header).put(wanted).bytes(), request);
     next_send_ = now + retry_;
+    waited_ += retry_;
     retry_ = std::min(2 * retry_, patience_ / kRetriesInPatience);
     return next_send_;
   }
 
   void on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
     if (outcome_) return;
-    heard_ = now;
+    waited_ = {};
     if (header.status == wire::Status::working) {
       retry_ = std::min(retry_, kLongestPoll);
       next_send_ = std::min(next_send_, now + retry_);
@@ -79,7 +80,8 @@ class Exchange {
   uint64_t id_;
   Duration patience_;
   Instant start_;
-  Instant heard_;
+  Duration
+      waited_{};  // For an answer, as planned. If this process is held up, that is not the node's silence.
   Instant next_send_;
   Duration retry_ = kFirstRetry;
   std::string text_;

@@ -146,6 +146,9 @@ Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string&
       return fail("{} is the name of both {} and {}; give the address", name, found->address, node.address);
     found = &node;
   }
+  const auto is_nameless = [](const Node& node) { return node.name == net::to_string(node.address); };
+  if (found == nullptr && !nodes.empty() && !any_answers(nodes) && std::ranges::all_of(nodes, is_nameless))
+    return fail("cannot find '{}', since no seed answers: {}", name, some_of(names));
   if (found == nullptr) return fail("there is no {} named '{}'; known: {}", kind, name, some_of(names));
   return found;
 }
