@@ -36,11 +36,11 @@ class Rig(Cluster):
         super().__init__(**options)
 
     def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
-           **host_options):
+           unbacked=False, **host_options):
         """`donor_mib` and `domains` may have an entry for each donor."""
         farfence("keygen", self.dir / "key")
         self._link, self._latency = link, latency
-        self._first_donors = donors
+        self._first_donors, self._unbacked = donors, unbacked
         for index in range(donors):
             self.add_donor(donor_mib if isinstance(donor_mib, int) else donor_mib[index], domains and domains[index])
         for _ in range(hosts):
@@ -114,7 +114,8 @@ class Rig(Cluster):
     def add_donor(self, mib=512, domain=None):
         name = f"donor{len(self.donors)}"
         self.donors.append(name)
-        self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name}
+        self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name,
+                               "unbacked": self._unbacked}
         self.start_node(name)
         return name
 
@@ -186,12 +187,18 @@ class Rig(Cluster):
 
     def cut(self, senders, receivers, both_ways=True, percent=100):
         pairs = [(senders, receivers), (receivers, senders)][:1 + both_ways]
-        rules = [f"ip saddr {{ {', '.join(map(self.ip, sources))} }} ip daddr {{ {', '.join(map(self.ip, sinks))} }} "
-                 f"numgen random mod 100 <= {percent - 1} drop;" for sources, sinks in pairs]
+        rules = [f"{self._between(*pair)} numgen random mod 100 <= {percent - 1} drop;" for pair in pairs]
         self._filter(rules)
         for one, other in (senders, receivers), (receivers, senders):
             if percent == 100 and set(other) & set(self.hosts):
                 self._cut_off.update(one)
+
+    def ration(self, senders, receivers, mib):
+        """Cuts that way once so much has passed."""
+        self._filter([f"{self._between(senders, receivers)} quota over {mib} mbytes drop;"])
+
+    def _between(self, senders, receivers):
+        return f"ip saddr {{ {', '.join(map(self.ip, senders))} }} ip daddr {{ {', '.join(map(self.ip, receivers))} }}"
 
     def garble(self, offsets, percent):
         """For each offset, overwrites that byte in some of all the datagrams. Loopback checks no UDP checksum."""

@@ -25,7 +25,7 @@ FLEETS = {
     "small_packets": {**TIGHT, "mtu": 1500},
     "unequal_donors": {**UNEQUAL, "watch_room": True},
     # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
-    "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096]},
+    "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096], "unbacked": True},
     "nearly_full": {"donor_mib": 512, "room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
     "small_caches": {**TIGHT, "cache": "16M"},

@@ -120,6 +120,7 @@ def test_one_donor_pauses_and_its_partner_dies_in_mid_copy(make_rig):
     rig.add_donor()
     rig.add_donor()
     rig.await_health()
+    rig.ration(["donor1"], ["donor2", "donor3"], mib=16)  # However late the second fault comes.
     rig.pause("donor0")
     wait_until(lambda: "donor0 is down" in rig.logs()["host0"])
     time.sleep(0.3)  # The link needs two seconds for the whole.
@@ -199,6 +200,12 @@ def test_a_drain_never_leaves_fewer_than_two_copies(rig):
     rig.kill("donor0", "donor1")
     rig.await_progress()
     rig.verify()
+
+
+def test_a_drain_says_so_if_no_seed_answers(rig):
+    for donor in rig.donors:
+        rig.pause(donor)
+    assert "no seed answers" in rig.cli("drain", "donor0", check=False).stderr
 
 
 def test_a_donor_dies_during_the_drain_of_another(make_rig):
