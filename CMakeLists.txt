@@ -22,14 +22,19 @@ find_package(GTest REQUIRED)
 enable_testing()
 include(cmake/fuzz.cmake)
 
-# One GoogleTest program for a component, registered with CTest under the label "unit".
+# One GoogleTest program for a component, registered with CTest under the label "unit", or else LABEL.
+# CTest runs its SHARDS, of which a slow one has several, side by side as NAME.0, NAME.1 and so on.
 function(farfence_unit_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})
+  cmake_parse_arguments(ARG "" "LABEL;SHARDS" "SOURCES;LIBRARIES" LABEL unit SHARDS 1 ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES} GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES LABELS unit)
+  math(EXPR last "${ARG_SHARDS} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}.${shard} COMMAND ${name})
+    set_tests_properties(${name}.${shard} PROPERTIES LABELS ${ARG_LABEL}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_SHARDS};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endfunction()
 
 add_subdirectory(src/base)
