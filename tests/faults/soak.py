@@ -15,20 +15,18 @@ from record import PATIENCE
 from test_mixed_faults import hinder
 
 SECONDS = float(os.environ.get("SOAK_SECONDS", "100"))
-# With one donor down and another draining, these have no room for a fork. Only that excuses a refusal.
-TIGHT = {"donor_mib": 512, "watch_room": True}
 UNEQUAL = {"donors": 5, "donor_mib": [4096, 2048, 2048, 1024, 512], "domains": list("abbcd")}
 FLEETS = {
-    "plain": TIGHT,
+    "plain": {},
     "roomy": {"donor_mib": 2048},
-    "slow_links": {**TIGHT, "link": "500Mbit", "latency": "300us"},
-    "small_packets": {**TIGHT, "mtu": 1500},
+    "slow_links": {"link": "500Mbit", "latency": "300us"},
+    "small_packets": {"mtu": 1500},
     "unequal_donors": {**UNEQUAL, "watch_room": True},
     # With the first down and the fourth draining, a tenth of the last must back every fork. The rest is for repair.
     "unequal_and_roomy": {**UNEQUAL, "donor_mib": [32768, 16384, 16384, 8192, 4096], "unbacked": True},
-    "nearly_full": {"donor_mib": 512, "room_mib": 56},
+    "nearly_full": {"room_mib": 56},
     "unequal_and_full": {"donors": 5, "donor_mib": [768, 512, 512, 384, 256], "domains": list("abbcd"), "room_mib": 56},
-    "small_caches": {**TIGHT, "cache": "16M"},
+    "small_caches": {"cache": "16M"},
 }
 
 

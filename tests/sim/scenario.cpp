@@ -205,8 +205,7 @@ class Scenario {
     stage_.schedule.run_for(1s);  // A donor that was down is missed until its next heartbeat.
     world_.for_each_process([&](Process& process) {
       process.program->commit(0, kExtents, [&](channel::Refusal refusal) {
-        require(refusal == channel::Refusal::none ||
-                    std::max(copies_held(), copies_placed()) > kLargestCapacity / 2,
+        require(refusal == channel::Refusal::none || copies_held() > kLargestCapacity / 2,
                 "progress: {} is refused ({}) though there is room", process.name, static_cast<int>(refusal));
       });
     });
@@ -235,15 +234,6 @@ class Scenario {
     size_t copies = 0;
     for (const DonorNode& donor : world_.donors) {
       if (donor.store() != nullptr) copies += donor.store()->committed_extents();
-    }
-    return copies;
-  }
-
-  // Including those whose grants are on their way.
-  [[nodiscard]] size_t copies_placed() const {
-    size_t copies = 0;
-    for (const HostNode& host : world_.hosts) {
-      for (const host::DonorReport& donor : host.daemon()->fleet.report()) copies += donor.copies;
     }
     return copies;
   }
