@@ -175,13 +175,31 @@ class BatchesTest : public RunsTest {
   }
 };
 
+TEST_F(BatchesTest, AreFetchedByTheRegionFromTheFirstPassIfAllColumnsAreRead) {
+  const Counts counts = read_columns(8);
+  EXPECT_LT(counts.misses, 0.04);
+  EXPECT_LT(counts.fetched, 1.1);
+  EXPECT_LT(read_columns(8).misses, 0.004);
+}
+
 TEST_F(BatchesTest, AreFetchedByTheRegionOnlyWhileAllColumnsAreRead) {
   read_columns(8);
   const Counts all = read_columns(8);
   EXPECT_LT(all.misses, 0.02);
   EXPECT_LT(all.fetched, 1.1);
-  read_columns(2);
+  const Counts changed = read_columns(2);
+  EXPECT_GT(changed.reported_waste, 0.1);
+  EXPECT_LT(changed.fetched, 1.5);
   EXPECT_LT(read_columns(2).fetched, 1.25);
+}
+
+TEST_F(BatchesTest, OfSomeColumnsAreFetchedAsTheyWereTheLastTime) {
+  for (const uint32_t columns : {6U, 3U}) {
+    for (int pass = 0; pass < 2; ++pass) read_columns(columns);
+    const Counts counts = read_columns(columns);
+    EXPECT_LT(counts.misses, 0.012) << columns;
+    EXPECT_LT(counts.fetched, 1.15) << columns;
+  }
 }
 
 }  // namespace

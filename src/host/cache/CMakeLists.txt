@@ -14,6 +14,7 @@ add_library(farfence_cache STATIC
   policy/ghosts.cpp
   policy/page_queues.cpp
   policy/partition_policy.cpp
+  policy/courses.cpp
   policy/regions.cpp
   policy/replacement.cpp
   policy/run_lengths.cpp

@@ -16,7 +16,7 @@ constexpr Duration kScarcityMemory = 1s;
 
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
-  Stream* stream = streams_.follow(page, absence, now);
+  Stream* stream = runs_.awaits(page, now) ? nullptr : streams_.follow(page, absence, now);
   // A third each for the windows, for pages on their way out, and for the next windows' free frames.
   const uint64_t budget = account_.target() / 3;
   RunReader::Outcome run;
@@ -33,6 +33,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     if (write) stream->note_write();
     drop_behind(*stream, absence);
     streams_.extend(*stream, budget, ahead);
+    runs_.note_streamed(page, ahead, now);
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
@@ -72,6 +73,10 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
     replacement_.admit_unread(page, stream->is_scan());
   } else if (arrival != Arrival::demanded && streams_.just_scanned(page)) {
     replacement_.admit_spent(page);  // A page is mapped before it is admitted, so its reader can be first.
+  } else if (arrival == Arrival::demanded && runs_.is_scanning(now_) && replacement_.was_spent(page)) {
+    // It has a use besides the scan's, as a block's header does. It would never return as a ghost, because
+    // the scan would fetch it first.
+    queues_.move(page, Place::main);
   } else {
     replacement_.admit(page, arrival == Arrival::demanded);
   }

@@ -44,7 +44,7 @@ class PartitionPolicy final : public PagePolicy {
   IsStored is_stored_ = [](Page) { return true; };
   Tally tally_;
   Streams streams_{queues_, tally_};
-  RunReader runs_{queues_, replacement_, is_stored_, tally_};
+  RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};
   Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };

@@ -105,5 +105,26 @@ TEST_F(PartitionPolicyTest, ThePagesThatMissedFirstDoNotAllLeaveTogether) {
   EXPECT_LT(hottest, 160);
 }
 
+// Short runs, roughly in order, as small record batches are read.
+TEST_F(PartitionPolicyTest, ASweepGetsItsRegionsWritableOnlyWhileItWrites) {
+  constexpr Page kPass = 100'000;
+  const auto sweep = [&](Page first, bool writes) {
+    Page write_faults = 0;
+    for (Page step = first; step < first + kPass; ++step) {
+      const Page page = step ^ 0b101'0000 ^ (step << 1 & 0b11'0000);
+      read(page);
+      if (!writes || !dirty_.insert(page).second) continue;
+      policy_.on_first_write(page);
+      ++write_faults;
+    }
+    return write_faults;
+  };
+  sweep(0, false);
+  EXPECT_TRUE(dirty_.empty());
+  EXPECT_LT(sweep(kPass, true), kPass / 10);
+  sweep(2 * kPass, false);
+  EXPECT_LT(dirty_.size(), kPass + kPass / 10);
+}
+
 }  // namespace
 }  // namespace farfence::host

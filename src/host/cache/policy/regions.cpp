@@ -1,72 +1,149 @@
 #include "host/cache/policy/regions.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace farfence::host {
 namespace {
 
-constexpr double kPagesJudged = 6144;
-constexpr double kDensityToStart = 0.85;
-constexpr double kDensityToStop = 0.75;
-// In pages asked for. A watched region is read slowly only where the others are fetched whole.
-constexpr uint64_t kBetweenWatches = 512;
-constexpr uint64_t kBetweenWatchesWhileDense = 8192;
-constexpr size_t kRegionsRemembered = 8;
-constexpr uint64_t kLongestWatch = 8192;
+constexpr size_t kFewestGuesses = 4;
+constexpr size_t kMostGuesses = 64;
+constexpr size_t kMostWatched = 32;
+constexpr size_t kLongestReach = 6;
+constexpr uint64_t kRegionsAwaited = 3;
+constexpr Duration kLongestPause = 2s;
+constexpr int kDrawsForMarker = 32;
+constexpr size_t kRunsRemembered = 64;
+constexpr int kRunsToWatch = 2;
+constexpr int kErrorsToStart = 4;  // Its credit must be able to pay for so many.
+constexpr int kMostCredit = 64;
+constexpr int kWrittenMarkers = 4;
 
 }  // namespace
 
-std::optional<PageRange> Regions::around(PageRange run, uint64_t budget) {
-  if (budget < 2 * uint64_t{kPages}) {
-    dense_ = false;
-    return std::nullopt;
-  }
-  pages_asked_ += run.count;
-  for (; !watched_.empty() && pages_asked_ - watched_.front().since > std::min(budget, kLongestWatch);
-       watched_.pop_front()) {
-    judge(watched_.front());
-  }
-  const Page first = run.first - run.first % kPages;
-  const bool watch =
-      pages_asked_ - last_watched_at_ >= (dense_ ? kBetweenWatchesWhileDense : kBetweenWatches);
-  if ((!watch && !dense_) || std::ranges::count(watched_, first, &Watched::first) != 0) return std::nullopt;
-  if (std::ranges::count(fetched_, first) != 0) return std::nullopt;  // What is absent now has been read.
+const Regions::Guess* Regions::guess_for(Page page) const {
+  const auto found = std::ranges::find(guesses_, region_of(page), &Guess::region);
+  return found == guesses_.end() ? nullptr : &*found;
+}
 
-  const std::bitset<kPages> absent = absent_in(first, run);
-  if (absent.none()) return std::nullopt;
-  if (watch) {
-    watched_.push_back({first, absent, absent.count(), pages_asked_});
-    last_watched_at_ = pages_asked_;
-    return std::nullopt;
-  }
-  fetched_.push_back(first);
-  if (fetched_.size() > kRegionsRemembered) fetched_.pop_front();
-  pages_asked_ += absent.count();
-  tally_.count_wasted((1 - density_) * static_cast<double>(absent.count()));
-  return PageRange{first, kPages};
+bool Regions::is_marker(Page page) const {
+  return has_fetched_around(page) && guess_for(page)->marker == page;
+}
+
+bool Regions::has_fetched_around(Page page) const {
+  const Guess* const guess = guess_for(page);
+  return guess != nullptr && guess->fetched != 0;
 }
 
 void Regions::note_wanted(PageRange pages) {
-  for (Watched& region : watched_) {
-    for (Page page = std::max(pages.first, region.first); page < std::min(pages.end(), region.first + kPages);
-         ++page)
-      region.unwanted[page - region.first] = false;
+  for (std::deque<Guess>* const list : {&guesses_, &watched_}) {
+    for (Guess& guess : *list) {
+      if (!guess.marker || !pages.contains(*guess.marker) || std::exchange(guess.came_true, true)) continue;
+      writing_ = std::max(writing_ - 1, 0);
+      leads_.push_back(guess.lead);
+    }
   }
 }
 
-std::bitset<Regions::kPages> Regions::absent_in(Page first, PageRange but) const {
-  std::bitset<kPages> absent;
-  for (uint32_t index = 0; index < kPages; ++index)
-    absent[index] = !but.contains(first + index) && !queues_.is_resident(first + index) &&
-                    !replacement_.is_expected(first + index) && is_stored_(first + index);
-  return absent;
+// A marker comes in clean, so its write shows even while the rest come in writable.
+void Regions::note_write(Page page) {
+  if (!following_) return;
+  for (Guess& guess : guesses_) {
+    if (guess.marker == page && !std::exchange(guess.written, true))
+      writing_ = std::min(writing_ + 2, 2 * kWrittenMarkers);
+  }
 }
 
-void Regions::judge(const Watched& region) {
-  const auto pages = static_cast<double>(region.absent);
-  const auto unwanted = static_cast<double>(region.unwanted.count());
-  density_ += (pages - unwanted - density_ * pages) / kPagesJudged;
-  dense_ = density_ > (dense_ ? kDensityToStop : kDensityToStart);
+void Regions::advance(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead) {
+  if (now - led_at_ > kLongestPause && !guesses_.empty()) abandon();
+  if (!leads_.empty()) led_at_ = now;
+  const size_t most_guesses = std::min<size_t>(budget * 3 / 2 / kRegionPages, kMostGuesses);
+  const std::vector<Lead> leads = std::exchange(leads_, {});
+  judge(most_guesses);
+  if (most_guesses < kFewestGuesses) {
+    following_ = false;
+    return;
+  }
+  for (const auto [from, reach] : leads) {
+    const auto further =
+        static_cast<uint32_t>(std::min({size_t{reach} + 1, most_guesses / 3, kLongestReach}));
+    for (uint64_t step = from; step <= from + reach; ++step) {
+      const std::optional<Page> region = course_.region_at(step);
+      if (region && guess_for(*region) == nullptr) guess(*region, {step, further}, wanted, ahead);
+    }
+  }
+  const Page here = region_of(wanted.first);
+  if (guess_for(here) == nullptr) watch(here, wanted);
+  if (following_ && writing_ > kWrittenMarkers) ahead.for_write = true;
+  if (!is_marker(wanted.first)) return;
+  // Its thread would soon catch up with the read-ahead, and then be woken by every message.
+  const Guess* const awaited =
+      guess_for(course_.region_at(guess_for(here)->lead.step + kRegionsAwaited).value_or(here));
+  ahead.batch_end = awaited != nullptr ? awaited->last : wanted.first;
+}
+
+bool Regions::is_fetchable(Page page, PageRange wanted) const {
+  return course_.includes(page) && !wanted.contains(page) && !queues_.is_resident(page) && is_stored_(page);
+}
+
+// A region with little to fetch mostly gets none.
+std::optional<Page> Regions::draw_marker(Page region, PageRange wanted) {
+  for (int draws = 0; draws < kDrawsForMarker; ++draws) {
+    const Page page = region + static_cast<Page>(dice_.below(kRegionPages));
+    if (is_fetchable(page, wanted)) return page;
+  }
+  return std::nullopt;
+}
+
+void Regions::watch(Page region, PageRange wanted) {
+  if (std::ranges::count(watched_, region, &Guess::region) != 0) return;
+  // A few lone misses can pass for runs, and would put the region in the wrong place in the course.
+  recent_runs_.push_back(region);
+  if (recent_runs_.size() > kRunsRemembered) recent_runs_.pop_front();
+  if (std::ranges::count(recent_runs_, region) < kRunsToWatch) return;
+  const std::optional<uint64_t> step = course_.enter(region);
+  watched_.push_back({region, step ? draw_marker(region, wanted) : std::nullopt, {step.value_or(0)}});
+  if (watched_.size() > kMostWatched) watched_.pop_front();
+}
+
+void Regions::guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead) {
+  if (std::ranges::count(watched_, region, &Guess::region) == 0) course_.enter(region);
+  Guess& guess = guesses_.emplace_back(region, draw_marker(region, wanted), lead);
+  if (!guess.marker) return;
+  for (Page page = region; page < region + kRegionPages; ++page) {
+    if (!is_fetchable(page, wanted)) continue;
+    if (!following_) {
+      course_.relearn(page);
+    } else if (page != guess.marker) {
+      if (guess.fetched == 0 || guess.last + 1 != page) ahead.ranges.push_back({page, 0});
+      ++ahead.ranges.back().count;
+      ++guess.fetched;
+      guess.last = page;
+    }
+  }
+}
+
+// That a sweep has ended says nothing against following the next.
+void Regions::abandon() {
+  for (const Guess& guess : guesses_ | std::views::drop(std::exchange(judged_, 0)))
+    tally_.count_wasted(guess.came_true ? 0 : guess.fetched);
+  guesses_.clear();
+  watched_.clear();
+}
+
+// In their order, or the true ones would always be heard first.
+void Regions::judge(size_t most_guesses) {
+  const int cost = course_.cost_of_error();
+  for (; judged_ < guesses_.size(); ++judged_) {
+    const Guess& guess = guesses_[judged_];
+    if (!guess.marker) continue;
+    if (!guess.came_true && guesses_.size() - judged_ <= most_guesses) break;
+    if (!guess.came_true) tally_.count_wasted(guess.fetched);
+    credit_ = std::clamp(credit_ + (guess.came_true ? 1 : -cost), 0, kMostCredit);
+    following_ = credit_ >= (following_ ? 1 : kErrorsToStart * cost);
+  }
+  for (; guesses_.size() > most_guesses; --judged_) guesses_.pop_front();
 }
 
 }  // namespace farfence::host

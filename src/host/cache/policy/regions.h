@@ -1,51 +1,73 @@
 #pragma once
 
-#include <bitset>
 #include <deque>
-#include <optional>
+#include <vector>
 
-#include "host/cache/policy/replacement.h"
+#include "host/cache/policy/courses.h"
+#include "host/cache/policy/page_queues.h"
 #include "host/cache/policy/tally.h"
 
 namespace farfence::host {
 
-// Finds out whether very short runs come in clusters, as the columns of small record batches do. Then the
-// whole region around a run is fetched with it. For longer runs that wastes more than it gains.
+// Follows a sweep along a course, a region at a time, in whatever order its threads read the runs within.
 //
-// Some regions are *watched* instead, to see how much of them the process asks for by itself.
+// The next few regions are *guessed* to be wanted. One page of each is drawn at random as its *marker*, and
+// the guess comes true if that page is asked for in time. So the share of true guesses is the share of such
+// pages that are used. While it is high, guessed regions are fetched, all but their markers. Each true guess
+// leads to the next ones. A run in a region that was not guessed gets a marker too, but is only *watched*.
 class Regions {
  public:
-  Regions(const PageQueues& queues, const Replacement& replacement, const IsStored& is_stored, Tally& tally)
-      : queues_(queues), replacement_(replacement), is_stored_(is_stored), tally_(tally) {}
+  Regions(Course& course, const PageQueues& queues, const IsStored& is_stored, Dice& dice, Tally& tally)
+      : course_(course), queues_(queues), is_stored_(is_stored), dice_(dice), tally_(tally) {}
 
+  [[nodiscard]] bool is_marker(Page page) const;
+  [[nodiscard]] bool has_fetched_around(Page page) const;
   void note_wanted(PageRange pages);
-  // A run has begun. Returns the region to fetch, if any. Its pages can wait for `budget` others to be read.
-  std::optional<PageRange> around(PageRange run, uint64_t budget);
-  [[nodiscard]] uint32_t pages_at_once() const { return dense_ ? kPages : 0; }
+  void note_write(Page page);
+  // For a run, or a marker, that is being fetched. Adds to `ahead`, and keeps its guesses within `budget`.
+  void advance(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
+
+  [[nodiscard]] bool following() const { return following_; }
+  [[nodiscard]] uint64_t pages_waiting() const { return following_ ? guesses_.size() * kRegionPages / 2 : 0; }
 
  private:
-  static constexpr uint32_t kPages = 512;
-
-  struct Watched {
-    Page first;
-    std::bitset<kPages> unwanted;  // Absent at first, and not asked for since.
-    size_t absent;
-    uint64_t since;  // In pages asked for.
+  // Guesses are due from this step, and for `reach` beyond it.
+  struct Lead {
+    uint64_t step = 0;
+    uint32_t reach = 1;
+  };
+  struct Guess {
+    Page region = 0;
+    std::optional<Page> marker;
+    Lead lead;
+    uint32_t fetched = 0;  // Pages.
+    Page last = 0;         // Of those.
+    bool came_true = false;
+    bool written = false;
   };
 
-  [[nodiscard]] std::bitset<kPages> absent_in(Page first, PageRange but) const;
-  void judge(const Watched& region);
+  [[nodiscard]] const Guess* guess_for(Page page) const;
+  [[nodiscard]] bool is_fetchable(Page page, PageRange wanted) const;
+  std::optional<Page> draw_marker(Page region, PageRange wanted);
+  void watch(Page region, PageRange wanted);
+  void guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead);
+  void abandon();
+  void judge(size_t most_guesses);
 
+  Course& course_;
   const PageQueues& queues_;
-  const Replacement& replacement_;
   const IsStored& is_stored_;
+  Dice& dice_;
   Tally& tally_;
-  std::deque<Watched> watched_;
-  std::deque<Page> fetched_;  // The last few.
-  uint64_t pages_asked_ = 0;
-  uint64_t last_watched_at_ = 0;
-  double density_ = 0;  // The share of watched pages that were asked for.
-  bool dense_ = false;
+  std::deque<Guess> guesses_;
+  size_t judged_ = 0;  // The first so many. They stay, so that their regions are not guessed again.
+  std::deque<Guess> watched_;
+  std::deque<Page> recent_runs_;  // Their regions.
+  std::vector<Lead> leads_;
+  Instant led_at_;
+  int credit_ = 0;
+  int writing_ = 0;  // Rises with each marker that is written, and falls with each that is only read.
+  bool following_ = false;
 };
 
 }  // namespace farfence::host

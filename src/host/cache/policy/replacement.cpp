@@ -59,6 +59,10 @@ bool Replacement::is_expected(Page page) const {
 
 void Replacement::admit_expected(Page page) { admit_unread(page, queues_.note_on(page) == kExpectedByScan); }
 
+bool Replacement::was_spent(Page page) const {
+  return queues_.place_of(page) == Place::away && queues_.note_on(page) == kWasSpent;
+}
+
 void Replacement::admit_spent(Page page) {
   notice_scout(page);
   queues_.move(page, Place::spent);

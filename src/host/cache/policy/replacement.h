@@ -23,6 +23,8 @@ class Replacement {
   uint64_t expect(PageRange pages, bool for_scan);
   [[nodiscard]] bool is_expected(Page page) const;
   void admit_expected(Page page);
+  // Whether the page is away, and left as one that a scan had passed.
+  [[nodiscard]] bool was_spent(Page page) const;
   void admit_spent(Page page);
   // A page that was chosen stays after all, and is spent if it was before.
   void put_back(Page page);

@@ -1,6 +1,7 @@
 #include "host/cache/policy/run_reader.h"
 
 #include <algorithm>
+#include <span>
 
 namespace farfence::host {
 namespace {
@@ -17,10 +18,13 @@ constexpr uint64_t kMostHeadroom = 2048;
 
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
-  const std::optional<Runs::Step> step = fetch_own_run(page, write, now, budget, ahead);
+  const bool marker = awaits(page, now);
+  const std::optional<Runs::Step> step =
+      marker ? Runs::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
   const Page first = step && step->run.count != 0 ? step->run.first : page;
   const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
-  regions_.note_wanted(wanted);
+  if (now < reading_until_) note_wanted(wanted);
+  if (marker && write) note_write(page);
   // The heads of runs that are read side by side would look like a stream with a stride.
   if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
   if (step->endless) return {Finding::stream};
@@ -30,10 +34,10 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   ahead.for_write = step->write;
   ahead.stored_only = true;
 
-  uint64_t pages = step->scan ? 0 : fetch_region(wanted, budget, ahead);
-  const bool dense = !step->scan && regions_.pages_at_once() != 0;
-  if (!dense) pages += fetch_next_runs(step->run, budget, ahead);
-  const bool scan = step->scan || dense || pages != 0;
+  uint64_t pages = fetch_regions(wanted, now, budget, ahead);
+  const bool in_region = upwards_.has_fetched_around(page) || as_before_.has_fetched_around(page);
+  if (!in_region) pages += fetch_next_runs(step->run, budget, ahead);
+  const bool scan = step->scan || in_region || pages != 0;
   pages += replacement_.expect(wanted, scan);
   if (!scan) return {Finding::object};
   ahead.patient = true;
@@ -45,6 +49,7 @@ std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instan
                                                    ReadAhead& ahead) {
   if (const auto run = trail_.fetched_run(page)) {
     if (!queues_.is_resident(page + run->count / 2)) ahead.batch_end = run->end() - 1;
+    note_wanted(*run);
     return Runs::Step{.run = *run, .scan = true, .write = runs_.usual().rewritten};
   }
   const auto step = runs_.on_miss(page, write, now, budget);
@@ -69,33 +74,50 @@ uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& a
   return pages;
 }
 
-uint64_t RunReader::fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead) {
-  const std::optional<PageRange> region = regions_.around(run, budget);
-  if (!region) return 0;
+uint64_t RunReader::fetch_regions(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead) {
+  const size_t own = ahead.ranges.size();
+  upwards_.advance(wanted, now, budget, ahead);
+  if (!upwards_.following()) as_before_.advance(wanted, now, budget, ahead);
   uint64_t pages = 0;
-  // What follows the run is likely to be read before what precedes it.
-  for (const auto& [first, end] :
-       {std::pair(run.end(), region->end()), std::pair(region->first, run.first)}) {
-    if (first >= end) continue;
-    pages += replacement_.expect(ahead.ranges.emplace_back(first, end - first), true);
-    ahead.batch_end = end - 1;
-  }
+  for (const PageRange range : std::span(ahead.ranges).subspan(own))
+    pages += replacement_.expect(range, true);
   return pages;
+}
+
+void RunReader::note_write(Page page) {
+  runs_.note_write(page);
+  upwards_.note_write(page);
+  as_before_.note_write(page);
+}
+
+bool RunReader::awaits(Page page, Instant now) const {
+  return now < reading_until_ && (upwards_.is_marker(page) || as_before_.is_marker(page));
+}
+
+void RunReader::note_streamed(Page page, const ReadAhead& ahead, Instant now) {
+  if (now >= reading_until_) return;
+  note_wanted({page, 1});
+  for (const PageRange range : ahead.ranges) note_wanted(range);
+}
+
+void RunReader::note_wanted(PageRange pages) {
+  last_pass_.note_wanted(pages);
+  upwards_.note_wanted(pages);
+  as_before_.note_wanted(pages);
 }
 
 uint64_t RunReader::most_unread(Instant now) const {
   if (now >= reading_until_) return 0;
-  return trail_.pages_waiting() + (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
+  return trail_.pages_waiting() + std::max(upwards_.pages_waiting(), as_before_.pages_waiting()) +
+         (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
 }
 
 uint64_t RunReader::headroom(Instant now) const {
-  return now < scanning_until_
-             ? std::min((kStepsOfHeadroom + runs_.side_by_side() / 2) * usual_step(), kMostHeadroom)
-             : 0;
+  if (!is_scanning(now)) return 0;
+  if (follows_regions()) return kMostHeadroom;
+  return std::min((kStepsOfHeadroom + runs_.side_by_side() / 2) * usual_step(), kMostHeadroom);
 }
 
-uint64_t RunReader::usual_step() const {
-  return std::max({runs_.usual().pages, last_step_, regions_.pages_at_once()});
-}
+uint64_t RunReader::usual_step() const { return std::max(runs_.usual().pages, last_step_); }
 
 }  // namespace farfence::host

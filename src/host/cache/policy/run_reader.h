@@ -8,16 +8,18 @@
 
 namespace farfence::host {
 
-// Read-ahead for a process that jumps from run to run: the rest of this run, and either the runs that came
-// next the last time or those that lie around it.
+// Read-ahead for a process that jumps from run to run: the rest of this run, and either the regions that it
+// is sweeping or the runs that came next the last time.
 class RunReader {
  public:
-  RunReader(const PageQueues& queues, Replacement& replacement, const IsStored& is_stored, Tally& tally)
+  RunReader(const PageQueues& queues, Replacement& replacement, const IsStored& is_stored, Dice& dice,
+            Tally& tally)
       : queues_(queues),
         replacement_(replacement),
         runs_(queues, tally),
         trail_(queues, tally),
-        regions_(queues, replacement, is_stored, tally) {}
+        upwards_(ascent_, queues, is_stored, dice, tally),
+        as_before_(last_pass_, queues, is_stored, dice, tally) {}
 
   enum class Finding : uint8_t {
     nothing,
@@ -31,8 +33,13 @@ class RunReader {
   };
   // Keeps the pages that wait for their readers near `budget`.
   Outcome on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead);
-  void note_write(Page page) { runs_.note_write(page); }
+  // Whether a miss on the page is certainly for on_miss.
+  [[nodiscard]] bool awaits(Page page, Instant now) const;
+  // A stream has asked for these.
+  void note_streamed(Page page, const ReadAhead& ahead, Instant now);
+  void note_write(Page page);
 
+  [[nodiscard]] bool is_scanning(Instant now) const { return now < scanning_until_; }
   [[nodiscard]] uint64_t most_unread(Instant now) const;
   [[nodiscard]] uint64_t headroom(Instant now) const;
 
@@ -40,14 +47,19 @@ class RunReader {
   std::optional<Runs::Step> fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
                                           ReadAhead& ahead);
   uint64_t fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead);
-  uint64_t fetch_region(PageRange run, uint64_t budget, ReadAhead& ahead);
+  uint64_t fetch_regions(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
+  void note_wanted(PageRange pages);
+  [[nodiscard]] bool follows_regions() const { return upwards_.following() || as_before_.following(); }
   [[nodiscard]] uint64_t usual_step() const;
 
   const PageQueues& queues_;
   Replacement& replacement_;
   Runs runs_;
   Trail trail_;
-  Regions regions_;
+  Ascent ascent_;
+  LastPass last_pass_;
+  Regions upwards_;
+  Regions as_before_;
   Instant reading_until_;
   Instant scanning_until_;
   double share_in_runs_ = 0;  // Of the latest misses.
