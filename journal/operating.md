@@ -30,7 +30,7 @@ was up, so with both replicas down neither looked needed, and `forget` destroyed
   instead holds a POSIX lock, taken between fork and exec, and `F_GETLK` names the holder. It also lets `status` skip
   dead nodes instead of waiting 1.5 s for them.
 - **Stable addresses.** A stopped node's port must stay free, with many clusters on one machine. Each cluster takes a
-  random address in 127.0.0.0/8 and numbers its ports from 17400, so there is nothing to probe or reserve.
+  random address in 127.0.0.0/8 and numbers its ports from 12400, so there is nothing to probe or reserve.
 - **Remembering settings.** At first `up` after `down` kept the old settings as defaults. Within minutes that started
   a cluster with no hosts, because of a `--hosts 0` given earlier; with `--no-fence` the mistake would have been
   silent. Now only a bare `up` repeats the last cluster.

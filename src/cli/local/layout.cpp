@@ -10,7 +10,7 @@ namespace farfence::cli {
 namespace {
 
 constexpr uint64_t kMaxNodes = 1000;
-constexpr uint32_t kFirstPort = 17400;  // Below the ephemeral range, so a stopped node's port stays free.
+constexpr uint32_t kFirstPort = 12400;  // Below the ephemeral range, so a stopped node's port stays free.
 
 // Every cluster has a loopback address to itself, so clusters never compete for ports.
 Address next_address(const LocalCluster& cluster) {
