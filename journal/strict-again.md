@@ -33,4 +33,4 @@ It ran twice on two cores that other work also used, in 17 and 14 minutes. Each 
 | Failure | Cause |
 |---|---|
 | A recorder's first allocation was refused, with its donors empty | Inferred: other donors on the machine had promised all of `/dev/shm`. An unrelated cluster was refused in the same minute. The second run had a tmpfs of its own |
-| Status reported a long wait, but for a fault where the test expected a frame | Not traced |
+| Status reported a long wait, but for a fault where the test expected a frame | The program had been set aside for the pool that the test froze: [half-speed.md](half-speed.md) |

@@ -1,0 +1,50 @@
+# Tests that failed on a slower machine
+
+Three fault tests failed on a machine half as fast as ours. So we repeated the suites with six to ten tests on eight cores, and single tests eight at a time.
+
+| Failure | How often | Cause | Outcome |
+|---|---|---|---|
+| A program that was starting ended with 126 | 3 of 272 | A receive with a timeout gives `EINTR` after `SIGSTOP` and `SIGCONT`. The door took that for a bad greeting | It tries again |
+| A donor showed more committed than its capacity | Once | Its tmpfs had room again, and it granted before it had raised the figure | The grant raises it |
+| Partitions held 8 MiB more than the cache | 48 of 48 | See below | Batch work waits longer before it overdraws |
+| `up` found a host's port taken | 4 in 2,300 tests | That machine handed out ports from 16384, so presumably a donor's bulk port was 17403 | Ports start at 12400 |
+| `drain` knew no `donor0` | Starved only | No seed had answered in 1.5 s. We infer that the command counted its own pauses | It counts only its planned waits, and names the cause |
+| Python did not end after a refused `fork` | 3 of 16, with half the test's cache | Its own writes waited for a frame, as they must while one donor is left | The test gives it frames |
+| The copying was over before the second fault | Starved only | The test was late | A quota on the path holds the copying |
+
+## The overdraft
+
+A read could overdraw once write-backs had gone unanswered for 2 ms. With too few cores that is most of the time, and a random writer spent its whole overdraft.
+These are the failures of the test that sums the partitions, with four runs on four busy cores.
+
+| A batch program's read overdraws | Failed |
+|---|--:|
+| After 2 ms | 16 of 16 |
+| The same, if it has no clean page | 8 of 8 |
+| After 20 ms; after 100 ms | 4 of 8; 3 of 8 |
+| After 100 ms, also when every page has been set aside | 6 of 32 |
+| The same, with the service at rest for the sum | 4 of 24, at twice the load |
+
+We kept the last with 500 ms. Services still overdraw at once, so the test sums while its service is at rest.
+The price is that a batch program with no clean page to drop waits out a donor's failure in its reads too.
+
+## Long waits
+
+The test that freezes the bulk pool expected a wait for a frame, and found one for a donor in 13 starved runs of 176. The read was overdue, and the urgent pool was asleep.
+A batch program that seems to scan is set aside for the bulk pool. With a program of the latency class, which never is, none of 96 runs failed.
+
+Status also missed several kinds of wait. Each has a test, which fails on the earlier daemon.
+
+| Wait | How it is seen |
+|---|---|
+| A handshake, or the queue before the door | The door lists the first, and the watch polls the second |
+| A `fork`, between its calls | A word in the mailbox is odd throughout |
+| One thread's fault that recurs, or is never woken | The kernel counts a thread's fault only when it is over. The watch reads that count for threads that have not moved on to another page |
+| One that began before the daemon restarted | Each record has the last time at which nothing waited |
+
+Counting reports of one page would have blamed a thread that polls a flag while others cycle the cache.
+
+## Refused forks
+
+Four of the soak's fleets excused a refused `fork` where the stores showed no room. In 12 runs with 6,385 forks none was refused, so the excuse is gone.
+The simulator no longer trusts the hosts' count of copies either.
