@@ -3,6 +3,7 @@ add_subdirectory(cache)
 # The logic: no clocks, threads or sockets. The simulator links it too.
 add_library(farfence_pager STATIC
   link/link_scheduler.cpp
+  link/weighted_queue.cpp
   paging/calls/calls.cpp
   paging/calls/calls_refusals.cpp
   paging/calls/drops.cpp

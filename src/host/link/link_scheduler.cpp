@@ -1,6 +1,7 @@
 #include "host/link/link_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace farfence::host {
 namespace {
@@ -20,59 +21,66 @@ constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait be
 constexpr size_t kFewestPagesPerMessage = 4;
 constexpr Duration kLongestTurn = 100us;
 constexpr size_t kMostMessagesPerTurn = 4;
+constexpr Duration kNotWorthWaiting = 20us;  // For a turn that is put off: it takes a timer and a wake-up.
 constexpr Duration kUrgentReadMemory = 20ms;
-constexpr double kLatencyClassShare = 0.5;
-constexpr double kLeastBatchShare = 0.1;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
-
-Duration time_for(double bytes, double bytes_per_second) {
-  return Duration(static_cast<int64_t>(1e9 * bytes / bytes_per_second));
-}
 
 }  // namespace
 
 LinkScheduler::LinkScheduler(uint64_t bits_per_second)
     : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
 
-Instant LinkScheduler::Queue::book(Duration cost, Instant earliest) {
-  // The latency class books without waiting, so a spell of low credit could otherwise hold others for
-  // seconds.
-  constexpr Duration kLongestDebt = 200ms;
-  const auto after = [&](Instant before) {
-    return std::clamp(before, earliest, earliest + kLongestDebt) + cost;
-  };
-  Instant before = free_at.load(std::memory_order_relaxed);
-  while (!free_at.compare_exchange_weak(before, after(before))) {
-  }
-  return after(before);
+WeightedQueue& LinkScheduler::link_queue(Side& side, Instant now) const {
+  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  side.link.advance(bytes_per_second_ * pace.share, pace.burst, now);
+  return side.link;
 }
 
-Instant LinkScheduler::book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
-                            bool latency_class, Instant now) {
-  if (bytes_per_second_ == 0) return now;
-  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
-  const Instant earliest = now - pace.burst;
-  Side& side = sides_[static_cast<size_t>(direction)];
-  const double bytes = static_cast<double>(pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
+WeightedQueue& LinkScheduler::credit_queue(Side& side, DonorIndex donor, Instant now) const {
+  const uint32_t credit = side.donors[donor].kib_per_second.load(std::memory_order_relaxed);
+  WeightedQueue& queue = side.credits[donor];
+  queue.advance(credit != 0 ? credit * 1024.0 : INFINITY,
+                (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).burst, now);
+  return queue;
+}
 
-  Instant turn = side.all.book(time_for(bytes, bytes_per_second_ * pace.share), earliest);
-  Instant latest{};
-  DonorShare& share = side.donors[donor];
-  if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0) {
-    share.queue.book(time_for(bytes, credit * 1024.0), earliest);
-    if (!latency_class)
-      latest = share.batch_class.book(time_for(bytes, credit * 1024.0 * kLeastBatchShare), earliest);
+Instant LinkScheduler::forecast(Side& side, const Turn& turn, Instant now) const {
+  const auto paid_at = [&](const Turn::Credit& credit) {
+    return credit_queue(side, credit.donor, now).passes_at(credit.place);
+  };
+  Instant paid{};
+  for (const Turn::Credit& credit : turn.credits_) paid = std::max(paid, paid_at(credit));
+  if (turn.instead_) paid = std::min(paid, paid_at(*turn.instead_));
+  return std::max(paid, link_queue(side, now).passes_at(turn.on_link_));
+}
+
+void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
+  if (bytes_per_second_ == 0) return;
+  const double bytes =
+      static_cast<double>(message.pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
+  Side& side = sides_[static_cast<size_t>(message.direction)];
+  const std::lock_guard lock(side.mutex);
+  turn.direction_ = message.direction;
+  turn.credits_.clear();
+  turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(message.donors.size()));
+  for (const DonorIndex donor : message.donors) {
+    WeightedQueue& queue = credit_queue(side, donor, now);
+    turn.credits_.push_back({donor, queue.add(message.rank, bytes)});
+    side.donors[donor].free_at.store(queue.empty_at(), std::memory_order_relaxed);
   }
-  turn = std::max(turn, std::min(free_at(direction, donor), free_at(direction, next)));
-  // The latency class is charged like the rest, but waits only for its own kind.
-  if (latency_class) {
-    const Duration cost = time_for(bytes, bytes_per_second_ * kLatencyClassShare);
-    return std::min(turn, side.latency_class.book(cost, earliest));
-  }
-  // However far it overdraws the link or a donor's credit, the batch class keeps a little of both.
-  latest = std::max(latest,
-                    side.batch_class.book(time_for(bytes, bytes_per_second_ * kLeastBatchShare), earliest));
-  return std::min(turn, latest);
+  turn.instead_.reset();
+  if (const auto donor = message.or_next) turn.instead_ = {*donor, side.credits[*donor].end_of(message.rank)};
+  turn.pages_ += message.pages;
+  if (turn.pages_ >= pages_per_message(now)) turn.pages_ = 0;
+  turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
+}
+
+bool LinkScheduler::has_come(Turn& turn, Rank rank, Instant now) {
+  if (turn.earliest_ == Instant{} || rank > turn.on_link_.rank) return true;
+  Side& side = sides_[static_cast<size_t>(turn.direction_)];
+  const std::lock_guard lock(side.mutex);
+  turn.earliest_ = forecast(side, turn, now);
+  return turn.earliest_ <= now + kNotWorthWaiting;
 }
 
 void LinkScheduler::set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second) {

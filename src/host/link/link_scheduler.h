@@ -1,10 +1,15 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
 #include <array>
 #include <atomic>
+#include <optional>
 #include <vector>
 
-#include "base/time.h"
+#include "base/spinning_mutex.h"
+#include "host/link/weighted_queue.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
@@ -14,18 +19,49 @@ enum class Direction : uint8_t { in, out };
 // Paces the host's bulk traffic, so that no queue forms in front of demand reads: neither on the host's link
 // nor, by each donor's credit, on the donor's. Demand reads themselves are never held. Safe for any thread.
 //
-// A flow sends one message, books it, and is told when it may send the next. So flows take turns.
+// A flow sends one message, books it, and sends the next once the link and the credit have paid for that one.
+// So flows of one rank take turns, ranks share by weight, and nobody is ever more than a message in debt.
 class LinkScheduler {
  public:
+  // What a flow waits for. A new one has come already.
+  class Turn {
+   public:
+    // It does not come before this.
+    [[nodiscard]] Instant earliest() const { return earliest_; }
+
+   private:
+    friend LinkScheduler;
+    struct Credit {
+      DonorIndex donor;
+      WeightedQueue::Place place;
+    };
+
+    Instant earliest_{};
+    size_t pages_ = 0;  // Sent since it last had to wait.
+    Direction direction_{};
+    WeightedQueue::Place on_link_;
+    absl::InlinedVector<Credit, kMaxCopies> credits_;
+    std::optional<Credit> instead_;
+  };
+
+  struct Message {
+    Direction direction;
+    Rank rank;
+    size_t pages;
+    std::span<const DonorIndex> donors;  // It passes once for each.
+    std::optional<DonorIndex> or_next;   // The flow may go on as soon as this donor has credit instead.
+  };
+
   // A rate of zero schedules nothing.
   explicit LinkScheduler(uint64_t bits_per_second);
 
-  // Returns when the flow may send its next message, which is for this donor again or for `next`.
-  [[nodiscard]] Instant book(Direction direction, DonorIndex donor, size_t pages, DonorIndex next,
-                             bool latency_class, Instant now);
+  // Short messages share a turn, or a random writer would get a fraction of what a scan gets.
+  void book(Turn& turn, const Message& message, Instant now);
+  // If it has not, other ranks have come in between, and it is put off. A flow whose rank has risen goes on.
+  [[nodiscard]] bool has_come(Turn& turn, Rank rank, Instant now);
   // When the donor's credit has paid for all that is booked.
   [[nodiscard]] Instant free_at(Direction direction, DonorIndex donor) const {
-    return sides_[static_cast<size_t>(direction)].donors[donor].queue.free_at.load(std::memory_order_relaxed);
+    return sides_[static_cast<size_t>(direction)].donors[donor].free_at.load(std::memory_order_relaxed);
   }
   void set_rate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // The bytes on the wire for each byte of a message.
@@ -45,22 +81,21 @@ class LinkScheduler {
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
 
  private:
-  // The time at which everything booked so far has passed.
-  struct Queue {
-    std::atomic<Instant> free_at{};
-    Instant book(Duration cost, Instant earliest);
-  };
   struct DonorShare {
-    Queue queue;
-    Queue batch_class;
-    std::atomic<uint32_t> kib_per_second = 0;
+    std::atomic<Instant> free_at{};
+    std::atomic<uint32_t> kib_per_second = 0;  // Zero until the donor has answered.
   };
   struct Side {
-    Queue all;
-    Queue latency_class;
-    Queue batch_class;
+    SpinningMutex mutex;  // For the queues.
+    WeightedQueue link;
+    absl::node_hash_map<DonorIndex, WeightedQueue> credits;
     std::vector<DonorShare> donors{kMaxDonors};
   };
+
+  // These bring a queue up to date, under its side's lock.
+  WeightedQueue& link_queue(Side& side, Instant now) const;
+  WeightedQueue& credit_queue(Side& side, DonorIndex donor, Instant now) const;
+  Instant forecast(Side& side, const Turn& turn, Instant now) const;
 
   std::atomic<double> bytes_per_second_;
   std::atomic<double> framing_ = 1;

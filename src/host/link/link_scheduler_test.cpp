@@ -2,30 +2,75 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace farfence::host {
 namespace {
 
-// Of one batch flow, in ten seconds, on a donor that allows this host 10,000 pages a second.
-double batch_pages_a_second(bool beside_a_service) {
-  constexpr size_t kPages = 4;
-  LinkScheduler link(25'000'000'000);
-  link.set_credit(Direction::out, 0, 40'000);
-  const Instant start{1h};
-  Instant service = beside_a_service ? start : kNever;
-  size_t pages = 0;
-  for (Instant batch = start; batch < start + 10s;) {
-    const bool services_turn = service < batch;
-    Instant& turn = services_turn ? service : batch;
-    turn = std::max(turn, link.book(Direction::out, 0, kPages, 0, services_turn, turn));
-    pages += services_turn ? 0 : kPages;
+constexpr double kPagesPerSecond = 10'000;
+constexpr double kBytesPerSecond = kPagesPerSecond * (sizeof(wire::PageItem) + sizeof(wire::SealedPage));
+
+struct Flow {
+  Rank rank;
+  size_t pages = 4;  // In a message.
+  Duration pause{};  // Between its messages, at least.
+  LinkScheduler::Turn turn{};
+  Instant sent_at{};
+  double share = 0;  // Of kPagesPerSecond.
+  Duration longest_wait{};
+
+  [[nodiscard]] Instant due() const { return std::max(turn.earliest(), sent_at + pause); }
+};
+
+// The parameter says whether the donor's credit is what is short, or the host's own link.
+class Sharing : public testing::TestWithParam<bool> {
+ protected:
+  static std::vector<Flow> run(std::vector<Flow> flows) {
+    constexpr Duration kLength = 10s;
+    constexpr DonorIndex kDonor = 0;
+    LinkScheduler link(GetParam() ? 1'000'000'000 : static_cast<uint64_t>(8 * kBytesPerSecond / 0.97));
+    if (GetParam()) link.set_credit(Direction::out, kDonor, static_cast<uint32_t>(kBytesPerSecond / 1024));
+    const Instant start{1h};
+    for (Flow& flow : flows) flow.sent_at = start;
+    for (Instant now = start; now < start + kLength;) {
+      Flow& flow = *std::ranges::min_element(flows, {}, &Flow::due);
+      now = std::max(now, flow.due());
+      if (!link.has_come(flow.turn, flow.rank, now)) continue;
+      link.book(flow.turn, {Direction::out, flow.rank, flow.pages, {&kDonor, 1}}, now);
+      flow.share += static_cast<double>(flow.pages) / kPagesPerSecond / to_seconds(kLength);
+      flow.longest_wait = std::max(flow.longest_wait, now - std::exchange(flow.sent_at, now));
+    }
+    return flows;
   }
-  return static_cast<double>(pages) / 10;
+};
+
+TEST_P(Sharing, AnyRankAloneHasItAll) {
+  for (const Rank rank : {Rank::batch, Rank::latency}) EXPECT_NEAR(run({{rank}})[0].share, 1, 0.01);
 }
 
-TEST(LinkScheduler, TheBatchClassKeepsATenthOfWhatServicesOverdraw) {
-  EXPECT_NEAR(batch_pages_a_second(false), 10'000, 300);
-  EXPECT_NEAR(batch_pages_a_second(true), 1000, 50);
+TEST_P(Sharing, WhatAServiceLeavesGoesToTheOthers) {
+  const auto flows = run({{.rank = Rank::latency, .pause = 2ms}, {Rank::batch}});
+  EXPECT_NEAR(flows[0].share, 0.2, 0.01);
+  EXPECT_NEAR(flows[1].share, 0.8, 0.01);
 }
+
+TEST_P(Sharing, ShortMessagesGetAsMuchAsLongOnes) {
+  for (const Flow& flow : run({{.rank = Rank::batch, .pages = 1}, {Rank::batch}}))
+    EXPECT_NEAR(flow.share, 0.5, 0.01);
+}
+
+TEST_P(Sharing, HungryServicesStarveNobodyAndAForkGoesBeforeItsClass) {
+  std::vector<Flow> flows(10, {Rank::batch});
+  flows.insert(flows.end(), 4, {Rank::latency});
+  flows.push_back({Rank::awaited});
+  for (const Flow& flow : run(flows)) {
+    const double sixteenths = flow.rank == Rank::batch ? 0.1 : 3;
+    EXPECT_NEAR(16 * flow.share, sixteenths, sixteenths / 20);
+    EXPECT_LT(flow.longest_wait, flow.rank == Rank::batch ? 70ms : 5ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(LinkAndCredit, Sharing, testing::Bool());
 
 }  // namespace
 }  // namespace farfence::host

@@ -85,23 +85,27 @@ bool Scan::has_room() const {
   return in_flight_ < (most == SIZE_MAX ? kUnpacedReadAhead : most);
 }
 
+bool Scan::has_turn(Instant now) {
+  return now >= turn_.earliest() && host_.link.has_come(turn_, host::Rank::batch, now);
+}
+
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
-  while (now >= next_turn_ && has_room()) {
+  while (has_room() && has_turn(now)) {
     const auto count =
         std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
     in_flight_ += count;
     send_request(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);
   }
-  return has_room() ? std::min(next_turn_, first_due_) : first_due_;
+  return has_room() ? std::min(turn_.earliest(), first_due_) : first_due_;
 }
 
 Instant Scan::repeat_overdue(Instant now) {
   Instant first = kNever;
   bool timed_out = false;
   for (Request& request : requests_) {
-    if (now >= request.due && now >= next_turn_) {
+    if (now >= request.due && has_turn(now)) {
       timed_out |= !request.asked.empty();
       suspect_silent(request);
       send_request(request, now);
@@ -109,7 +113,7 @@ Instant Scan::repeat_overdue(Instant now) {
     first = std::min(first, request.due);
   }
   if (timed_out) write_window_.on_timeout();
-  return first > now ? first : next_turn_;
+  return first > now ? first : turn_.earliest();
 }
 
 host::Copies Scan::missing(const Request& request) const {
@@ -125,10 +129,10 @@ host::Copies Scan::missing(const Request& request) const {
 void Scan::send_request(Request& request, Instant now) {
   request.asked.clear();
   request.due = now + kBlockedPoll;
+  absl::InlinedVector<host::DonorIndex, host::kMaxCopies> donors;
   for (const Copy& copy : missing(request)) {
     ask(request, copy, direction_ == Direction::in ? wire::Kind::read : wire::Kind::write, Traffic::bulk);
-    next_turn_ = std::max(
-        next_turn_, host_.link.book(direction_, copy.donor(), request.pages.count, copy.donor(), false, now));
+    donors.push_back(copy.donor());
     const auto patience =
         direction_ == Direction::in ? host::abandon_read_ahead_after : host::resend_write_after;
     request.due = now + patience(host_.fleet.round_trip(copy.donor()));
@@ -140,6 +144,8 @@ void Scan::send_request(Request& request, Instant now) {
     if (request.due == kNever) return;
     process_.map().note_waiter(extent_of(request.pages.first), host::ExtentMap::Waiter::write);
     if (process_.map().has_changed()) process_.wake();
+  } else {
+    host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
   }
   first_due_ = std::min(first_due_, request.due);
 }
@@ -160,7 +166,7 @@ void Scan::on_answer(Request& request, Instant now) {
   }
   request.due = kNever;
   in_flight_ -= request.pages.count;
-  wake(next_turn_);
+  wake(turn_.earliest());
 }
 
 Faults::Faults(HostNode& host, double per_second, Paging& paging, Dice dice)

@@ -62,6 +62,7 @@ class Scan final : public Flow {
   Instant step(Instant now) override;
   void on_answer(Request& request, Instant now) override;
   [[nodiscard]] bool has_room() const;
+  bool has_turn(Instant now);
   Instant repeat_overdue(Instant now);
   void send_request(Request& request, Instant now);
   [[nodiscard]] host::Copies missing(const Request& request) const;
@@ -72,7 +73,7 @@ class Scan final : public Flow {
   host::WriteWindow write_window_;
   Duration least_round_trip_{};
   size_t in_flight_ = 0;
-  Instant next_turn_{};
+  host::LinkScheduler::Turn turn_;
   Instant first_due_ = kNever;  // No request is due sooner.
 };
 

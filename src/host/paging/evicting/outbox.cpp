@@ -78,7 +78,7 @@ void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, 
 bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
 
 Instant Outbox::next_turn() const {
-  return !queued_.empty() && in_flight_ < window_.pages() ? next_turn_ : kNever;
+  return !queued_.empty() && in_flight_ < window_.pages() ? turn_.earliest() : kNever;
 }
 
 bool Outbox::stalled(Instant now) const {
@@ -162,6 +162,8 @@ Instant Outbox::review(Instant now) {
 
 Shipment Outbox::claim(const Lane& lane, Instant now) {
   Shipment shipment;
+  const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
+  if (!context_.link.has_come(turn_, rank, now)) return shipment;
   const size_t most = context_.link.pages_per_message(now);
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
     __builtin_prefetch(&slots_[queued_[index].slot]);
@@ -198,12 +200,13 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   }
   if (shipment.items.empty()) return shipment;
   Duration least_round_trip{};
+  absl::InlinedVector<DonorIndex, kMaxCopies> donors;
   for (const Copy& copy : shipment.items.front().to) {
     least_round_trip = std::max(least_round_trip, context_.fleet.least_round_trip(copy.donor()));
     shipment.destinations.push_back({copy.donor(), context_.map.view()[copy.donor()].address});
-    next_turn_ = std::max(next_turn_, context_.link.book(Direction::out, copy.donor(), shipment.items.size(),
-                                                         copy.donor(), context_.run.latency_class, now));
+    donors.push_back(copy.donor());
   }
+  context_.link.book(turn_, {Direction::out, rank, shipment.items.size(), donors}, now);
   window_.on_sent(context_.link, least_round_trip);
   return shipment;
 }

@@ -116,7 +116,7 @@ class Outbox {
   WriteWindow window_;
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;
-  Instant next_turn_{};
+  LinkScheduler::Turn turn_;
   Instant waiting_since_{};  // For any page in flight to be acknowledged.
   bool acknowledged_ = false;
   Duration round_trip_{};

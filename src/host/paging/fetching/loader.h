@@ -129,7 +129,7 @@ class Loader {
   std::deque<FreshRun> fresh_;
   Flights flights_;
   std::vector<Asked> asked_;
-  Instant next_turn_{};
+  LinkScheduler::Turn turn_;
   Instant asked_ahead_at_{};
   uint64_t turns_ = 0;
   Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.

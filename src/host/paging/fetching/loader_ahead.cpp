@@ -35,10 +35,11 @@ void Loader::abandon(Page page) {
 Instant Loader::next_turn() const {
   const bool has_room =
       flights_.pages() < context_.link.most_in_flight(least_round_trip_) && flights_.numbers_left();
-  return !ahead_.empty() && has_room ? next_turn_ : kNever;
+  return !ahead_.empty() && has_room ? turn_.earliest() : kNever;
 }
 
 void Loader::take_turn(Lane& lane, Instant now) {
+  if (!context_.link.has_come(turn_, rank_of(context_.run.latency_class, false), now)) return;
   const size_t turn = context_.link.pages_per_turn(now);
   for (size_t asked = 0; asked < turn && !ahead_.empty();) asked += ask_next_ahead(lane, now);
   ++turns_;
@@ -89,7 +90,9 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
   flight.due = now + abandon_read_ahead_after(context_.fleet.round_trip(flight.donor));
   const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
-  next_turn_ = context_.link.book(Direction::in, flight.donor, pages, next, context_.run.latency_class, now);
+  context_.link.book(
+      turn_, {Direction::in, rank_of(context_.run.latency_class, false), pages, {&flight.donor, 1}, next},
+      now);
   send_asked(lane, flights_.add(std::move(flight)));
   return pages;
 }
