@@ -1,5 +1,7 @@
 #include "model/paging.h"
 
+#include "host/paging/fetching/copy_choice.h"
+
 namespace farfence::scale {
 namespace {
 
@@ -116,38 +118,41 @@ Instant Scan::repeat_overdue(Instant now) {
   return first > now ? first : turn_.earliest();
 }
 
-host::Copies Scan::missing(const Request& request) const {
-  const Extent extent = extent_of(request.pages.first);
-  if (direction_ == Direction::in) return {process_.map().read_order(extent).front()};
-  host::Copies targets = process_.map().write_targets(extent);
-  const auto answered =
-      std::ranges::remove_if(targets, [&](auto& copy) { return contains(request.answered, copy); });
-  targets.erase(answered.begin(), answered.end());
-  return targets;
-}
-
 void Scan::send_request(Request& request, Instant now) {
   request.asked.clear();
-  request.due = now + kBlockedPoll;
-  absl::InlinedVector<host::DonorIndex, host::kMaxCopies> donors;
-  for (const Copy& copy : missing(request)) {
-    ask(request, copy, direction_ == Direction::in ? wire::Kind::read : wire::Kind::write, Traffic::bulk);
-    donors.push_back(copy.donor());
-    const auto patience =
-        direction_ == Direction::in ? host::abandon_read_ahead_after : host::resend_write_after;
-    request.due = now + patience(host_.fleet.round_trip(copy.donor()));
-    least_round_trip_ = host_.fleet.least_round_trip(copy.donor());
-    write_window_.on_sent(host_.link, least_round_trip_);
-  }
-  if (request.asked.empty()) {
-    on_answer(request, now);  // Those that have not answered may be targets no more.
-    if (request.due == kNever) return;
-    process_.map().note_waiter(extent_of(request.pages.first), host::ExtentMap::Waiter::write);
-    if (process_.map().has_changed()) process_.wake();
-  } else {
-    host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
-  }
+  direction_ == Direction::in ? send_read(request, now) : send_write(request, now);
   first_due_ = std::min(first_due_, request.due);
+}
+
+void Scan::send_read(Request& request, Instant now) {
+  const host::Copies order = process_.map().read_order(extent_of(request.pages.first));
+  const auto [copy, other] =
+      host::copies_for_turn(order, turns_++, process_.map().view(), host_.fleet, host_.link, now);
+  const host::DonorIndex donor = copy.donor();
+  ask(request, copy, wire::Kind::read, Traffic::bulk);
+  request.due = now + host::abandon_read_ahead_after(host_.fleet.round_trip(donor));
+  least_round_trip_ = host_.fleet.least_round_trip(donor);
+  host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, {&donor, 1}, other.donor()},
+                  now);
+}
+
+void Scan::send_write(Request& request, Instant now) {
+  const Extent extent = extent_of(request.pages.first);
+  absl::InlinedVector<host::DonorIndex, host::kMaxCopies> donors;
+  for (const Copy& copy : process_.map().write_targets(extent)) {
+    if (contains(request.answered, copy)) continue;
+    ask(request, copy, wire::Kind::write, Traffic::bulk);
+    donors.push_back(copy.donor());
+    request.due = now + host::resend_write_after(host_.fleet.round_trip(copy.donor()));
+    write_window_.on_sent(host_.link, host_.fleet.least_round_trip(copy.donor()));
+  }
+  if (!donors.empty())
+    return host_.link.book(turn_, {direction_, host::Rank::batch, request.pages.count, donors}, now);
+  request.due = now + kBlockedPoll;
+  on_answer(request, now);  // Those that have not answered may be targets no more.
+  if (request.due == kNever) return;
+  process_.map().note_waiter(extent, host::ExtentMap::Waiter::write);
+  if (process_.map().has_changed()) process_.wake();
 }
 
 void Scan::on_answer(Request& request, Instant now) {
@@ -189,15 +194,11 @@ Instant Faults::step(Instant now) {
 
 void Faults::hedge(Request& request, Instant now) {
   const host::Copies order = request.process->map().read_order(extent_of(request.pages.first));
-  size_t next = 0;
-  if (!request.asked.empty()) {
-    suspect_silent(request);
-    const auto last = std::ranges::find(order, request.asked[0].id(), &Copy::id);
-    if (last != order.end()) next = static_cast<size_t>(last - order.begin() + 1) % order.size();
-    request.asked.clear();
-  }
-  ask(request, order[next], wire::Kind::read, Traffic::urgent);
-  request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(order[next].donor()));
+  const Copy& copy = request.asked.empty() ? order[0] : host::copy_after(order, request.asked[0].donor());
+  suspect_silent(request);
+  request.asked.clear();
+  ask(request, copy, wire::Kind::read, Traffic::urgent);
+  request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor()));
 }
 
 void Faults::on_answer(Request& request, Instant now) {

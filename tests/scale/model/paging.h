@@ -65,7 +65,8 @@ class Scan final : public Flow {
   bool has_turn(Instant now);
   Instant repeat_overdue(Instant now);
   void send_request(Request& request, Instant now);
-  [[nodiscard]] host::Copies missing(const Request& request) const;
+  void send_read(Request& request, Instant now);
+  void send_write(Request& request, Instant now);
 
   Process& process_;
   host::Direction direction_;
@@ -73,6 +74,7 @@ class Scan final : public Flow {
   host::WriteWindow write_window_;
   Duration least_round_trip_{};
   size_t in_flight_ = 0;
+  uint64_t turns_ = 0;
   host::LinkScheduler::Turn turn_;
   Instant first_due_ = kNever;  // No request is due sooner.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "host/link/retries.h"
+#include "host/paging/fetching/copy_choice.h"
 
 namespace farfence::host {
 namespace {
@@ -101,14 +102,10 @@ void Loader::retry(Page page, Load& load, Instant now) {
     load.due = now + kLongestHedge;  // Repair is about to declare it lost.
     return;
   }
-  size_t next = 0;
-  if (load.attempts != 0) {
-    if (load.due != Instant{}) context_.fleet.suspect(load.donor);
-    const auto last = std::ranges::find(order, load.donor, &Copy::donor);
-    if (last != order.end()) next = static_cast<size_t>(last - order.begin() + 1) % order.size();
-  }
-  ask(order[next], page);
-  load.donor = order[next].donor();
+  if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
+  const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
+  ask(copy, page);
+  load.donor = copy.donor();
   if (load.attempts < UINT8_MAX) ++load.attempts;
   load.due = now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
 }

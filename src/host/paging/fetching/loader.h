@@ -111,7 +111,6 @@ class Loader {
   }
   [[nodiscard]] Load* load_of(Page page);
 
-  [[nodiscard]] const Copy& copy_for_turn(const Copies& order, uint64_t turn) const;
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
   size_t ask_next_ahead(Lane& lane, Instant now);
   // Cancels a page that is loading, unless a thread waits for it.

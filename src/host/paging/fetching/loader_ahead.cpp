@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "host/link/retries.h"
+#include "host/paging/fetching/copy_choice.h"
 #include "host/paging/fetching/loader.h"
 
 namespace farfence::host {
@@ -46,21 +47,8 @@ void Loader::take_turn(Lane& lane, Instant now) {
   asked_ahead_at_ = now;
 }
 
-// Sound copies take turns, so that a scan draws on two donors' links and cores at once.
-const Copy& Loader::copy_for_turn(const Copies& order, uint64_t turn) const {
-  const Copy& copy = order[turn % order.size()];
-  const bool sound =
-      copy.complete && context_.map.view()[copy.donor()].sound() && !context_.fleet.suspected(copy.donor());
-  return sound ? copy : order[0];
-}
-
-// This message's copy, then the other. One whose donor is out of credit for longer loses its turn.
 std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, Instant now) const {
-  return std::minmax(copy_for_turn(order, turns_), copy_for_turn(order, turns_ + 1),
-                     [&](const Copy& one, const Copy& other) {
-                       return std::max(now, context_.link.free_at(Direction::in, one.donor())) <
-                              context_.link.free_at(Direction::in, other.donor());
-                     });
+  return copies_for_turn(order, turns_, context_.map.view(), context_.fleet, context_.link, now);
 }
 
 // Sends one message's worth, and returns how many pages that was.

@@ -1,0 +1,32 @@
+// Which of an extent's copies to read. `order` is its ExtentMap::read_order, and is not empty.
+#pragma once
+
+#include <algorithm>
+
+#include "host/link/link_scheduler.h"
+#include "host/replicas/extent_map.h"
+
+namespace farfence::host {
+
+// For a read that this donor has not served.
+inline const Copy& copy_after(const Copies& order, DonorIndex donor) {
+  const auto* last = std::ranges::find(order, donor, &Copy::donor);
+  return last == order.end() ? order[0] : order[(last - order.begin() + 1) % order.size()];
+}
+
+// For read-ahead: this message's copy, then the other. Sound copies take turns, so that a scan draws on two
+// donors' links and cores at once. One whose donor is out of credit for longer loses its turn.
+inline std::pair<const Copy&, const Copy&> copies_for_turn(const Copies& order, uint64_t turn,
+                                                           const FleetView& view, const Fleet& fleet,
+                                                           const LinkScheduler& link, Instant now) {
+  const auto if_sound = [&](const Copy& copy) -> const Copy& {
+    return copy.complete && view[copy.donor()].sound() && !fleet.suspected(copy.donor()) ? copy : order[0];
+  };
+  return std::minmax(if_sound(order[turn % order.size()]), if_sound(order[(turn + 1) % order.size()]),
+                     [&](const Copy& one, const Copy& other) {
+                       return std::max(now, link.free_at(Direction::in, one.donor())) <
+                              link.free_at(Direction::in, other.donor());
+                     });
+}
+
+}  // namespace farfence::host
