@@ -5,12 +5,14 @@
 namespace farfence::net {
 
 // A delay that lasts for two periods is the path's own: its route has changed, or others keep its queue full.
+// A period is long enough for the rate to be lowered several times, which takes longer with a longer queue.
 Duration Transits::add(Duration transit, Instant now) {
-  constexpr Duration kPeriod = 2s;
+  constexpr Duration kShortestPeriod = 2s;
+  constexpr int kTransitsPerPeriod = 200;
   constexpr Duration kFreshFor = 5ms;
-  if (now >= period_ends_) {
+  if (now - period_began_ >= std::max(kShortestPeriod, kTransitsPerPeriod * transit)) {
     least_ = {Duration::max(), least_[0]};
-    period_ends_ = now + kPeriod;
+    period_began_ = now;
   }
   least_[0] = std::min(least_[0], transit);
   // A long path also jitters more.

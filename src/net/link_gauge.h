@@ -34,7 +34,7 @@ class Transits {
 
  private:
   std::array<Duration, 2> least_{Duration::max(), Duration::max()};  // In this period, and in the last.
-  Instant period_ends_{};
+  Instant period_began_{};
   std::atomic<Duration> latest_{};
   std::atomic<Instant> fresh_until_{};
 };

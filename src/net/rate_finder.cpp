@@ -18,8 +18,17 @@ constexpr Duration kIdleAfter = 20ms;       // Likewise.
 
 constexpr double kMessagesOfItsOwn = 3;  // A queue that holds fewer is not this node's doing.
 constexpr double kDeepestCut = 1.0 / 8;
+// What passes in fewer is too uneven to go by: shapers let bursts through, and threads count late.
 constexpr unsigned kSpellsOfALastingQueue = 6;
-constexpr double kDrainingCut = 0.9;
+constexpr double kWhileDraining = 0.8;
+constexpr double kSurelyPassed = 0.95;
+
+// A probe ends once enough spells have shown a queue, beyond the usual part and this much more.
+constexpr double kTroubleByChance = 0.25;
+constexpr double kLeastTrouble = 1.4;
+constexpr double kMostTrouble = 40;
+constexpr double kSpellsRemembered = 100;
+constexpr Duration kLongestProbe = 1s;  // A queue after that says nothing of the last rate.
 
 constexpr Duration kShortestHold = 50ms;
 constexpr Duration kLongestHold = 4s;
@@ -40,9 +49,14 @@ RateFinder::RateFinder(unsigned least_peers, double ceiling)
       ceiling_(ceiling != 0 ? ceiling : INFINITY),
       rate_(ceiling != 0 ? ceiling : kFirstRate) {}
 
+RateFinder::Volume RateFinder::Counter::take() {
+  const uint64_t packed = packed_.exchange(0, std::memory_order_relaxed);
+  return {static_cast<double>(packed >> kMessageBits), static_cast<double>(packed % (1 << kMessageBits))};
+}
+
 void RateFinder::count(size_t received, size_t sent) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
-  (received != 0 ? received_ : sent_).fetch_add(received + sent, kRelaxed);
+  (received != 0 ? received_ : sent_).add(received + sent);
   if (received + sent > largest_.load(kRelaxed)) largest_.store(received + sent, kRelaxed);
 }
 
@@ -50,75 +64,107 @@ void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {
   now = std::max(now, observed_at_);
   if (now - std::exchange(observed_at_, now) > kIdleAfter + queue + harmless_queue()) {
     full_spells_ = 0;
+    recent_.clear();
+    received_.take();
+    sent_.take();
     return begin_spell(now);
   }
   auto known = std::ranges::find(queues_, peer, &PeerQueue::peer);
   if (known == queues_.end()) known = queues_.insert(known, {peer, queue});
   known->least = std::min(known->least, queue);
   // A spell outlasts the queue, so that it shows what the last one's verdict has done.
-  if (++spell_.messages < kMessagesPerSpell || now - spell_.began < std::max(kShortestSpell, 2 * last_.queue))
-    return;
+  const Duration shortest = std::max(kShortestSpell, recent_.empty() ? Duration{} : 2 * recent_.back().queue);
+  if (++spell_.messages < kMessagesPerSpell || now - spell_.began < shortest) return;
   const auto quartile = queues_.begin() + std::ssize(queues_) / 4;
   std::ranges::nth_element(queues_, quartile, {}, &PeerQueue::least);
   spell_.queue = quartile->least;
+  spell_.received = received_.take();
+  spell_.sent = sent_.take();
+  recent_.push_back(spell_);
+  if (recent_.size() > kSpellsOfALastingQueue) recent_.pop_front();
   judge(now);
-  last_ = spell_;
   begin_spell(now);
 }
 
 void RateFinder::begin_spell(Instant now) {
   spell_ = {.began = now};
   queues_.clear();
-  received_ = sent_ = largest_ = 0;
+  largest_ = 0;
 }
 
 void RateFinder::judge(Instant now) {
-  const Duration length = now - spell_.began;
-  const Duration growth = full_spells_ == 0 ? Duration{} : spell_.queue - last_.queue;
-  const auto largest = static_cast<double>(largest_);
-  // Of what was sent, the part by which the queue has grown has yet to pass.
-  spell_.passed = std::max(static_cast<double>(received_) / to_seconds(length),
-                           static_cast<double>(sent_) / to_seconds(length + std::max(growth, Duration{})));
+  const bool of_this_link = queues_.size() >= least_peers_;
+  full_ = of_this_link && spell_.queue > harmless_queue();
+  if (full_) ++full_spells_;
+  if (spell_.queue <= harmless_queue()) full_spells_ = 0;
 
-  const bool queued = spell_.queue > harmless_queue();
-  full_ = queued && queues_.size() >= least_peers_;
-  if (!queued) {
-    full_spells_ = 0;
-    raise(now);
-  } else if (full_ && ++full_spells_ >= 2 && growth > -length / 16) {
-    // A thread that is late with its messages makes one spell look poor.
-    lower(std::max({spell_.passed, full_spells_ > 2 ? last_.passed : 0,
-                    kMessagesOfItsOwn * largest / to_seconds(spell_.queue)}),
-          now);
+  // Delays that are none of this node's making come and go. If each lowered the rate to what happened to
+  // pass, it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
+  if (full_ && full_spells_ >= kSpellsOfALastingQueue &&
+      recent_.front().queue - spell_.queue < (now - recent_.front().began) / 16) {
+    const double its_own = kMessagesOfItsOwn * static_cast<double>(largest_) / to_seconds(spell_.queue);
+    const double least = std::max({kDeepestCut * rate(), kLeastRate, its_own});
+    return fall_back(std::min(std::max(passed(now), least), rate()), now);
+  }
+  // Word of a queue comes late, so the first sign of one is heeded.
+  const bool troubled = spell_.queue > harmless_queue() / 2;
+  if (phase_ == Phase::draining && !troubled) {
+    rate_ = found_;
+    phase_ = Phase::holding;
+  } else if (phase_ == Phase::holding) {
+    hold(troubled && of_this_link, now);
+  } else if (phase_ == Phase::probing) {
+    probe(troubled && of_this_link, now);
   }
 }
 
-// Delays that are none of this node's making come and go. If each lowered the rate to what happened to pass,
-// it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
-void RateFinder::lower(double found, Instant now) {
-  const bool ends_probe = probing_ && found_ != 0 && rate() > found_;
-  if (!ends_probe && full_spells_ < kSpellsOfALastingQueue) return;
-  found = std::min(found, kDrainingCut * rate());
-  const bool same = std::abs(found - found_) < kSameRate * found;
-  if (ends_probe) {
-    hold_ = same ? std::min(8 * hold_, kLongestHold) : kShortestHold;
-    found = std::max(found, found_);
-  } else if (!same) {
-    hold_ = kShortestHold;
+void RateFinder::hold(bool troubled, Instant now) {
+  usual_trouble_ += ((troubled ? 1 : 0) - usual_trouble_) / kSpellsRemembered;
+  const bool spares_reads = hold_ > kLongestHold / 2 && passed(now) < kLeavesRoom * rate();
+  if (now < held_until_ + (spares_reads ? kFurtherHolds * hold_ : Duration{})) return;
+  phase_ = Phase::probing;
+  held_until_ = now;
+  extra_trouble_ = 0;
+}
+
+void RateFinder::probe(bool troubled, Instant now) {
+  if (rate() == ceiling_) proven_ = 0;
+  if (proven_ != 0 && recent_.size() == kSpellsOfALastingQueue)
+    proven_ = std::clamp(kSurelyPassed * passed(now), proven_, std::max(proven_, rate()));
+  extra_trouble_ = std::max(extra_trouble_ + (troubled ? 1 : 0) - usual_trouble_ - kTroubleByChance, 0.0);
+  if (proven_ != 0 && extra_trouble_ > kLeastTrouble + kMostTrouble * usual_trouble_) {
+    fall_back(proven_, now);
+  } else if (!troubled && passed(now) > kBusy * rate()) {
+    rate_ = std::min(rate() * (rate() < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
   }
-  rate_ = found_ = std::min(std::max({found, kDeepestCut * rate(), kLeastRate}), rate());
+}
+
+void RateFinder::fall_back(double found, Instant now) {
+  if (std::abs(found - found_) > kSameRate * found) {
+    hold_ = kShortestHold;
+  } else if (phase_ == Phase::probing) {
+    hold_ = now - held_until_ > kLongestProbe ? kShortestHold : std::min(8 * hold_, kLongestHold);
+  }
+  found_ = proven_ = found;
+  rate_ = std::max(kWhileDraining * found, std::min(kLeastRate, found));
+  phase_ = Phase::draining;
   held_until_ = now + hold_;
-  probing_ = false;
   full_spells_ = 0;
 }
 
-void RateFinder::raise(Instant now) {
-  const bool spares_reads = hold_ > kLongestHold / 2 && spell_.passed < kLeavesRoom * rate();
-  probing_ = now >= held_until_ + (spares_reads ? kFurtherHolds * hold_ : Duration{}) &&
-             spell_.passed > kBusy * rate() && rate() < ceiling_;
-  // Word of a queue comes late, so the first sign of one is heeded.
-  if (probing_ && spell_.queue <= harmless_queue() / 2)
-    rate_ = std::min(rate() * (rate() < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
+double RateFinder::passed(Instant now) const {
+  Volume received;
+  Volume sent;
+  for (const Spell& spell : recent_) {
+    received += spell.received;
+    sent += spell.sent;
+  }
+  // Of what was sent, some is still in a queue that has grown, and some was dropped and so never answered.
+  const double seconds = to_seconds(now - recent_.front().began);
+  const double growth = std::max(to_seconds(spell_.queue - recent_.front().queue), 0.0);
+  const double through =
+      std::min(seconds / (seconds + growth), received.messages / std::max(sent.messages, 1.0));
+  return std::max(received.bytes, sent.bytes * through) / seconds;
 }
 
 Duration RateFinder::harmless_queue() const {

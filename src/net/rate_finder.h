@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <vector>
 
 #include "base/time.h"
@@ -10,8 +11,9 @@ namespace farfence::net {
 // Finds what a link carries, in bytes a second, from the time that messages spend in queues.
 //
 // A queue that does not empty for a while means that the link is full, so what passes meanwhile is its rate.
-// That rate is held, and traffic that is paced below it meets no queue. Then it is raised until a queue forms
-// again. Each time that finds the same rate, it is held for longer. journal/link-rate.md has the figures.
+// That rate is held, and traffic that is paced below it meets no queue. Then a *probe* raises it until queues
+// are more frequent than they were. Each time that finds the same rate, it is held for longer.
+// journal/link-rate.md has the figures.
 //
 // Calls of `observe` must not overlap. The rest is safe for any thread.
 class RateFinder {
@@ -27,12 +29,32 @@ class RateFinder {
   void observe(uint64_t peer, Duration queue, Instant now);
 
  private:
+  enum class Phase : uint8_t { probing, draining, holding };
+
+  struct Volume {
+    double bytes = 0;
+    double messages = 0;
+
+    void operator+=(const Volume& other) { *this = {bytes + other.bytes, messages + other.messages}; }
+  };
+  // Since the spell began.
+  class Counter {
+   public:
+    void add(size_t bytes) { packed_.fetch_add(bytes << kMessageBits | 1, std::memory_order_relaxed); }
+    Volume take();
+
+   private:
+    static constexpr int kMessageBits = 24;
+    std::atomic<uint64_t> packed_ = 0;
+  };
+
   // A dozen messages or more, which are judged together.
   struct Spell {
     Instant began{};
     unsigned messages = 0;
-    Duration queue{};   // That every message of three peers in four met.
-    double passed = 0;  // In bytes a second, the busier way.
+    Duration queue{};  // That every message of three peers in four met.
+    Volume received;
+    Volume sent;
   };
 
   struct PeerQueue {
@@ -42,25 +64,32 @@ class RateFinder {
 
   void begin_spell(Instant now);
   void judge(Instant now);
-  void lower(double found, Instant now);
-  void raise(Instant now);
+  void probe(bool troubled, Instant now);
+  void hold(bool troubled, Instant now);
+  void fall_back(double found, Instant now);
+  // In bytes a second, the busier way, over the recent spells.
+  [[nodiscard]] double passed(Instant now) const;
   [[nodiscard]] Duration harmless_queue() const;
 
   const unsigned least_peers_;
   const double ceiling_;
   std::atomic<double> rate_;
   std::atomic<bool> full_ = false;
-  std::atomic<uint64_t> received_ = 0;
-  std::atomic<uint64_t> sent_ = 0;
+  Counter received_;
+  Counter sent_;
   std::atomic<size_t> largest_ = 0;  // Message, in this spell.
 
   std::vector<PeerQueue> queues_;  // In this spell.
   Spell spell_;
-  Spell last_;
+  std::deque<Spell> recent_;  // The latest is last.
   Instant observed_at_{};
   unsigned full_spells_ = 0;  // In a row, since the rate was last lowered.
-  double found_ = 0;
-  bool probing_ = false;  // The last spell without a queue raised the rate.
+
+  Phase phase_ = Phase::probing;
+  double found_ = 0;   // When the rate was last lowered.
+  double proven_ = 0;  // That, or the most that has passed since. Zero if there is nothing to go back to.
+  double usual_trouble_ = 0;  // The part of the spells that show some queue while the rate is held.
+  double extra_trouble_ = 0;  // In spells, during this probe.
   Duration hold_{};
   Instant held_until_{};
 };

@@ -19,7 +19,7 @@ class Bottleneck : public testing::Test {
  protected:
   struct Outcome {
     double used = 0;    // Of the link.
-    double queued = 0;  // The part of the messages that waited for over 250 µs and two messages.
+    double queued = 0;  // The part of the messages that waited for over 300 µs.
   };
 
   Outcome run(RateFinder& finder, double capacity, Duration time) {
@@ -32,14 +32,25 @@ class Bottleneck : public testing::Test {
       now = std::max(now + time_at(share * finder.rate()), free_at - 10ms);
       const Duration queue = std::max(free_at, now) - now;
       free_at = now + queue + time_at(capacity);
-      queued += queue > 250us + 2 * time_at(capacity) ? 1 : 0;
-      finder.count(kMessageBytes, 0);
+      queued += queue > 300us ? 1 : 0;
+      if (turn % counted_together == 0) finder.count(counted_together * kMessageBytes, 0);
       finder.observe(turn++ % 2, queue + noise(), free_at);
     }
     return {messages * kMessageBytes / capacity / to_seconds(time), queued / messages};
   }
 
+  void add_jitter(uint64_t seed) {
+    noise = [this, dice = Dice(seed), until = now, delay = Duration{}]() mutable {
+      if (now >= until) {
+        delay = dice.chance(0.3) ? 4ms * static_cast<int>(dice.below(100)) / 100 : 0ms;
+        until = now + 1ms * static_cast<int>(1 + dice.below(10));
+      }
+      return delay;
+    };
+  }
+
   double share = 0.97;
+  size_t counted_together = 1;
   std::function<Duration()> noise = [] { return Duration{}; };
   Instant now{1h};
   Instant free_at{};
@@ -73,17 +84,43 @@ TEST_F(Bottleneck, ACeilingHolds) {
 
 TEST_F(Bottleneck, DelaysThatComeAndGoDoNotRatchetTheRateDown) {
   RateFinder finder(2);
-  Dice dice(1);
   share = 0.6;
-  noise = [&, until = now, delay = Duration{}]() mutable {
-    if (now >= until) {
-      delay = dice.chance(0.3) ? 4ms * static_cast<int>(dice.below(100)) / 100 : 0ms;
-      until = now + 1ms * static_cast<int>(1 + dice.below(10));
-    }
-    return delay;
-  };
+  add_jitter(1);
   run(finder, kGbit, 5s);
   EXPECT_GT(run(finder, kGbit, 30s).used, 0.5);
+}
+
+TEST_F(Bottleneck, NorDoTheyKeepItFromRising) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    RateFinder finder(2);
+    share = 0.6;
+    add_jitter(seed);
+    run(finder, 0.2 * kGbit, 10s);
+    run(finder, kGbit, 40s);
+    EXPECT_GT(run(finder, kGbit, 30s).used, 0.5) << seed;
+  }
+}
+
+TEST_F(Bottleneck, ThreadsThatCountLateDoNotRaiseTheRate) {
+  RateFinder finder(2);
+  share = 0.6;
+  counted_together = 8;
+  run(finder, kGbit, 6s);
+  const Outcome outcome = run(finder, kGbit, 20s);
+  EXPECT_NEAR(outcome.used, 0.6, 0.05);
+  EXPECT_LT(outcome.queued, 0.01);
+}
+
+TEST(RateFinder, WhatIsSentAndDroppedHasNotPassed) {
+  RateFinder finder(2, 4 * kGbit);
+  const Duration gap(static_cast<int64_t>(1e9 * kMessageBytes / kGbit));
+  uint64_t turn = 0;
+  for (Instant now{1h}; finder.rate() == 4 * kGbit; now += gap) {
+    for (int sent = 0; sent < 4; ++sent) finder.count(0, kMessageBytes);
+    finder.count(100, 0);
+    finder.observe(turn++ % 2, 10ms, now);
+  }
+  EXPECT_LE(finder.rate(), kGbit);
 }
 
 TEST_F(Bottleneck, NeitherLateThreadsNorOneSlowPeerLowerTheRate) {

@@ -4,6 +4,7 @@ import json
 
 import births
 import one_machine
+import pytest
 import stalls
 from local_cluster import BUILD, execute, flags
 
@@ -22,8 +23,9 @@ def test_a_modelled_repair_gets_its_share_and_spares_faults():
     assert model("kill", stored="2G", unpaced=True, limit="5s")["p99_us"] > 4 * outcome["p99_us"]
 
 
-def test_modelled_nodes_that_find_their_links_rate_do_nearly_as_well_as_those_that_are_told():
-    told, untold = (model("kill", stored="2G", untold=untold) for untold in (False, True))
+@pytest.mark.parametrize("seed", [1, 8])
+def test_modelled_nodes_that_find_their_links_rate_do_nearly_as_well_as_those_that_are_told(seed):
+    told, untold = (model("kill", stored="2G", seed=seed, untold=untold) for untold in (False, True))
     assert untold["finished"] and untold["seconds"] <= 1.3 * told["seconds"]
     assert untold["p99_us"] <= 1.5 * told["p99_us"]
 
