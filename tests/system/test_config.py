@@ -92,6 +92,7 @@ def test_usual_spellings_work(tmp_path, text):
     (VALID + "listen = '0.0.0.0:7401'", "f.toml:4: listen: give the address"),
     (VALID + "reservations = ['a=32M', 'b=32M']", "f.toml:4: reservations: cannot reserve"),
     (VALID + "reservations = ['a=1M', 'a=1M']", "f.toml:4: reservations: there are two"),
+    (VALID + "reservations = ['a=1M@absent-user']", "f.toml:4: reservations: there is no user"),
     (VALID + "polling-cores = 1\npolling_cores = 2", "set twice"),
     (VALID.replace("127.0.0.1", "192.0.2.1"), "f.toml:1: seeds: 192.0.2.1:7400 cannot be reached"),
     (VALID.encode("utf-16"), "UTF-8"),
@@ -102,6 +103,11 @@ def test_usual_spellings_work(tmp_path, text):
 def test_mistakes_are_named_with_file_and_line(tmp_path, text, message):
     result = check(tmp_path, text)
     assert result.returncode == 2 and message in result.stderr
+
+
+def test_a_donor_does_not_need_the_users_of_the_hosts_reservations(tmp_path):
+    (tmp_path / "f.toml").write_text(VALID + "reservations = ['a=1M@absent-user']\n[donor]\nsize = '8M'")
+    farfence("donor", "--config", "f.toml", "--check-config", *PLACES["donor"], cwd=tmp_path)
 
 
 def test_flags_override_the_file(tmp_path):
@@ -202,6 +208,18 @@ def test_a_dead_donor_is_forgotten_while_its_namesake_runs(fleet):
     wait_until(lambda: all(len(host["donors"]) == 4 for host in fleet.status()["hosts"]))
     fleet.cli("forget", f"{fleet.ip}:7402")
     wait_until(fleet.is_whole)
+
+
+def test_a_renamed_donor_is_forgotten_under_its_new_name(fleet):
+    def names():
+        return {donor["name"] for host in fleet.status()["hosts"] for donor in host["donors"]}
+
+    fleet.stop("donor-2")
+    fleet.start("donor", 2, "--name", "renamed")
+    wait_until(lambda: names() == {"donor-0", "donor-1", "renamed"})
+    fleet.stop("donor-2")
+    fleet.cli("forget", "renamed")
+    wait_until(lambda: names() == {"donor-0", "donor-1"})
 
 
 def test_another_key_is_told_so_and_learns_nothing(fleet):

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "admin/protocol.h"
+#include "channel/attach.h"
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
 #include "net/address.h"

@@ -1,5 +1,6 @@
 #include "cli/settings/daemon_settings.h"
 
+#include <pwd.h>
 #include <sys/un.h>
 #include <sys/utsname.h>
 
@@ -73,15 +74,26 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
       name, fmt::format("{} is too small; the least is {}", format_size(bytes), format_size(least)));
 }
 
+Result<std::vector<host::StandingReservation>> reservations_from(const Settings& settings) {
+  std::vector<host::StandingReservation> reservations;
+  for (const auto& [name, bytes, user] : settings.all<WrittenReservation>("reservations")) {
+    const passwd* account = getpwnam(user.c_str());
+    if (account == nullptr)
+      return settings.blame("reservations", fmt::format("there is no user '{:.64}'", user));
+    reservations.push_back({name, bytes, account->pw_uid});
+  }
+  return reservations;
+}
+
 // The cache itself is the judge, first of its size alone, so that the right option is blamed.
 Result<host::CacheOptions> cache_from(const Settings& settings) {
   const auto bytes = required_size(settings, "cache", 0);
   FARFENCE_TRY(bytes);
   if (const auto bare = host::Cache::create({.bytes = *bytes}); !bare)
     return settings.blame("cache", bare.error());
-  host::CacheOptions cache{*bytes, !settings.flag("no-fence"),
-                           settings.all<host::StandingReservation>("reservations"),
-                           !settings.flag("no-damping")};
+  const auto reservations = reservations_from(settings);
+  FARFENCE_TRY(reservations);
+  host::CacheOptions cache{*bytes, !settings.flag("no-fence"), *reservations, !settings.flag("no-damping")};
   if (const auto whole = host::Cache::create(cache); !whole)
     return settings.blame("reservations", whole.error());
   return cache;

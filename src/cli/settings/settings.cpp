@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <pwd.h>
 
 #include <algorithm>
 
@@ -57,7 +56,7 @@ Result<std::string> parse_class(const std::string& text) {
   return text;
 }
 
-Result<host::StandingReservation> parse_reservation(const std::string& text) {
+Result<WrittenReservation> parse_reservation(const std::string& text) {
   const size_t equals = text.rfind('=');
   if (equals == std::string::npos) return fail("'{:.64}' is not NAME=SIZE", text);
   const auto name = parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, equals))));
@@ -65,10 +64,7 @@ Result<host::StandingReservation> parse_reservation(const std::string& text) {
   const size_t at = std::min(text.find('@', equals), text.size());
   const auto bytes = parse_size_option(text.substr(equals + 1, at - equals - 1));
   FARFENCE_TRY(bytes);
-  if (at == text.size()) return host::StandingReservation{*name, *bytes};
-  const passwd* user = getpwnam(text.c_str() + at + 1);
-  if (user == nullptr) return fail("there is no user '{:.64}'", text.substr(at + 1));
-  return host::StandingReservation{*name, *bytes, user->pw_uid};
+  return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1)};
 }
 
 Result<Parsed> parse(Type type, const std::string& text) {

@@ -13,7 +13,6 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "host/cache/cache.h"
 #include "wire/transport.h"
 
 namespace farfence::cli {
@@ -30,9 +29,16 @@ enum class Type {
   duration,     // Duration
   address,      // std::string: HOST:PORT, not yet resolved
   run_class,    // std::string
-  reservation,  // host::StandingReservation
+  reservation,  // WrittenReservation
 };
-using Parsed = std::variant<bool, std::string, uint64_t, Duration, host::StandingReservation>;
+
+// Only a host looks its user up, so that one file can serve machines that lack the user.
+struct WrittenReservation {
+  std::string name;
+  uint64_t bytes = 0;
+  std::string user;
+};
+using Parsed = std::variant<bool, std::string, uint64_t, Duration, WrittenReservation>;
 
 enum class Form {
   single,

@@ -123,7 +123,10 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
 // Returns the entry for the store that answered. If it is not `asked`, that entry is asked next.
 std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInfo& info) {
   DonorRecord& record = record_.donors[asked];
-  if (record.identity == info.identity) return asked;
+  if (record.identity == info.identity) {
+    record.name = info.name;  // An operator may have changed it.
+    return asked;
+  }
   const auto known = find_identity(info.identity);
   if (record.identity == 0 && !known) {
     record.name = info.name;
