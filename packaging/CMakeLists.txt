@@ -16,8 +16,9 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/farfence.pc DESTINATION lib/pkgconfig)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES farfence.toml prometheus/alerts.yml prometheus/grafana-dashboard.json DESTINATION share/farfence)
 install(FILES farfence.1 DESTINATION share/man/man1)
-install(DIRECTORY ../docs/ ../examples DESTINATION share/doc/farfence PATTERN CMakeLists.txt EXCLUDE)
-install(FILES ../CHANGELOG.md DESTINATION share/doc/farfence)
+# Laid out as in the source tree, so that the links between pages work.
+install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/farfence PATTERN CMakeLists.txt EXCLUDE)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/farfence)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The farfence project")
