@@ -36,7 +36,8 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
   std::map<uint32_t, Pool> domains;
   for (size_t index = 0; index < fleet.size(); ++index) {
     const DonorView& donor = fleet[index];
-    if (!donor.up() && own_copies[index] != 0) return {};  // Repair comes first.
+    const bool missing = !donor.up() || donor.ailment == Ailment::mute;
+    if (missing && own_copies[index] != 0) return {};  // Repair comes first.
     if (!takes_part(donor)) continue;
     all.add(donor);
     domains[donor.domain].add(donor);

@@ -6,12 +6,17 @@ namespace farfence::host {
 
 using channel::Refusal;
 
-Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim,
-                       Instant now)
-    : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim), started_(now) {}
+Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim)
+    : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
-  const bool patient = now - started_ < kPatience;
+  // The room that is kept back for repair depends on every donor's size, so grants count only if no further
+  // donor was heard of while they were on their way.
+  if (fleet_.expects_first_word(now)) return std::nullopt;
+  const auto sizes_known = std::ranges::count_if(map_.view(), &DonorView::capacity_extents);
+  if (std::exchange(sizes_known_, sizes_known) < sizes_known) abandon();
+
+  const bool patient = now - first_refused_at_.value_or(now) < kPatience;
   if (refused_at_ && !informed_) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
@@ -22,6 +27,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
     if (informed_ && (all_accounted_for || !patient)) return refusal;
     informed_ = false;
     refused_at_ = now;
+    first_refused_at_ = first_refused_at_.value_or(now);
     return std::nullopt;
   }
   if (!std::ranges::all_of(extents_, [&](Extent extent) { return !map_.write_targets(extent).empty(); })) {
@@ -43,8 +49,21 @@ Refusal Commitment::place_missing(Instant now) {
           grants_.add_copy(extent, copies.empty() ? nullptr : copies.data(), ceiling, now);
       if (refusal != Refusal::none) return refusal;
     }
+    replace_late_grant(extent, ceiling, now);
   }
   return Refusal::none;
+}
+
+void Commitment::replace_late_grant(Extent extent, uint32_t ceiling, Instant now) {
+  const Copies copies = map_.copies(extent);
+  const auto late = std::ranges::find_if(
+      copies, [&](const Copy& copy) { return !copy.granted && map_.view()[copy.donor()].avoided(); });
+  if (late == copies.end()) return;
+  const Copy& partner = late == copies.begin() ? copies.back() : copies.front();
+  if (grants_.add_spare_copy(extent, partner, ceiling, now) == Refusal::none &&
+      map_.find(extent, late->id()) != nullptr) {
+    map_.remove(extent, late->id());
+  }
 }
 
 void Commitment::abandon() {

@@ -11,8 +11,7 @@ namespace farfence::host {
 // A refusal is final only if it rests on fresh word from every donor that answers, even one thought down.
 class Commitment {
  public:
-  Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim,
-             Instant now);
+  Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim);
 
   // Call after every event, and again soon, until it gives the verdict.
   std::optional<channel::Refusal> step(Instant now);
@@ -23,15 +22,17 @@ class Commitment {
 
  private:
   channel::Refusal place_missing(Instant now);
+  void replace_late_grant(Extent extent, uint32_t ceiling, Instant now);
 
   ExtentMap& map_;
   Grants& grants_;
   Fleet& fleet_;
   std::vector<Extent> extents_;
   Claim claim_;
-  Instant started_;
+  std::optional<Instant> first_refused_at_;
   std::optional<Instant> refused_at_;
   bool informed_ = false;
+  ptrdiff_t sizes_known_ = PTRDIFF_MAX;
 };
 
 }  // namespace farfence::host

@@ -5,73 +5,68 @@
 #include <vector>
 
 #include "base/time.h"
+#include "host/state/records.h"
 
 namespace farfence::host {
 
 // Times one donor at the work that paging gives it: messages of pages, there and back on its bulk port, each
-// sent when the last is answered. It keeps the books; fleet_trials.cpp sends and judges.
-class DonorTrial {
+// sent when the last is answered. Times are for one page, beyond the `baseline` of an empty message.
+class Laps {
  public:
-  [[nodiscard]] bool running() const { return running_; }
-  // When to begin, or else when to send the next message.
+  static constexpr size_t kMost = 16;  // More than a shaper lets through in a burst.
+
+  Laps() = default;
+  Laps(Instant now, Duration baseline) : baseline_(baseline), due_(now) {}
+
+  // When to send the next message.
   [[nodiscard]] Instant due() const { return due_; }
-  [[nodiscard]] Instant began() const { return began_; }
-
-  void begin(Instant now, Duration round_trip) {
-    *this = {};
-    running_ = true;
-    began_ = due_ = now;
-    ends_ = now + kLongest + kMessages * round_trip;
-  }
-  void end(Instant now, Duration rest) {
-    running_ = false;
-    ends_ = now;
-    due_ = now + rest;
-  }
-  void hurry() {
-    if (!running_) due_ = std::min(due_, ends_ + kLeastRest);
-  }
-  [[nodiscard]] bool over(Instant now) const { return times_.size() >= kMessages || now >= ends_; }
-
-  // Returns the message's id, which is the time.
-  uint64_t on_sent(Instant now, Duration round_trip) {
+  void on_sent(Instant now) {
     ++sent_;
     last_sent_ = now;
-    due_ = std::min(now + kResendAfter + round_trip, ends_);
-    return now.time_since_epoch().count();
+    due_ = now + kResendAfter + baseline_;
   }
-  void on_answer(uint64_t id, size_t pages, bool has_memory, Duration least_round_trip, Instant now) {
-    const Instant sent_at{Duration(id)};
-    if (!running_ || sent_at > last_sent_ || sent_at < began_ - kLongest) return;
-    const Duration time = std::max(now - sent_at - least_round_trip, Duration{}) /
-                          std::max<int64_t>(static_cast<int64_t>(pages), 1);
+  void on_answer(Instant sent_at, size_t pages, Instant now) {
+    const Duration time =
+        std::max(now - sent_at - baseline_, Duration{}) / std::max<int64_t>(static_cast<int64_t>(pages), 1);
     times_.insert(std::ranges::upper_bound(times_, time), time);
-    out_of_memory_ = !has_memory;
-    if (sent_at == last_sent_) due_ = now;
+    if (sent_at >= last_sent_) due_ = now;
   }
 
   [[nodiscard]] unsigned sent() const { return sent_; }
   [[nodiscard]] size_t answers() const { return times_.size(); }
-  // The median time for a page, beyond an empty message's. So neither a loss nor a pause counts as slowness.
-  [[nodiscard]] std::optional<Duration> typical() const {
-    return times_.empty() ? std::nullopt : std::optional(times_[times_.size() / 2]);
+  // The time that this many answers kept within. The longest there is, if there were fewer.
+  [[nodiscard]] Duration best(size_t count) const {
+    return count <= times_.size() ? times_[count - 1] : Duration::max();
   }
-  [[nodiscard]] bool out_of_memory() const { return out_of_memory_; }
+  // The median, so that neither a loss nor a pause counts as slowness.
+  [[nodiscard]] Duration typical() const { return best(times_.size() / 2 + 1); }
 
  private:
-  static constexpr unsigned kMessages = 16;  // More than a shaper lets through in a burst.
-  static constexpr Duration kLongest = 250ms;
   static constexpr Duration kResendAfter = 25ms;
-  static constexpr Duration kLeastRest = 200ms;
 
-  bool running_ = false;
-  bool out_of_memory_ = false;
-  unsigned sent_ = 0;
-  Instant began_{};
-  Instant ends_{};
-  Instant due_ = kNever;
+  Duration baseline_{};
+  Instant due_{};
   Instant last_sent_{};
+  unsigned sent_ = 0;
   std::vector<Duration> times_;  // Ascending.
+};
+
+// The books of one trial. fleet_trials.cpp sends and judges.
+struct DonorTrial {
+  // A message's id tells when it left, rounded up by a few microseconds, and whose trial it is for.
+  static uint64_t id_of(DonorIndex accused, Instant now) {
+    return static_cast<uint64_t>(now.time_since_epoch().count()) / kMaxDonors * kMaxDonors + accused;
+  }
+  static DonorIndex accused_in(uint64_t id) { return id % kMaxDonors; }
+  static Instant sent_at(uint64_t id) { return Instant(Duration(id - accused_in(id) + kMaxDonors)); }
+
+  Instant began{};
+  Instant ends{};
+  Laps own;
+  bool out_of_memory = false;
+  // Another donor, which does the same work at the same time. If the fault is this host's, it does no better.
+  std::optional<DonorIndex> witness;
+  Laps of_witness;
 };
 
 }  // namespace farfence::host

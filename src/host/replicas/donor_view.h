@@ -39,13 +39,15 @@ struct DonorView {
   uint32_t domain = 0;
   Health health = Health::silent;
   Ailment ailment = Ailment::none;
+  bool late = false;  // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
   bool draining = false;
   uint32_t capacity_extents = 0;
   uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
   [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }
-  [[nodiscard]] bool sound() const { return up() && !ailing(); }
+  [[nodiscard]] bool avoided() const { return late || ailing(); }
+  [[nodiscard]] bool sound() const { return up() && !avoided(); }
   [[nodiscard]] double fill() const { return static_cast<double>(committed_extents) / capacity_extents; }
   bool operator==(const DonorView&) const = default;
 };

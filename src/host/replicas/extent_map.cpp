@@ -56,8 +56,8 @@ bool ExtentMap::refresh() {
         remove(extent, copy.id());
       } else if (is.generation != was.generation) {
         set_complete(extent, copy.id(), false);
-      } else if (is.health != was.health || is.ailment != was.ailment || is.draining != was.draining ||
-                 is.domain != was.domain) {
+      } else if (is.health != was.health || is.ailment != was.ailment || is.late != was.late ||
+                 is.draining != was.draining || is.domain != was.domain) {
         note_change(extent);
       }
     }
@@ -175,13 +175,13 @@ bool ExtentMap::span_two_domains(const Copies& copies) const {
   });
 }
 
-bool ExtentMap::any_ailing(const Copies& copies) const {
-  return std::ranges::any_of(copies, [&](const Copy& copy) { return view_[copy.donor()].ailing(); });
+bool ExtentMap::any_avoided(const Copies& copies) const {
+  return std::ranges::any_of(copies, [&](const Copy& copy) { return view_[copy.donor()].avoided(); });
 }
 
 Copies ExtentMap::write_targets(Extent extent) const {
   Copies targets = copies_up(extent);
-  if (any_ailing(targets)) {
+  if (any_avoided(targets)) {
     Copies sound;
     std::ranges::copy_if(targets, std::back_inserter(sound),
                          [&](const Copy& copy) { return view_[copy.donor()].sound(); });
@@ -196,7 +196,7 @@ Copies ExtentMap::read_order(Extent extent) const {
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
     const DonorView& donor = view_[copy.donor()];
-    const int penalty = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.ailing()} +
+    const int penalty = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.avoided()} +
                         int{fleet_.suspected(copy.donor())};
     size_t place = order.size();
     for (; place > 0 && penalties[place - 1] > penalty; --place) penalties[place] = penalties[place - 1];

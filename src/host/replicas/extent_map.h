@@ -61,7 +61,7 @@ class ExtentMap {
   [[nodiscard]] Copies copies(Extent extent) const;
   [[nodiscard]] const Copy* find(Extent extent, wire::CopyId id) const;
   [[nodiscard]] size_t slot_of(Extent extent, wire::CopyId id) const;  // kMaxCopies if there is none.
-  // Empty unless they span two failure domains. Ailing donors are left out if the rest do.
+  // Empty unless they span two failure domains. Late and ailing donors are left out if the rest do.
   [[nodiscard]] Copies write_targets(Extent extent) const;
   // The granted copies, likeliest to answer first.
   [[nodiscard]] Copies read_order(Extent extent) const;
@@ -70,7 +70,7 @@ class ExtentMap {
   // Safe, with no third copy.
   [[nodiscard]] bool settled(Extent extent) const { return safe(extent) && copies(extent).size() == 2; }
   [[nodiscard]] bool span_two_domains(const Copies& copies) const;
-  [[nodiscard]] bool any_ailing(const Copies& copies) const;
+  [[nodiscard]] bool any_avoided(const Copies& copies) const;
 
   // A rescue becomes an incomplete copy, unless its donor has one already or the extent has all that it can.
   // Then it is a *spare*: a source for syncs and no more.

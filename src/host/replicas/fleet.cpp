@@ -9,6 +9,7 @@ namespace {
 constexpr unsigned kRepairsAtOnce = 16;
 constexpr Duration kLoadGoesStale = 500ms;
 constexpr Duration kLongestWaitForFrees = 500ms;
+constexpr Duration kWaitForFirstWord = 200ms;
 
 }  // namespace
 
@@ -89,6 +90,16 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   }
   if (!heard) options_.wake();
   return heard;
+}
+
+bool Fleet::expects_first_word(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return now - kWaitForFirstWord < first_tick_ && std::ranges::any_of(
+                                                      view_,
+                                                      [](const DonorView& donor) {
+                                                        return donor.health == Health::silent &&
+                                                               donor.capacity_extents == 0;
+                                                      });
 }
 
 bool Fleet::forget(std::string_view name, Address address) {

@@ -74,6 +74,8 @@ class Fleet {
   // Asks those that have not, so call it again until it says yes. One that is down is waited for only
   // briefly.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
+  // The daemon has just started, and knows of a donor whose size it has never heard.
+  [[nodiscard]] bool expects_first_word(Instant now) const;
   // False if no such donor is known, or it is up. A donor of that name at another address stays.
   bool forget(std::string_view name, Address address);
 
@@ -116,10 +118,16 @@ class Fleet {
     Pulse pulse;
     CopyRegister copies;
     uint64_t directory_digest = 0;
-    DonorTrial trial;
-    std::optional<DonorIndex> witness;  // Is on trial at the same time.
-    unsigned failed_trials = 0;         // In a row.
-    Instant mute_since{};
+    std::optional<DonorTrial> trial;
+    Instant next_trial = kNever;
+    Instant earliest_trial{};
+    unsigned failures = 0;  // Of trials, in a row.
+    unsigned outrun = 0;    // Those of them in which its witness was quick.
+    unsigned convictions = 0;
+    Instant silent_from = kNever;  // For being mute.
+
+    void rest(Instant now, Duration time);
+    void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };
   struct Signals {
     std::atomic<bool> suspected = false;
@@ -142,12 +150,18 @@ class Fleet {
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
   Instant try_out(DonorIndex index, Instant now);
-  void begin_trial(DonorIndex index, Instant now);
-  void call_witness(DonorIndex accused, Instant now);
-  [[nodiscard]] std::optional<Ailment> verdict_on(DonorIndex index) const;
-  [[nodiscard]] unsigned failures_needed(DonorIndex index, Ailment ailment) const;
+  Instant trial_due(DonorIndex index, Instant now);
+  Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
+  void call_witness(DonorIndex accused, DonorTrial& trial, Instant now);
+  void on_trial_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
+  [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
+  void call_late(DonorIndex index);
+  void judge(DonorIndex index, const DonorTrial& trial, Instant now);
+  void judge_silence(DonorIndex index, const DonorTrial& trial, Instant now);
+  void acquit(DonorIndex index, Instant now);
+  void convict(DonorIndex index, Ailment ailment, Instant now);
+  void announce(DonorIndex index, Ailment ailment, Instant now);
   [[nodiscard]] bool cut_off() const;
-  void end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now);
   Instant balance(Instant now);
   void update(DonorIndex donor, const DonorView& view);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
@@ -178,7 +192,8 @@ class Fleet {
   uint64_t last_heartbeat_ = 0;
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
-  Instant cut_off_at_{};   // When no donor was last up.
+  Instant first_tick_ = kNever;
+  Instant cut_off_at_{};  // When no donor was last up.
 };
 
 }  // namespace farfence::host

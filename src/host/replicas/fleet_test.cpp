@@ -1,46 +1,181 @@
 #include "host/replicas/fleet.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
 
 #include "base/mapping.h"
+#include "host/replicas/commitment.h"
+#include "host/replicas/replicas.h"
 
 namespace farfence::host {
 namespace {
 
-// Three donors of 48 extents, which answer while they have an entry.
+constexpr Duration kByteAt20Mbit = 400ns;
+
+struct FakeDonor {
+  uint32_t capacity = 48;
+  bool alive = true;
+  bool firewalled = false;
+  Duration byte_time{};  // Of its link, beyond a burst.
+  Duration burst{};      // How much unused time the link saves up.
+  Duration queue{};      // Other traffic's.
+  Instant link_free_at{};
+};
+
+// Three donors, whose indices are their ports.
 class FleetTest : public testing::Test, Sender {
  protected:
-  void send(Address to, Traffic /*traffic*/, Bytes head, Bytes /*payload*/) override {
-    const wire::Header request = *wire::Reader(head).take<wire::Header>();
-    if (!capacity_by_port_.contains(to.port)) return;
-    const Name name = Name::from(std::to_string(to.port));
-    const wire::DonorInfo info{.name = name,
-                               .failure_domain = name,
-                               .identity = to.port,
-                               .capacity_extents = capacity_by_port_[to.port],
-                               .configured_extents = 48};
+  FleetTest() { spdlog::set_level(spdlog::level::warn); }
+
+  void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
+    FakeDonor& donor = donors_.at(to.port);
+    if (!donor.alive || (donor.firewalled && traffic == Traffic::bulk)) return;
+    wire::Reader reader(head);
+    const wire::Header request = *reader.take<wire::Header>();
+    const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
     wire::Writer reply;
-    reply.put(wire::Header{.kind = request.kind, .id = request.id, .stamp = 1});
-    if (request.kind == wire::Kind::heartbeat) reply.put(info);
-    fleet_.on_reply(to, reply.bytes(), now_);
+    reply.put(wire::Header{
+        .kind = request.kind, .count = is_grant ? request.count : uint16_t{}, .id = request.id, .stamp = 1});
+    if (request.kind == wire::Kind::heartbeat) {
+      const Name name = Name::from(std::to_string(to.port));
+      reply.put(wire::DonorInfo{.name = name,
+                                .failure_domain = name,
+                                .identity = to.port + 1,
+                                .capacity_extents = donor.capacity,
+                                .configured_extents = 48});
+    }
+    if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
+    std::vector message(reply.bytes().begin(), reply.bytes().end());
+    message.insert(message.end(), payload.begin(), payload.end());
+    if (donor.link_free_at > now_ + 100ms) return;
+    donor.link_free_at =
+        std::max(donor.link_free_at, now_ - donor.burst) + donor.byte_time * std::ssize(message);
+    replies_.emplace(std::max(now_, donor.link_free_at) + donor.queue, std::pair(to, std::move(message)));
+  }
+
+  void step() {
+    fleet_.tick(*this, now_);
+    replicas_.map.refresh();
+    replicas_.grants.send(outgoing_, now_);
+    outgoing_.flush(*this);
+    now_ += 500us;
+    while (!replies_.empty() && replies_.begin()->first <= now_) {
+      const auto [from, message] = replies_.extract(replies_.begin()).mapped();
+      fleet_.on_reply(from, message, now_);
+      wire::Reader reader(message);
+      const wire::Header header = *reader.take<wire::Header>();
+      if (header.kind == wire::Kind::grant) replicas_.grants.on_reply(header, reader);
+    }
+  }
+  // Returns whether it came true within that time.
+  bool run_until(const std::function<bool()>& done, Duration time) {
+    for (const Instant end = now_ + time; now_ < end; step()) {
+      if (done()) return true;
+    }
+    return false;
+  }
+  void run_for(Duration time) {
+    run_until([] { return false; }, time);
+  }
+  // Requests to every donor keep timing out meanwhile.
+  bool comes_to_pass(const std::function<bool(const DonorView&)>& for_some_donor, Duration time) {
+    return run_until(
+        [&] {
+          for (size_t donor = 0; donor < donors_.size(); ++donor)
+            fleet_.suspect(static_cast<DonorIndex>(donor));
+          return std::ranges::any_of(fleet_.view(), for_some_donor);
+        },
+        time);
+  }
+  Commitment commit(Extent count) {
+    std::vector<Extent> extents(count);
+    std::iota(extents.begin(), extents.end(), 0);
+    return {replicas_.map, replicas_.grants, fleet_, extents, Claim::latency};
+  }
+  std::optional<channel::Refusal> verdict_within(Commitment& commitment, Duration time) {
+    std::optional<channel::Refusal> verdict;
+    run_until([&] { return (verdict = commitment.step(now_)).has_value(); }, time);
+    return verdict;
   }
   double ceiling_after(Duration time) {
-    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) fleet_.tick(*this, now_);
+    run_for(time);
     return static_cast<double>(fleet_.ceiling(Claim::latency)) / wire::kFullCeiling;
   }
 
-  std::map<uint32_t, uint32_t> capacity_by_port_{{1, 48}, {2, 48}, {3, 48}};
+  std::array<FakeDonor, 3> donors_;
+  std::multimap<Instant, std::pair<Address, std::vector<std::byte>>> replies_;
   Instant now_{1h};
   Mapping record_ = Mapping::zeroed(sizeof(HostRecord));
   Fleet fleet_{*record_.as<HostRecord>(),
-               {.incarnation = 1, .seeds = {{1, 1}, {1, 2}, {1, 3}}, .wake = [] {}}};
+               {.incarnation = 1, .seeds = {{1, 0}, {1, 1}, {1, 2}}, .wake = [] {}}};
+  Replicas replicas_{Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet_};
+  Outgoing outgoing_{1};
 };
 
 TEST_F(FleetTest, ADonorThatDiesShortOfMemoryHoldsTheCeilingDownNoLonger) {
-  capacity_by_port_[1] = 2;
+  donors_[0].capacity = 2;
   EXPECT_LT(ceiling_after(1s), 0.05);
-  capacity_by_port_.erase(1);
+  donors_[0].alive = false;
   EXPECT_NEAR(ceiling_after(12s), 2.0 / 3, 0.01);
+}
+
+TEST_F(FleetTest, AnAllocationGoesAroundAFirewalledDonorBeforeAnyVerdict) {
+  run_for(1s);
+  donors_[0].firewalled = true;
+  donors_[1].queue = donors_[2].queue = 20ms;  // Too slow to be witnesses for a verdict.
+  Commitment commitment = commit(16);
+  EXPECT_EQ(verdict_within(commitment, 250ms), channel::Refusal::none);
+  EXPECT_FALSE(fleet_.view()[0].ailing());
+}
+
+TEST_F(FleetTest, ASlowDonorIsAvoidedSoonAndNamedLater) {
+  run_for(1s);
+  donors_[0].byte_time = kByteAt20Mbit;
+  ASSERT_TRUE(comes_to_pass(&DonorView::late, 1s));
+  ASSERT_TRUE(comes_to_pass(&DonorView::ailing, 2s));
+  EXPECT_EQ(fleet_.view()[0].ailment, Ailment::slow);
+  donors_[0].byte_time = {};
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 1s));
+}
+
+TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues) {
+  run_for(1s);
+  for (const Duration burst : {0ms, 10ms, 100ms}) {
+    for (const Duration queue : {0ms, 40ms, 100ms}) {
+      for (FakeDonor& donor : donors_) donor = {.byte_time = kByteAt20Mbit, .burst = burst};
+      donors_[0].queue = queue;
+      EXPECT_FALSE(comes_to_pass(&DonorView::ailing, 10s)) << burst.count() << ' ' << queue.count();
+    }
+  }
+}
+
+TEST_F(FleetTest, ASpellInWhichNoDonorWorksIsNamedSoonAndWaitedOutForLong) {
+  run_for(1s);
+  for (FakeDonor& donor : donors_) donor.firewalled = true;
+  Commitment commitment = commit(1);
+  EXPECT_EQ(verdict_within(commitment, 10s), std::nullopt);
+  EXPECT_NE(std::ranges::count(fleet_.view(), Ailment::mute, &DonorView::ailment), 0);
+  EXPECT_EQ(verdict_within(commitment, 20s), std::nullopt);
+  EXPECT_EQ(verdict_within(commitment, 20s), channel::Refusal::replicas);
+}
+
+// Two donors alone could be filled. With a third, those two must be able to stand in for each other.
+TEST_F(FleetTest, AHostThatHasJustStartedWaitsToHearEveryDonorsSize) {
+  donors_[2] = {.capacity = 4, .queue = 50ms};
+  Commitment commitment = commit(8);
+  EXPECT_EQ(verdict_within(commitment, 5s), channel::Refusal::capacity);
+}
+
+TEST_F(FleetTest, GrantsAreAskedForAgainIfAFurtherDonorIsHeardMeanwhile) {
+  donors_[2] = {.capacity = 4, .alive = false};
+  run_for(300ms);
+  donors_[0].queue = 50ms;
+  Commitment commitment = commit(8);
+  ASSERT_EQ(verdict_within(commitment, 1ms), std::nullopt);
+  donors_[2].alive = true;
+  EXPECT_EQ(verdict_within(commitment, 5s), channel::Refusal::capacity);
 }
 
 }  // namespace

@@ -1,4 +1,7 @@
 // Judges donors by the work that they finish. docs/architecture.md, "Ailing donors".
+//
+// Chance can make an answer late, but never early. So a donor is held to its quickest answers, and counts as
+// *outrun* only by a witness whose answers no slow link could have given.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,165 +11,249 @@
 namespace farfence::host {
 namespace {
 
-// A donor is slow if a page takes it this long, and this many times as long as it takes its witness.
-constexpr Duration kLeastSlowness = 1ms;
-constexpr int kTimesItsWitness = 8;
-constexpr unsigned kFailuresToAil = 2;
-constexpr unsigned kFailuresOfMany = 24;  // Six seconds.
-constexpr size_t kAnswersOfAWitness = 3;
-constexpr size_t kAnswersToVouch = 8;
+constexpr Duration kSlowPage = 1ms;
+// A queue can pass for distance, and would then make a witness seem quick. So it is allowed no more.
+constexpr Duration kFarthestWitness = 5ms;
+constexpr int kTimesItsWitness = 4;
+constexpr int kTimesPar = 8;
+constexpr size_t kFewAnswers = 3;
 constexpr size_t kPagesAtFirst = 4;  // Demand reads wait behind them.
-constexpr unsigned kLossesForMute = 6;
+
+constexpr Duration kLongestTrial = 250ms;
+// Messages are counted as well as time, so that a host that was itself paused blames nobody.
+constexpr Duration kLateAfter = 125ms;
+constexpr unsigned kSentForLate = 5;
+constexpr unsigned kSentForMute = 6;
+
+// In trials, which follow each other at once while they fail.
+constexpr unsigned kFailuresToAil = 2;
+constexpr unsigned kFailuresToBeSlow = 8;  // It has been late since the second, and so relieved of our load.
+constexpr unsigned kFailuresOfMany = 24;   // Six seconds.
+// While no donor does any work, the fault is more likely a passing one of this host's, and worth waiting for.
+constexpr Duration kLongestSpell = 30s;
+
+constexpr Duration kLeastRest = 100ms;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
 constexpr Duration kRestWhenAiling = 500ms;
 constexpr unsigned kMostDoublings = 3;
-// Witnesses aside. When everything is slow, trying every donor at once would keep it so.
-constexpr int kMostTrialsAtOnce = 4;
+constexpr int kMostTrialsAtOnce = 4;  // When everything is slow, trying every donor at once would keep it so.
 constexpr Duration kWaitForTrial = 50ms;
 
-Duration slow_beside(Duration peer) { return std::max(kLeastSlowness, kTimesItsWitness * peer); }
+// Once a donor has failed, its witness does a whole trial's work, so that it cannot live on a shaper's burst.
+size_t answers_asked_of_witness(unsigned failures) { return failures != 0 ? Laps::kMost : kFewAnswers; }
+
+Duration pace_of_witness(const DonorTrial& trial, unsigned failures) {
+  return trial.of_witness.best(answers_asked_of_witness(failures) / 2 + 1);
+}
 
 }  // namespace
 
 void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
   const std::lock_guard lock(mutex_);
   if (view_[donor].ailment == Ailment::out_of_memory || !view_[donor].up()) return;
-  donors_[donor].failed_trials = kFailuresToAil - 1;
-  end_trial(donor, Ailment::out_of_memory, now);
+  convict(donor, Ailment::out_of_memory, now);
   options_.wake();
 }
 
 Instant Fleet::try_out(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
-  DonorTrial& trial = donor.trial;
-  if (!trial.running()) {
-    if (!view_[index].up() && (view_[index].ailment != Ailment::mute || donor.pulse.silent(now)))
-      return kNever;
-    if (trial.due() == kNever) end_trial(index, Ailment::none, now);
-    if (suspected(index) && donor.failed_trials == 0) trial.hurry();
-    if (now < trial.due()) return trial.due();
-    const auto on_trial = [](const Donor& other) { return other.trial.running(); };
-    if (std::ranges::count_if(donors_.begin(), donors_.begin() + std::ssize(view_), on_trial) >=
-        kMostTrialsAtOnce)
-      return now + kWaitForTrial;
-    begin_trial(index, now);
+  if (!donor.trial) {
+    if (const Instant due = trial_due(index, now); now < due) return due;
+    const Duration baseline = donor.pulse.least_round_trip();
+    donor.trial = {
+        .began = now, .ends = now + kLongestTrial + Laps::kMost * baseline, .own = {now, baseline}};
+    signals_[index].worked = false;
   }
+  DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
-  const bool quick = donor.failed_trials == 0 && !trial.out_of_memory() &&
-                     trial.answers() >= (donor.witness ? kAnswersOfAWitness : 1) &&
-                     trial.typical() < slow_beside(par_);
-  if (quick || trial.over(now)) {
-    end_trial(index, quick ? Ailment::none : verdict_on(index), now);
-    return trial.due();
+  const bool quick = donor.failures == 0 && !view_[index].avoided() && !trial.out_of_memory &&
+                     trial.own.answers() >= (trial.witness ? kFewAnswers : 1) &&
+                     trial.own.typical() < std::max(kSlowPage, kTimesPar * par_);
+  if (quick) {
+    acquit(index, now);
+  } else if (trial.own.answers() >= Laps::kMost || now >= trial.ends) {
+    judge(index, trial, now);
+  } else {
+    if (falls_behind(index, trial, now)) call_late(index);
+    return std::min(send_trial(index, trial, now), trial.ends);
   }
-  if (now < trial.due()) return trial.due();
-  const bool alive = signals_[index].worked || donor.pulse.confirmed_at() > trial.began();
-  const bool needs_witness = !donor.witness && trial.sent() != 0 && (trial.typical() || alive);
-  if (needs_witness) call_witness(index, now);
-  if (trial.sent() != 0 && !trial.typical()) donor.pulse.hurry(now);
-  const uint64_t id = trial.on_sent(now, donor.pulse.least_round_trip());
-  outgoing_.add(
-      view_[index].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = id},
-      Bytes(wire::kTrialLoad).first(donor.witness ? wire::kTrialLoad.size() : kPagesAtFirst * kPageBytes));
-  return needs_witness && donor.witness ? now : trial.due();  // The witness may have had its tick already.
+  return donor.next_trial;
 }
 
-void Fleet::begin_trial(DonorIndex index, Instant now) {
+Instant Fleet::trial_due(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
-  donor.trial.begin(now, donor.pulse.least_round_trip());
-  donor.witness.reset();
-  signals_[index].worked = false;
+  if (!view_[index].up() && (view_[index].ailment != Ailment::mute || donor.pulse.silent(now))) return kNever;
+  if (donor.next_trial == kNever) acquit(index, now);
+  if (suspected(index) && !view_[index].ailing()) donor.hurry_trial();
+  if (now < donor.next_trial) return donor.next_trial;
+  const auto on_trial = [](const Donor& other) { return other.trial.has_value(); };
+  return std::ranges::count_if(donors_, on_trial) < kMostTrialsAtOnce ? now : now + kWaitForTrial;
 }
 
-// A sound donor does the same work at the same time. If the fault is this host's, it does no better.
-void Fleet::call_witness(DonorIndex accused, Instant now) {
-  const size_t first = random_();
+// Returns when the next message is due.
+Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
+  Donor& donor = donors_[accused];
+  const auto send = [&](DonorIndex to, Laps& laps) {
+    laps.on_sent(now);
+    outgoing_.add(
+        view_[to].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = DonorTrial::id_of(accused, now)},
+        Bytes(wire::kTrialLoad).first(trial.witness ? wire::kTrialLoad.size() : kPagesAtFirst * kPageBytes));
+  };
+  if (now >= trial.own.due()) {
+    const bool alive =
+        trial.own.answers() != 0 || signals_[accused].worked || donor.pulse.confirmed_at() > trial.began;
+    if (!trial.witness && trial.own.sent() != 0 && alive) call_witness(accused, trial, now);
+    if (trial.own.sent() != 0 && trial.own.answers() == 0) donor.pulse.hurry(now);
+    send(accused, trial.own);
+  }
+  if (!trial.witness || trial.of_witness.answers() >= answers_asked_of_witness(donor.failures))
+    return trial.own.due();
+  if (now >= trial.of_witness.due()) send(*trial.witness, trial.of_witness);
+  return std::min(trial.own.due(), trial.of_witness.due());
+}
+
+void Fleet::call_witness(DonorIndex accused, DonorTrial& trial, Instant now) {
+  const size_t first = random_() % view_.size();
   for (size_t step = 0; step < view_.size(); ++step) {
-    const auto witness = static_cast<DonorIndex>((first % view_.size() + step) % view_.size());
+    const auto witness = static_cast<DonorIndex>((first + step) % view_.size());
     if (witness == accused || !view_[witness].sound()) continue;
-    if (!donors_[witness].trial.running()) begin_trial(witness, now);
-    donors_[accused].witness = witness;
-    if (!donors_[witness].witness) donors_[witness].witness = accused;
+    trial.witness = witness;
+    trial.of_witness = {now, std::min(donors_[witness].pulse.least_round_trip(), kFarthestWitness)};
     return;
   }
 }
 
-// Nothing if the trial proves nothing.
-std::optional<Ailment> Fleet::verdict_on(DonorIndex index) const {
-  const Donor& donor = donors_[index];
-  const std::optional<Duration> typical = donor.trial.typical();
-  if (!typical && !signals_[index].worked) {
-    const bool answers_heartbeats = donor.pulse.confirmed_at() > donor.trial.began() + 100ms;
-    return answers_heartbeats && donor.trial.sent() >= kLossesForMute ? std::optional(Ailment::mute)
-                                                                      : std::nullopt;
+void Fleet::on_trial_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now) {
+  if (view_[from].ailment == Ailment::mute) donors_[from].hurry_trial();  // However late it is.
+  const DonorIndex accused = DonorTrial::accused_in(header.id);
+  const Instant sent_at = DonorTrial::sent_at(header.id);
+  if (accused >= donors_.size()) return;
+  std::optional<DonorTrial>& trial = donors_[accused].trial;
+  if (!trial || sent_at < trial->began - kLongestTrial) return;
+  if (from == accused) {
+    trial->own.on_answer(sent_at, pages, now);
+    trial->out_of_memory = header.status == wire::Status::no_room;
+  } else if (from == trial->witness && pages != 0) {
+    trial->of_witness.on_answer(sent_at, pages, now);
   }
-  if (donor.trial.out_of_memory()) return Ailment::out_of_memory;
-
-  const std::optional<Duration> peer = donor.witness ? donors_[*donor.witness].trial.typical() : std::nullopt;
-  const bool was_slow = view_[index].ailment == Ailment::slow;
-  const Duration time = typical.value_or(Duration::max());
-  if (was_slow) {  // A witness that is held up for a moment must not speak for it.
-    const bool vouched = donor.witness && donors_[*donor.witness].trial.answers() >= kAnswersToVouch;
-    const bool no_worse = vouched && time < 2 * peer.value_or(Duration{});
-    if (time < kLeastSlowness / 2 || no_worse) return Ailment::none;
-  } else if (!peer || *peer >= kLeastSlowness || time < slow_beside(*peer)) {
-    return Ailment::none;  // Beside a witness that is slow itself, it may merely be the busier.
-  }
-  // If most are slow, that is the fleet's pace, and the rest could not take their work.
-  const auto slow = std::ranges::count_if(
-      view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });
-  return 2 * (slow + int{!was_slow}) <= std::ranges::count_if(view_, &DonorView::up) ? Ailment::slow
-                                                                                     : Ailment::none;
 }
 
-// A mute donor counts as silent, so allocations may be refused for want of it. If its peers do no better,
-// they are more likely all short of processor time, and worth waiting for.
-unsigned Fleet::failures_needed(DonorIndex index, Ailment ailment) const {
-  if (ailment != Ailment::mute || view_[index].ailment == Ailment::mute) return kFailuresToAil;
-  const std::optional<DonorIndex> witness = donors_[index].witness;
+// Whether writes and grants should go around it at once, whatever the verdict will be.
+bool Fleet::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const {
+  if (now - trial.began < kLateAfter + kFewAnswers * donors_[index].pulse.least_round_trip() ||
+      trial.own.sent() < kSentForLate || trial.of_witness.answers() < kFewAnswers) {
+    return false;
+  }
+  if (trial.own.answers() == 0 && !signals_[index].worked) return true;
+  return trial.own.answers() < kFewAnswers && trial.own.best(1) >= kSlowPage &&
+         trial.of_witness.typical() < kSlowPage;
+}
+
+void Fleet::call_late(DonorIndex index) {
+  DonorView view = view_[index];
+  if (!view.sound()) return;
+  spdlog::info("donor {} is late", record_.donors[index].name.view());
+  view.late = true;
+  update(index, view);
+}
+
+void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
+  Donor& donor = donors_[index];
+  if (trial.own.answers() == 0 && !signals_[index].worked) return judge_silence(index, trial, now);
+  if (trial.out_of_memory) return convict(index, Ailment::out_of_memory, now);
+
+  const Duration time = trial.own.typical();
+  const Duration peer = pace_of_witness(trial, donor.failures);
+  const bool no_worse = peer != Duration::max() && time / 2 < peer;
+  // If most are slow, that is the fleet's pace, and the rest could not take their work.
+  const auto others_slow = std::ranges::count_if(view_, [&](const DonorView& other) {
+    return &other != &view_[index] && other.up() && other.ailment == Ailment::slow;
+  });
+  if (no_worse || 2 * (others_slow + 1) > std::ranges::count_if(view_, &DonorView::up))
+    return acquit(index, now);
+  if (view_[index].ailment == Ailment::slow)
+    return time < kSlowPage / 2 ? acquit(index, now) : convict(index, Ailment::slow, now);
+  if (trial.own.best(kFewAnswers) < kSlowPage) return acquit(index, now);
+
+  const bool outrun = peer < kSlowPage && time >= kTimesItsWitness * peer;
+  if (!outrun && donor.outrun == 0) return acquit(index, now);
+  ++donor.failures;
+  donor.outrun += outrun ? 1 : -1;  // A witness that is held up for a moment must not clear it.
+  if (donor.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
+  if (donor.outrun >= kFailuresToAil) call_late(index);
+  donor.rest(now, {});
+}
+
+// A mute donor counts as silent, so allocations may be refused for want of it. That must not come soon if its
+// peers do no better, or are too few to do without it.
+void Fleet::judge_silence(DonorIndex index, const DonorTrial& trial, Instant now) {
+  Donor& donor = donors_[index];
+  const bool answers_heartbeats = donor.pulse.confirmed_at() > trial.began + 100ms;
+  if (!answers_heartbeats || trial.own.sent() < kSentForMute) return donor.rest(now, {});
+
+  const bool alone = trial.of_witness.answers() >= kFewAnswers;
+  donor.outrun += int{alone && trial.of_witness.typical() < kSlowPage};
   const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
-  const bool peer_is_quick = witness && donors_[*witness].trial.answers() >= kAnswersOfAWitness &&
-                             donors_[*witness].trial.typical() < kLeastSlowness;
-  const bool stands_out =
-      peer_is_quick && others >= 2 && others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
-  return stands_out ? kFailuresToAil : kFailuresOfMany;
+  const bool stands_out = donor.outrun >= kFailuresToAil && others >= 2 &&
+                          others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
+  if (++donor.failures < kFailuresOfMany && !stands_out && view_[index].ailment != Ailment::mute)
+    return donor.rest(now, {});
+  donor.silent_from = std::min(donor.silent_from, alone ? now : now + kLongestSpell);
+  convict(index, Ailment::mute, now);
 }
 
 bool Fleet::cut_off() const {
   for (size_t donor = 0; donor < view_.size(); ++donor) {
-    const bool about_to_be_mute = !view_[donor].ailing() && donors_[donor].failed_trials >= kFailuresToAil;
-    if (view_[donor].up() && !about_to_be_mute) return false;
+    const bool mute = view_[donor].ailment == Ailment::mute ||
+                      (!view_[donor].ailing() && donors_[donor].failures >= kFailuresToAil);
+    if (view_[donor].up() && !mute) return false;
   }
   return true;
 }
 
-void Fleet::end_trial(DonorIndex index, std::optional<Ailment> verdict, Instant now) {
+void Fleet::acquit(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
-  DonorView view = view_[index];
-  if (!verdict) return donor.trial.end(now, {});
-  if (verdict == Ailment::none) {
-    if (std::exchange(donor.failed_trials, 0) != 0) {  // The fault may have been this host's.
-      for (size_t other = 0; other < view_.size(); ++other) {
-        if (view_[other].ailment == Ailment::mute) donors_[other].trial.hurry();
-      }
-      options_.wake();
+  if (donor.failures != 0) {  // The fault may have been this host's.
+    for (size_t other = 0; other < view_.size(); ++other) {
+      if (view_[other].ailment == Ailment::mute) donors_[other].hurry_trial();
     }
-    // It rises by steps, or one donor that passes by luck would set the mark for itself.
-    par_ = std::min(donor.trial.typical().value_or(par_), par_ * 3 / 2 + kLeastSlowness / 32);
-    donor.trial.end(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
-  } else if (++donor.failed_trials < failures_needed(index, *verdict)) {
-    return donor.trial.end(now, {});
-  } else {
-    const unsigned doublings = std::min(donor.failed_trials - kFailuresToAil, kMostDoublings);
-    donor.trial.end(now, kRestWhenAiling * (1 << doublings));
+    options_.wake();
   }
-  if (verdict == view.ailment) return;
+  // It rises by steps, or one donor that passes by luck would set the mark for itself.
+  if (donor.trial && donor.trial->own.answers() != 0)
+    par_ = std::min(donor.trial->own.typical(), par_ * 3 / 2 + kSlowPage / 32);
+  donor.failures = donor.outrun = donor.convictions = 0;
+  donor.rest(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
+  announce(index, Ailment::none, now);
+}
 
-  spdlog::info("donor {} is {}", record_.donors[index].name.view(), describe(*verdict));
-  if (verdict == Ailment::mute) donor.mute_since = now;
-  if (view.ailment == Ailment::mute) donor.pulse.hurry(now);
-  view.ailment = *verdict;
+void Fleet::convict(DonorIndex index, Ailment ailment, Instant now) {
+  Donor& donor = donors_[index];
+  ++donor.failures;
+  donor.outrun = 0;
+  donor.rest(now, kRestWhenAiling * (1 << std::min(donor.convictions++, kMostDoublings)));
+  announce(index, ailment, now);
+}
+
+void Fleet::announce(DonorIndex index, Ailment ailment, Instant now) {
+  DonorView view = view_[index];
+  if (ailment != view.ailment) {
+    spdlog::info("donor {} is {}", record_.donors[index].name.view(), describe(ailment));
+    if (view.ailment == Ailment::mute) {
+      donors_[index].silent_from = kNever;
+      donors_[index].pulse.hurry(now);
+    }
+  }
+  view.ailment = ailment;
+  view.late = false;
   update(index, view);
+}
+
+// However it is hurried, trials take up at most half of the time.
+void Fleet::Donor::rest(Instant now, Duration time) {
+  earliest_trial = now + std::max(kLeastRest, trial ? now - trial->began : Duration{});
+  next_trial = now + time;
+  trial.reset();
 }
 
 }  // namespace farfence::host

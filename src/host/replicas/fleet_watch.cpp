@@ -22,6 +22,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   Instant next = now + kRestWithout;
   {
     const std::lock_guard lock(mutex_);
+    first_tick_ = std::min(first_tick_, now);
     watching_ = !restoring_;
     if (cut_off()) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) {
@@ -35,7 +36,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
 }
 
 Instant Fleet::watch(DonorIndex index, Instant now) {
-  const Instant trial_due = try_out(index, now);
+  const Instant next_trial = try_out(index, now);
   Donor& donor = donors_[index];
   DonorView view = view_[index];
   if (suspected(index)) donor.pulse.hurry(now);
@@ -50,9 +51,9 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
                                .directory_digest = donor.directory_digest});
     }
   }
-  const Instant silent_since = std::min(donor.pulse.silent(now) ? donor.pulse.unanswered_since() : kNever,
-                                        view.ailment == Ailment::mute ? donor.mute_since : kNever);
-  if (silent_since != kNever) {
+  const Instant silent_since =
+      std::min(donor.pulse.silent(now) ? donor.pulse.unanswered_since() : kNever, donor.silent_from);
+  if (silent_since <= now) {
     const Duration grace = kGrace + kGraceSpread * Dice(options_.random_seed).below(1000) / 1000;
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
     const bool past_grace = now - std::max(silent_since, cut_off_at_) > grace;
@@ -62,7 +63,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     update(index, view);
   }
   if (view.up()) donor.copies.send(view.address, outgoing_, now);
-  return std::min(donor.pulse.due(), trial_due);
+  return std::min(donor.pulse.due(), next_trial);
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -71,12 +72,8 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   const auto* header = reader.take<wire::Header>();
   const auto donor = find(from);
   if (header == nullptr || !donor) return;
-  if (header->kind == wire::Kind::trial) {
-    if (view_[*donor].ailment == Ailment::mute) donors_[*donor].trial.hurry();  // However late it is.
-    donors_[*donor].trial.on_answer(header->id, reader.rest().size() / kPageBytes,
-                                    header->status != wire::Status::no_room,
-                                    donors_[*donor].pulse.least_round_trip(), now);
-  }
+  if (header->kind == wire::Kind::trial)
+    on_trial_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
   if (header->status != wire::Status::ok) return;
   if (header->kind == wire::Kind::heartbeat) {
     on_heartbeat(*donor, *header, reader, now);
@@ -101,8 +98,9 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
                  .domain = view_[asked].domain,
-                 .health = view_[asked].ailment == Ailment::mute ? view_[asked].health : Health::up,
+                 .health = donors_[asked].silent_from <= now ? view_[asked].health : Health::up,
                  .ailment = view_[asked].ailment,
+                 .late = view_[asked].late,
                  .draining = info->draining != 0,
                  .capacity_extents = info->capacity_extents,
                  .committed_extents = view_[asked].committed_extents});

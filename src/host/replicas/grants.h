@@ -15,7 +15,7 @@ class Grants {
 
   // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
   channel::Refusal add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now);
-  // The same for an extent that can do without it, so never on an ailing donor.
+  // The same for an extent that can do without it, so only on a sound donor.
   channel::Refusal add_spare_copy(Extent extent, const Copy& partner, uint32_t ceiling, Instant now);
   void add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.

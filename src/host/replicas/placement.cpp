@@ -106,8 +106,8 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
     reachable = true;
     if (has_room(donor, request.ceiling)) candidates.push_back(static_cast<DonorIndex>(index));
   }
-  const auto ailing = [&](DonorIndex donor) { return fleet[donor].ailing(); };
-  if (request.sound_only || !std::ranges::all_of(candidates, ailing)) std::erase_if(candidates, ailing);
+  const auto avoided = [&](DonorIndex donor) { return fleet[donor].avoided(); };
+  if (request.sound_only || !std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
   }

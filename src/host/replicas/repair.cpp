@@ -58,7 +58,7 @@ Copies Repair::keepers(Extent extent) const {
   Copies candidates = map_.copies(extent);
   const wire::CopyId leaving = map_.leaving(extent);
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
-    return std::tuple(map_.view()[copy.donor()].ailing(), copy.id() == leaving, !copy.complete,
+    return std::tuple(map_.view()[copy.donor()].avoided(), copy.id() == leaving, !copy.complete,
                       copy.failed_pulls, copy.id());
   });
   Copies kept;
@@ -91,8 +91,10 @@ void Repair::reconcile(Extent extent, Instant now) {
   // A write needs only a second place to go. The copying can wait to see whether the donor comes back.
   if (map_.waited_for(extent, Waiter::write) && map_.write_targets(extent).empty()) add_copies(extent, now);
   const bool urgent = map_.waited_for(extent, Waiter::read);
-  const bool in_grace = std::ranges::any_of(
-      copies, [&](const Copy& copy) { return map_.view()[copy.donor()].health == Health::silent; });
+  const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
+    const DonorView& donor = map_.view()[copy.donor()];
+    return donor.health == Health::silent || (donor.up() && donor.late);
+  });
   if (in_grace && !urgent) return end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
   (map_.written(extent) ? queued_ : queued_unwritten_).insert(extent);
@@ -125,12 +127,13 @@ void Repair::make_way(Extent extent, const Copy& keeper) {
   }
 }
 
-// Adds a copy to take the place of one on an ailing donor, if that donor would otherwise have work to do.
+// Adds a copy to take the place of one on an avoided donor, if that donor would otherwise have work to do.
 void Repair::relieve(Extent extent, Instant now) {
-  if (!map_.any_ailing(map_.copies(extent))) return;
+  if (!map_.any_avoided(map_.copies(extent))) return;
   const Copies kept = keepers(extent);
-  if (kept.size() == 2 && map_.any_ailing(kept) &&
-      (map_.waited_for(extent, Waiter::write) || !kept[1].complete))
+  if (kept.size() != 2 || !map_.any_avoided(kept)) return;
+  const bool to_be_filled = !kept[1].complete && map_.view()[kept[1].donor()].ailing();
+  if (to_be_filled || map_.waited_for(extent, Waiter::write))
     grants_.add_spare_copy(extent, kept[0], wire::kFullCeiling, now);
 }
 

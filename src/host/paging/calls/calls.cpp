@@ -115,8 +115,7 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
     if (const Result<> allowed = check_limits(0); !missing.empty() && !allowed)
       return refuse(call, Refusal::limit, allowed.error());
     if (!back_extents(context_.replicas.record, missing)) return refuse(call, Refusal::host, kNoRoomForState);
-    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim(),
-                        now);
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim());
   }
   const Verdict verdict = commitment_->step(now);
   if (verdict) commitment_.reset();

@@ -7,6 +7,7 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kStalledAfter = 2ms;
+constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
 
 bool is_zeros(std::span<const std::byte, kPageBytes> page) {
   return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
@@ -102,7 +103,7 @@ Copies Outbox::settle(uint32_t index) {
     set_stage(index, Slot::Stage::blocked);
     return {};
   }
-  if (context_.map.any_ailing(targets)) context_.map.note_waiter(extent, ExtentMap::Waiter::write);
+  if (context_.map.any_avoided(targets)) context_.map.note_waiter(extent, ExtentMap::Waiter::write);
   Copies missing;
   for (const Copy& target : targets) {
     const bool acknowledged = std::ranges::any_of(slot.acknowledgements, [&](const Acknowledgement& from) {
@@ -133,7 +134,9 @@ Instant Outbox::review(Instant now) {
   if (std::exchange(acknowledged_, false)) waiting_since_ = now;
   if (std::exchange(map_revision_, context_.map.revision()) != map_revision_) {
     while (!blocked_.empty()) post(queued_, *blocked_.begin(), Slot::Stage::queued, now);
+    if (in_flight_ != 0) redirect_at_ = std::min(redirect_at_, now + kRedirectAfter);
   }
+  if (now >= redirect_at_) redirect(now);
   bool timed_out = false;
   Instant next = kNever;
   for (; !sent_.empty(); sent_.pop_front()) {
@@ -157,7 +160,20 @@ Instant Outbox::review(Instant now) {
   if (sent_.empty()) next = kNever;
   if (in_flight_ != 0 && !stalled(now))
     next = std::min(next, waiting_since_ + kStalledAfter + 2 * round_trip_);
-  return next;
+  return std::min(next, redirect_at_);
+}
+
+// A slow donor's round trip, and so its timeout, can be long. Pages that have new targets do not wait for it.
+void Outbox::redirect(Instant now) {
+  redirect_at_ = kNever;
+  for (const Posting& posting : sent_) {
+    const Slot& slot = slots_[posting.slot];
+    if (!is_live(posting)) continue;
+    if (now - slot.sent_at < kRedirectAfter) break;
+    const auto is_new = [&](const Copy& copy) { return copy.id() > slot.newest_target; };
+    if (std::ranges::any_of(settle(posting.slot), is_new))
+      post(queued_, posting.slot, Slot::Stage::queued, now);
+  }
 }
 
 Shipment Outbox::claim(const Lane& lane, Instant now) {
@@ -193,6 +209,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     slot.resent = std::exchange(slot.sent_before, true);
     slot.sent_at = now;
     slot.socket = &lane.sender;
+    slot.newest_target = std::ranges::max(missing, {}, &Copy::id).id();
     ++slot.readers;
     post(sent_, index, Slot::Stage::sent, now + resend_write_after(round_trip_));
     shipment.items.push_back(

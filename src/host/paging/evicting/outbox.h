@@ -84,7 +84,8 @@ class Outbox {
     wire::Version version = 0;  // Zero until first sent.
     Instant sent_at{};
     const Sender* socket = nullptr;
-    uint64_t posting = 0;  // Tells its current place in a queue from earlier ones.
+    wire::CopyId newest_target = 0;  // Of its last sending.
+    uint64_t posting = 0;            // Tells its current place in a queue from earlier ones.
     std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
   };
   struct Posting {
@@ -101,6 +102,7 @@ class Outbox {
   Copies settle(uint32_t slot);
   // Whether each donor that has yet to acknowledge it has acknowledged a later one.
   [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
+  void redirect(Instant now);
   void free_frame(uint32_t slot);
 
   Context& context_;
@@ -117,6 +119,7 @@ class Outbox {
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;
   LinkScheduler::Turn turn_;
+  Instant redirect_at_ = kNever;
   Instant waiting_since_{};  // For any page in flight to be acknowledged.
   bool acknowledged_ = false;
   Duration round_trip_{};
