@@ -30,11 +30,12 @@ inline unsigned cores_to_spin_on() { return usable_cores() / 4; }
 // A thread's nice value, relative to that with which its process began. New threads inherit it.
 enum class Precedence : int8_t {
   ordinary = 0,               // Bulk work. Beside one busy urgent thread, each weighs as much as one program.
+  stores_pages = -9,          // A donor's bulk work. Writes wait for it, so repairs must not crowd it out.
   serves_waiters_soon = -10,  // Heartbeats, quotas, attaching, status, and a donor's repairs.
   serves_waiters = -20,
 };
 
-// For the calling thread. Any precedence also shortens its slice, so that it preempts others when it wakes.
+// For the calling thread. One that serves waiters also gets a short slice, to preempt others when it wakes.
 // The nice value falls only with CAP_SYS_NICE.
 inline void set_precedence(Precedence precedence) {
   constexpr uint64_t kShortestSliceNanoseconds = 100'000;
@@ -47,7 +48,7 @@ inline void set_precedence(Precedence precedence) {
     uint32_t priority = 0;
     uint64_t runtime = 0, deadline = 0, period = 0;
   } attributes;
-  if (precedence != Precedence::ordinary) attributes.runtime = kShortestSliceNanoseconds;
+  if (precedence <= Precedence::serves_waiters_soon) attributes.runtime = kShortestSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
   setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));
 }

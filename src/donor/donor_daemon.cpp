@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "donor/server.h"
@@ -66,7 +67,10 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
           .map_error(of_store);
   FARFENCE_TRY(store);
 
-  const std::jthread mapper([&](const std::stop_token& stop) { (*medium)->map_existing(stop); });
+  const std::jthread mapper([&](const std::stop_token& stop) {
+    set_precedence(Precedence::ordinary);
+    (*medium)->map_existing(stop);
+  });
   return serve(options, **store, stop_fd->get(), on_ready);
 }
 

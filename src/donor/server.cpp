@@ -110,7 +110,7 @@ void Server::serve_urgent(bool polls) {
 
 void Server::serve_bulk(size_t index) {
   pthread_setname_np(pthread_self(), "donor-bulk");
-  set_precedence(Precedence::ordinary);
+  set_precedence(Precedence::stores_pages);
   const auto port = listener_.open_port(Traffic::bulk);
   BulkThread& self = bulk_[index];
   Instant busy_since = kNever;

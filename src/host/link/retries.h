@@ -16,6 +16,10 @@ constexpr Duration hedge_after(Duration waited, Duration round_trip) {
 }
 
 constexpr Duration resend_write_after(Duration round_trip) { return 20ms + 4 * round_trip; }
+// For a write that has waited so long. A donor that is merely behind would be buried under even repeats.
+constexpr Duration resend_write_again_after(Duration waited, Duration round_trip) {
+  return std::max(resend_write_after(round_trip), std::min<Duration>(waited, 250ms));
+}
 constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms + 4 * round_trip; }
 
 // A bulk request is lost once its donor has answered a later one, unless threads at either end have changed

@@ -20,16 +20,22 @@ class Laps {
 
   // When to send the next message.
   [[nodiscard]] Instant due() const { return due_; }
+  [[nodiscard]] bool awaits_answer() const { return awaits_answer_; }
   void on_sent(Instant now) {
+    awaits_answer_ = true;
     ++sent_;
     last_sent_ = now;
     due_ = now + kResendAfter + baseline_;
   }
-  void on_answer(Instant sent_at, size_t pages, Instant now) {
+  void on_answer(Instant sent_at, Instant now) {
+    if (sent_at < last_sent_) return;
+    awaits_answer_ = false;
+    due_ = now;
+  }
+  void time(Instant sent_at, size_t pages, Instant now) {
     const Duration time =
         std::max(now - sent_at - baseline_, Duration{}) / std::max<int64_t>(static_cast<int64_t>(pages), 1);
     times_.insert(std::ranges::upper_bound(times_, time), time);
-    if (sent_at >= last_sent_) due_ = now;
   }
 
   [[nodiscard]] unsigned sent() const { return sent_; }
@@ -47,6 +53,7 @@ class Laps {
   Duration baseline_{};
   Instant due_{};
   Instant last_sent_{};
+  bool awaits_answer_ = false;
   unsigned sent_ = 0;
   std::vector<Duration> times_;  // Ascending.
 };

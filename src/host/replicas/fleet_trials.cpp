@@ -17,7 +17,7 @@ constexpr Duration kFarthestWitness = 5ms;
 constexpr int kTimesItsWitness = 4;
 constexpr int kTimesPar = 8;
 constexpr size_t kFewAnswers = 3;
-constexpr size_t kPagesAtFirst = 4;  // Demand reads wait behind them.
+constexpr size_t kFewPages = 4;  // At first, since demand reads wait behind them, and in repeats.
 
 constexpr Duration kLongestTrial = 250ms;
 // Messages are counted as well as time, so that a host that was itself paused blames nobody.
@@ -94,10 +94,11 @@ Instant Fleet::trial_due(DonorIndex index, Instant now) {
 Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   Donor& donor = donors_[accused];
   const auto send = [&](DonorIndex to, Laps& laps) {
+    const bool full = trial.witness && !laps.awaits_answer();
     laps.on_sent(now);
-    outgoing_.add(
-        view_[to].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = DonorTrial::id_of(accused, now)},
-        Bytes(wire::kTrialLoad).first(trial.witness ? wire::kTrialLoad.size() : kPagesAtFirst * kPageBytes));
+    outgoing_.add(view_[to].address, Traffic::bulk,
+                  {.kind = wire::Kind::trial, .id = DonorTrial::id_of(accused, now)},
+                  Bytes(wire::kTrialLoad).first(full ? wire::kTrialLoad.size() : kFewPages * kPageBytes));
   };
   if (now >= trial.own.due()) {
     const bool alive =
@@ -131,10 +132,12 @@ void Fleet::on_trial_answer(DonorIndex from, const wire::Header& header, size_t 
   std::optional<DonorTrial>& trial = donors_[accused].trial;
   if (!trial || sent_at < trial->began - kLongestTrial) return;
   if (from == accused) {
-    trial->own.on_answer(sent_at, pages, now);
+    trial->own.on_answer(sent_at, now);
+    trial->own.time(sent_at, pages, now);
     trial->out_of_memory = header.status == wire::Status::no_room;
   } else if (from == trial->witness && pages != 0) {
-    trial->of_witness.on_answer(sent_at, pages, now);
+    trial->of_witness.on_answer(sent_at, now);
+    if (pages > kFewPages) trial->of_witness.time(sent_at, pages, now);
   }
 }
 

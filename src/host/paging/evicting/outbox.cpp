@@ -205,13 +205,15 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     round_trip_ = {};
     for (const Copy& copy : missing)
       round_trip_ = std::max(round_trip_, context_.fleet.round_trip(copy.donor()));
-    if (in_flight_ == 0 && !slot.sent_before) waiting_since_ = now;
-    slot.resent = std::exchange(slot.sent_before, true);
+    slot.resent = slot.first_sent_at != kNever;
+    if (in_flight_ == 0 && !slot.resent) waiting_since_ = now;
+    slot.first_sent_at = std::min(slot.first_sent_at, now);
     slot.sent_at = now;
     slot.socket = &lane.sender;
     slot.newest_target = std::ranges::max(missing, {}, &Copy::id).id();
     ++slot.readers;
-    post(sent_, index, Slot::Stage::sent, now + resend_write_after(round_trip_));
+    post(sent_, index, Slot::Stage::sent,
+         now + resend_write_again_after(now - slot.first_sent_at, round_trip_));
     shipment.items.push_back(
         {.slot = index, .page = slot.page, .version = slot.version, .to = std::move(missing)});
   }

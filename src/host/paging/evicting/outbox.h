@@ -76,12 +76,12 @@ class Outbox {
   struct Slot {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
-    bool sent_before = false;
     bool resent = false;
     bool shown = false;
     std::optional<DonorIndex> refused_by;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
+    Instant first_sent_at = kNever;
     Instant sent_at{};
     const Sender* socket = nullptr;
     wire::CopyId newest_target = 0;  // Of its last sending.
