@@ -131,7 +131,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   if (beat->role == wire::Role::host) {
     const Status status = store_.join(caller, beat->name, beat->boot, exchange.header.stamp);
     if (status != Status::ok) return status;
-    sightings_.note(caller, {address, exchange.now});
+    sightings_.note(caller, {address, exchange.now, exchange.request.path});
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
   } else {
@@ -252,6 +252,12 @@ Status Donor::serve_trial(Exchange& exchange) {
   if (store_.short_of_memory()) return Status::no_room;
   exchange.responder.reply(exchange.request.path, exchange.begin_reply(0).bytes(), exchange.rest.rest());
   return Status::ok;
+}
+
+void Donor::say_farewell(Responder& responder) const {
+  const wire::Header farewell{.kind = Kind::farewell, .stamp = store_.generation()};
+  for (const auto& [host, sighting] : sightings_.all())
+    responder.reply(sighting.path, std::as_bytes(std::span(&farewell, 1)), {});
 }
 
 void Donor::on_reply(Address from, Bytes message, Instant now) {

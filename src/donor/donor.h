@@ -38,6 +38,8 @@ class Donor {
 
   // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
   bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
+  // After the last heartbeat has been answered. Hosts then go around this donor without waiting for it.
+  void say_farewell(Responder& responder) const;
   // The next bulk request is to wait until then.
   [[nodiscard]] Instant bulk_held_until() const { return outbound_.busy_until(); }
 

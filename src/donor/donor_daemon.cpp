@@ -68,6 +68,7 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   FARFENCE_TRY(store);
 
   const std::jthread mapper([&](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "donor-map");
     set_precedence(Precedence::ordinary);
     (*medium)->map_existing(stop);
   });

@@ -106,6 +106,8 @@ void Server::serve_urgent(bool polls) {
       dispatch(*port, *latest.rehearsal(), Traffic::urgent, now);
     }
   }
+  PortResponder responder(*port);
+  donor_.say_farewell(responder);
 }
 
 void Server::serve_bulk(size_t index) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "net/listener.h"
 #include "wire/messages.h"
 
 namespace farfence::donor {
@@ -15,6 +16,7 @@ class Sightings {
   struct Sighting {
     Address address;
     Instant at;
+    net::ReturnPath path;
   };
 
   // Silence counts from the first call.
@@ -37,6 +39,11 @@ class Sightings {
     const std::lock_guard lock(mutex_);
     const auto found = hosts_.find(host);
     return found == hosts_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  [[nodiscard]] std::map<CallerId, Sighting> all() const {
+    const std::lock_guard lock(mutex_);
+    return hosts_;
   }
 
   [[nodiscard]] bool heard_lately(const CallerId& host, Instant now) const {

@@ -50,6 +50,7 @@ enum class Kind : uint8_t {
   rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
   list_rescues,   // List                       -> Holding[count], ascending
   trial,          // Any part of kTrialLoad     -> the same
+  farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
 };
 
 enum class Status : uint8_t {

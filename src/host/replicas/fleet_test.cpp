@@ -161,6 +161,25 @@ TEST_F(FleetTest, ASpellInWhichNoDonorWorksIsNamedSoonAndWaitedOutForLong) {
   EXPECT_EQ(verdict_within(commitment, 20s), channel::Refusal::replicas);
 }
 
+TEST_F(FleetTest, ADonorThatSaysFarewellIsSilentUntilItAnswersAgain) {
+  const auto hear_farewell = [&](uint64_t generation) {
+    fleet_.on_reply(
+        {1, 0}, wire::Writer().put(wire::Header{.kind = wire::Kind::farewell, .stamp = generation}).bytes(),
+        now_);
+    step();
+  };
+  run_for(1s);
+  donors_[0].alive = false;
+  hear_farewell(7);
+  EXPECT_EQ(fleet_.view()[0].health, Health::up);
+  hear_farewell(1);
+  EXPECT_EQ(fleet_.view()[0].health, Health::silent);
+  run_for(2s);
+  EXPECT_EQ(fleet_.view()[0].health, Health::silent);
+  donors_[0].alive = true;
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].up(); }, 300ms));
+}
+
 // Two donors alone could be filled. With a third, those two must be able to stand in for each other.
 TEST_F(FleetTest, AHostThatHasJustStartedWaitsToHearEveryDonorsSize) {
   donors_[2] = {.capacity = 4, .queue = 50ms};

@@ -83,6 +83,8 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
     on_rescues(*donor, *header, reader);
   } else if (header->kind == wire::Kind::free) {
     donors_[*donor].copies.on_freed(now);
+  } else if (header->kind == wire::Kind::farewell && header->stamp == view_[*donor].generation) {
+    donors_[*donor].pulse.on_farewell(now);
   }
 }
 

@@ -23,7 +23,8 @@ class Pulse {
   [[nodiscard]] Instant unanswered_since() const { return unanswered_since_; }
 
   [[nodiscard]] bool silent(Instant now) const {
-    return unanswered_ > kMissesForSilence && now - unanswered_since_ > kLeastSilence + 8 * round_trip_;
+    return left_ ||
+           (unanswered_ > kMissesForSilence && now - unanswered_since_ > kLeastSilence + 8 * round_trip_);
   }
 
   void hurry(Instant now) {
@@ -47,6 +48,13 @@ class Pulse {
     due_ = now + std::max<Duration>(kRetry + round_trip_, backoff);
   }
 
+  // It has said that it is stopping. Only the answer to a later heartbeat says otherwise.
+  void on_farewell(Instant now) {
+    left_ = true;
+    in_flight_.clear();
+    due_ = now;
+  }
+
   // False for an answer that is older than one already taken.
   bool on_answer(uint64_t id, Instant now, Duration rest) {
     const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
@@ -56,6 +64,7 @@ class Pulse {
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
     unanswered_ = 0;
+    left_ = false;
     due_ = now + (last_was_slow_ ? kRetry : rest);
     return true;
   }
@@ -92,6 +101,7 @@ class Pulse {
   Duration round_trip_ = 100us;
   std::optional<Duration> least_round_trip_;
   bool last_was_slow_ = false;
+  bool left_ = false;
 };
 
 }  // namespace farfence::host
