@@ -10,13 +10,13 @@
 namespace farfence::host {
 
 // Times one donor at the work that paging gives it: messages of pages, there and back on its bulk port, each
-// sent when the last is answered. Times are for one page, beyond the `baseline` of an empty message.
+// sent when the last is answered. Times are for one page, beyond an empty message's round trip.
 class Laps {
  public:
   static constexpr size_t kMost = 16;  // More than a shaper lets through in a burst.
 
   Laps() = default;
-  Laps(Instant now, Duration baseline) : baseline_(baseline), due_(now) {}
+  Laps(Instant now, Duration round_trip) : round_trip_(round_trip), due_(now) {}
 
   // When to send the next message.
   [[nodiscard]] Instant due() const { return due_; }
@@ -25,36 +25,40 @@ class Laps {
     awaits_answer_ = true;
     ++sent_;
     last_sent_ = now;
-    due_ = now + kResendAfter + baseline_;
+    due_ = now + kResendAfter + round_trip_;
   }
   void on_answer(Instant sent_at, Instant now) {
+    ++answers_;
     if (sent_at < last_sent_) return;
     awaits_answer_ = false;
     due_ = now;
   }
-  void time(Instant sent_at, size_t pages, Instant now) {
-    const Duration time =
-        std::max(now - sent_at - baseline_, Duration{}) / std::max<int64_t>(static_cast<int64_t>(pages), 1);
+  void add_time(Duration there_and_back, size_t pages) {
+    const Duration time = std::max(there_and_back - std::min(round_trip_, kFarthest), Duration{}) /
+                          std::max<int64_t>(static_cast<int64_t>(pages), 1);
     times_.insert(std::ranges::upper_bound(times_, time), time);
   }
 
   [[nodiscard]] unsigned sent() const { return sent_; }
-  [[nodiscard]] size_t answers() const { return times_.size(); }
-  // The time that this many answers kept within. The longest there is, if there were fewer.
+  [[nodiscard]] size_t answers() const { return answers_; }
+  // The time that this many answers kept within. The longest there is, if fewer were timed.
   [[nodiscard]] Duration best(size_t count) const {
     return count <= times_.size() ? times_[count - 1] : Duration::max();
   }
-  // The median, so that neither a loss nor a pause counts as slowness.
+  // The median, so that a pause does not count as slowness.
   [[nodiscard]] Duration typical() const { return best(times_.size() / 2 + 1); }
 
  private:
   static constexpr Duration kResendAfter = 25ms;
+  // A lasting queue can pass for distance, and would then make a slow link seem quick.
+  static constexpr Duration kFarthest = 5ms;
 
-  Duration baseline_{};
+  Duration round_trip_{};
   Instant due_{};
   Instant last_sent_{};
   bool awaits_answer_ = false;
   unsigned sent_ = 0;
+  size_t answers_ = 0;
   std::vector<Duration> times_;  // Ascending.
 };
 

@@ -121,9 +121,9 @@ class Fleet {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
-    unsigned failures = 0;  // Of trials, in a row.
-    unsigned outrun = 0;    // Those of them in which its witness was quick.
-    unsigned convictions = 0;
+    int failures = 0;  // Of trials, in a row.
+    int outrun = 0;    // Those that a quick witness won, less those in which it did no better.
+    int convictions = 0;
     Instant silent_from = kNever;  // For being mute.
 
     void rest(Instant now, Duration time);

@@ -12,8 +12,6 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kSlowPage = 1ms;
-// A queue can pass for distance, and would then make a witness seem quick. So it is allowed no more.
-constexpr Duration kFarthestWitness = 5ms;
 constexpr int kTimesItsWitness = 4;
 constexpr int kTimesPar = 8;
 constexpr size_t kFewAnswers = 3;
@@ -26,23 +24,23 @@ constexpr unsigned kSentForLate = 5;
 constexpr unsigned kSentForMute = 6;
 
 // In trials, which follow each other at once while they fail.
-constexpr unsigned kFailuresToAil = 2;
-constexpr unsigned kFailuresToBeSlow = 8;  // It has been late since the second, and so relieved of our load.
-constexpr unsigned kFailuresOfMany = 24;   // Six seconds.
+constexpr int kFailuresToAil = 2;
+constexpr int kFailuresToBeSlow = 8;  // It has been late since the second, and so relieved of our load.
+constexpr int kFailuresOfMany = 24;   // Six seconds.
 // While no donor does any work, the fault is more likely a passing one of this host's, and worth waiting for.
 constexpr Duration kLongestSpell = 30s;
 
 constexpr Duration kLeastRest = 100ms;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
 constexpr Duration kRestWhenAiling = 500ms;
-constexpr unsigned kMostDoublings = 3;
+constexpr int kMostDoublings = 3;
 constexpr int kMostTrialsAtOnce = 4;  // When everything is slow, trying every donor at once would keep it so.
 constexpr Duration kWaitForTrial = 50ms;
 
 // Once a donor has failed, its witness does a whole trial's work, so that it cannot live on a shaper's burst.
-size_t answers_asked_of_witness(unsigned failures) { return failures != 0 ? Laps::kMost : kFewAnswers; }
+size_t answers_asked_of_witness(int failures) { return failures != 0 ? Laps::kMost : kFewAnswers; }
 
-Duration pace_of_witness(const DonorTrial& trial, unsigned failures) {
+Duration pace_of_witness(const DonorTrial& trial, int failures) {
   return trial.of_witness.best(answers_asked_of_witness(failures) / 2 + 1);
 }
 
@@ -103,7 +101,8 @@ Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   if (now >= trial.own.due()) {
     const bool alive =
         trial.own.answers() != 0 || signals_[accused].worked || donor.pulse.confirmed_at() > trial.began;
-    if (!trial.witness && trial.own.sent() != 0 && alive) call_witness(accused, trial, now);
+    const bool in_doubt = donor.failures != 0 || (trial.own.sent() != 0 && alive);
+    if (!trial.witness && in_doubt) call_witness(accused, trial, now);
     if (trial.own.sent() != 0 && trial.own.answers() == 0) donor.pulse.hurry(now);
     send(accused, trial.own);
   }
@@ -119,7 +118,7 @@ void Fleet::call_witness(DonorIndex accused, DonorTrial& trial, Instant now) {
     const auto witness = static_cast<DonorIndex>((first + step) % view_.size());
     if (witness == accused || !view_[witness].sound()) continue;
     trial.witness = witness;
-    trial.of_witness = {now, std::min(donors_[witness].pulse.least_round_trip(), kFarthestWitness)};
+    trial.of_witness = {now, donors_[witness].pulse.least_round_trip()};
     return;
   }
 }
@@ -132,13 +131,14 @@ void Fleet::on_trial_answer(DonorIndex from, const wire::Header& header, size_t 
   std::optional<DonorTrial>& trial = donors_[accused].trial;
   if (!trial || sent_at < trial->began - kLongestTrial) return;
   if (from == accused) {
-    trial->own.on_answer(sent_at, now);
-    trial->own.time(sent_at, pages, now);
     trial->out_of_memory = header.status == wire::Status::no_room;
-  } else if (from == trial->witness && pages != 0) {
-    trial->of_witness.on_answer(sent_at, now);
-    if (pages > kFewPages) trial->of_witness.time(sent_at, pages, now);
+  } else if (from != trial->witness || pages == 0) {
+    return;
   }
+  Laps& laps = from == accused ? trial->own : trial->of_witness;
+  laps.on_answer(sent_at, now);
+  // A shaper lets a few pages through in one burst, so they prove nothing against a doubt.
+  if (pages > kFewPages || !trial->witness) laps.add_time(now - sent_at, pages);
 }
 
 // Whether writes and grants should go around it at once, whatever the verdict will be.
@@ -165,23 +165,23 @@ void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
   if (trial.own.answers() == 0 && !signals_[index].worked) return judge_silence(index, trial, now);
   if (trial.out_of_memory) return convict(index, Ailment::out_of_memory, now);
 
+  const bool was_slow = view_[index].ailment == Ailment::slow;
   const Duration time = trial.own.typical();
-  const Duration peer = pace_of_witness(trial, donor.failures);
-  const bool no_worse = peer != Duration::max() && time / 2 < peer;
+  const bool quick = was_slow ? time < kSlowPage / 2 : trial.own.best(kFewAnswers) < kSlowPage;
   // If most are slow, that is the fleet's pace, and the rest could not take their work.
-  const auto others_slow = std::ranges::count_if(view_, [&](const DonorView& other) {
-    return &other != &view_[index] && other.up() && other.ailment == Ailment::slow;
-  });
-  if (no_worse || 2 * (others_slow + 1) > std::ranges::count_if(view_, &DonorView::up))
+  const auto slow = std::ranges::count_if(
+      view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });
+  if (quick || 2 * (slow + int{!was_slow}) > std::ranges::count_if(view_, &DonorView::up))
     return acquit(index, now);
-  if (view_[index].ailment == Ailment::slow)
-    return time < kSlowPage / 2 ? acquit(index, now) : convict(index, Ailment::slow, now);
-  if (trial.own.best(kFewAnswers) < kSlowPage) return acquit(index, now);
 
+  const Duration peer = pace_of_witness(trial, donor.failures);
   const bool outrun = peer < kSlowPage && time >= kTimesItsWitness * peer;
-  if (!outrun && donor.outrun == 0) return acquit(index, now);
-  ++donor.failures;
-  donor.outrun += outrun ? 1 : -1;  // A witness that is held up for a moment must not clear it.
+  const bool no_worse = peer != Duration::max() && time / 2 < peer;
+  if (was_slow && !no_worse) return convict(index, Ailment::slow, now);
+  // Step by step, since a witness that is held up for a moment must not clear it.
+  donor.outrun += int{outrun} - int{no_worse};
+  if (donor.outrun <= 0 || (++donor.failures >= kFailuresOfMany && !was_slow && !outrun))
+    return acquit(index, now);
   if (donor.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
   if (donor.outrun >= kFailuresToAil) call_late(index);
   donor.rest(now, {});
@@ -223,7 +223,7 @@ void Fleet::acquit(DonorIndex index, Instant now) {
     options_.wake();
   }
   // It rises by steps, or one donor that passes by luck would set the mark for itself.
-  if (donor.trial && donor.trial->own.answers() != 0)
+  if (donor.trial && donor.trial->own.typical() != Duration::max())
     par_ = std::min(donor.trial->own.typical(), par_ * 3 / 2 + kSlowPage / 32);
   donor.failures = donor.outrun = donor.convictions = 0;
   donor.rest(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
@@ -233,7 +233,7 @@ void Fleet::acquit(DonorIndex index, Instant now) {
 void Fleet::convict(DonorIndex index, Ailment ailment, Instant now) {
   Donor& donor = donors_[index];
   ++donor.failures;
-  donor.outrun = 0;
+  donor.outrun = ailment == Ailment::slow ? kFailuresToBeSlow / 2 : 0;
   donor.rest(now, kRestWhenAiling * (1 << std::min(donor.convictions++, kMostDoublings)));
   announce(index, ailment, now);
 }
