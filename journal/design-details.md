@@ -108,8 +108,9 @@ no order or call meets a discarded page that is not yet listed. The frames stay 
 A trial goes there and back on the donor's bulk port. A quick answer to its first four pages ends it. Otherwise it runs for up to 250 ms, while a healthy donor, the
 *witness*, does the same. A fault of the host's own slows the witness too, or makes every donor mute.
 
-- A donor is slow only if its witness takes under 1 ms for a page. At most half of the donors are called slow. An extent that needs a write gets a copy elsewhere at once.
-- A donor is called mute only after six seconds if its witness is mute too, or if few healthy donors would remain.
+- A donor is late if it has no prompt answer after 125 ms and five messages, while its witness has three. An extent that needs a write then gets a copy elsewhere, but nothing is copied yet.
+- A donor is slow after eight trials in which its witness took under 1 ms for a page. At most half of the donors are called slow.
+- A donor is mute after two trials. That takes six seconds if its witness is not quick, or few healthy donors would remain. If no witness answers, it stays up for 30 s more.
 - A donor is out of memory if it refuses a write to a granted copy, or says that its tmpfs cannot hold what it has granted.
 
 ## Rescue
