@@ -52,18 +52,20 @@ bool Eviction::settle(Instant now) {
   channel::Order& order = context_.channel.order;
   if (!busy_ || order.done.load(std::memory_order_acquire) != issued_) return false;
   const size_t pinned_before = pinned_.size();
+  std::vector<Victim> moved;
   for (size_t index = 0; index < victims_.size(); ++index) {
-    const auto [page, dirty, slot] = victims_[index];
+    const auto [page, dirty, slot, donors] = victims_[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
     } else if (dirty) {
-      outbox_.fill(slot, page, now);
+      moved.push_back(victims_[index]);
     } else {
       context_.table.set_state(page, PageState::absent);
     }
   }
+  fill_outbox(moved, now);
   if (!victims_.empty()) {
     in_vain_ = pinned_.size() - pinned_before == victims_.size();
     if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
@@ -72,6 +74,16 @@ bool Eviction::settle(Instant now) {
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
   return true;
+}
+
+// A message holds pages that follow each other in the outbox and go to the same donors.
+void Eviction::fill_outbox(std::span<Victim> moved, Instant now) {
+  for (Victim& victim : moved) {
+    for (const Copy& copy : context_.map.copies(extent_of(victim.page)))
+      victim.donors |= uint64_t{1} << (copy.donor() % 64);
+  }
+  std::ranges::stable_sort(moved, {}, &Victim::donors);
+  for (const Victim& victim : moved) outbox_.fill(victim.slot, victim.page, now);
 }
 
 // The wait is about as long as a pass, so that passes take half of the evictor's time at most.
