@@ -148,9 +148,10 @@ void Evictor::serve() {
       announced = asked;
       ring_doorbell();
     }
-    if (const uint32_t issued = channel.order.issued; issued != channel.order.done) {
+    for (uint32_t left = channel::kOrdersInFlight; left != 0 && channel.order.done != channel.order.issued;
+         --left) {
       remover_.carry_out(channel);
-      channel.order.done = issued;
+      ++channel.order.done;
       ring_doorbell();
     }
     if (phase_ == on_errand) {
