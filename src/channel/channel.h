@@ -17,9 +17,8 @@
 
 namespace farfence::channel {
 
-// ---- Orders: the daemon decides which pages leave, the evictor makes them. It carries them out in turn.
+// ---- Orders: the daemon decides which pages leave, the evictor makes them. One order at a time.
 
-inline constexpr uint32_t kOrdersInFlight = 2;
 inline constexpr uint32_t kOrderSteps = 512;
 inline constexpr uint32_t kOrderPages = 1024;  // In drop and move steps together.
 inline constexpr uint32_t kOutboxSlots = 2048;
@@ -46,21 +45,14 @@ struct OrderedPage {
   Outcome outcome;  // By the evictor.
 };
 
+//   settled <= done <= issued <= settled + 1
 struct Order {
-  uint32_t step_count;
-  std::array<Step, kOrderSteps> steps;
-  std::array<OrderedPage, kOrderPages> pages;
-};
-
-// They are numbered from one.
-//   settled <= done <= issued <= settled + kOrdersInFlight
-struct Orders {
-  Order& operator[](uint32_t number) { return ring[number % kOrdersInFlight]; }
-
   alignas(64) std::atomic<uint32_t> issued;   // By the daemon, after the steps.
   alignas(64) std::atomic<uint32_t> done;     // By the evictor, after the outcomes and the outbox.
   alignas(64) std::atomic<uint32_t> settled;  // By the daemon, for its successor.
-  std::array<Order, kOrdersInFlight> ring;
+  uint32_t step_count;
+  std::array<Step, kOrderSteps> steps;
+  std::array<OrderedPage, kOrderPages> pages;
 };
 
 // ---- Calls: the process asks, the daemon answers. One call at a time. A restarted daemon carries out an
@@ -212,7 +204,7 @@ struct PageBits {
 struct Channel {
   alignas(64) std::atomic<uint32_t> evictor_bell;
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
-  Orders order;
+  Order order;
   Mailbox mailbox;
   Drops drops;
   Hints hints;

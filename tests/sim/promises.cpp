@@ -205,7 +205,7 @@ void Promises::before_eviction(Process& process, Page page, channel::Action acti
 void Promises::check_reservation(const Service& service, Watch& watch) {
   const Process& process = service.process();
   if (process.run->reserve_bytes == 0) return;
-  const channel::Orders& order = process.channel().order;
+  const channel::Order& order = process.channel().order;
   if (!watch.reservation_in_hand) {
     watch.reservation_in_hand =
         order.done == order.issued && service.run().cache->reservation_in_hand().value_or(false);

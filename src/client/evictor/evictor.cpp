@@ -148,10 +148,9 @@ void Evictor::serve() {
       announced = asked;
       ring_doorbell();
     }
-    for (uint32_t left = channel::kOrdersInFlight; left != 0 && channel.order.done != channel.order.issued;
-         --left) {
+    if (const uint32_t issued = channel.order.issued; issued != channel.order.done) {
       remover_.carry_out(channel);
-      ++channel.order.done;
+      channel.order.done = issued;
       ring_doorbell();
     }
     if (phase_ == on_errand) {

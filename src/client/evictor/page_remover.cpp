@@ -72,7 +72,7 @@ void PageRemover::close() {
 }
 
 void PageRemover::carry_out(channel::Channel& channel) {
-  channel::Order& order = channel.order[channel.order.done + 1];
+  channel::Order& order = channel.order;
   size_t drop_count = 0;
   size_t staged_count = 0;
   Pages remaining = order.pages;

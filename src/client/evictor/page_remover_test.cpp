@@ -40,12 +40,12 @@ class PageRemoverTest : public testing::Test {
   // Returns, for each page in order: '=' if it stayed, else what its outbox slot holds ('.' for nothing).
   std::string carry_out(std::initializer_list<channel::Step> steps) {
     auto& channel = *channel_.as<channel::Channel>();
-    channel.order[1].step_count = steps.size();
-    std::ranges::copy(steps, channel.order[1].steps.begin());
-    for (uint32_t i = 0; i < kPages; ++i) channel.order[1].pages.at(i) = {.slot = 100 - i};
+    channel.order.step_count = steps.size();
+    std::ranges::copy(steps, channel.order.steps.begin());
+    for (uint32_t i = 0; i < kPages; ++i) channel.order.pages.at(i) = {.slot = 100 - i};
     remover_.carry_out(channel);
     std::string report;
-    for (const channel::OrderedPage& ordered : channel.order[1].pages) {
+    for (const channel::OrderedPage& ordered : channel.order.pages) {
       const auto copied = static_cast<char>(channel.outbox.at(ordered.slot).back());
       if (ordered.outcome == channel::Outcome::stayed) report += '=';
       if (ordered.outcome == channel::Outcome::gone) report += copied == 0 ? '.' : copied;

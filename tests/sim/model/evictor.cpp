@@ -8,18 +8,17 @@ using channel::Action;
 using channel::Outcome;
 
 Instant Evictor::step() {
-  channel::Orders& orders = process_.channel().order;
-  const channel::Order& order = orders[orders.done + 1];
-  if (orders.done == orders.issued) return kNever;
+  channel::Order& order = process_.channel().order;
+  if (order.done == order.issued) return kNever;
   if (process_.stage.now() < process_.stopped_until) return process_.stopped_until;
   while (next_step_ < std::min(order.step_count, channel::kOrderSteps)) {
     carry_out(order.steps[next_step_++]);
     if (process_.stage.dice.chance(0.2)) return process_.stage.now();
   }
   next_step_ = next_page_ = 0;
-  ++orders.done;
+  order.done = order.issued.load();
   process_.bells.on_doorbell();
-  return orders.done == orders.issued ? kNever : process_.stage.now();
+  return kNever;
 }
 
 void Evictor::carry_out(const channel::Step& step) {
@@ -27,8 +26,7 @@ void Evictor::carry_out(const channel::Step& step) {
     if (step.action == Action::discard) {
       process_.memory.unmap(page);
     } else if (next_page_ < channel::kOrderPages) {
-      channel::OrderedPage& ordered =
-          process_.channel().order[process_.channel().order.done + 1].pages[next_page_++];
+      channel::OrderedPage& ordered = process_.channel().order.pages[next_page_++];
       ordered.outcome = evict(page, step.action, ordered.slot % channel::kOutboxSlots);
     }
   }
@@ -44,7 +42,7 @@ Outcome Evictor::evict(Page page, Action action, uint32_t slot) {
   process_.memory.unmap(page);
   if (action == Action::move) {
     fill_page(process_.channel().outbox[slot].data(), frame.word);
-    process_.in_outbox[page] = {slot, process_.channel().order.done + 1};
+    process_.in_outbox[page] = {slot, process_.channel().order.issued};
   }
   process_.promises.check_page(process_, page);
   return Outcome::gone;

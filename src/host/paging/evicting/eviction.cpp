@@ -30,16 +30,10 @@ constexpr unsigned kHurriedOrderBudget = 2000;
 }  // namespace
 
 void Eviction::restore() {
-  channel::Orders& orders = context_.channel.order;
-  issued_ = orders.issued;
-  for (uint32_t number = issued_ - std::min(issued_ - orders.settled, channel::kOrdersInFlight);
-       number != issued_;) {
-    restore(orders[++number]);
-    under_way_.push_back(std::exchange(victims_, {}));
-  }
-}
-
-void Eviction::restore(const channel::Order& order) {
+  const channel::Order& order = context_.channel.order;
+  issued_ = order.issued;
+  busy_ = order.settled != issued_;
+  if (!busy_) return;
   for (const channel::Step step :
        std::span(order.steps).first(std::min(order.step_count, channel::kOrderSteps))) {
     if (step.action == Action::discard || !step.pages.within_arena()) return;
@@ -55,37 +49,31 @@ void Eviction::restore(const channel::Order& order) {
 }
 
 bool Eviction::settle(Instant now) {
-  channel::Orders& orders = context_.channel.order;
-  const uint32_t undone = issued_ - orders.done.load(std::memory_order_acquire);
-  if (undone >= under_way_.size()) return false;
-  for (; under_way_.size() > undone; under_way_.pop_front()) {
-    const uint32_t number = issued_ - under_way_.size() + 1;
-    settle(orders[number], under_way_.front(), now);
-    orders.settled.store(number, std::memory_order_release);
-  }
-  return true;
-}
-
-void Eviction::settle(const channel::Order& order, std::span<const Victim> victims, Instant now) {
+  channel::Order& order = context_.channel.order;
+  if (!busy_ || order.done.load(std::memory_order_acquire) != issued_) return false;
   const size_t pinned_before = pinned_.size();
   std::vector<Victim> moved;
-  for (size_t index = 0; index < victims.size(); ++index) {
-    const auto [page, dirty, slot, donors] = victims[index];
+  for (size_t index = 0; index < victims_.size(); ++index) {
+    const auto [page, dirty, slot, donors] = victims_[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
     } else if (dirty) {
-      moved.push_back(victims[index]);
+      moved.push_back(victims_[index]);
     } else {
       context_.table.set_state(page, PageState::absent);
     }
   }
   fill_outbox(moved, now);
-  if (!victims.empty()) {
-    in_vain_ = pinned_.size() - pinned_before == victims.size();
+  if (!victims_.empty()) {
+    in_vain_ = pinned_.size() - pinned_before == victims_.size();
     if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
   }
+  victims_.clear();
+  order.settled.store(issued_, std::memory_order_release);
+  busy_ = false;
+  return true;
 }
 
 // A message holds pages that follow each other in the outbox and go to the same donors.
@@ -119,9 +107,7 @@ uint64_t Eviction::spare_pages() const {
 // Frames to free, beyond those that are on their way out.
 int64_t Eviction::shortfall(Instant now) const {
   const uint64_t quota = std::min(context_.frames.target(), context_.frames.allowance());
-  const uint64_t staying = context_.table.held() - outbox_.expected(now) -
-                           context_.table.count(PageState::dropping) -
-                           context_.table.count(PageState::moving);
+  const uint64_t staying = context_.table.held() - outbox_.expected(now);
   return static_cast<int64_t>(staying + std::min(frames_to_keep_free(), quota / 2)) -
          static_cast<int64_t>(quota);
 }
@@ -129,7 +115,7 @@ int64_t Eviction::shortfall(Instant now) const {
 bool Eviction::is_due(Instant now) const {
   constexpr uint64_t kLargestBatch = 128;
   const uint64_t batch = std::min(frames_to_keep_free() / 4, kLargestBatch);
-  return may_order() && shortfall(now) >= static_cast<int64_t>(batch);
+  return !busy_ && shortfall(now) >= static_cast<int64_t>(batch);
 }
 
 bool Eviction::admits_fault(Instant now) {
@@ -153,7 +139,7 @@ void Eviction::follow_quota() {
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
   // However slow a pass that frees nothing, a fault that waits must see its end.
-  if (now >= retry_pinned_at_ && in_vain_ && (busy() || pressed)) {
+  if (now >= retry_pinned_at_ && in_vain_ && (busy_ || pressed)) {
     retry_pinned_at_ = now + kRetryPinned;
   } else if (now >= retry_pinned_at_) {
     readmit(pinned_, &PagePolicy::keep);
@@ -164,9 +150,9 @@ Instant Eviction::evict(bool pressed, Instant now) {
   } else if (awaiting_outbox_ || now >= retry_unwritable_at_) {
     retry_unwritable(now);
   }
-  if (!busy()) order_probes(now);
+  if (!busy_) order_probes(now);
   const PageTable& table = context_.table;
-  while (may_order() && (pressed || is_due(now) || table.held() > context_.frames.target())) {
+  if (!busy_ && (pressed || is_due(now) || table.held() > context_.frames.target())) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
@@ -175,8 +161,6 @@ Instant Eviction::evict(bool pressed, Instant now) {
       issue_victims();
     } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
-    } else {
-      break;
     }
   }
   return std::min(retry_pinned_at_, retry_unwritable_at_);
@@ -277,7 +261,7 @@ void Eviction::take(Page page) {
 }
 
 void Eviction::issue_victims() {
-  channel::Order& order = context_.channel.order[issued_ + 1];
+  channel::Order& order = context_.channel.order;
   std::ranges::sort(victims_, {}, [](const Victim& victim) { return std::pair(victim.dirty, victim.page); });
   uint32_t steps = 0;
   channel::Step step{};
@@ -298,13 +282,13 @@ void Eviction::issue_victims() {
 
 void Eviction::issue() {
   context_.channel.order.issued.store(++issued_, std::memory_order_release);
-  under_way_.push_back(std::exchange(victims_, {}));
+  busy_ = true;
   context_.order_to_announce = true;
 }
 
 void Eviction::order_discard(PageRange pages) {
-  context_.channel.order[issued_ + 1].steps[0] = {.action = Action::discard, .pages = pages};
-  context_.channel.order[issued_ + 1].step_count = 1;
+  context_.channel.order.steps[0] = {.action = Action::discard, .pages = pages};
+  context_.channel.order.step_count = 1;
   issue();
 }
 

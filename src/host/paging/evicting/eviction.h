@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "host/paging/evicting/outbox.h"
@@ -8,7 +7,7 @@
 
 namespace farfence::host {
 
-// Keeps frames free ahead of need, by giving the process's evictor orders.
+// Keeps frames free ahead of need, by giving the process's evictor one order at a time.
 // The order in the channel is only ever read back for its outcomes, except by a restarted daemon.
 class Eviction {
  public:
@@ -17,7 +16,7 @@ class Eviction {
   // Takes over the order that the last daemon left unsettled, before any page is admitted.
   void restore();
 
-  [[nodiscard]] bool busy() const { return !under_way_.empty(); }
+  [[nodiscard]] bool busy() const { return busy_; }
   // Enters the outcomes of the order, if the evictor has finished it. Returns whether it had.
   bool settle(Instant now);
 
@@ -38,7 +37,7 @@ class Eviction {
 
   // The frames are taken by pages that cannot leave, so waiting will not free one.
   [[nodiscard]] bool is_stuck(Instant now) const {
-    return !busy() && exhausted_ && outbox_.expected(now) == 0;
+    return !busy_ && exhausted_ && outbox_.expected(now) == 0;
   }
   // For a fault that has found it stuck, and the overdraft spent. Only a page that is no longer pinned can
   // help.
@@ -61,10 +60,6 @@ class Eviction {
   [[nodiscard]] int64_t shortfall(Instant now) const;
   void fill_outbox(std::span<Victim> moved, Instant now);
   void follow_quota();
-  void restore(const channel::Order& order);
-  void settle(const channel::Order& order, std::span<const Victim> victims, Instant now);
-  [[nodiscard]] bool may_order() const { return under_way_.size() < kInFlight; }
-  static inline size_t kInFlight = channel::kOrdersInFlight;
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
@@ -81,9 +76,9 @@ class Eviction {
   Context& context_;
   Outbox& outbox_;
   WriteHabits habits_;
-  std::deque<std::vector<Victim>> under_way_;  // As in the channel.
+  bool busy_ = false;
   uint32_t issued_ = 0;
-  std::vector<Victim> victims_;  // For the next order.
+  std::vector<Victim> victims_;  // Of the order under way, as in the channel.
   bool exhausted_ = false;       // The last search for victims came to the end of what may leave.
 
   // Stuck pages. The lists may also name pages that have since moved on.

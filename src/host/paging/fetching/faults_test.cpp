@@ -213,9 +213,7 @@ TEST_F(FirstWrite, KeepsItsPageFromEviction) {
     cache->tick(now);
     for (int order = 0; order < 16; ++order) {
       partition.maintain(bulk_lane, now);
-      for (channel::Order& one : channel.order.ring) {
-        for (channel::OrderedPage& page : one.pages) page.outcome = channel::Outcome::gone;
-      }
+      for (channel::OrderedPage& page : channel.order.pages) page.outcome = channel::Outcome::gone;
       channel.order.done = channel.order.issued.load();
     }
     EXPECT_FALSE(channel.resident.test(kPage - 1) || channel.resident.test(kPage + 1));
@@ -244,7 +242,7 @@ TEST_F(FirstWrite, HoldsUpAFlush) {
   };
   write(kPage);
   partition.maintain(bulk_lane, now);
-  EXPECT_EQ(channel.order[1].steps[0].action, channel::Action::move);
+  EXPECT_EQ(channel.order.steps[0].action, channel::Action::move);
 }
 
 TEST_F(FirstWrite, DelaysTheNextLifeOfAPageThatIsDroppedMeanwhile) {
