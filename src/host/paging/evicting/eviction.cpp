@@ -1,5 +1,7 @@
 #include "host/paging/evicting/eviction.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -54,7 +56,7 @@ bool Eviction::settle(Instant now) {
   const size_t pinned_before = pinned_.size();
   std::vector<Victim> moved;
   for (size_t index = 0; index < victims_.size(); ++index) {
-    const auto [page, dirty, slot, donors] = victims_[index];
+    const auto [page, dirty, slot] = victims_[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
@@ -76,14 +78,16 @@ bool Eviction::settle(Instant now) {
   return true;
 }
 
-// A message holds pages that follow each other in the outbox and go to the same donors.
-void Eviction::fill_outbox(std::span<Victim> moved, Instant now) {
-  for (Victim& victim : moved) {
+// Pages share a message only if they follow each other in the outbox, and go to the same donors.
+void Eviction::fill_outbox(std::span<const Victim> moved, Instant now) {
+  absl::btree_multimap<uint64_t, Victim> by_donors;
+  for (const Victim& victim : moved) {
+    uint64_t donors = 0;
     for (const Copy& copy : context_.map.copies(extent_of(victim.page)))
-      victim.donors |= uint64_t{1} << (copy.donor() % 64);
+      donors |= uint64_t{1} << (copy.donor() % 64);
+    by_donors.emplace(donors, victim);
   }
-  std::ranges::stable_sort(moved, {}, &Victim::donors);
-  for (const Victim& victim : moved) outbox_.fill(victim.slot, victim.page, now);
+  for (const auto& [donors, victim] : by_donors) outbox_.fill(victim.slot, victim.page, now);
 }
 
 // The wait is about as long as a pass, so that passes take half of the evictor's time at most.
