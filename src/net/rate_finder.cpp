@@ -21,7 +21,6 @@ constexpr double kDeepestCut = 1.0 / 8;
 // What passes in fewer is too uneven to go by: shapers let bursts through, and threads count late.
 constexpr unsigned kSpellsOfALastingQueue = 6;
 constexpr double kWhileDraining = 0.8;
-constexpr double kSurelyPassed = 0.95;
 
 // A probe ends once enough spells have shown a queue, beyond the usual part and this much more.
 constexpr double kTroubleByChance = 0.25;
@@ -130,7 +129,7 @@ void RateFinder::hold(bool troubled, Instant now) {
 void RateFinder::probe(bool troubled, Instant now) {
   if (rate() == ceiling_) proven_ = 0;
   if (proven_ != 0 && recent_.size() == kSpellsOfALastingQueue)
-    proven_ = std::clamp(kSurelyPassed * passed(now), proven_, std::max(proven_, rate()));
+    proven_ = std::clamp(passed(now), proven_, std::max(proven_, rate()));
   extra_trouble_ = std::max(extra_trouble_ + (troubled ? 1 : 0) - usual_trouble_ - kTroubleByChance, 0.0);
   if (proven_ != 0 && extra_trouble_ > kLeastTrouble + kMostTrouble * usual_trouble_) {
     fall_back(proven_, now);

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
+from crowd import Program, await_warm  # noqa: E402
 from local_cluster import FARFENCE, Cluster, execute, farfence, flags, wait_until  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
@@ -117,15 +118,16 @@ class ShapedFleet(Cluster):
             assert scan.stdout.readline(), "a scan failed"
         return scans
 
-    def measure_shares(self, name, seconds):
-        """Reports each host's traffic, as the kernel counts it."""
+    def measure_shares(self, name, seconds, service=None):
+        """Reports each host's traffic, as the kernel counts it, and a service's latest second."""
         before, began = self.queues(), time.monotonic()
         time.sleep(seconds)
         after, took = self.queues(), time.monotonic() - began
 
         def gbit(queue):
             return round((after[queue]["bytes"] - before[queue]["bytes"]) * 8e-9 / took, 2)
-        self.report(name, before, gbit_in=[gbit(f"to {host}") for host in self.hosts],
+        tail = {"query_p99_us": service.lines()[-1]["query_p99_us"]} if service else {}
+        self.report(name, before, **tail, gbit_in=[gbit(f"to {host}") for host in self.hosts],
                     gbit_out=[gbit(f"from {host}") for host in self.hosts])
 
 
@@ -142,6 +144,15 @@ def check_one_host(links, graph, seconds):
         fleet.measure("service beside scans", *graph, "--scans=4")
 
 
+def check_told(links, graph, seconds):
+    """A service beside four scans, by turns on nodes that are told their links' rate and on nodes that find it."""
+    for percent in 0, 1:
+        for name, ceiling in ("told", links["rate"]), ("found", None):
+            with ShapedFleet(hosts=1, donors=3, **links | {"ceiling": ceiling}) as fleet:
+                fleet.lose(percent)
+                fleet.measure(f"{name}, {percent}% lost", *graph, "--scans=4")
+
+
 def check_loss(links, graph, seconds):
     with ShapedFleet(hosts=1, donors=3, **links) as fleet:
         for percent in 0, 1:
@@ -153,16 +164,22 @@ def check_loss(links, graph, seconds):
 
 
 def check_changes(links, graph, seconds):
-    """The rate of the host's link, and then of a donor's, falls to 300 Mbit/s and comes back."""
-    with ShapedFleet(hosts=1, donors=2, **links) as fleet:
-        scans = fleet.start_scans([0, 0])
-        fleet.measure_shares("before", seconds)
+    """Beside a service and four scans, the host's link and then a donor's falls to 300 Mbit/s and comes back."""
+    with ShapedFleet(hosts=1, donors=2, **links) as fleet, \
+            Program(fleet.socket(), {"reserve": "32M", "limit": "32M"}, "graph", hints=True, rate=1000) as service:
+        await_warm([service])
+        scans = fleet.start_scans([0, 0]) + fleet.start_scans([0, 0], "--rewrite")
+
+        def follow(name):
+            for second in range(max(seconds, 6)):
+                fleet.measure_shares(f"{name}, second {second}", 1, service)
+
+        follow("before")
         for name, nodes in ("the host", fleet.hosts), ("one donor", fleet.donors[:1]):
             for rate in "300Mbit", links["rate"]:
                 for node in nodes:
                     fleet.shape(node, rate)
-                for second in range(max(seconds, 6)):
-                    fleet.measure_shares(f"{name} at {rate}, second {second}", 1)
+                follow(f"{name} at {rate}")
         stop(scans)
 
 
@@ -202,8 +219,8 @@ def main():
     parser.add_argument("--queue", default="1m", help="bytes that each end of a link can hold (default: %(default)s)")
     parser.add_argument("--seconds", type=int, default=3, help="of each case (default: %(default)s)")
     parser.add_argument("--link", help="a ceiling to give every node (default: none)")
-    checks = {"one-host": check_one_host, "sharing": check_sharing, "loss": check_loss, "changes": check_changes,
-              "repair": check_repair}
+    checks = {"one-host": check_one_host, "told": check_told, "sharing": check_sharing, "loss": check_loss,
+              "changes": check_changes, "repair": check_repair}
     parser.add_argument("--only", choices=checks)
     options = parser.parse_args()
     links = {"rate": options.rate, "queue": options.queue, "ceiling": options.link}
