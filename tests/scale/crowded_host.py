@@ -13,6 +13,8 @@ import sys
 import time
 from pathlib import Path
 
+from usage import cpu_seconds, thread_rates
+
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from cgroups import CpuCgroup, MemoryCgroup  # noqa: E402
 from local_cluster import FARFENCE, Cluster, flags, wait_until  # noqa: E402
@@ -20,6 +22,7 @@ from local_cluster import FARFENCE, Cluster, flags, wait_until  # noqa: E402
 CPUS = sorted(os.sched_getaffinity(0))
 HOST_CPUS = CPUS[:len(CPUS) - len(CPUS) // 4]
 DONOR_CPUS = CPUS[len(HOST_CPUS):] or CPUS
+NODES = "host0", "donor0", "donor1", "donor2"
 SECONDS = 4
 PATIENCE = 300
 SERVICE = {"name": "service", "reserve": "32M", "limit": "32M"}
@@ -35,8 +38,10 @@ class Host(Cluster):
 
     def __init__(self, cache):
         os.sched_setaffinity(0, CPUS)
-        super().__init__(cache=cache, donors=3, donor_size="8G")
-        for node in "host0", "donor0", "donor1", "donor2":
+        # A donor that spins would keep another from its CPU.
+        options = {"donor_option": "polling-cores=0"} if len(DONOR_CPUS) < 6 else {}
+        super().__init__(cache=cache, donors=3, donor_size="8G", **options)
+        for node in NODES:
             for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread), HOST_CPUS if node == "host0" else DONOR_CPUS)
@@ -66,12 +71,13 @@ def start_service(cluster, terms=SERVICE, rate=2000, **options):
     return Workload(cluster, terms, "graph", duration=f"{SECONDS}s", sleep=True, rate=rate, warm_up=1, **options).warm()
 
 
-def p99_of(service):
-    return round(service.report()["query_p99_us"] / 1000, 2)
-
-
-def cpu_seconds(pid):
-    return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])) / 100
+def follow(cluster, service):
+    """The service's query p99, and what its threads and the daemons' got of the processors meanwhile."""
+    daemons = [cluster.pid(node) for node in NODES]
+    threads = thread_rates([service.process.pid, *daemons], SECONDS - 1.5)
+    report = service.report()
+    return {"query_p99_ms": round(report["query_p99_us"] / 1000, 2), "miss_p99_us": round(report["miss_p99_us"]),
+            "threads": threads}
 
 
 def start():
@@ -83,10 +89,26 @@ def start():
             batch = [Workload(cluster, {} if far else None, "graph", size="16M", rate=0) for _ in range(scaled(35))]
             batch += [Workload(cluster, {"limit": "32M"} if far else None, "scan", size="128M")
                       for _ in range(scaled(12))]
-            figures[f"{name}_query_p99_ms"] = p99_of(service)
+            figures[name] = follow(cluster, service)
             for program in batch:
                 assert program.process.poll() is None, f"{program.process.args} has ended"
                 program.process.kill()
+    return figures
+
+
+def forker():
+    """A service alone, and beside a program that loops on fork and mprotect with 2 GiB resident.
+
+    What that neighbour costs when it runs outside farfence is the floor.
+    """
+    figures = {}
+    with Host(cache="4352M") as cluster:
+        figures["alone"] = follow(cluster, start_service(cluster, rate=5000))
+        for name, terms in ("native_neighbour", None), ("far_neighbour", {}):
+            neighbour = Workload(cluster, terms, "forker").warm()
+            figures[name] = follow(cluster, start_service(cluster, rate=5000))
+            neighbour.process.terminate()
+            figures[name]["longest_loop_ms"] = round(neighbour.report()["longest_write_us"] / 1000)
     return figures
 
 
@@ -125,7 +147,7 @@ def riding():
             scan.warm()
         outsiders = [cluster.spawn(["sh", "-c", "while :; do :; done"]).pid for _ in HOST_CPUS]
         time.sleep(SECONDS)
-        return {"outsiders_share": round(sum(map(cpu_seconds, outsiders)) / SECONDS / len(HOST_CPUS), 2)}
+        return {"outsiders_share": round(cpu_seconds(outsiders) / SECONDS / len(HOST_CPUS), 2)}
 
 
 def quota():
@@ -133,11 +155,7 @@ def quota():
     figures = {}
     with CpuCgroup(0.7) as cgroup, Host(cache="128M") as cluster:
         for name, place in ("free", None), ("quota", cgroup):
-            service = start_service(cluster, cgroup=place, rate=8000)
-            before = cpu_seconds(service.process.pid)
-            time.sleep(SECONDS / 2)
-            figures[f"{name}_cores"] = round((cpu_seconds(service.process.pid) - before) / (SECONDS / 2), 2)
-            figures[f"{name}_query_p99_ms"] = p99_of(service)
+            figures[name] = follow(cluster, start_service(cluster, cgroup=place, rate=8000))
         figures["periods_throttled"] = int((cgroup.path / "cpu.stat").read_text().split("nr_throttled")[1].split()[0])
     return figures
 
@@ -154,7 +172,7 @@ def memory():
     return figures
 
 
-CASES = {case.__name__: case for case in (start, status, riding, quota, memory)}
+CASES = {case.__name__: case for case in (start, forker, status, riding, quota, memory)}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

@@ -10,7 +10,7 @@ import time
 
 from crowd import Program, await_warm, finish
 from local_cluster import BUILD, Cluster, GiB, MiB
-from usage import cpu_seconds, kernel_bytes, shared_bytes
+from usage import cpu_seconds, kernel_bytes, shared_bytes, thread_rates
 
 
 def cores(pids, seconds):
@@ -73,11 +73,15 @@ def light(hosts=300, donors=40, rate=200, seconds=10):
     with Cluster(hosts=hosts, donors=donors, cache="16M", donor_size="1G") as cluster, contextlib.ExitStack() as stack:
         programs = [stack.enter_context(Program(cluster.socket(host), {"limit": "4M"}, "random", size="16M", writes=0.5,
                                                 batch=1, rate=rate)) for host in range(hosts)]
+        began = time.monotonic()
         await_warm(programs)
+        warm_seconds = round(time.monotonic() - began, 1)
         status = cluster.status()
         pids = [node["pid"] for node in status["hosts"] + status["donors"]]
         pids += [partition["pid"] for partition in cluster.partitions()]
-        return {"cores": cores(pids, seconds), "failed": finish(programs)["failed"]}
+        threads = thread_rates(pids, seconds)
+        return {"warm_seconds": warm_seconds, "cores": round(sum(one["cores"] for one in threads.values()), 2),
+                "threads": threads, "failed": finish(programs)["failed"]}
 
 
 def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):

@@ -1,8 +1,10 @@
 """What processes, and the machine, use. All from /proc."""
 
+import collections
 import contextlib
 import os
 import re
+import time
 from pathlib import Path
 
 TICKS = os.sysconf("SC_CLK_TCK")
@@ -11,6 +13,28 @@ TICKS = os.sysconf("SC_CLK_TCK")
 def cpu_seconds(pids):
     return sum(int(field) for pid in pids
                for field in Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]) / TICKS
+
+
+def thread_times(pids):
+    """Seconds on a core, seconds in a queue for one, and turns on one, summed over the threads of each name."""
+    sums = collections.defaultdict(lambda: (0, 0, 0))
+    for thread in (thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name = (thread / "comm").read_text().strip()
+            running, queued, turns = map(int, (thread / "schedstat").read_text().split())
+            sums[name] = tuple(map(sum, zip(sums[name], (running / 1e9, queued / 1e9, turns))))
+    return sums
+
+
+def thread_rates(pids, seconds):
+    """The same for each of the coming seconds, without the threads that do next to nothing."""
+    before, began = thread_times(pids), time.monotonic()
+    time.sleep(seconds)
+    after, seconds = thread_times(pids), time.monotonic() - began
+    rates = {name: [round((late - early) / seconds, 3) for early, late in zip(before[name], after[name])]
+             for name in after}
+    return {name: {"cores": cores, "queued": queued, "turns": round(turns)}
+            for name, (cores, queued, turns) in rates.items() if cores + queued > 0.002}
 
 
 def machine_cpu_seconds():

@@ -5,6 +5,14 @@
 
 namespace farfence::bench {
 
+// Changed pages leave the cache when they become read-only. Once read back, they stay.
+Forker::Forker(const WorkloadOptions& options) : CheckedPages(options.bytes, options.seed) {
+  protect_and_unprotect();
+  for (Page page = 0; page < pages().size(); ++page) {
+    if (!touch(page, Intent::read)) give_up("page {} changed while it was read-only", page);
+  }
+}
+
 void Forker::query(Worker& worker) {
   const Page page = worker.dice().below(pages().size());
   if (worker.index() == 0) {
@@ -20,10 +28,14 @@ bool Forker::fork_and_protect(Page page) {
   if (child == 0) _exit(touch(page, Intent::read) ? 0 : 1);
   int status = 0;
   must(TEMP_FAILURE_RETRY(waitpid(child, &status, 0)), "wait for a child");
+  protect_and_unprotect();
+  return status == 0;
+}
+
+void Forker::protect_and_unprotect() {
   for (const int protection : {PROT_READ, PROT_READ | PROT_WRITE}) {
     must(mprotect(pages().data(), pages().size_bytes(), protection), "protect memory");
   }
-  return status == 0;
 }
 
 bool Forker::fault() {

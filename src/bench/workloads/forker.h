@@ -10,12 +10,13 @@ namespace farfence::bench {
 
 class Forker final : public CheckedPages {
  public:
-  explicit Forker(const WorkloadOptions& options) : CheckedPages(options.bytes, options.seed) {}
+  explicit Forker(const WorkloadOptions& options);
 
   void query(Worker& worker) override;
 
  private:
   bool fork_and_protect(Page page);
+  void protect_and_unprotect();
   bool fault();
 
   MappedArray<Words> scratch_{1, Place::under_test};
