@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from usage import cpu_seconds, thread_rates
+from usage import cpu_seconds, stolen_seconds, thread_rates
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 from cgroups import CpuCgroup, MemoryCgroup  # noqa: E402
@@ -74,10 +74,11 @@ def start_service(cluster, terms=SERVICE, rate=2000, **options):
 def follow(cluster, service):
     """The service's query p99, and what its threads and the daemons' got of the processors meanwhile."""
     daemons = [cluster.pid(node) for node in NODES]
+    stolen, began = stolen_seconds(), time.monotonic()
     threads = thread_rates([service.process.pid, *daemons], SECONDS - 1.5)
     report = service.report()
     return {"query_p99_ms": round(report["query_p99_us"] / 1000, 2), "miss_p99_us": round(report["miss_p99_us"]),
-            "threads": threads}
+            "stolen_cores": round((stolen_seconds() - stolen) / (time.monotonic() - began), 2), "threads": threads}
 
 
 def start():

@@ -42,6 +42,11 @@ def machine_cpu_seconds():
     return (user + nice + system + interrupts + soft) / TICKS
 
 
+def stolen_seconds():
+    """What the hypervisor has kept from this machine's processors."""
+    return int(Path("/proc/stat").read_text().split()[8]) / TICKS
+
+
 def kernel_bytes(pid, field):
     if not (found := re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())):
         raise ProcessLookupError(f"process {pid} has no {field}, so it is ending")
