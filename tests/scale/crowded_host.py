@@ -24,6 +24,7 @@ HOST_CPUS = CPUS[:len(CPUS) - len(CPUS) // 4]
 DONOR_CPUS = CPUS[len(HOST_CPUS):] or CPUS
 NODES = "host0", "donor0", "donor1", "donor2"
 SECONDS = 4
+ROUNDS = 5
 PATIENCE = 300
 SERVICE = {"name": "service", "reserve": "32M", "limit": "32M"}
 
@@ -83,18 +84,16 @@ def follow(cluster, service):
 
 def start():
     """47 busy batch programs start at once beside a service. A quarter are scans, and the rest compute in the cache."""
-    figures = {}
     with Host(cache="4G") as cluster:
-        for name, far in ("native", False), ("far", True):
+        for far in (False, True) * ROUNDS:
             service = start_service(cluster, SERVICE if far else None)
             batch = [Workload(cluster, {} if far else None, "graph", size="16M", rate=0) for _ in range(scaled(35))]
             batch += [Workload(cluster, {"limit": "32M"} if far else None, "scan", size="128M")
                       for _ in range(scaled(12))]
-            figures[name] = follow(cluster, service)
+            yield {"variant": "far" if far else "native", **follow(cluster, service)}
             for program in batch:
                 assert program.process.poll() is None, f"{program.process.args} has ended"
                 program.process.kill()
-    return figures
 
 
 def forker():
@@ -102,15 +101,13 @@ def forker():
 
     What that neighbour costs when it runs outside farfence is the floor.
     """
-    figures = {}
     with Host(cache="4352M") as cluster:
-        figures["alone"] = follow(cluster, start_service(cluster, rate=5000))
-        for name, terms in ("native_neighbour", None), ("far_neighbour", {}):
-            neighbour = Workload(cluster, terms, "forker").warm()
-            figures[name] = follow(cluster, start_service(cluster, rate=5000))
-            neighbour.process.terminate()
-            figures[name]["longest_loop_ms"] = round(neighbour.report()["longest_write_us"] / 1000)
-    return figures
+        neighbours = {"native neighbour": Workload(cluster, None, "forker").warm(),
+                      "far neighbour": Workload(cluster, {}, "forker").warm()}
+        for variant in ["alone", *neighbours] * ROUNDS:
+            for name, neighbour in neighbours.items():
+                neighbour.process.send_signal(signal.SIGCONT if name == variant else signal.SIGSTOP)
+            yield {"variant": variant, **follow(cluster, start_service(cluster))}
 
 
 def start_writers(cluster, count):
@@ -136,8 +133,8 @@ def status():
         os.kill(victim, signal.SIGKILL)
         time.sleep(4)  # Until the donor counts as down.
         wait_until(lambda: timed_status(cluster)[1]["single_copy_bytes"] == 0, PATIENCE, "two copies")
-        return {"worst_status_seconds": round(max(seconds for seconds, _ in samples), 2),
-                "statuses_with_live_nodes_down": untrue, "repair_seconds": round(time.monotonic() - began, 1)}
+        yield {"worst_status_seconds": round(max(seconds for seconds, _ in samples), 2),
+               "statuses_with_live_nodes_down": untrue, "repair_seconds": round(time.monotonic() - began, 1)}
 
 
 def riding():
@@ -148,17 +145,17 @@ def riding():
             scan.warm()
         outsiders = [cluster.spawn(["sh", "-c", "while :; do :; done"]).pid for _ in HOST_CPUS]
         time.sleep(SECONDS)
-        return {"outsiders_share": round(cpu_seconds(outsiders) / SECONDS / len(HOST_CPUS), 2)}
+        yield {"outsiders_share": round(cpu_seconds(outsiders) / SECONDS / len(HOST_CPUS), 2)}
 
 
 def quota():
-    """A service that needs about 0.3 cores, without a CPU quota and with one of 0.7."""
-    figures = {}
+    """A service that needs about 0.3 cores: without a CPU quota, the same asleep in its misses, and with one of 0.7."""
     with CpuCgroup(0.7) as cgroup, Host(cache="128M") as cluster:
-        for name, place in ("free", None), ("quota", cgroup):
-            figures[name] = follow(cluster, start_service(cluster, cgroup=place, rate=8000))
-        figures["periods_throttled"] = int((cgroup.path / "cpu.stat").read_text().split("nr_throttled")[1].split()[0])
-    return figures
+        variants = {"free": (SERVICE, None), "asleep": ({**SERVICE, "wait": "sleep"}, None), "quota": (SERVICE, cgroup)}
+        for variant, (terms, place) in [*variants.items()] * ROUNDS:
+            service = start_service(cluster, terms, cgroup=place, rate=8000)
+            before = cgroup.periods_throttled()
+            yield {"variant": variant, **follow(cluster, service), "throttled": cgroup.periods_throttled() - before}
 
 
 def memory():
@@ -170,7 +167,7 @@ def memory():
             scan.process.wait(PATIENCE)
             killed = scan.process.returncode == -signal.SIGKILL
             figures[f"{name}_gib_per_second"] = "killed" if killed else round(scan.report()["gib_per_second"], 2)
-    return figures
+    yield figures
 
 
 CASES = {case.__name__: case for case in (start, forker, status, riding, quota, memory)}
@@ -179,4 +176,5 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=CASES, default=CASES)
     for name in parser.parse_args().only:
-        print(json.dumps({"case": name, **CASES[name]()}), flush=True)
+        for figures in CASES[name]():
+            print(json.dumps({"case": name, **figures}), flush=True)

@@ -56,3 +56,6 @@ class CpuCgroup(Cgroup):
     def __init__(self, cores):
         super().__init__("cpu")
         (self.path / ("cpu.cfs_quota_us" if self.is_v1 else "cpu.max")).write_text(str(int(cores * 100_000)))
+
+    def periods_throttled(self):
+        return int((self.path / "cpu.stat").read_text().split("nr_throttled")[1].split()[0])
