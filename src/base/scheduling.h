@@ -29,7 +29,7 @@ inline unsigned cores_to_spin_on() { return usable_cores() / 4; }
 
 // A thread's nice value, relative to that with which its process began. New threads inherit it.
 enum class Precedence : int8_t {
-  ordinary = 0,               // Bulk work. Beside one busy urgent thread, each weighs as much as one program.
+  ordinary = 0,               // Bulk work.
   stores_pages = -9,          // A donor's bulk work. Writes wait for it, so repairs must not crowd it out.
   serves_waiters_soon = -10,  // Heartbeats, quotas, attaching, status, and a donor's repairs.
   serves_waiters = -20,
@@ -53,10 +53,11 @@ inline void set_precedence(Precedence precedence) {
   setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));
 }
 
-// Gives this process's session the weight of 87 others, unless it is somebody else's session too. That counts
-// where no cgroup divides the processors; elsewhere the unit's CPUWeight does. It takes CAP_SYS_NICE.
+// Gives this process's session the weight of nine others, unless it is somebody else's session too. That
+// counts where no cgroup divides the processors; elsewhere the unit's CPUWeight does. It takes CAP_SYS_NICE.
+// More would harm services: bulk threads use the weight too, and would keep a woken thread from its core.
 inline void weigh_own_session() {
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << -20;
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << -10;
 }
 
 }  // namespace farfence

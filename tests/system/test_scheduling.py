@@ -35,7 +35,7 @@ def test_the_daemons_sessions_are_heavy_and_their_starters_is_not(make_cluster):
     before = Path("/proc/self/autogroup").read_text()
     cluster = make_cluster()
     for node in "host0", "donor0":
-        assert Path(f"/proc/{cluster.pid(node)}/autogroup").read_text().endswith("nice -20\n")
+        assert Path(f"/proc/{cluster.pid(node)}/autogroup").read_text().endswith("nice -10\n")
     assert Path("/proc/self/autogroup").read_text() == before
 
 
