@@ -96,11 +96,12 @@ uint64_t number_in(const fs::path& path, std::string_view key) {
   return file >> number && number < kBeyondAnyMachine ? number : UINT64_MAX;
 }
 
-double cpu_quota(const std::string& pid, const fs::path& proc) {
-  double cores = HUGE_VAL;
-  for (const Cgroup& cgroup : cgroups_of(cgroup_membership(pid, proc), "cpu", proc))
-    cores = std::min(cores, quota_of(cgroup));
-  return cores;
+CpuQuota cpu_quota(const std::string& pid, const fs::path& proc) {
+  CpuQuota strictest;
+  for (const Cgroup& cgroup : cgroups_of(cgroup_membership(pid, proc), "cpu", proc)) {
+    if (const double cores = quota_of(cgroup); cores < strictest.cores) strictest = {cores, cgroup.directory};
+  }
+  return strictest;
 }
 
 }  // namespace farfence

@@ -1,6 +1,7 @@
 // Which cgroups, of either version, a process is in.
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -24,7 +25,12 @@ std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view c
 // The number after the word `key`, or at the file's start. UINT64_MAX for no limit, or for a missing file.
 uint64_t number_in(const std::filesystem::path& path, std::string_view key = {});
 
-// The processor time that a process's cgroups allow it, in cores. Infinite without a quota.
-double cpu_quota(const std::string& pid = "self", const std::filesystem::path& proc = "/proc");
+struct CpuQuota {
+  double cores = HUGE_VAL;
+  std::filesystem::path cgroup;  // Empty if none has a quota.
+};
+
+// The processor time that the strictest of a process's cgroups allows it.
+CpuQuota cpu_quota(const std::string& pid = "self", const std::filesystem::path& proc = "/proc");
 
 }  // namespace farfence

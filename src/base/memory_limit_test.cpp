@@ -77,11 +77,11 @@ TEST_F(CpuQuota, IsTheLeastOfEveryLevelOfEitherVersion) {
   put("v1/a/cpu.cfs_period_us", "50000\n");
   put("v1/a/cpu.cfs_quota_us", "-1\n");
   put("v2/a/b/cpu.max", "max 100000\n");
-  EXPECT_EQ(cpu_quota("self", top), HUGE_VAL);
+  EXPECT_EQ(cpu_quota("self", top).cores, HUGE_VAL);
   put("v2/a/cpu.max", "250000 100000\n");
-  EXPECT_EQ(cpu_quota("self", top), 2.5);
+  EXPECT_EQ(cpu_quota("self", top).cores, 2.5);
   put("v1/a/cpu.cfs_quota_us", "25000\n");
-  EXPECT_EQ(cpu_quota("self", top), 0.5);
+  EXPECT_EQ(cpu_quota("self", top).cores, 0.5);
 }
 
 TEST_F(MemoryLimit, OfThisProcessIsKnown) { EXPECT_LT(memory_limit(), UINT64_MAX); }

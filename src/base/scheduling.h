@@ -21,7 +21,7 @@ namespace farfence {
 inline unsigned usable_cores() {
   cpu_set_t cores;
   const int count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-  return static_cast<unsigned>(std::min<double>(count, std::ceil(cpu_quota())));
+  return static_cast<unsigned>(std::min<double>(count, std::ceil(cpu_quota().cores)));
 }
 
 // None on a machine of under four cores, where whatever a spinner waits for needs its core.

@@ -50,10 +50,10 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
             farfence("down", "--dir", directory, check=False)
 
 
-def test_a_program_with_a_quota_of_less_than_a_core_does_not_spin_through_its_misses():
+def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread_at_most():
     with made_or_skipped(CpuCgroup, 0.9) as cgroup, Cluster(cache="64M", host_option="polling-cores=1") as cluster:
         cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
-                       "--duration=1h"], preexec_fn=cgroup.enter)
+                       "--threads=3", "--duration=1h"], preexec_fn=cgroup.enter)
         wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
         descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
-        assert not any("perf_event" in os.path.realpath(one) for one in descriptors)
+        assert sum("perf_event" in os.path.realpath(one) for one in descriptors) <= 1

@@ -10,7 +10,6 @@
 #include <cstring>
 #include <mutex>
 
-#include "base/cgroups.h"
 #include "base/process.h"
 
 namespace farfence::host {
@@ -47,6 +46,14 @@ Result<Fd> open_counter(int pid, int inner_tid) {
   return ready && is_own_thread() ? std::move(counter) : Fd();  // The id may have passed on meanwhile.
 }
 
+SpinAllowance::Reading read_use(int pid, const CpuQuota& quota) {
+  timespec used{};
+  if (clockid_t clock = 0; clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &used);
+  return {.time = clock_now(),
+          .used = used.tv_sec * 1s + used.tv_nsec * 1ns,
+          .periods_throttled = number_in(quota.cgroup / "cpu.stat", "nr_throttled")};
+}
+
 }  // namespace
 
 uint64_t Nudges::head_of(size_t index) const {
@@ -72,6 +79,7 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     std::memcpy(&address, ring(index) + kPageBytes + (head - sizeof address) % kPageBytes, sizeof address);
     const uint32_t answer = answer_for(address);
     judge(counter, address, answer, now);
+    ask_for_review(now);
     if (counter.muted) continue;
     channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
     if (answer == channel::kNothingToAwait) continue;
@@ -110,30 +118,34 @@ void Nudges::mute(Counter& counter) {
 void Nudges::set_watched(bool watched) {
   const std::lock_guard lock(mutex_);
   watched_ = watched;
-  if (watched) return;
+  if (!watched) mute_all();
+}
+
+void Nudges::mute_all() {
   for (Counter& counter : std::span(counters_).first(count_)) mute(counter);
 }
 
-bool Nudges::on_sleeping_fault(int tid, Instant now) {
+void Nudges::on_sleeping_fault(int tid, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (!watched_ || tid == 0) return false;
+  if (!watched_ || tid == 0) return;
   const auto& threads = channel_.nudges.threads;
   for (Counter& counter : std::span(counters_).first(count_)) {
     if (counter.tid != tid || threads[counter.slot] != tid) continue;
     counter.used_at = now;
-    if (!counter.muted || now < counter.muted_until) return false;
+    ask_for_review(now);
+    if (!counter.muted || now < counter.muted_until || !affordable_) return;
     counter.muted = false;
     counter.credit = std::max(counter.credit, kMostCredit / 4);
     channel_.nudges.answers[counter.slot].word = 0;
     ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
-    return false;
+    return;
   }
-  if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return false;
+  if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return;
   uncounted_faults_ = 0;
   const auto* const slot = std::ranges::find_if(threads, [&](int one) { return one == tid; });
-  if (slot == threads.end() || !free_counter(now)) return false;
+  if (slot == threads.end() || !free_counter(now)) return;
   wanted_slot_ = slot - threads.begin();
-  return true;
+  upkeep_wanted_ = true;
 }
 
 std::optional<size_t> Nudges::free_counter(Instant now) const {
@@ -141,16 +153,46 @@ std::optional<size_t> Nudges::free_counter(Instant now) const {
     const Counter& counter = counters_[index];
     if (channel_.nudges.threads[counter.slot] != counter.tid || !counter.fd) return index;
   }
-  if (count_ < kMostCounters) return count_;
-  const auto* const idlest = std::ranges::min_element(counters_, {}, &Counter::used_at);
-  return now - idlest->used_at > kIdleCounter ? std::optional(idlest - counters_.begin()) : std::nullopt;
+  // More spinning threads than its CPU quota has cores could spend it all between two reviews.
+  if (count_ < kMostCounters && static_cast<double>(count_) < quota_.cores) return count_;
+  const auto counters = std::span(counters_).first(count_);
+  const auto idlest = std::ranges::min_element(counters, {}, &Counter::used_at);
+  return now - idlest->used_at > kIdleCounter ? std::optional(idlest - counters.begin()) : std::nullopt;
+}
+
+void Nudges::maintain(int pid, Instant now) {
+  if (wanted_slot_ != kNoSlot) add_counter(pid, now);
+  if (review_wanted_ && review_wanted_.exchange(false)) review_quota(pid, now);
+}
+
+void Nudges::ask_for_review(Instant now) {
+  if (now < next_review_) return;
+  next_review_ = kNever;
+  review_wanted_ = upkeep_wanted_ = true;
+}
+
+void Nudges::review_quota(int pid, Instant now) {
+  std::unique_lock lock(mutex_);
+  const CpuQuota quota = quota_;
+  lock.unlock();
+  const auto use = quota.cgroup.empty() ? std::nullopt : std::optional(read_use(pid, quota));
+  lock.lock();
+  if (use && !allowance_) allowance_.emplace(quota.cores, *use);
+  affordable_ = !use || allowance_->review(*use);
+  if (use) next_review_ = now + SpinAllowance::kReviewEvery;
+  if (!affordable_) mute_all();
 }
 
 void Nudges::add_counter(int pid, Instant now) {
   const uint32_t slot = wanted_slot_.exchange(kNoSlot);
   if (slot == kNoSlot) return;
   const int tid = channel_.nudges.threads[slot];
+  const CpuQuota quota = cpu_quota(std::to_string(pid));
   std::unique_lock lock(mutex_);
+  if (std::exchange(quota_, quota).cores != quota.cores) {
+    allowance_.reset();
+    review_wanted_ = true;
+  }
   const std::optional<size_t> index = free_counter(now);
   const bool has_one =
       std::ranges::any_of(counters_, [&](auto& one) { return one.tid == tid && one.slot == slot; });
@@ -159,16 +201,13 @@ void Nudges::add_counter(int pid, Instant now) {
   const Counter replaced = std::exchange(counters_[*index], {});
   lock.unlock();
 
-  // Spinning is charged to the process, so no more of its threads may spin than its CPU quota has cores.
-  const bool affordable = static_cast<double>(*index + 1) <= cpu_quota(std::to_string(pid));
-  Result<Fd> fd = affordable ? open_counter(pid, tid) : Fd();
+  Result<Fd> fd = open_counter(pid, tid);
   // Without write access the kernel overwrites old samples, and never waits for a reader.
   if (fd && *fd &&
       mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
     fd = fail_errno("cannot map a counter of page faults");
   lock.lock();
   adding_ = false;
-  if (!affordable) next_attempt_ = now + kAfterFailure;
   if (!fd) {
     next_attempt_ = now + kAfterFailure;
     static std::once_flag warned;

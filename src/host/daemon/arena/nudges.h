@@ -4,9 +4,11 @@
 #include <atomic>
 #include <vector>
 
+#include "base/cgroups.h"
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "base/spinning_mutex.h"
+#include "host/daemon/arena/spin_allowance.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -14,8 +16,9 @@ namespace farfence::host {
 // The daemon's side of channel::Nudges: a page-fault counter on each of a process's threads that fault often.
 // Nothing here is needed for a right answer. Safe for any thread.
 //
-// A counter is *muted* whenever its thread had better sleep: no worker polls, the page is slow to come, or
-// the faults are not ours. The thread's next report to the userfaultfd turns it on again.
+// A counter is *muted* whenever its thread had better sleep: no worker polls, the page is slow to come, the
+// faults are not ours, or its CPU quota runs short. The thread's next report to the userfaultfd turns it on
+// again.
 class Nudges {
  public:
   Nudges(channel::Channel& channel, uint64_t arena_address) : channel_(channel), arena_(arena_address) {}
@@ -24,13 +27,14 @@ class Nudges {
   [[nodiscard]] uint64_t mark() const;
   // Appends the faults that were counted since the last call, and tells their threads what to wait for.
   void read_faults(std::vector<Fault>& faults, Instant now);
-  // A thread sleeps in a fault. `tid` is as its own process knows it. Returns whether to call add_counter.
-  bool on_sleeping_fault(int tid, Instant now);
+  // A thread sleeps in a fault. `tid` is as its own process knows it.
+  void on_sleeping_fault(int tid, Instant now);
   void set_watched(bool watched);
 
-  [[nodiscard]] bool wants_counter() const { return wanted_slot_ != kNoSlot; }
+  // Whether to call maintain. It says so once.
+  bool take_upkeep_wanted() { return upkeep_wanted_ && upkeep_wanted_.exchange(false); }
   // It can block.
-  void add_counter(int pid, Instant now);
+  void maintain(int pid, Instant now);
 
  private:
   static constexpr size_t kMostCounters = 32;
@@ -55,7 +59,11 @@ class Nudges {
   [[nodiscard]] uint32_t answer_for(uint64_t address) const;
   void judge(Counter& counter, uint64_t address, uint32_t answer, Instant now);
   void mute(Counter& counter);
+  void mute_all();
   [[nodiscard]] std::optional<size_t> free_counter(Instant now) const;
+  void add_counter(int pid, Instant now);
+  void ask_for_review(Instant now);
+  void review_quota(int pid, Instant now);
 
   channel::Channel& channel_;
   const uint64_t arena_;
@@ -63,12 +71,18 @@ class Nudges {
   Mapping rings_ = Mapping::zeroed(kMostCounters * kRingBytes);
   std::atomic<size_t> count_ = 0;
   std::atomic<uint32_t> wanted_slot_ = kNoSlot;
+  std::atomic<bool> review_wanted_ = false;
+  std::atomic<bool> upkeep_wanted_ = false;
 
   alignas(64) SpinningMutex mutex_;
   bool watched_ = false;
   bool adding_ = false;
   unsigned uncounted_faults_ = 0;
   Instant next_attempt_{};
+  CpuQuota quota_;  // As it was when a counter was last wanted.
+  std::optional<SpinAllowance> allowance_;
+  Instant next_review_ = kNever;
+  bool affordable_ = true;
   std::array<Counter, kMostCounters> counters_;
 };
 

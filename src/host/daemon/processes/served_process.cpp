@@ -83,15 +83,14 @@ void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
 bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
   const bool more = signalled && origin_.arena->read_reports(faults);
   last_faults_.note(faults);
-  for (const Fault& fault : faults) {
-    if (nudges_.on_sleeping_fault(fault.thread, now)) wake_for_upkeep();
-  }
+  for (const Fault& fault : faults) nudges_.on_sleeping_fault(fault.thread, now);
   nudges_.read_faults(faults, now);
+  if (nudges_.take_upkeep_wanted()) wake_for_upkeep();
   return more;
 }
 
 void ServedProcess::maintain(Instant now) {
-  if (nudges_.wants_counter() && pid_ != 0) nudges_.add_counter(pid_, now);
+  if (pid_ != 0) nudges_.maintain(pid_, now);
 }
 
 uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed + nudges_.mark(); }
