@@ -79,9 +79,8 @@ def light(hosts=300, donors=40, rate=200, seconds=10):
         status = cluster.status()
         pids = [node["pid"] for node in status["hosts"] + status["donors"]]
         pids += [partition["pid"] for partition in cluster.partitions()]
-        threads = thread_rates(pids, seconds)
-        return {"warm_seconds": warm_seconds, "cores": round(sum(one["cores"] for one in threads.values()), 2),
-                "threads": threads, "failed": finish(programs)["failed"]}
+        return {"warm_seconds": warm_seconds, "cores": cores(pids, seconds), "threads": thread_rates(pids, seconds),
+                "failed": finish(programs)["failed"]}
 
 
 def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):

@@ -16,25 +16,26 @@ def cpu_seconds(pids):
 
 
 def thread_times(pids):
-    """Seconds on a core, seconds in a queue for one, and turns on one, summed over the threads of each name."""
-    sums = collections.defaultdict(lambda: (0, 0, 0))
+    """By each thread's id and name: seconds on a core, seconds in a queue for one, and turns on one."""
+    times = {}
     for thread in (thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            name = (thread / "comm").read_text().strip()
             running, queued, turns = map(int, (thread / "schedstat").read_text().split())
-            sums[name] = tuple(map(sum, zip(sums[name], (running / 1e9, queued / 1e9, turns))))
-    return sums
+            times[thread.name, (thread / "comm").read_text().strip()] = running / 1e9, queued / 1e9, turns
+    return times
 
 
 def thread_rates(pids, seconds):
-    """The same for each of the coming seconds, without the threads that do next to nothing."""
-    before, began = thread_times(pids), time.monotonic()
+    """The same for each of the coming seconds, by name. It leaves out threads that end, or do next to nothing."""
+    began, before = time.monotonic(), thread_times(pids)
     time.sleep(seconds)
-    after, seconds = thread_times(pids), time.monotonic() - began
-    rates = {name: [round((late - early) / seconds, 3) for early, late in zip(before[name], after[name])]
-             for name in after}
-    return {name: {"cores": cores, "queued": queued, "turns": round(turns)}
-            for name, (cores, queued, turns) in rates.items() if cores + queued > 0.002}
+    seconds, after = time.monotonic() - began, thread_times(pids)
+    rates = collections.defaultdict(collections.Counter)
+    for (tid, name), times in after.items():
+        for key, early, late in zip(("cores", "queued", "turns"), before.get((tid, name), (0, 0, 0)), times):
+            rates[name][key] += (late - early) / seconds
+    return {name: {key: round(rate, 3) for key, rate in sums.items()}
+            for name, sums in rates.items() if sums["cores"] + sums["queued"] > 0.002}
 
 
 def machine_cpu_seconds():
