@@ -6,8 +6,10 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <concepts>
 
 #include "base/fd.h"
+#include "net/waiter.h"
 
 namespace farfence::host {
 
@@ -24,21 +26,17 @@ inline void wake_futex(std::atomic<uint32_t>& word) { syscall(SYS_futex, &word, 
 class Bell {
  public:
   [[nodiscard]] bool usable() const { return static_cast<bool>(event_); }
-  [[nodiscard]] int fd() const { return event_.get(); }
 
   void ring() {
     if (!rung_.exchange(true) && asleep_) eventfd_write(event_.get(), 1);
   }
   bool take() { return rung_.load(std::memory_order_relaxed) && rung_.exchange(false); }
 
-  // Calls `wait`, which must watch fd(), unless the bell has rung.
-  template <typename Wait>
-  void sleep(Wait&& wait) {
+  // Until then, or until the bell has rung, or one of the other descriptors is readable.
+  void sleep(Instant until, std::same_as<int> auto... others) {
     asleep_ = true;
-    if (!rung_) {
-      wait();
+    if (!rung_ && (net::wait_readable({event_.get(), others...}, until) & 1) != 0)
       drain_eventfd(event_.get());
-    }
     asleep_ = false;
   }
 

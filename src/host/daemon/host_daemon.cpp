@@ -15,7 +15,6 @@
 #include "host/daemon/log_writer.h"
 #include "net/address.h"
 #include "net/resolver.h"
-#include "net/waiter.h"
 
 namespace farfence::host {
 namespace {
@@ -26,8 +25,7 @@ std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<In
     pthread_setname_np(pthread_self(), name);
     const std::stop_callback wake(stop, [&] { bell.ring(); });
     for (bell.take(); !stop.stop_requested(); bell.take()) {
-      const Instant due = step();
-      bell.sleep([&] { net::wait_readable({bell.fd(), fd}, due); });
+      bell.sleep(step(), fd);
     }
   });
 }

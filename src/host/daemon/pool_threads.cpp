@@ -8,7 +8,6 @@
 
 #include "base/scheduling.h"
 #include "base/spinner.h"
-#include "net/waiter.h"
 
 namespace farfence::host {
 namespace {
@@ -19,6 +18,7 @@ constexpr Duration kOfferCoreAfter = 30us;  // Until then a reply is likely to b
 constexpr Duration kLeastGap = 100us;
 constexpr Duration kGapBesidePollers = 1ms;  // Two of them look after each other, and after the bulk pool.
 constexpr Duration kLongestGap = 8ms;
+constexpr Duration kGapForOneProcess = 50ms;  // A worker that it blocks keeps no other process waiting.
 constexpr uint64_t kVisitsPerLook = 4;
 constexpr Duration kDozeAfter = 100ms;
 
@@ -93,7 +93,7 @@ class PoolThreads::Thread final : public Worker {
     const Instant until = std::min(rest.until, port_->next_due());
     lock.unlock();
     const int signals = rest.listen ? owner_.signals_of(pool_).epoll.get() : -1;
-    bell_->sleep([&] { net::wait_readable({port_->fd(), bell_->fd(), signals}, until); });
+    bell_->sleep(until, port_->fd(), signals);
     bell_->take();
     if (owner_.standby_dozes_ && owner_.standby_dozes_.exchange(false)) owner_.standby_bell_.ring();
   }
@@ -183,11 +183,12 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
     if (visits != before) active_at = now;
     const unsigned polling = pools_.urgent.polling();
     gap = std::clamp(visits - before >= kVisitsPerLook ? gap / 2 : gap * 2, kLeastGap, kLongestGap);
+    if (pools_.processes() <= 1) gap = kGapForOneProcess;
     if (polling != 0) gap = polling == 1 ? kLeastGap : kGapBesidePollers;
     // A worker that wakes after this store rings, and one that woke before it is seen to be awake.
     standby_dozes_ = now - active_at > kDozeAfter;
     const bool dozes = standby_dozes_ && pools_.urgent.is_asleep() && pools_.bulk.is_asleep();
-    standby_bell_.sleep([&] { net::wait_readable({standby_bell_.fd()}, dozes ? kNever : now + gap); });
+    standby_bell_.sleep(dozes ? kNever : now + gap);
   }
 }
 

@@ -43,4 +43,9 @@ void Pools::release_number(uint32_t number) {
   numbers_.erase(number);
 }
 
+size_t Pools::processes() {
+  const std::lock_guard lock(mutex_);
+  return numbers_.size();
+}
+
 }  // namespace farfence::host

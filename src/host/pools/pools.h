@@ -19,6 +19,7 @@ class Pools {
   // A number for a new process. It comes round again after 16 million others, by when no reply is left.
   uint32_t take_number();
   void release_number(uint32_t number);
+  [[nodiscard]] size_t processes();
 
   Pool urgent;  // Faults, hints, and the reads that a thread waits for.
   Pool bulk;    // Eviction, write-back, read-ahead, filling new memory, calls and repair.

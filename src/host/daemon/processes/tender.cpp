@@ -6,8 +6,6 @@
 #include <array>
 #include <span>
 
-#include "net/waiter.h"
-
 namespace farfence::host {
 
 Tender::Tender() : pidfds_(epoll_create1(EPOLL_CLOEXEC)) {}
@@ -65,7 +63,7 @@ bool Tender::step() {
 void Tender::serve(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [&] { bell_.ring(); });
   for (bell_.take(); !stop.stop_requested(); bell_.take()) {
-    if (!step()) bell_.sleep([&] { net::wait_readable({bell_.fd(), pidfds_.get()}, kNever); });
+    if (!step()) bell_.sleep(kNever, pidfds_.get());
   }
 }
 
