@@ -118,7 +118,9 @@ int64_t Eviction::shortfall(Instant now) const {
 
 bool Eviction::is_due(Instant now) const {
   constexpr uint64_t kLargestBatch = 128;
-  const uint64_t batch = std::min(frames_to_keep_free() / 4, kLargestBatch);
+  // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
+  const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
+  const uint64_t batch = std::clamp(frames_to_keep_free() / 4, smallest, kLargestBatch);
   return !busy_ && shortfall(now) >= static_cast<int64_t>(batch);
 }
 
