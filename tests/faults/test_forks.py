@@ -108,3 +108,13 @@ def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_r
     print(file=parent.stdin, flush=True)
     assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
     assert rig.node("host0")["refusals"]["replicas"] == 1
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_child_has_the_pages_that_were_still_waiting_for_a_slow_link(make_rig, restart):
+    rig = make_rig(donors=3, link="200Mbit")
+    parent = start_parent(rig, 128)
+    assert next_step(parent) == "forked"
+    if restart:
+        rig.restart("host0")
+    assert next_step(parent) == "right"

@@ -16,10 +16,8 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
                      Instant now)
     : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
-  if (taking_over) {
-    eviction_.restore();
-    restore_outbox(now);
-  }
+  if (taking_over) eviction_.restore();
+  restore_outbox(now);
   for (const auto& [pages, dirty] : resident) {
     for (Page page = pages.first; page < pages.end(); ++page) adopt(page, dirty);
   }
@@ -28,8 +26,10 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
   publish(now);
 }
 
+// What an earlier daemon left there, or a parent.
 void Partition::restore_outbox(Instant now) {
   for (uint32_t slot = 0; slot < channel::kOutboxSlots; ++slot) {
+    if (context_.channel.outbox_pages[slot] == 0) continue;
     const Page page = context_.channel.outbox_pages[slot] - 1;
     // A page whose bit says resident came back from the outbox, though the process may have dropped it since.
     const bool unwritten = context_.committed(page) && context_.table.state(page) == PageState::absent &&

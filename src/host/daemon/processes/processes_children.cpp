@@ -63,6 +63,7 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
     birth.inheritance.record.replicas->release_all();
   }
   FARFENCE_TRY(link);
+  birth.inheritance.fill_outbox(link->channel());
   return ServedProcess::start(services_, {.run = std::move(birth.run),
                                           .replicas = std::move(birth.inheritance.record.replicas),
                                           .arena = std::move(birth.arena),

@@ -217,7 +217,7 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
     if (!child) return refuse(call, Refusal::host, child.error());
     const auto& open = context_.map.open_extents();
     const bool backed = back_extents(child->replicas->record, std::vector(open.begin(), open.end()));
-    snapshot_.emplace(context_, loader_, eviction_, repair_, std::move(*child), claim(), now);
+    snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, std::move(*child), claim(), now);
     if (!backed) {
       snapshot_.reset();  // It tells the surroundings that no child will come.
       return refuse(call, Refusal::host, kNoRoomForState);

@@ -9,7 +9,7 @@ namespace farfence::host {
 enum class ForkStage : uint8_t {
   none,
   repairing,    // Until every extent has two complete copies.
-  draining,     // From here on no page leaves. Until the outbox is empty.
+  draining,     // From here on no page leaves. Until the outbox is empty, or for a moment.
   cloning,      // Until the donors have cloned each copy. One of them may have failed.
   freezing,     // Until no other worker is mapping pages.
   frozen,       // The process has been told to fork. Until the kernel reports that it has.

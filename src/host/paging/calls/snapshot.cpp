@@ -8,10 +8,26 @@ namespace farfence::host {
 
 using channel::Refusal;
 
-Snapshot::Snapshot(Context& context, Loader& loader, Eviction& eviction, const Repair& repair,
-                   ChildRecord child, Claim claim, Instant now)
+namespace {
+
+// A page that is left in the outbox is written twice, and makes its donors copy the extent. But a busy link
+// can take seconds to drain it.
+constexpr Duration kLongestDrain = 5ms;
+
+}  // namespace
+
+void Inheritance::fill_outbox(channel::Channel& channel) const {
+  for (size_t slot = 0; slot < unwritten.size(); ++slot) {
+    channel.outbox[slot] = unwritten[slot].contents;
+    channel.outbox_pages[slot] = unwritten[slot].page + 1;
+  }
+}
+
+Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction,
+                   const Repair& repair, ChildRecord child, Claim claim, Instant now)
     : context_(context),
       loader_(loader),
+      outbox_(outbox),
       eviction_(eviction),
       repair_(repair),
       child_(std::move(child)),
@@ -43,9 +59,11 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
       return now - hopeful_at_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
     }
     stage_ = ForkStage::draining;
+    drain_until_ = now + kLongestDrain;
   }
   if (stage_ == ForkStage::draining) {
-    if (eviction_.busy() || context_.table.count(PageState::outbox) != 0) return std::nullopt;
+    if (eviction_.busy() || (context_.table.count(PageState::outbox) != 0 && now < drain_until_))
+      return std::nullopt;
     start_cloning();
     // The clones count as complete only if the originals are, by a view no older than the child's.
     context_.map.refresh();
@@ -112,6 +130,12 @@ void Snapshot::start_cloning() {
         child.grants.add_clone(extent, copy, ceiling);
     }
   }
+  unwritten_.resize(context_.table.count(PageState::outbox));
+  auto unwritten = unwritten_.begin();
+  for (const Page page : outbox_.pages()) {
+    unwritten->page = page;
+    std::copy_n(outbox_.contents(page), kPageBytes, unwritten++->contents.begin());
+  }
   revision_at_cloning_ = context_.map.revision();
   stage_ = ForkStage::cloning;
 }
@@ -131,6 +155,10 @@ std::optional<Inheritance> Snapshot::hand_over() {
   Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
   for (const Extent extent : context_.map.open_extents())
     context_.table.list_resident(extent, inheritance.resident);
+  for (const Page page : outbox_.pages()) {
+    if (outbox_.shown(page)) append_resident(inheritance.resident, page, false);
+  }
+  inheritance.unwritten = std::move(unwritten_);
   stage_ = ForkStage::handed_over;
   return inheritance;
 }

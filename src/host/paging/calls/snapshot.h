@@ -9,18 +9,29 @@
 
 namespace farfence::host {
 
-// What a child of fork starts its partition from.
-struct Inheritance {
-  ChildRecord record;
-  std::vector<ResidentRun> resident;
+// A page that was in the parent's outbox when the donors cloned its extent. The child writes it back too.
+struct UnwrittenPage {
+  Page page = 0;
+  std::array<std::byte, kPageBytes> contents{};
 };
 
-// Prepares a fork. Once the donors have every page that is not mapped, twice over, it has them clone each
-// copy for the child, and freezes the partition. The kernel gives the child the mapped pages.
+// What a child of fork starts its partition from.
+struct Inheritance {
+  // Before the partition starts, which finds the pages there as it would after a restart.
+  void fill_outbox(channel::Channel& channel) const;
+
+  ChildRecord record;
+  std::vector<ResidentRun> resident;
+  std::vector<UnwrittenPage> unwritten;
+};
+
+// Prepares a fork. Once the donors have every page that is not in a frame, twice over, it has them clone
+// each copy for the child, and freezes the partition. The kernel gives the child the mapped pages, and it
+// inherits what is left in the outbox.
 class Snapshot {
  public:
-  Snapshot(Context& context, Loader& loader, Eviction& eviction, const Repair& repair, ChildRecord child,
-           Claim claim, Instant now);
+  Snapshot(Context& context, Loader& loader, const Outbox& outbox, Eviction& eviction, const Repair& repair,
+           ChildRecord child, Claim claim, Instant now);
   Snapshot(const Snapshot&) = delete;
   ~Snapshot();
 
@@ -41,6 +52,7 @@ class Snapshot {
 
   Context& context_;
   Loader& loader_;
+  const Outbox& outbox_;
   Eviction& eviction_;
   const Repair& repair_;
   ChildRecord child_;
@@ -48,6 +60,8 @@ class Snapshot {
   ForkStage& stage_ = context_.fork;
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
   Instant hopeful_at_;         // When repair last had somewhere to copy to.
+  Instant drain_until_{};
+  std::vector<UnwrittenPage> unwritten_;
   uint64_t revision_at_cloning_ = 0;
   unsigned refusals_ = 0;
   std::optional<CloneRoom> room_;  // Being made, after a refusal.

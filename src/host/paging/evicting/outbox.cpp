@@ -51,6 +51,14 @@ void Outbox::hand_back(uint32_t slot) {
   if (slots_[slot].readers == 0) free_.push_back(slot);
 }
 
+// In order, which lets whoever writes them send neighbours together.
+std::vector<Page> Outbox::pages() const {
+  std::vector<Page> pages;
+  for (const auto& [page, slot] : slot_of_) pages.push_back(page);
+  std::ranges::sort(pages);
+  return pages;
+}
+
 const std::byte* Outbox::contents(Page page) const {
   return context_.channel.outbox[slot_of_.at(page)].data();
 }

@@ -39,6 +39,7 @@ class Outbox {
   void fill(uint32_t slot, Page page, Instant now);
   void hand_back(uint32_t slot);
 
+  [[nodiscard]] std::vector<Page> pages() const;
   // For a page in the outbox.
   [[nodiscard]] const std::byte* contents(Page page) const;
   // It has also been mapped, write-protected, for a reader. Once it is written back it stays, as a clean

@@ -316,7 +316,7 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   Eviction eviction(context, outbox);
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
-  Snapshot snapshot(context, loader, eviction, repair, {std::move(child), 1}, Claim::batch, now);
+  Snapshot snapshot(context, loader, outbox, eviction, repair, {std::move(child), 1}, Claim::batch, now);
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 
