@@ -39,6 +39,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
 
 Refusal Commitment::place_missing(Instant now) {
   const uint32_t ceiling = fleet_.ceiling(claim_);
+  const bool first_placing = !extents_.empty() && !map_.open_extents().contains(extents_.front());
   for (const Extent extent : extents_) {
     map_.open(extent);
     for (const Copy& copy : map_.copies(extent)) {
@@ -51,7 +52,8 @@ Refusal Commitment::place_missing(Instant now) {
     }
     replace_late_grant(extent, ceiling, now);
   }
-  return Refusal::none;
+  // Later, the loads may be overstated: a donor that refuses a grant counts as full.
+  return first_placing && !has_room_for_partners(fleet_.view()) ? Refusal::capacity : Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, uint32_t ceiling, Instant now) {

@@ -16,6 +16,7 @@ constexpr Duration kByteAt20Mbit = 400ns;
 
 struct FakeDonor {
   uint32_t capacity = 48;
+  uint32_t committed = 0;  // By other hosts.
   bool alive = true;
   bool firewalled = false;
   Duration byte_time{};  // Of its link, beyond a burst.
@@ -44,7 +45,8 @@ class FleetTest : public testing::Test, Sender {
                                 .failure_domain = name,
                                 .identity = to.port + 1,
                                 .capacity_extents = donor.capacity,
-                                .configured_extents = 48});
+                                .configured_extents = 48,
+                                .committed_extents = donor.committed});
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
     std::vector message(reply.bytes().begin(), reply.bytes().end());
@@ -178,6 +180,14 @@ TEST_F(FleetTest, ADonorThatSaysFarewellIsSilentUntilItAnswersAgain) {
   EXPECT_EQ(fleet_.view()[0].health, Health::silent);
   donors_[0].alive = true;
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].up(); }, 300ms));
+}
+
+TEST_F(FleetTest, ADonorThatReturnsEmptyKeepsItsRoomForAnotherHostsRepair) {
+  donors_ = {{{.committed = 6}, {.capacity = 10}, {.alive = false}}};
+  Commitment too_much = commit(5);
+  EXPECT_EQ(verdict_within(too_much, 5s), channel::Refusal::capacity);
+  Commitment the_rest = commit(4);
+  EXPECT_EQ(verdict_within(the_rest, 5s), channel::Refusal::none);
 }
 
 // Two donors alone could be filled. With a third, those two must be able to stand in for each other.

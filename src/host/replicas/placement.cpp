@@ -95,6 +95,18 @@ uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
                                wire::kFullCeiling);
 }
 
+bool has_room_for_partners(const FleetView& fleet) {
+  // A domain's copies fit outside it if, with its own capacity, they are within the fleet's.
+  std::map<uint32_t, uint64_t> copies_and_capacity;
+  uint64_t capacity = 0;
+  for (const DonorView& donor : fleet) {
+    if (donor.health == Health::gone) continue;
+    capacity += donor.capacity_extents;
+    copies_and_capacity[donor.domain] += donor.capacity_extents + (donor.up() ? donor.committed_extents : 0);
+  }
+  return std::ranges::all_of(copies_and_capacity, [&](const auto& own) { return own.second <= capacity; });
+}
+
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
                                                  std::mt19937_64& random) {
   std::vector<DonorIndex> candidates;

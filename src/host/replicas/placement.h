@@ -20,6 +20,10 @@ uint32_t ceiling_for(const FleetView& fleet, Claim claim);
 [[nodiscard]] uint32_t extents_allowed(const DonorView& donor, uint32_t ceiling);
 [[nodiscard]] bool has_room(const DonorView& donor, uint32_t ceiling);
 
+// Whether each domain's copies could all have partners in the others. A donor that has come back empty seems
+// to have room, which other hosts' repairs may be about to need.
+[[nodiscard]] bool has_room_for_partners(const FleetView& fleet);
+
 struct PlacementRequest {
   uint32_t ceiling = 0;
   std::span<const DonorIndex> holders;   // Never chosen.
