@@ -12,6 +12,7 @@ constexpr int kMostPassesPerVictim = 64;
 constexpr uint64_t kLongestLoop = 4;  // In multiples of the resident pages.
 constexpr int64_t kCreditPerEviction = 4;
 constexpr int64_t kDebitPerMiss = 64;
+constexpr int64_t kDebitAmongRuns = 2048;
 // The notes on a page that is away.
 constexpr uint8_t kWasSpent = 1;
 constexpr uint8_t kExpected = 2;
@@ -21,7 +22,7 @@ constexpr uint8_t kExpectedByScan = 3;
 
 void Replacement::admit(Page page, bool missed) {
   notice_scout(page);
-  loop_credit_ = std::max(loop_credit_ - kDebitPerMiss, -64 * kDebitPerMiss);
+  debit_loop(kDebitPerMiss);
   const Place from = queues_.place_of(page);
   if (from == Place::ghost) {
     queues_.move(page, Place::main, ghosts_.on_return(page, resident()));
@@ -32,6 +33,14 @@ void Replacement::admit(Page page, bool missed) {
   } else {
     put_on_probation(page, missed);
   }
+}
+
+void Replacement::note_miss_among_runs(Page page) {
+  if (queues_.place_of(page) == Place::ghost) debit_loop(kDebitAmongRuns);
+}
+
+void Replacement::debit_loop(int64_t debit) {
+  loop_credit_ = std::min(loop_credit_, std::max(loop_credit_ - debit, -64 * debit));
 }
 
 void Replacement::admit_unread(Page page, bool for_scan) {

@@ -18,6 +18,7 @@ constexpr uint64_t kMostHeadroom = 2048;
 
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
+  if (is_scanning(now)) replacement_.note_miss_among_runs(page);
   const bool marker = awaits(page, now);
   const std::optional<Runs::Step> step =
       marker ? Runs::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
