@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <vector>
 
 #include "host/link/outgoing.h"
@@ -26,9 +27,11 @@ struct Lane {
   Outgoing outgoing;
   std::vector<Fault> faults;
   std::vector<wire::SealedPage> sealed;
+  // When it last asked for read-ahead that a thread waits for. For any thread.
+  alignas(64) std::atomic<Instant> began_batch_at{};
 
   // The reply in hand.
-  wire::Header header;
+  alignas(64) wire::Header header;
   OpenedReply read;             // If it answers a read.
   std::vector<std::byte> rest;  // Otherwise.
 };

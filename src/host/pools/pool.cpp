@@ -6,6 +6,7 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kWatchIdleFor = 1s;
+constexpr Duration kHelpFor = 1ms;
 constexpr Duration kRetireAfter = 3s;  // Off duty.
 constexpr Duration kListenEvery =
     3us;  // While polling. The call takes a microsecond, in which hints go unseen.
@@ -27,7 +28,16 @@ bool Pool::step(Worker& worker) {
     }
   }
   look_for_work(worker, now);
-  return now >= next_due_.load(std::memory_order_relaxed) && take_turn(worker, now);
+  return (now >= next_due_.load(std::memory_order_relaxed) && take_turn(worker, now)) ||
+         help_out(worker, now);
+}
+
+// A run's pages come faster than one worker maps them, and its reader waits for them all.
+bool Pool::help_out(Worker& worker, Instant now) {
+  return std::ranges::any_of(roster_.workers(), [&](Worker* other) {
+    return now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor &&
+           other->visiting_ != nullptr && take_reply(worker, *other, now);
+  });
 }
 
 void Pool::report_for_work(Worker& worker, Instant now) {
@@ -220,7 +230,7 @@ void Pool::supervise(Instant now) {
 
 void Pool::set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings) {
   if (worker.held_up_ == held_up) return;
-  if (worker.visiting_ != nullptr) worker.visiting_->held_up_visitors_ += held_up ? 1 : -1;
+  if (Member* const member = worker.visiting_) member->held_up_visitors_ += held_up ? 1 : -1;
   roster_.set_held_up(worker, held_up, now, rings);
   if (held_up) roster_.wake_one(now, rings);
   reliefs_ += held_up ? 1 : 0;

@@ -82,6 +82,7 @@ class Pool {
 
   void report_for_work(Worker& worker, Instant now);
   bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
+  bool help_out(Worker& worker, Instant now);
   void look_for_work(Worker& worker, Instant now);
   void make_ready(const Numbers& numbers, bool signalled);
   bool take_turn(Worker& worker, Instant now);

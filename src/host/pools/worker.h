@@ -26,7 +26,7 @@ class Worker : private Sender {
   // Whether the thread waits for something other than a core.
   [[nodiscard]] virtual bool is_blocked() const { return true; }
 
-  SpinningMutex socket_mutex_;  // Others read the socket while this thread is held up.
+  SpinningMutex socket_mutex_;  // Others read the socket while this thread is held up, or maps a run.
 
  private:
   friend class Pool;
@@ -53,7 +53,7 @@ class Worker : private Sender {
   std::atomic<bool> polling_ = false;
   bool retired_ = true;
   Instant duty_changed_at_{};
-  Member* visiting_ = nullptr;
+  std::atomic<Member*> visiting_ = nullptr;
 };
 
 }  // namespace farfence::host

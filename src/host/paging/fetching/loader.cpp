@@ -33,6 +33,7 @@ void Loader::demand(Page page, bool write, Instant now) {
 void Loader::await(Page page, bool write, Instant now) {
   context_.table.set_state(page, PageState::loading);
   want(page, {.write = write, .due = now + kAwaitBatchFor}, now);
+  batch_awaited_ = true;
 }
 
 void Loader::expedite(Page page, bool write, Instant now) {
@@ -76,6 +77,7 @@ Instant Loader::waiting_since() const {
 }
 
 Instant Loader::send_demands(Lane& lane, Instant now) {
+  if (std::exchange(batch_awaited_, false)) begin_batch(lane, now);
   std::erase_if(wanted_, [&](Page page) { return !loads_.contains(page); });
   Instant next = kNever;
   for (const Page page : wanted_) {

@@ -112,6 +112,7 @@ class Loader {
   [[nodiscard]] Load* load_of(Page page);
 
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
+  void begin_batch(Lane& lane, Instant now);
   size_t ask_next_ahead(Lane& lane, Instant now);
   // Cancels a page that is loading, unless a thread waits for it.
   void abandon(Page page);
@@ -133,6 +134,7 @@ class Loader {
   uint64_t turns_ = 0;
   Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;
+  bool batch_awaited_ = false;  // Since the last call of send_demands.
 };
 
 }  // namespace farfence::host

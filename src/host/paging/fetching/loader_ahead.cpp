@@ -47,6 +47,18 @@ void Loader::take_turn(Lane& lane, Instant now) {
   asked_ahead_at_ = now;
 }
 
+// Waking a bulk worker takes as long as a short run spends on the link. So unless services need it, the
+// worker that took the fault asks for such a run itself, or for the start of a long one if none is under way.
+void Loader::begin_batch(Lane& lane, Instant now) {
+  constexpr size_t kMostTurns = 3;
+  if (context_.link.urgent_reads_about(now)) return;
+  const bool is_short = ahead_.size() <= kMostTurns * context_.link.pages_per_turn(now);
+  if (ahead_.empty() || (!is_short && flights_.pages() != 0)) return;
+  lane.began_batch_at.store(now, std::memory_order_relaxed);
+  for (size_t turns = is_short ? kMostTurns : 1; turns > 0 && next_turn() <= now; --turns)
+    take_turn(lane, now);
+}
+
 std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, Instant now) const {
   return copies_for_turn(order, turns_, context_.map.view(), context_.fleet, context_.link, now);
 }
