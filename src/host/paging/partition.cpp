@@ -70,13 +70,16 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   const Instant retry_faults = faults_.serve(faults, zeros, writes, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
   demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
-  const bool upkeep =
-      needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
   lock.unlock();
   lane.outgoing.flush(lane.sender);
   writes.lift();
-  if (upkeep) context_.surroundings.wake_for_upkeep();
   lock.lock();
+  faults_.study_misses(now);
+  if (needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever)) {
+    lock.unlock();
+    context_.surroundings.wake_for_upkeep();
+    lock.lock();
+  }
   writes.finish();
   if (!writes.empty()) wake_after_calls();
   deliver(zeros, lock, now);

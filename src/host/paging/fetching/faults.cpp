@@ -44,6 +44,15 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
 
+void Faults::study_misses(Instant now) {
+  for (const Fault& fault : unstudied_) {
+    consult_policy(fault, Absence::remote, now);
+    guess_at_write(fault);
+    prefetch_.start(ahead_);
+  }
+  unstudied_.clear();
+}
+
 void Faults::serve_hints(Instant now) {
   channel::Hints& hints = context_.channel.hints;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
@@ -142,6 +151,11 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     return true;
   }
   if (!find_frame(fault.write, now)) return false;
+  if (version != 0 && context_.run.latency_class) {
+    loader_.demand(page, fault.write, now);
+    unstudied_.push_back(fault);
+    return true;
+  }
   consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
   if (version != 0 && prefetch_.is_batch(ahead_)) {
     prefetch_.start_batch(fault, ahead_, now);
@@ -149,7 +163,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
   }
   if (version != 0) {
     loader_.demand(page, fault.write, now);
-    if (!fault.write && eviction_.expects_write(page)) loader_.expect_write(page);
+    guess_at_write(fault);
   } else {
     context_.table.mark_used(page);
     const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
@@ -231,6 +245,10 @@ bool Faults::find_frame(bool write, Instant now) {
   }
   starved_ = true;
   return false;
+}
+
+void Faults::guess_at_write(const Fault& miss) {
+  if (!miss.write && eviction_.expects_write(miss.page)) loader_.expect_write(miss.page);
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {

@@ -20,6 +20,8 @@ class Faults {
   // `zeros` gets fresh pages that threads wait for, which the caller must deliver, and `writes` gets pages
   // whose protection it must lift.
   Instant serve(std::span<const Fault> faults, Delivery& zeros, FirstWrites& writes, Instant now);
+  // The policy takes microseconds over a miss, so it hears of a service's only here, once the read has left.
+  void study_misses(Instant now);
   // Without the lock.
   [[nodiscard]] bool has_hints() const {
     return context_.channel.hints.claimed.load(std::memory_order_acquire) != hints_read_;
@@ -47,6 +49,7 @@ class Faults {
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);
+  void guess_at_write(const Fault& miss);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
 
   Context& context_;
@@ -55,6 +58,7 @@ class Faults {
   Eviction& eviction_;
   Prefetch& prefetch_;
   std::vector<Waiting> waiting_;
+  absl::InlinedVector<Fault, 2> unstudied_;
   StaleFaults stale_faults_;
   Delivery* zeros_ = nullptr;      // During serve.
   FirstWrites* writes_ = nullptr;  // Likewise.

@@ -38,7 +38,9 @@ class Loader {
   void await(Page page, bool write, Instant now);
 
   // For a page that was demanded for a read: it is to be mapped writable, if its mapping allows that.
-  void expect_write(Page page) { load_of(page)->write_expected = true; }
+  void expect_write(Page page) {
+    if (Load* load = load_of(page)) load->write_expected = true;
+  }
 
   void queue(AheadPage page) { ahead_.push_back(page); }
   // At the front, if `last` has left the queue.
