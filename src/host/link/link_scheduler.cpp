@@ -9,12 +9,17 @@ namespace {
 struct Pace {
   double share;    // Of the link.
   Duration burst;  // A flow that overslept may catch up by this much.
-  size_t pages_per_message;
+  size_t pages_per_read;
+  size_t pages_per_write;
 };
 
-constexpr Pace kAlone{.share = 0.97, .burst = 200us, .pages_per_message = wire::kMaxPagesPerMessage};
-// A demand read waits behind one bulk message at most.
-constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_message = 8};
+constexpr Pace kAlone{.share = 0.97,
+                      .burst = 200us,
+                      .pages_per_read = wire::kMaxPagesPerMessage,
+                      .pages_per_write = wire::kMaxPagesPerMessage};
+// A demand read queues behind bulk messages, chiefly on its way in. Shorter ones cost the scans processor
+// time: journal/miss-timeline.md.
+constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8};
 
 constexpr Duration kLongestQueue = 1ms;     // The workers' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
@@ -71,7 +76,7 @@ void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   turn.instead_.reset();
   if (const auto donor = message.or_next) turn.instead_ = {*donor, side.credits[*donor].end_of(message.rank)};
   turn.pages_ += message.pages;
-  if (turn.pages_ >= pages_per_message(now)) turn.pages_ = 0;
+  if (turn.pages_ >= pages_per_message(message.direction, now)) turn.pages_ = 0;
   turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
 }
 
@@ -101,14 +106,15 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
          now - last_urgent_read_.load(std::memory_order_relaxed) < kUrgentReadMemory;
 }
 
-size_t LinkScheduler::pages_per_message(Instant now) const {
-  if (bytes_per_second_ == 0) return kAlone.pages_per_message;
+size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const {
+  if (bytes_per_second_ == 0) return wire::kMaxPagesPerMessage;
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
-  return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage, pace.pages_per_message);
+  return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage,
+                    direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
 }
 
 size_t LinkScheduler::pages_per_turn(Instant now) const {
-  const size_t message = pages_per_message(now);
+  const size_t message = pages_per_message(Direction::in, now);
   if (urgent_reads_about(now)) return message;
   return message * std::clamp<size_t>(pages_in(kLongestTurn) / message, 1, kMostMessagesPerTurn);
 }

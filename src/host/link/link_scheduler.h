@@ -71,7 +71,7 @@ class LinkScheduler {
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
-  [[nodiscard]] size_t pages_per_message(Instant now) const;
+  [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.
   [[nodiscard]] size_t pages_per_turn(Instant now) const;
   // How many pages the link carries in this time.

@@ -94,8 +94,8 @@ bool Scan::has_turn(Instant now) {
 Instant Scan::step(Instant now) {
   if (now >= first_due_) first_due_ = repeat_overdue(now);
   while (has_room() && has_turn(now)) {
-    const auto count =
-        std::min<uint32_t>(host_.link.pages_per_message(now), kExtentPages - next_page_ % kExtentPages);
+    const auto count = std::min<uint32_t>(host_.link.pages_per_message(direction_, now),
+                                          kExtentPages - next_page_ % kExtentPages);
     in_flight_ += count;
     send_request(begin(process_, {next_page_, count}, now), now);
     next_page_ = (next_page_ + count) % (process_.extents() * kExtentPages);

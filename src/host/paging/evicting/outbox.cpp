@@ -188,7 +188,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   Shipment shipment;
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
   if (!context_.link.has_come(turn_, rank, now)) return shipment;
-  const size_t most = context_.link.pages_per_message(now);
+  const size_t most = context_.link.pages_per_message(Direction::out, now);
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
     __builtin_prefetch(&slots_[queued_[index].slot]);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);

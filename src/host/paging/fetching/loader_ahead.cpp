@@ -66,7 +66,7 @@ std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, I
 // Sends one message's worth, and returns how many pages that was.
 size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   Flight flight{.socket = &lane.sender, .sent_at = now};
-  const size_t most = context_.link.pages_per_message(now);
+  const size_t most = context_.link.pages_per_message(Direction::in, now);
   Copies order;
   for (Extent extent = kArenaExtents; !ahead_.empty() && asked_.size() < most; ahead_.pop_front()) {
     const Page page = ahead_.front().page;
