@@ -23,7 +23,7 @@ def crowded(rig):
 
 
 def frames_in_use(rig):
-    """Services must be at rest. Status reads one partition after another, and a service's reads may overdraw."""
+    """Status reads one partition after another, and a service's reads may overdraw. So a full cache must be still."""
     return sum(partition["resident_bytes"] for partition in rig.partitions())
 
 
