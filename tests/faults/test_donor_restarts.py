@@ -62,6 +62,11 @@ def test_a_restart_with_its_pages_copies_nothing(pair):
     rely_on_donor0(pair)
 
 
+def test_a_donor_that_is_stopped_tells_its_hosts(pair):
+    pair.kill("donor0", signal_number=signal.SIGTERM)
+    wait_until(lambda: "donor0 is stopping" in pair.logs()["host0"])
+
+
 def test_donors_restart_empty_in_turn(pair):
     pair.load()
     for donor in pair.donors * 2:

@@ -84,6 +84,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   } else if (header->kind == wire::Kind::free) {
     donors_[*donor].copies.on_freed(now);
   } else if (header->kind == wire::Kind::farewell && header->stamp == view_[*donor].generation) {
+    spdlog::info("donor {} is stopping", record_.donors[*donor].name.view());
     donors_[*donor].pulse.on_farewell(now);
   }
 }

@@ -72,7 +72,9 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   if (stage_ == ForkStage::cloning) {
     child_.replicas->grants.send(outgoing, now);
     if (!child_.replicas->grants.idle()) return std::nullopt;
-    if (!std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); })) {
+    const auto& extents = clones.open_extents();
+    if (!std::ranges::all_of(extents, [&](Extent extent) { return clones.safe(extent); }) ||
+        (!extents.empty() && !has_room_for_partners(context_.fleet.view()))) {
       return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
