@@ -1,12 +1,15 @@
 #!/usr/bin/python3
 """Times a service's forks and program starts beside neighbours that make processes without pause. Prints JSON."""
 
+import functools
 import json
 import random
 import sys
 
 from one_machine import run_scenario  # It puts local_cluster on the path.
+from crowded_host import Host
 from local_cluster import BUILD, Cluster, MiB
+from usage import stolen_seconds
 
 # Rewrites its hot pages, and after each random pause forks a child that checks some, or starts a program.
 SERVICE = """
@@ -37,16 +40,22 @@ print(json.dumps(times))
 """
 
 
-def time_service(start_neighbours, seconds, native):
-    """`fork` is timed until it returns to the parent, and a program until it has ended."""
-    with Cluster(donors=3, cache="512M", donor_size="32G", unbacked=True) as cluster:
+def time_service(start_neighbours, seconds, native, apart):
+    """`fork` is timed until it returns to the parent, and a program until it has ended.
+
+    Donors that are `apart` have a quarter of the CPUs to themselves.
+    """
+    make_cluster = Host if apart else functools.partial(Cluster, donors=3)
+    with make_cluster(cache="512M", donor_size="32G", unbacked=True) as cluster:
         start = (lambda argv, **options: cluster.spawn(argv)) if native else cluster.start
         service = start([sys.executable, "-c", SERVICE], reserve="32M")
         service.stdout.readline()
         neighbours = start_neighbours(start)
         assert all(neighbour.stdout.readline() == "ok\n" for neighbour in neighbours)
+        stolen = stolen_seconds()
         times = json.loads(service.communicate(f"{seconds}\n")[0])
-        figures = {"failed": sum(neighbour.poll() is not None for neighbour in neighbours)}
+        figures = {"failed": sum(neighbour.poll() is not None for neighbour in neighbours),
+                   "stolen_cores": round((stolen_seconds() - stolen) / seconds, 2)}
     for name, seen in times.items():
         ms = [round(1e3 * time, 1) for time in sorted(seen)]
         figures[name] = {"count": len(ms), "median_ms": ms[len(ms) // 2], "p99_ms": ms[len(ms) * 99 // 100],
@@ -54,17 +63,17 @@ def time_service(start_neighbours, seconds, native):
     return figures
 
 
-def forkers(neighbours=8, mib=64, seconds=10, native=0):
+def forkers(neighbours=8, mib=64, seconds=10, native=0, apart=0):
     """Each neighbour writes a little, forks, and waits for its child."""
     program = [BUILD / "tests" / "faults" / "neighbour", "fork", mib * MiB]
     return time_service(lambda start: [start([*program, random.getrandbits(32)]) for _ in range(neighbours)],
-                        seconds, native)
+                        seconds, native, apart)
 
 
-def shells(neighbours=24, runs=24, seconds=10, native=0):
+def shells(neighbours=24, runs=24, seconds=10, native=0, apart=0):
     """Each shell starts one small program after another. They are spread over `runs`."""
     script = "echo ok;" + " while /bin/true; do :; done &" * (neighbours // runs) + " wait -n"
-    return time_service(lambda start: [start(["bash", "-c", script]) for _ in range(runs)], seconds, native)
+    return time_service(lambda start: [start(["bash", "-c", script]) for _ in range(runs)], seconds, native, apart)
 
 
 if __name__ == "__main__":
