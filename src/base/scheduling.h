@@ -53,11 +53,15 @@ inline void set_precedence(Precedence precedence) {
   setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));
 }
 
-// Gives this process's session the weight of nine others, unless it is somebody else's session too. That
-// counts where no cgroup divides the processors; elsewhere the unit's CPUWeight does. It takes CAP_SYS_NICE.
-// More would harm services: bulk threads use the weight too, and would keep a woken thread from its core.
+// Gives this process's session the weight of one program for each core but the first, and of nine at most,
+// unless it is somebody else's session too. More would harm services: bulk threads use the weight too, and
+// keep a woken thread from its core. It counts where no cgroup divides the processors; elsewhere the unit's
+// CPUWeight does. It takes CAP_SYS_NICE.
 inline void weigh_own_session() {
-  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << -10;
+  constexpr double kWeightOfNiceStep = 1.25;
+  const unsigned programs = std::clamp(usable_cores(), 2U, 10U) - 1;
+  if (getsid(0) == getpid())
+    std::ofstream("/proc/self/autogroup") << -std::lround(std::log(programs) / std::log(kWeightOfNiceStep));
 }
 
 }  // namespace farfence

@@ -2,6 +2,7 @@
 
 import collections
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -31,11 +32,19 @@ def test_urgent_threads_come_first_and_bulk_ones_last(cluster):
 
 
 @pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="needs a kernel that groups by session")
-def test_the_daemons_sessions_are_heavy_and_their_starters_is_not(make_cluster):
+@pytest.mark.parametrize("cores, nice", [(2, 0), (4, -5), (12, -10)])
+def test_the_daemons_sessions_weigh_more_on_more_cores_and_their_starters_does_not(make_cluster, cores, nice):
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) < cores:
+        pytest.skip(f"needs {cores} cores")
     before = Path("/proc/self/autogroup").read_text()
-    cluster = make_cluster()
+    os.sched_setaffinity(0, cpus[:cores])
+    try:
+        cluster = make_cluster()
+    finally:
+        os.sched_setaffinity(0, cpus)
     for node in "host0", "donor0":
-        assert Path(f"/proc/{cluster.pid(node)}/autogroup").read_text().endswith("nice -10\n")
+        assert Path(f"/proc/{cluster.pid(node)}/autogroup").read_text().endswith(f"nice {nice}\n")
     assert Path("/proc/self/autogroup").read_text() == before
 
 
@@ -50,10 +59,21 @@ def test_a_daemon_under_a_small_quota_does_not_poll(tmp_path_factory):
             farfence("down", "--dir", directory, check=False)
 
 
+def threads_nudged(cluster, before_start):
+    """Of a program that has missed often on three threads."""
+    cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
+                   "--threads=3", "--duration=1h"], preexec_fn=before_start)
+    wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
+    return sum("perf_event" in os.path.realpath(one) for one in Path(f"/proc/{cluster.pid('host0')}/fd").iterdir())
+
+
 def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread_at_most():
     with made_or_skipped(CpuCgroup, 0.9) as cgroup, Cluster(cache="64M", host_option="polling-cores=1") as cluster:
-        cluster.spawn([*cluster.prefix(limit="4M", wait="spin"), FARFENCE, "bench", "workload", "random", "--size=32M",
-                       "--threads=3", "--duration=1h"], preexec_fn=cgroup.enter)
-        wait_until(lambda: sum(partition["misses"] for partition in cluster.partitions()) > 5000, timeout=120)
-        descriptors = Path(f"/proc/{cluster.pid('host0')}/fd").iterdir()
-        assert sum("perf_event" in os.path.realpath(one) for one in descriptors) <= 1
+        assert threads_nudged(cluster, cgroup.enter) <= 1
+
+
+def test_real_time_threads_do_not_spin_through_their_misses(make_cluster):
+    if subprocess.run(["chrt", "--fifo", "1", "true"]).returncode != 0:
+        pytest.skip("needs permission for real-time threads")
+    cluster = make_cluster(cache="64M", host_option="polling-cores=1")
+    assert threads_nudged(cluster, lambda: os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))) == 0

@@ -1,6 +1,7 @@
 #include "host/daemon/arena/nudges.h"
 
 #include <linux/perf_event.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -27,11 +28,16 @@ struct Sample {
   uint64_t address;
 };
 
+// Such a thread, spinning, would keep the daemon from the core that it needs to answer.
+bool is_real_time(int tid) {
+  const int policy = sched_getscheduler(tid) & ~SCHED_RESET_ON_FORK;
+  return policy == SCHED_FIFO || policy == SCHED_RR || policy == SCHED_DEADLINE;
+}
+
 // Counts the thread's faults in user mode, once it is enabled. It ends with an exec.
-Result<Fd> open_counter(int pid, int inner_tid) {
-  const int tid = outer_tid(pid, inner_tid);
+Result<Fd> open_counter(int pid, int tid) {
   const auto is_own_thread = [&] { return tid > 0 && tgkill(pid, tid, 0) == 0; };
-  if (!is_own_thread()) return Fd();
+  if (!is_own_thread() || is_real_time(tid)) return Fd();
   perf_event_attr event{
       .type = PERF_TYPE_SOFTWARE, .size = sizeof event, .config = PERF_COUNT_SW_PAGE_FAULTS};
   event.sample_period = event.wakeup_events = 1;
@@ -133,7 +139,8 @@ void Nudges::on_sleeping_fault(int tid, Instant now) {
     if (counter.tid != tid || threads[counter.slot] != tid) continue;
     counter.used_at = now;
     ask_for_review(now);
-    if (!counter.muted || now < counter.muted_until || !affordable_) return;
+    if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid))
+      return;
     counter.muted = false;
     counter.credit = std::max(counter.credit, kMostCredit / 4);
     channel_.nudges.answers[counter.slot].word = 0;
@@ -201,7 +208,8 @@ void Nudges::add_counter(int pid, Instant now) {
   const Counter replaced = std::exchange(counters_[*index], {});
   lock.unlock();
 
-  Result<Fd> fd = open_counter(pid, tid);
+  const int outer = outer_tid(pid, tid);
+  Result<Fd> fd = open_counter(pid, outer);
   // Without write access the kernel overwrites old samples, and never waits for a reader.
   if (fd && *fd &&
       mmap(ring(*index), kRingBytes, PROT_READ, MAP_SHARED | MAP_FIXED, fd->get(), 0) == MAP_FAILED)
@@ -213,7 +221,7 @@ void Nudges::add_counter(int pid, Instant now) {
     static std::once_flag warned;
     std::call_once(warned, [&] { spdlog::warn("threads will sleep through their misses: {}", fd.error()); });
   } else if (*fd) {
-    counters_[*index] = {.fd = std::move(*fd), .tid = tid, .slot = slot, .used_at = now};
+    counters_[*index] = {.fd = std::move(*fd), .tid = tid, .outer_tid = outer, .slot = slot, .used_at = now};
     count_ = std::max<size_t>(count_, *index + 1);
   }
   lock.unlock();

@@ -44,6 +44,7 @@ class Nudges {
   struct Counter {
     Fd fd;
     int tid = 0;
+    int outer_tid = 0;
     uint32_t slot = 0;
     bool muted = true;
     int credit = 0;  // Faults that were ours, less those that were not.
