@@ -1,7 +1,6 @@
 #include "host/cache/policy/regions.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace farfence::host {
@@ -12,7 +11,8 @@ constexpr size_t kMostGuesses = 64;
 constexpr size_t kMostWatched = 32;
 constexpr size_t kLongestReach = 6;
 constexpr uint64_t kRegionsAwaited = 3;
-constexpr Duration kLongestPause = 2s;
+constexpr Duration kLongestLife = 2s;  // Of a guess.
+constexpr Duration kReadWithin = 50ms;
 constexpr int kDrawsForMarker = 32;
 constexpr size_t kRunsRemembered = 64;
 constexpr int kRunsToWatch = 2;
@@ -36,10 +36,11 @@ bool Regions::has_fetched_around(Page page) const {
   return guess != nullptr && guess->fetched != 0;
 }
 
-void Regions::note_wanted(PageRange pages) {
+void Regions::note_wanted(PageRange pages, Instant now) {
   for (std::deque<Guess>* const list : {&guesses_, &watched_}) {
     for (Guess& guess : *list) {
-      if (!guess.marker || !pages.contains(*guess.marker) || std::exchange(guess.came_true, true)) continue;
+      if (!guess.marker || !pages.contains(*guess.marker) || guess.came_true()) continue;
+      guess.reached_at = now;
       writing_ = std::max(writing_ - 1, 0);
       leads_.push_back(guess.lead);
     }
@@ -56,8 +57,8 @@ void Regions::note_write(Page page) {
 }
 
 void Regions::advance(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead) {
-  if (now - led_at_ > kLongestPause && !guesses_.empty()) abandon();
-  if (!leads_.empty()) led_at_ = now;
+  now_ = now;
+  forget_old_guesses();
   const size_t most_guesses = std::min<size_t>(budget * 3 / 2 / kRegionPages, kMostGuesses);
   const std::vector<Lead> leads = std::exchange(leads_, {});
   judge(most_guesses);
@@ -103,13 +104,13 @@ void Regions::watch(Page region, PageRange wanted) {
   if (recent_runs_.size() > kRunsRemembered) recent_runs_.pop_front();
   if (std::ranges::count(recent_runs_, region) < kRunsToWatch) return;
   const std::optional<uint64_t> step = course_.enter(region);
-  watched_.push_back({region, step ? draw_marker(region, wanted) : std::nullopt, {step.value_or(0)}});
+  watched_.push_back({region, now_, step ? draw_marker(region, wanted) : std::nullopt, {step.value_or(0)}});
   if (watched_.size() > kMostWatched) watched_.pop_front();
 }
 
 void Regions::guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead) {
   if (std::ranges::count(watched_, region, &Guess::region) == 0) course_.enter(region);
-  Guess& guess = guesses_.emplace_back(region, draw_marker(region, wanted), lead);
+  Guess& guess = guesses_.emplace_back(region, now_, draw_marker(region, wanted), lead);
   if (!guess.marker) return;
   for (Page page = region; page < region + kRegionPages; ++page) {
     if (!is_fetchable(page, wanted)) continue;
@@ -124,12 +125,25 @@ void Regions::guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead) 
   }
 }
 
-// That a sweep has ended says nothing against following the next.
-void Regions::abandon() {
-  for (const Guess& guess : guesses_ | std::views::drop(std::exchange(judged_, 0)))
-    tally_.count_wasted(guess.came_true ? 0 : guess.fetched);
-  guesses_.clear();
-  watched_.clear();
+// They are not judged: that a sweep has ended says nothing against following the next.
+void Regions::forget_old_guesses() {
+  for (; !guesses_.empty() && now_ - guesses_.front().made_at > kLongestLife; guesses_.pop_front()) {
+    if (judged_ != 0) {
+      --judged_;
+    } else if (!guesses_.front().came_true()) {
+      tally_.count_wasted(guesses_.front().fetched);
+    }
+  }
+  while (!watched_.empty() && now_ - watched_.front().made_at > kLongestLife) watched_.pop_front();
+}
+
+// Threads that share a sweep do not keep in step, so a region is needed for a while after its marker.
+uint64_t Regions::pages_waiting(Instant now) const {
+  uint64_t pages = 0;
+  for (const Guess& guess : guesses_) {
+    if (now - guess.made_at < kLongestLife && now - kReadWithin < guess.reached_at) pages += guess.fetched;
+  }
+  return std::min(pages, guesses_.size() * kRegionPages / 2);
 }
 
 // In their order, or the true ones would always be heard first.
@@ -138,9 +152,9 @@ void Regions::judge(size_t most_guesses) {
   for (; judged_ < guesses_.size(); ++judged_) {
     const Guess& guess = guesses_[judged_];
     if (!guess.marker) continue;
-    if (!guess.came_true && guesses_.size() - judged_ <= most_guesses) break;
-    if (!guess.came_true) tally_.count_wasted(guess.fetched);
-    credit_ = std::clamp(credit_ + (guess.came_true ? 1 : -cost), 0, kMostCredit);
+    if (!guess.came_true() && guesses_.size() - judged_ <= most_guesses) break;
+    if (!guess.came_true()) tally_.count_wasted(guess.fetched);
+    credit_ = std::clamp(credit_ + (guess.came_true() ? 1 : -cost), 0, kMostCredit);
     following_ = credit_ >= (following_ ? 1 : kErrorsToStart * cost);
   }
   for (; guesses_.size() > most_guesses; --judged_) guesses_.pop_front();

@@ -22,13 +22,13 @@ class Regions {
 
   [[nodiscard]] bool is_marker(Page page) const;
   [[nodiscard]] bool has_fetched_around(Page page) const;
-  void note_wanted(PageRange pages);
+  void note_wanted(PageRange pages, Instant now);
   void note_write(Page page);
   // For a run, or a marker, that is being fetched. Adds to `ahead`, and keeps its guesses within `budget`.
   void advance(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
 
   [[nodiscard]] bool following() const { return following_; }
-  [[nodiscard]] uint64_t pages_waiting() const { return following_ ? guesses_.size() * kRegionPages / 2 : 0; }
+  [[nodiscard]] uint64_t pages_waiting(Instant now) const;
 
  private:
   // Guesses are due from this step, and for `reach` beyond it.
@@ -38,12 +38,15 @@ class Regions {
   };
   struct Guess {
     Page region = 0;
+    Instant made_at;
     std::optional<Page> marker;
     Lead lead;
-    uint32_t fetched = 0;  // Pages.
-    Page last = 0;         // Of those.
-    bool came_true = false;
+    uint32_t fetched = 0;         // Pages.
+    Page last = 0;                // Of those.
+    Instant reached_at = kNever;  // Its marker.
     bool written = false;
+
+    [[nodiscard]] bool came_true() const { return reached_at != kNever; }
   };
 
   [[nodiscard]] const Guess* guess_for(Page page) const;
@@ -51,7 +54,7 @@ class Regions {
   std::optional<Page> draw_marker(Page region, PageRange wanted);
   void watch(Page region, PageRange wanted);
   void guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead);
-  void abandon();
+  void forget_old_guesses();
   void judge(size_t most_guesses);
 
   Course& course_;
@@ -64,7 +67,7 @@ class Regions {
   std::deque<Guess> watched_;
   std::deque<Page> recent_runs_;  // Their regions.
   std::vector<Lead> leads_;
-  Instant led_at_;
+  Instant now_;  // Of the last advance.
   int credit_ = 0;
   int writing_ = 0;  // Rises with each marker that is written, and falls with each that is only read.
   bool following_ = false;

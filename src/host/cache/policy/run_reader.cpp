@@ -24,7 +24,7 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
       marker ? Runs::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
   const Page first = step && step->run.count != 0 ? step->run.first : page;
   const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
-  if (now < reading_until_) note_wanted(wanted);
+  if (now < reading_until_) note_wanted(wanted, now);
   if (marker && write) note_write(page);
   // The heads of runs that are read side by side would look like a stream with a stride.
   if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
@@ -50,7 +50,7 @@ std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instan
                                                    ReadAhead& ahead) {
   if (const auto run = trail_.fetched_run(page)) {
     if (!queues_.is_resident(page + run->count / 2)) ahead.batch_end = run->end() - 1;
-    note_wanted(*run);
+    note_wanted(*run, now);
     return Runs::Step{.run = *run, .scan = true, .write = runs_.usual().rewritten};
   }
   const auto step = runs_.on_miss(page, write, now, budget);
@@ -97,26 +97,30 @@ bool RunReader::awaits(Page page, Instant now) const {
 
 void RunReader::note_streamed(Page page, const ReadAhead& ahead, Instant now) {
   if (now >= reading_until_) return;
-  note_wanted({page, 1});
-  for (const PageRange range : ahead.ranges) note_wanted(range);
+  note_wanted({page, 1}, now);
+  for (const PageRange range : ahead.ranges) note_wanted(range, now);
 }
 
-void RunReader::note_wanted(PageRange pages) {
+void RunReader::note_wanted(PageRange pages, Instant now) {
   last_pass_.note_wanted(pages);
-  upwards_.note_wanted(pages);
-  as_before_.note_wanted(pages);
+  upwards_.note_wanted(pages, now);
+  as_before_.note_wanted(pages, now);
 }
 
 uint64_t RunReader::most_unread(Instant now) const {
   if (now >= reading_until_) return 0;
-  return trail_.pages_waiting() + std::max(upwards_.pages_waiting(), as_before_.pages_waiting()) +
+  return trail_.pages_waiting() + pages_in_regions(now) +
          (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
 }
 
 uint64_t RunReader::headroom(Instant now) const {
   if (!is_scanning(now)) return 0;
-  if (follows_regions()) return kMostHeadroom;
-  return std::min((kStepsOfHeadroom + runs_.side_by_side() / 2) * usual_step(), kMostHeadroom);
+  return std::min(pages_in_regions(now) + (kStepsOfHeadroom + runs_.side_by_side() / 2) * usual_step(),
+                  kMostHeadroom);
+}
+
+uint64_t RunReader::pages_in_regions(Instant now) const {
+  return std::max(upwards_.pages_waiting(now), as_before_.pages_waiting(now));
 }
 
 uint64_t RunReader::usual_step() const { return std::max(runs_.usual().pages, last_step_); }

@@ -48,8 +48,8 @@ class RunReader {
                                           ReadAhead& ahead);
   uint64_t fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead);
   uint64_t fetch_regions(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
-  void note_wanted(PageRange pages);
-  [[nodiscard]] bool follows_regions() const { return upwards_.following() || as_before_.following(); }
+  void note_wanted(PageRange pages, Instant now);
+  [[nodiscard]] uint64_t pages_in_regions(Instant now) const;
   [[nodiscard]] uint64_t usual_step() const;
 
   const PageQueues& queues_;
