@@ -73,6 +73,17 @@ def build_pyarrow(table: Table, options: argparse.Namespace) -> Scan:
     return lambda: list(batches.group_by([]).aggregate(sums).to_pylist()[0].values())
 
 
+def build_datafusion(table: Table, options: argparse.Namespace) -> Scan:
+    import datafusion
+
+    batches = arrow_table(table, options).to_batches()
+    session = datafusion.SessionContext(datafusion.SessionConfig().with_target_partitions(options.threads))
+    share = -(-len(batches) // options.threads)
+    session.register_record_batches("t", [batches[first : first + share] for first in range(0, len(batches), share)])
+    query = f"SELECT {', '.join(f'sum({name})' for name in table.summed_names())} FROM t"
+    return lambda: list(session.sql(query).to_pylist()[0].values())
+
+
 def build_polars(table: Table, options: argparse.Namespace) -> Scan:
     os.environ["POLARS_MAX_THREADS"] = str(options.threads)
     import polars
@@ -82,21 +93,24 @@ def build_polars(table: Table, options: argparse.Namespace) -> Scan:
 
 
 def build_blocks(table: Table, options: argparse.Namespace) -> Scan:
-    """One column in one mapping, read by one thread, a block at a time, in a new order on each pass."""
+    """One column in one mapping, read by one thread, a block at a time, in a shuffled order."""
     rows = options.block_kib * 1024 // 8
     array = np.frombuffer(mmap.mmap(-1, table.rows * 8, flags=mmap.MAP_PRIVATE), dtype=np.int64)
     for first in range(0, table.rows, PIECE_ROWS):
         array[first : first + PIECE_ROWS] = table.values(0, first, PIECE_ROWS)
     starts = list(range(0, table.rows, rows))
+    random.shuffle(starts)
 
     def scan() -> list[int]:
-        random.shuffle(starts)
+        if not options.same_order:
+            random.shuffle(starts)
         return [sum(int(array[first : first + rows].sum()) for first in starts)]
 
     return scan
 
 
-BUILDERS = {"duckdb": build_duckdb, "pyarrow": build_pyarrow, "polars": build_polars, "blocks": build_blocks}
+BUILDERS = {"duckdb": build_duckdb, "pyarrow": build_pyarrow, "datafusion": build_datafusion, "polars": build_polars,
+            "blocks": build_blocks}
 
 
 def main() -> None:
@@ -104,6 +118,7 @@ def main() -> None:
     parser.add_argument("program", choices=BUILDERS)
     for number in ("mib", "seed", "threads", "columns", "summed", "batch-rows", "block-kib"):
         parser.add_argument(f"--{number}", type=int)
+    parser.add_argument("--same-order", action="store_true")
     options = parser.parse_args()
     random.seed(options.seed)
 

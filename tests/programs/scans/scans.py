@@ -28,8 +28,11 @@ ONE_COLUMN = {"columns": 1, "summed": 1}
 ROWS = {
     "duckdb": ("duckdb", {}),
     "pyarrow": ("pyarrow", {}),
+    "pyarrow-4k": ("pyarrow", {"batch_rows": 4096}),
+    "datafusion": ("datafusion", {}),
     "polars": ("polars", {}),
     "blocks-256k": ("blocks", {**ONE_COLUMN, "block_kib": 256}),
+    "blocks-256k-again": ("blocks", {**ONE_COLUMN, "block_kib": 256, "same_order": True}),
     "blocks-700k": ("blocks", {**ONE_COLUMN, "block_kib": 701}),  # They begin within pages.
     "blocks-4m": ("blocks", {**ONE_COLUMN, "block_kib": 4096}),
 }
