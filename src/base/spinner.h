@@ -36,7 +36,7 @@ class LostTime {
 class Spinner {
  public:
   void spin_for(Duration time, Instant now) {
-    if (!lost_.calls_for_rest(now)) until_ = now + time;
+    if (!lost_.calls_for_rest(now)) until_ = std::max(until_, now + time);
     warmed_at_ = now;
   }
   [[nodiscard]] bool spinning(Instant now) const { return now < until_; }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
 constexpr Duration kSpinFor = 10ms;
+constexpr Duration kSpinForScan = 500us;
 constexpr size_t kRepliesPerTick = 4;
 
 class PortResponder : public Responder {
@@ -44,6 +45,14 @@ class LatestRead {
   std::optional<net::Request> request_;
 };
 
+bool holds_up_scan(Bytes request) {
+  wire::Reader reader(request);
+  const auto* header = reader.take<wire::Header>();
+  const auto* read =
+      header != nullptr && header->kind == wire::Kind::read ? reader.take<wire::Read>() : nullptr;
+  return read != nullptr && read->holds_up_scan != 0;
+}
+
 Fd make_event() {
   Fd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   FARFENCE_CHECK(event);
@@ -55,6 +64,7 @@ Fd make_event() {
 Server::Server(Donor& donor, net::Listener& listener, bool polls)
     : donor_(donor),
       listener_(listener),
+      polls_(polls),
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); }),
       work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       stopped_(make_event()),
@@ -63,7 +73,7 @@ Server::Server(Donor& donor, net::Listener& listener, bool polls)
               [this](net::ListenerPort& port, const net::Request& write) {
                 dispatch(port, write, Traffic::bulk, clock_now());
               }),
-      urgent_([this, polls] { serve_urgent(polls); }) {
+      urgent_([this] { serve_urgent(); }) {
   summon(0);
 }
 
@@ -86,18 +96,17 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   return kind;
 }
 
-void Server::serve_urgent(bool polls) {
+void Server::serve_urgent() {
   pthread_setname_np(pthread_self(), "donor-urgent");
   set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::urgent);
-  const Duration spin_for = polls ? kSpinFor : Duration();
   Spinner spinner;
   LatestRead latest;
   while (!stopping_) {
     if (const auto request = port->receive()) {
       const Instant now = clock_now();
       if (dispatch(*port, *request, Traffic::urgent, now) != wire::Kind::read) continue;
-      spinner.spin_for(spin_for, now);
+      if (polls_) spinner.spin_for(holds_up_scan(request->message) ? kSpinForScan : kSpinFor, now);
       latest.remember(*request);
     } else if (!spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
@@ -116,6 +125,7 @@ void Server::serve_bulk(size_t index) {
   const auto port = listener_.open_port(Traffic::bulk);
   BulkThread& self = bulk_[index];
   Instant busy_since = kNever;
+  Spinner spinner;
   while (!stopping_) {
     if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
       busy_since = kNever;
@@ -127,10 +137,12 @@ void Server::serve_bulk(size_t index) {
     if (request) {
       busy_since = std::min(busy_since, now);
       if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
+      if (polls_ && index == 0 && holds_up_scan(request->message)) spinner.spin_for(kSpinForScan, now);
       if (!copier_.defer(*request)) dispatch(*port, *request, Traffic::bulk, now);
       continue;
     }
     busy_since = kNever;
+    if (spinner.spin_once()) continue;
     if (index == 0) {  // Each datagram would wake every thread that slept on the socket.
       net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
     } else if (port->next_due() != kNever) {

@@ -35,13 +35,14 @@ class Server {
 
   // Returns the request's kind.
   wire::Kind dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic, Instant now);
-  void serve_urgent(bool polls);
+  void serve_urgent();
   void serve_bulk(size_t index);
   void summon(size_t index);
   void pull(size_t index, net::CallerPort& caller, int stop_fd);
 
   Donor& donor_;
   net::Listener& listener_;
+  const bool polls_;
   admin::Server admin_;
   std::array<Fd, kMaxPullers> work_to_pull_;
   Fd stopped_;

@@ -151,6 +151,8 @@ inline constexpr size_t kMaxPagesPerMessage = 15;
 struct Read {
   CallerId owner{};
   uint64_t ticket = 0;
+  // Not zero if a scan waits for it. Its next read then comes soon, or is in no hurry.
+  uint64_t holds_up_scan = 0;
 };
 
 // read: asks for this version or a later one; the reply gives the version sent.

@@ -26,7 +26,8 @@ void Loader::demand(Page page, bool write, Instant now) {
   context_.table.set_state(page, PageState::loading);
   want(page, {.write = write}, now);
   // A service need not declare itself. But a scan's own few misses must not slow the link for it.
-  if (context_.run.latency_class || (context_.policy.headroom() == 0 && !context_.giving_way()))
+  scanning_ = !context_.run.latency_class && context_.policy.headroom() != 0;
+  if (context_.run.latency_class || (!scanning_ && !context_.giving_way()))
     context_.link.note_urgent_read(now);
 }
 
@@ -122,13 +123,15 @@ void Loader::ask(const Copy& copy, Page page) {
 
 void Loader::send_asked(Lane& lane, std::optional<Flights::Number> flight) {
   const Traffic traffic = flight ? Traffic::bulk : Traffic::urgent;
+  const bool holds_up_scan = flight ? asking_for_run_ : scanning_;
   for (std::span rest(asked_); !rest.empty();) {
     const DonorIndex donor = rest.front().donor;
     uint16_t count = 1;
     while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
     const wire::Header header{.kind = wire::Kind::read, .count = count, .id = Flights::id_of(donor, flight)};
     if (const Address address = context_.map.view()[donor].address; address != Address{}) {
-      wire::Writer& writer = lane.outgoing.add(address, traffic, header).put(wire::Read{});
+      wire::Writer& writer = lane.outgoing.add(address, traffic, header)
+                                 .put(wire::Read{.holds_up_scan = holds_up_scan ? 1U : 0});
       for (const Asked& asked : rest.first(count)) writer.put(asked.item);
     }
     rest = rest.subspan(count);

@@ -136,7 +136,9 @@ class Loader {
   uint64_t turns_ = 0;
   Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;
-  bool batch_awaited_ = false;  // Since the last call of send_demands.
+  bool scanning_ = false;        // As of the last demand.
+  bool asking_for_run_ = false;  // During begin_batch, if the batch is short.
+  bool batch_awaited_ = false;   // Since the last call of send_demands.
 };
 
 }  // namespace farfence::host

@@ -55,8 +55,10 @@ void Loader::begin_batch(Lane& lane, Instant now) {
   const bool is_short = ahead_.size() <= kMostTurns * context_.link.pages_per_turn(now);
   if (ahead_.empty() || (!is_short && flights_.pages() != 0)) return;
   lane.began_batch_at.store(now, std::memory_order_relaxed);
+  asking_for_run_ = is_short;
   for (size_t turns = is_short ? kMostTurns : 1; turns > 0 && next_turn() <= now; --turns)
     take_turn(lane, now);
+  asking_for_run_ = false;
 }
 
 std::pair<const Copy&, const Copy&> Loader::choose_copies(const Copies& order, Instant now) const {
