@@ -42,7 +42,9 @@ void Loader::expedite(Page page, bool write, Instant now) {
     load->write |= write;
     return;
   }
-  Load& load = want(page, {.write = write, .speculative = true, .due = now + kExpediteAfter}, now);
+  // A service's thread does not wait in the queue, which may be another thread's, such as a collector's.
+  const Instant due = context_.run.latency_class ? Instant{} : now + kExpediteAfter;
+  Load& load = want(page, {.write = write, .speculative = true, .due = due}, now);
   if (const Flight* flight = flights_.carrying(page)) follow(*flight, load);
 }
 
