@@ -47,10 +47,8 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
     std::memcpy(assembled_->data(), message.data(), message.size());
     delivery->message = {assembled_->data(), message.size()};
   }
-  // A real link does not wait for a busy reader. Only bulk sockets are sure to know when the kernel had it.
-  const bool timed = traffic_of(piece.envelope.lane) == Traffic::bulk && arrived_ != Instant{};
   delay_line_.hold(*delivery, in_received ? received_ : assembled_,
-                   timed ? delivery->arrived : clock_now() + Duration(piece.envelope.delay_ns));
+                   clock_now() + Duration(piece.envelope.delay_ns));
   return std::nullopt;
 }
 
