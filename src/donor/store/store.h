@@ -7,6 +7,7 @@
 #include <bitset>
 
 #include "base/result.h"
+#include "base/spinning_mutex.h"
 #include "donor/store/catalog.h"
 
 namespace farfence::donor {
@@ -123,7 +124,7 @@ class Store {
 
   // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.
   std::mutex granting_;
-  mutable std::shared_mutex catalog_mutex_;
+  mutable ReadersFirstMutex catalog_mutex_;
   Catalog catalog_;
   CopyKey scrubbed_;
 };
