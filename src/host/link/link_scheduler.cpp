@@ -35,9 +35,17 @@ constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPag
 LinkScheduler::LinkScheduler(uint64_t bits_per_second)
     : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
 
+double LinkScheduler::bytes_of(size_t pages) const {
+  return static_cast<double>(pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
+}
+
 WeightedQueue& LinkScheduler::link_queue(Side& side, Instant now) const {
   const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
   side.link.advance(bytes_per_second_ * pace.share, pace.burst, now);
+  // Nobody waits for these, so what the link cannot pay for soon is forgiven.
+  const size_t pages = std::min(side.unbooked_pages.exchange(0), pages_in(kLongestQueue));
+  if (pages != 0 && side.link.passes_at(side.link.end_of(Rank::awaited)) < now + kLongestQueue)
+    side.link.add(Rank::awaited, bytes_of(pages));
   return side.link;
 }
 
@@ -61,8 +69,7 @@ Instant LinkScheduler::forecast(Side& side, const Turn& turn, Instant now) const
 
 void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   if (bytes_per_second_ == 0) return;
-  const double bytes =
-      static_cast<double>(message.pages * kBytesPerPage) * framing_.load(std::memory_order_relaxed);
+  const double bytes = bytes_of(message.pages);
   Side& side = sides_[static_cast<size_t>(message.direction)];
   const std::lock_guard lock(side.mutex);
   turn.direction_ = message.direction;

@@ -70,6 +70,9 @@ class LinkScheduler {
 
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
+  // A scan that is short of frames reads most pages on demand. They are not held, but read-ahead pays for
+  // them.
+  void note_scans_miss() { sides_[static_cast<size_t>(Direction::in)].unbooked_pages += 1; }
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
   // How many a reader may ask for at once. Longer turns cost fewer wake-ups, at both ends.
@@ -90,8 +93,10 @@ class LinkScheduler {
     WeightedQueue link;
     absl::node_hash_map<DonorIndex, WeightedQueue> credits;
     std::vector<DonorShare> donors{kMaxDonors};
+    std::atomic<size_t> unbooked_pages = 0;
   };
 
+  [[nodiscard]] double bytes_of(size_t pages) const;
   // These bring a queue up to date, under its side's lock.
   WeightedQueue& link_queue(Side& side, Instant now) const;
   WeightedQueue& credit_queue(Side& side, DonorIndex donor, Instant now) const;

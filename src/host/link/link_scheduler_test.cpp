@@ -70,6 +70,24 @@ TEST_P(Sharing, HungryServicesStarveNobodyAndAForkGoesBeforeItsClass) {
   }
 }
 
+TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAQuarter) {
+  for (const auto& [misses, share] : {std::pair(0.3, 0.7), std::pair(2.0, 0.25)}) {
+    constexpr DonorIndex kDonor = 0;
+    LinkScheduler link(static_cast<uint64_t>(8 * kBytesPerSecond / 0.97));
+    LinkScheduler::Turn turn;
+    double missed = 0;
+    double pages = 0;
+    const Instant start{1h};
+    for (Instant now = start; now < start + 1s; now += 10us) {
+      for (; missed < misses * kPagesPerSecond * to_seconds(now - start); ++missed) link.note_scans_miss();
+      if (now < turn.earliest() || !link.has_come(turn, Rank::batch, now)) continue;
+      link.book(turn, {Direction::in, Rank::batch, 4, {&kDonor, 1}}, now);
+      pages += 4;
+    }
+    EXPECT_NEAR(pages / kPagesPerSecond, share, 0.06);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(LinkAndCredit, Sharing, testing::Bool());
 
 }  // namespace

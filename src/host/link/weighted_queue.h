@@ -6,7 +6,7 @@
 
 namespace farfence::host {
 
-// Whose bulk traffic it is. A batch program's write-backs are *awaited* while its fork waits for them.
+// Whose bulk traffic it is. Batch work is *awaited* if a fork or a scan's miss waits for it.
 enum class Rank : uint8_t { batch, awaited, latency };
 
 constexpr Rank rank_of(bool latency_class, bool awaited) {

@@ -27,8 +27,11 @@ void Loader::demand(Page page, bool write, Instant now) {
   want(page, {.write = write}, now);
   // A service need not declare itself. But a scan's own few misses must not slow the link for it.
   scanning_ = !context_.run.latency_class && context_.policy.headroom() != 0;
-  if (context_.run.latency_class || (!scanning_ && !context_.giving_way()))
+  if (context_.run.latency_class || (!scanning_ && !context_.giving_way())) {
     context_.link.note_urgent_read(now);
+  } else {
+    context_.link.note_scans_miss();
+  }
 }
 
 void Loader::await(Page page, bool write, Instant now) {
