@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <sys/rseq.h>
 
+#include <algorithm>
 #include <csignal>
 
 namespace farfence::client {
@@ -19,8 +20,10 @@ uintptr_t tid_word() {
 // code, a signal, or the kernel's restartable sequences.
 [[noreturn]] void clear_and_exit(uintptr_t word, int status) {
   change_signal_mask(SIG_SETMASK, ~uint64_t{0});
-  sys(SYS_rseq, static_cast<std::byte*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
-      RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+  // The kernel wants the length that libc registered. The headers' struct may be longer.
+  constexpr unsigned kLeastRseqBytes = 32;
+  sys(SYS_rseq, static_cast<std::byte*>(__builtin_thread_pointer()) + __rseq_offset,
+      std::max(__rseq_size, kLeastRseqBytes), RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
   sys(SYS_set_tid_address, nullptr);
   asm volatile("movl $0, (%%rdi); syscall; mov %%ebx, %%edi; mov %[exit], %%eax; syscall"
                :
