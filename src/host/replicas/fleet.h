@@ -121,6 +121,7 @@ class Fleet {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
+    Duration pace{};   // For a page, in the last trial that it passed.
     int failures = 0;  // Of trials, in a row.
     int outrun = 0;    // Those that a quick witness won, less those in which it did no better.
     int convictions = 0;
@@ -150,6 +151,7 @@ class Fleet {
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
   Instant try_out(DonorIndex index, Instant now);
+  [[nodiscard]] bool keeps_pace(DonorIndex index, Duration time) const;
   Instant trial_due(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
   void call_witness(DonorIndex accused, DonorTrial& trial, Instant now);
@@ -188,7 +190,6 @@ class Fleet {
   Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
-  Duration par_{};  // For a page, in the trials that donors have passed of late.
   uint64_t last_heartbeat_ = 0;
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.

@@ -142,6 +142,31 @@ TEST_F(FleetTest, ASlowDonorIsAvoidedSoonAndNamedLater) {
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 1s));
 }
 
+TEST_F(FleetTest, ADonorThatSlowsByStepsDoesNotSetItsOwnMark) {
+  run_for(1s);
+  const auto ails = [&] {
+    fleet_.suspect(0);
+    return fleet_.view()[0].ailing();
+  };
+  for (const Duration byte_time : {kByteAt20Mbit / 4, kByteAt20Mbit / 2}) {
+    donors_[0].byte_time = byte_time;
+    ASSERT_FALSE(run_until(ails, 500ms));
+  }
+  donors_[0].byte_time = kByteAt20Mbit;
+  EXPECT_TRUE(run_until(ails, 2500ms));
+}
+
+TEST_F(FleetTest, AWitnessThatIsHeldUpDoesNotClearALateDonor) {
+  run_for(1s);
+  donors_[1].queue = donors_[2].queue = 20ms;
+  donors_[0].firewalled = true;
+  ASSERT_TRUE(comes_to_pass(&DonorView::late, 1s));
+  donors_[0] = {.byte_time = 2 * kByteAt20Mbit};
+  EXPECT_FALSE(run_until([&] { return fleet_.view()[0].sound(); }, 500ms));
+  donors_[1].queue = donors_[2].queue = {};
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailing(); }, 3s));
+}
+
 TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues) {
   run_for(1s);
   for (const Duration burst : {0ms, 10ms, 100ms}) {

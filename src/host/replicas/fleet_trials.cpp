@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kSlowPage = 1ms;
 constexpr int kTimesItsWitness = 4;
-constexpr int kTimesPar = 8;
+constexpr int kTimesItsPeers = 8;
 constexpr size_t kFewAnswers = 3;
 constexpr size_t kFewPages = 4;  // At first, since demand reads wait behind them, and in repeats.
 
@@ -66,7 +66,7 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
   // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
   const bool quick = donor.failures == 0 && !view_[index].avoided() && !trial.out_of_memory &&
                      trial.own.answers() >= (trial.witness ? kFewAnswers : 1) &&
-                     trial.own.typical() < std::max(kSlowPage, kTimesPar * par_);
+                     keeps_pace(index, trial.own.typical());
   if (quick) {
     acquit(index, now);
   } else if (trial.own.answers() >= Laps::kMost || now >= trial.ends) {
@@ -76,6 +76,15 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
     return std::min(send_trial(index, trial, now), trial.ends);
   }
   return donor.next_trial;
+}
+
+// With its peers, in the last trials that they passed.
+bool Fleet::keeps_pace(DonorIndex index, Duration time) const {
+  if (time < kSlowPage) return true;
+  for (size_t other = 0; other < view_.size(); ++other) {
+    if (other != index && view_[other].sound() && time / kTimesItsPeers >= donors_[other].pace) return false;
+  }
+  return true;
 }
 
 Instant Fleet::trial_due(DonorIndex index, Instant now) {
@@ -180,7 +189,8 @@ void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
   if (was_slow && !no_worse) return convict(index, Ailment::slow, now);
   // Step by step, since a witness that is held up for a moment must not clear it.
   donor.outrun += int{outrun} - int{no_worse};
-  if (donor.outrun <= 0 || (++donor.failures >= kFailuresOfMany && !was_slow && !outrun))
+  const int cleared_at = view_[index].late ? -kFailuresToAil : 0;
+  if (donor.outrun <= cleared_at || (++donor.failures >= kFailuresOfMany && !was_slow && !outrun))
     return acquit(index, now);
   if (donor.outrun >= kFailuresToBeSlow) return convict(index, Ailment::slow, now);
   if (donor.outrun >= kFailuresToAil) call_late(index);
@@ -222,9 +232,7 @@ void Fleet::acquit(DonorIndex index, Instant now) {
     }
     options_.wake();
   }
-  // It rises by steps, or one donor that passes by luck would set the mark for itself.
-  if (donor.trial && donor.trial->own.typical() != Duration::max())
-    par_ = std::min(donor.trial->own.typical(), par_ * 3 / 2 + kSlowPage / 32);
+  if (donor.trial) donor.pace = donor.trial->own.typical();
   donor.failures = donor.outrun = donor.convictions = 0;
   donor.rest(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
   announce(index, Ailment::none, now);
