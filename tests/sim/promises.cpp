@@ -102,8 +102,11 @@ void Promises::after_daemon_step(const Service& service) {
   Process& process = service.process();
   if (!covers(process) || process.has_exited) return;
   check_freed_frames(process);
-  Watch& watch = watches_[{process.name, host_of(process).state().incarnation}];
+  const auto [entry, is_new] = watches_.try_emplace({process.name, host_of(process).state().incarnation});
+  Watch& watch = entry->second;
   for (Extent extent = 0; extent < kExtents; ++extent) {
+    // A child's clones are older than the child, and may both have been damaged already.
+    if (is_new && damaged.count() > 1) check_extent(process, extent);
     bool dropped_a_copy = false;
     for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
       const host::CopyRef now = process.record->extents[extent].copies[slot];
