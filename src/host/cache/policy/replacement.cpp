@@ -10,9 +10,10 @@ namespace {
 constexpr uint32_t kTrickle = 256;  // One miss in this many enters the main queue, to test its pages.
 constexpr int kMostPassesPerVictim = 64;
 constexpr uint64_t kLongestLoop = 4;  // In multiples of the resident pages.
+// In a random order, too, a scout often comes back.
+constexpr int64_t kLoopsToDisplace = 3;
 constexpr int64_t kCreditPerEviction = 4;
 constexpr int64_t kDebitPerMiss = 64;
-constexpr int64_t kDebitAmongRuns = 2048;
 // The notes on a page that is away.
 constexpr uint8_t kWasSpent = 1;
 constexpr uint8_t kExpected = 2;
@@ -22,7 +23,7 @@ constexpr uint8_t kExpectedByScan = 3;
 
 void Replacement::admit(Page page, bool missed) {
   notice_scout(page);
-  debit_loop(kDebitPerMiss);
+  loop_credit_ = std::max(loop_credit_ - kDebitPerMiss, -64 * kDebitPerMiss);
   const Place from = queues_.place_of(page);
   if (from == Place::ghost) {
     queues_.move(page, Place::main, ghosts_.on_return(page, resident()));
@@ -33,14 +34,6 @@ void Replacement::admit(Page page, bool missed) {
   } else {
     put_on_probation(page, missed);
   }
-}
-
-void Replacement::note_miss_among_runs(Page page) {
-  if (queues_.place_of(page) == Place::ghost) debit_loop(kDebitAmongRuns);
-}
-
-void Replacement::debit_loop(int64_t debit) {
-  loop_credit_ = std::min(loop_credit_, std::max(loop_credit_ - debit, -64 * debit));
 }
 
 void Replacement::admit_unread(Page page, bool for_scan) {
@@ -101,7 +94,7 @@ void Replacement::limit_unread(uint64_t most) {
 }
 
 std::optional<Replacement::Victim> Replacement::choose_victim() {
-  const bool displacing = looping_ && loop_credit_ >= kCreditPerEviction && reusable() > 0;
+  const bool displacing = loops_ >= kLoopsToDisplace && loop_credit_ >= kCreditPerEviction && reusable() > 0;
   if (queues_.size(Place::spent) > 0 && !displacing) return Victim{evict_spent(), true};
   if (displacing) loop_credit_ -= kCreditPerEviction;
   if (reusable() > 0) return Victim{evict_reusable(), false};
@@ -158,17 +151,17 @@ void Replacement::put_on_probation(Page page, bool missed) {
 void Replacement::notice_scout(Page page) {
   if (!scout_ || scout_->page != page) return;
   scout_.reset();
-  looping_ = true;
+  ++loops_;
 }
 
 // A scan that loops keeps its oldest pages, which then hit on every pass. Any other keeps its newest.
 Page Replacement::evict_spent() {
   if (scout_ && --scout_->patience == 0) {
     scout_.reset();
-    looping_ = false;
+    loops_ = 0;
   }
-  if (looping_) loop_credit_ = std::min(loop_credit_ + 1, kDebitPerMiss);
-  const Page page = looping_ && scout_ ? queues_.newest(Place::spent) : queues_.oldest(Place::spent);
+  if (loops_ != 0) loop_credit_ = std::min(loop_credit_ + 1, kDebitPerMiss);
+  const Page page = loops_ != 0 && scout_ ? queues_.newest(Place::spent) : queues_.oldest(Place::spent);
   if (!scout_) scout_ = {page, kLongestLoop * resident()};
   queues_.move(page, Place::away, kWasSpent);
   return page;

@@ -18,9 +18,6 @@ class Replacement {
 
   // `missed` if a thread waited for it from a donor.
   void admit(Page page, bool missed);
-  // Before anything else is done about the page. Runs in a random order can pass for a loop, which must not
-  // displace hot pages: their misses are taken for runs, and spoil what is known of the others.
-  void note_miss_among_runs(Page page);
   void admit_unread(Page page, bool for_scan);
   // These pages are being read in order, or are about to be. Returns how many of them are yet to come.
   uint64_t expect(PageRange pages, bool for_scan);
@@ -58,7 +55,6 @@ class Replacement {
   [[nodiscard]] bool skips_probation() const;
   [[nodiscard]] uint64_t reusable() const;
   void put_on_probation(Page page, bool missed);
-  void debit_loop(int64_t debit);
   void notice_scout(Page page);
   Page evict_spent();
   Page evict_reusable();
@@ -67,7 +63,7 @@ class Replacement {
   Dice& dice_;
   Ghosts ghosts_;
   std::optional<Scout> scout_;
-  bool looping_ = false;
+  int64_t loops_ = 0;        // Scouts that have come back, one after another.
   int64_t loop_credit_ = 0;  // Lets a loop displace other pages, for as long as none of them is missed.
 };
 

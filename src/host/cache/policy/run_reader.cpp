@@ -11,6 +11,7 @@ constexpr Duration kMemory = 1s;
 constexpr double kMissesJudged = 32;
 constexpr double kShareThatExplainsAll = 0.2;
 constexpr uint64_t kStepsUnread = 4;
+constexpr uint64_t kMostRunsAmongRegions = 16;
 constexpr uint64_t kStepsOfHeadroom = 4;
 constexpr uint64_t kMostHeadroom = 2048;
 
@@ -18,7 +19,6 @@ constexpr uint64_t kMostHeadroom = 2048;
 
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
-  if (is_scanning(now)) replacement_.note_miss_among_runs(page);
   const bool marker = awaits(page, now);
   const std::optional<Runs::Step> step =
       marker ? Runs::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
@@ -26,8 +26,11 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
   if (now < reading_until_) note_wanted(wanted, now);
   if (marker && write) note_write(page);
-  // The heads of runs that are read side by side would look like a stream with a stride.
-  if (!step) return {share_in_runs_ > kShareThatExplainsAll ? Finding::object : Finding::nothing};
+  // The heads of runs that are read side by side would look like a stream with a stride, as would a walk
+  // over blocks' headers.
+  if (!step)
+    return {share_in_runs_ > kShareThatExplainsAll || pages_in_regions(now) != 0 ? Finding::object
+                                                                                 : Finding::nothing};
   if (step->endless) return {Finding::stream};
   share_in_runs_ += 1 / kMissesJudged;
   reading_until_ = now + kMemory;
@@ -109,8 +112,10 @@ void RunReader::note_wanted(PageRange pages, Instant now) {
 
 uint64_t RunReader::most_unread(Instant now) const {
   if (now >= reading_until_) return 0;
-  return trail_.pages_waiting() + pages_in_regions(now) +
-         (kStepsUnread + 2 * runs_.side_by_side()) * usual_step();
+  const uint64_t in_regions = pages_in_regions(now);
+  const uint64_t side_by_side =
+      in_regions != 0 ? std::min(runs_.side_by_side(), kMostRunsAmongRegions) : runs_.side_by_side();
+  return trail_.pages_waiting() + in_regions + (kStepsUnread + 2 * side_by_side) * usual_step();
 }
 
 uint64_t RunReader::headroom(Instant now) const {
