@@ -24,8 +24,10 @@ def test_two_copies_in_status_means_that_a_second_donor_may_die(rig, fault):
     """The program is at rest, so only heartbeats can find the fault, and only repair can make the copies."""
     rig.recorder(size=64 * MiB)
     first, second = sorted(rig.status_of_all_donors()["donors"], key=lambda donor: -donor["committed_bytes"])[:2]
+    rig.cut(rig.donors, rig.donors)  # Or a slow status could come after the repair.
     getattr(rig, fault)(first["name"])
     assert rig.status()["single_copy_bytes"] > 0
+    rig.heal()
     rig.await_two_copies()
     rig.kill(second["name"])
     rig.verify()
