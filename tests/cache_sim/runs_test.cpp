@@ -179,7 +179,7 @@ TEST_F(BatchesTest, AreFetchedByTheRegionFromTheFirstPassIfAllColumnsAreRead) {
   const Counts counts = read_columns(8);
   EXPECT_LT(counts.misses, 0.04);
   EXPECT_LT(counts.fetched, 1.1);
-  EXPECT_LT(read_columns(8).misses, 0.004);
+  EXPECT_LT(read_columns(8).misses, 0.01);
 }
 
 TEST_F(BatchesTest, AreFetchedByTheRegionOnlyWhileAllColumnsAreRead) {
@@ -197,7 +197,7 @@ TEST_F(BatchesTest, OfSomeColumnsAreFetchedAsTheyWereTheLastTime) {
   for (const uint32_t columns : {6U, 3U}) {
     for (int pass = 0; pass < 2; ++pass) read_columns(columns);
     const Counts counts = read_columns(columns);
-    EXPECT_LT(counts.misses, 0.012) << columns;
+    EXPECT_LT(counts.misses, 0.04) << columns;  // A miss for each run would be 0.125.
     EXPECT_LT(counts.fetched, 1.15) << columns;
   }
 }

@@ -24,5 +24,5 @@ add_library(farfence_cache STATIC
   policy/trail.cpp)
 target_link_libraries(farfence_cache PUBLIC farfence_base nlohmann_json::nlohmann_json absl::btree absl::flat_hash_map absl::inlined_vector)
 
-farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/page_queues_test.cpp policy/partition_policy_test.cpp
+farfence_unit_test(cache_test SOURCES curve/curve_test.cpp policy/courses_test.cpp policy/page_queues_test.cpp policy/partition_policy_test.cpp
   LIBRARIES farfence_cache)

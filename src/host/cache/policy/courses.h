@@ -20,8 +20,12 @@ class Course {
  public:
   virtual ~Course() = default;
 
-  // The sweep has come to a region, or is about to. Returns the step at which the course has it, if any.
+  // The sweep has come to a region. Returns the step at which the course has it, if any.
   virtual std::optional<uint64_t> enter(Page region) = 0;
+  // It is about to take this step.
+  virtual void repeat(uint64_t /*step*/) {}
+  // It did not, as far as one page shows.
+  virtual void note_error(uint64_t /*step*/) {}
   [[nodiscard]] virtual std::optional<Page> region_at(uint64_t step) const = 0;
   [[nodiscard]] virtual bool includes(Page page) const = 0;
   // It is worth following while this many guesses come true for each that does not.
@@ -45,6 +49,8 @@ class LastPass final : public Course {
   void note_wanted(PageRange pages);
 
   std::optional<uint64_t> enter(Page region) override;
+  void repeat(uint64_t step) override;
+  void note_error(uint64_t step) override;
   [[nodiscard]] std::optional<Page> region_at(uint64_t step) const override;
   [[nodiscard]] bool includes(Page page) const override { return wanted().test(page); }
   // Most of its errors are pages that were fetched past the ends of runs, and would be again without it.
@@ -54,10 +60,17 @@ class LastPass final : public Course {
  private:
   using Bits = std::bitset<kArenaPages>;
 
+  struct Step {
+    Page region = 0;
+    bool dropped = false;
+    uint64_t doubtful_as = 0;  // The step that repeats this one, if the region has others.
+  };
+
+  [[nodiscard]] bool has(uint64_t step) const { return step - forgotten_ < log_.size(); }
   [[nodiscard]] Bits& wanted() const { return *wanted_.as<Bits>(); }
 
   Mapping wanted_ = Mapping::zeroed(sizeof(Bits));
-  std::deque<Page> log_;
+  std::deque<Step> log_;
   uint64_t forgotten_ = 0;
   absl::flat_hash_map<Page, uint64_t> latest_;  // Each region's step.
 };

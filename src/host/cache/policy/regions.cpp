@@ -109,7 +109,7 @@ void Regions::watch(Page region, PageRange wanted) {
 }
 
 void Regions::guess(Page region, Lead lead, PageRange wanted, ReadAhead& ahead) {
-  if (std::ranges::count(watched_, region, &Guess::region) == 0) course_.enter(region);
+  if (std::ranges::count(watched_, region, &Guess::region) == 0) course_.repeat(lead.step);
   Guess& guess = guesses_.emplace_back(region, now_, draw_marker(region, wanted), lead);
   if (!guess.marker) return;
   for (Page page = region; page < region + kRegionPages; ++page) {
@@ -153,7 +153,10 @@ void Regions::judge(size_t most_guesses) {
     const Guess& guess = guesses_[judged_];
     if (!guess.marker) continue;
     if (!guess.came_true() && guesses_.size() - judged_ <= most_guesses) break;
-    if (!guess.came_true()) tally_.count_wasted(guess.fetched);
+    if (!guess.came_true()) {
+      tally_.count_wasted(guess.fetched);
+      course_.note_error(guess.lead.step);
+    }
     credit_ = std::clamp(credit_ + (guess.came_true() ? 1 : -cost), 0, kMostCredit);
     following_ = credit_ >= (following_ ? 1 : kErrorsToStart * cost);
   }
