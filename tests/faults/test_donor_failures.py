@@ -120,14 +120,15 @@ def test_one_donor_pauses_and_its_partner_dies_in_mid_copy(make_rig):
     """Every page then lies on the paused donor, if it is old, or on the new copies, if it was written since."""
     rig = make_rig(donors=2, link="200Mbit")
     recorder = rig.recorder(roles="rw", size=48 * MiB).do("work")
+    rig.ration(rig.donors, ["donor2", "donor3"], mib=16)  # However late the faults come.
     rig.add_donor()
     rig.add_donor()
     rig.await_health()
-    rig.ration(["donor1"], ["donor2", "donor3"], mib=16)  # However late the second fault comes.
     rig.pause("donor0")
     wait_until(lambda: "donor0 is down" in rig.logs()["host0"])
     time.sleep(0.3)  # The link needs two seconds for the whole.
     rig.kill("donor1")
+    rig.heal()
     status = rig.status()
     assert status["single_copy_bytes"] > 0, "the copying was over before the second fault"
     rig.outlast_grace()
