@@ -92,11 +92,17 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
 
 // Nothing is checked: a damaged page is as easily found in the new body. So no page's lock is needed either.
 bool Body::fill_from(const Body& original) {
+  constexpr uint32_t kPagesAtOnce = 64;
+  bool polite = true;
   data_.labels = original.data_.labels;
-  for (uint32_t first = 0, end = 0; first < kExtentPages; first = ++end) {
-    while (end < kExtentPages && data_.labels[end].version != 0) ++end;
+  for (uint32_t first = 0; first < kExtentPages;) {
+    const uint32_t most = std::min(first + kPagesAtOnce, kExtentPages);
+    uint32_t end = first;
+    while (end < most && data_.labels[end].version != 0) ++end;
     if (!back(first, end - first)) return false;
     std::copy_n(&original.data_.pages[first], end - first, &data_.pages[first]);
+    if (polite && end - first == kPagesAtOnce) polite = pool_.medium_.offer_core();
+    first = std::max(end, first + 1);
   }
   std::ranges::transform(original.seen_intact_, seen_intact_.begin(),
                          [](const auto& word) { return word.load(); });

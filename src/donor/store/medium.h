@@ -17,6 +17,9 @@ class Medium {
   [[nodiscard]] virtual bool back(std::span<std::byte> range) = 0;
   // Gives up a range's memory. It then reads as zeros.
   virtual void release(std::span<std::byte> range) = 0;
+  // Between the steps of a long copy, which may be on a core that a spinning reader has lent it. False if the
+  // core was kept for long, as a busy program would.
+  virtual bool offer_core() { return false; }
   // Lays claim to room for `wanted` bytes in all, backed or not, in place of the last claim.
   // Returns how much of that can be had.
   virtual uint64_t claim(uint64_t wanted) = 0;

@@ -1,6 +1,7 @@
 #include "donor/store/tmpfs_medium.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 #include <csignal>
 
 #include "base/directories.h"
+#include "base/time.h"
 #include "donor/store/layout.h"
 
 namespace farfence::donor {
@@ -130,6 +132,12 @@ void TmpfsMedium::survive_truncation() const {
 void TmpfsMedium::release(std::span<std::byte> range) {
   FARFENCE_CHECK(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                            range.data() - bytes().data(), static_cast<off_t>(range.size())) == 0);
+}
+
+bool TmpfsMedium::offer_core() {
+  const Instant before = clock_now();
+  sched_yield();
+  return clock_now() - before < 500us;
 }
 
 uint64_t TmpfsMedium::limit() {

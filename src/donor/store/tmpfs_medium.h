@@ -27,6 +27,7 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
   bool back(std::span<std::byte> range) override;
   void release(std::span<std::byte> range) override;
+  bool offer_core() override;
   uint64_t claim(uint64_t wanted) override;
   uint64_t limit() override;
 
