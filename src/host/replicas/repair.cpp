@@ -18,6 +18,12 @@ constexpr Duration kTurnPoll = 500us;
 constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
 constexpr Duration kLongestSyncPatience = 500ms;
+// Donors bring their rescues up to date only once the host has been away for longer.
+constexpr Duration kGleaningLasts = wire::kHostAwayAfter / 2;
+
+bool names(const wire::Sync& request, const Copy& source) {
+  return std::ranges::count(request.sources, source.id(), &wire::SyncSource::copy) != 0;
+}
 
 }  // namespace
 
@@ -201,10 +207,9 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
   pages_.relied_on(extent, sync.request.wanted);
   std::vector<wire::SyncSource> sources;
-  for (const Copy& copy : holders(extent)) {
+  for (const Copy& copy : worth_asking(extent, target.id(), now)) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (copy.id() != target.id() && donor.up())
-      sources.push_back({.address = donor.address, .copy = copy.id()});
+    if (donor.up()) sources.push_back({.address = donor.address, .copy = copy.id()});
   }
   // Spares can make them more than one sync names. Then they take turns.
   if (sources.size() > wire::kMaxSources) std::ranges::shuffle(sources, std::minstd_rand(turn_ + 1));
@@ -215,17 +220,34 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.started = sync.due = now;
 }
 
-Copies Repair::holders(Extent extent) const {
+// The holders that may have a page that the target lacks.
+Copies Repair::worth_asking(Extent extent, wire::CopyId target, Instant now) const {
   Copies holders = map_.read_order(extent);
   std::ranges::copy(map_.spares(extent), std::back_inserter(holders));
+  const auto [first, last] = gleanings_.equal_range(extent);
+  const auto has_nothing_new = [&](const Copy& copy) {
+    return copy.id() == target || std::any_of(first, last, [&](const auto& entry) {
+             const Gleaning& gleaning = entry.second;
+             return gleaning.spare == copy.id() && gleaning.by == target &&
+                    gleaning.setbacks == map_.setbacks(extent, target) && now - gleaning.at < kGleaningLasts;
+           });
+  };
+  holders.erase(std::ranges::remove_if(holders, has_nothing_new).begin(), holders.end());
   return holders;
 }
 
 bool Repair::asked_everyone(Extent extent, const wire::Sync& request, Instant now) const {
-  return map_.knows_all_holders(now) && std::ranges::all_of(holders(extent), [&](const Copy& copy) {
-           return copy.id() == request.copy ||
-                  std::ranges::count(request.sources, copy.id(), &wire::SyncSource::copy) != 0;
-         });
+  const auto asked = [&](const Copy& copy) { return names(request, copy); };
+  return map_.knows_all_holders(now) && std::ranges::all_of(worth_asking(extent, request.copy, now), asked);
+}
+
+void Repair::note_gleanings(Extent extent, const Sync& sync) {
+  std::erase_if(gleanings_,
+                [&](const auto& entry) { return sync.started - entry.second.at >= kGleaningLasts; });
+  for (const Copy& spare : map_.spares(extent)) {
+    if (names(sync.request, spare))
+      gleanings_.emplace(extent, Gleaning{spare.id(), sync.request.copy, sync.setbacks, sync.started});
+  }
 }
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
@@ -290,7 +312,11 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     map_.set_complete(extent, sync.request.copy, true);
   } else {
     end_job(extent);
-    if (result.conclusive == 0) find_detour(extent, sync.request.copy, now);
+    if (result.conclusive == 0) {
+      find_detour(extent, sync.request.copy, now);
+    } else {
+      note_gleanings(extent, sync);
+    }
     retry_later(extent, now);
   }
 }

@@ -45,6 +45,13 @@ class Repair {
     Instant due;
     bool answered = true;
   };
+  // A spare never changes. So once a copy has pulled all that it could from one, it need not ask there again.
+  struct Gleaning {
+    wire::CopyId spare = 0;
+    wire::CopyId by = 0;
+    uint32_t setbacks = 0;  // Of that copy.
+    Instant at;
+  };
   struct Job {
     bool counted = false;  // Against the host's bound.
     std::unique_ptr<Sync> sync;
@@ -60,12 +67,13 @@ class Repair {
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
-  [[nodiscard]] Copies holders(Extent extent) const;
+  [[nodiscard]] Copies worth_asking(Extent extent, wire::CopyId target, Instant now) const;
   [[nodiscard]] bool asked_everyone(Extent extent, const wire::Sync& request, Instant now) const;
   [[nodiscard]] wire::SyncRank rank_of(Extent extent) const;
   Instant send_syncs(Outgoing& outgoing, Instant now);
   Instant ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
+  void note_gleanings(Extent extent, const Sync& sync);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
   void lose_all(Extent extent, Instant now);
   void end_job(Extent extent);
@@ -77,6 +85,7 @@ class Repair {
   StoredPages& pages_;
 
   std::map<Extent, Job> jobs_;
+  std::multimap<Extent, Gleaning> gleanings_;
   absl::btree_set<Extent> queued_;            // For a job.
   absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
   absl::btree_set<Extent> parked_;            // Until retry_at_.
