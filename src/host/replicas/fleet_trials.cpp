@@ -242,7 +242,9 @@ void Fleet::convict(DonorIndex index, Ailment ailment, Instant now) {
   Donor& donor = donors_[index];
   ++donor.failures;
   donor.outrun = ailment == Ailment::slow ? kFailuresToBeSlow / 2 : 0;
-  donor.rest(now, kRestWhenAiling * (1 << std::min(donor.convictions++, kMostDoublings)));
+  // Memory comes back as soon as copies leave, so that verdict must last long enough for status to show it.
+  const int doublings = ailment == Ailment::out_of_memory ? kMostDoublings : donor.convictions++;
+  donor.rest(now, kRestWhenAiling * (1 << std::min(doublings, kMostDoublings)));
   announce(index, ailment, now);
 }
 
