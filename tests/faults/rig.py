@@ -1,6 +1,5 @@
 """A fleet to break: the daemons as an operator runs them, each at its own address, with recorders on them."""
 
-import contextlib
 import itertools
 import json
 import os
@@ -290,19 +289,6 @@ class Rig(Cluster):
     def counter(self, name):
         """The sum of a counter over the donors that answer."""
         return sum(donor["counters"][name] for donor in self.status()["donors"] if donor["state"] != "down")
-
-    @contextlib.contextmanager
-    def no_repair(self):
-        """No donor may pull a page meanwhile. Earlier writes may have gone around one that was short of a core."""
-        def pulled():
-            self.await_health()
-            status = self.status_of_all_donors()
-            return {self.pid(name): self.entry(status, name)["counters"]["pages_pulled"] for name in self.donors}
-
-        before = pulled()
-        yield
-        after = pulled()
-        assert after == {pid: before.get(pid, 0) for pid in after}
 
     def wait_for(self, condition, timeout=PATIENCE):
         return super().wait_for(condition, timeout)

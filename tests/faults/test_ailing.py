@@ -143,14 +143,15 @@ def test_a_fault_that_all_donors_share_moves_no_copy(rig, fault):
     set_mtu(9000)
     rig.clean_recorder("idle", size=96 * MiB)
     reader = rig.clean_recorder(roles="rr", size=8 * MiB, limit=2 * MiB).do("work")
-    faults = {"slow donors": slowed(*(f"ip saddr {rig.ip(donor)}" for donor in rig.donors)),
-              "slow host": slowed(f"ip daddr {rig.ip('host0')}"),
-              "firewalled host": firewalled(rig, rig.donors)}
-    with rig.no_repair(), faults[fault]:
+    with {"slow donors": slowed(*(f"ip saddr {rig.ip(donor)}" for donor in rig.donors)),
+          "slow host": slowed(f"ip daddr {rig.ip('host0')}"),
+          "firewalled host": firewalled(rig, rig.donors)}[fault]:
         rig.outlast_grace()
         time.sleep(2)
         reader.await_progress(100)
+    rig.await_health()
     assert "slower" not in rig.logs()["host0"]
+    assert rig.counter("pages_pulled") == 0
     rig.verify()
 
 
@@ -166,7 +167,7 @@ def test_an_ailing_donor_is_the_last_resort_and_no_reason_to_stop_another(make_r
     set_mtu(9000)
     rig = make_rig(donors=3)
     rig.recorder(size=8 * MiB, limit=2 * MiB).do("work")
-    wait_until(lambda: rig.cli("ok-to-stop", "donor1", check=False).returncode == 0, what="leave to stop donor1")
+    rig.cli("ok-to-stop", "donor1")
     with slowed(f"ip daddr {rig.ip('donor0')}"):
         await_named(rig, "DONOR_AILING", "donor0")
         rig.running()[0].do("rest")

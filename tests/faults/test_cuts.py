@@ -28,15 +28,16 @@ def test_a_donor_is_cut_off_and_returns(make_rig, deaf, dumb):
 def test_a_host_cut_off_from_everything_waits_and_starts_no_repair(rig, both_ways):
     rig.clean_recorder("idle", size=96 * MiB)
     reader = rig.clean_recorder(roles="rr").do("work")
-    with rig.no_repair():
-        committed = rig.status_of_all_donors()["committed_bytes"]
-        rig.cut(rig.donors, ["host0"], both_ways)
-        rig.outlast_grace()
-        status = rig.status_of_all_donors()
-        assert (status["lost_bytes"], status["committed_bytes"]) == (0, committed)
-        assert status["health"] != "ok"
-        rig.heal()
-        reader.await_progress()
+    committed = rig.status_of_all_donors()["committed_bytes"]
+    rig.cut(rig.donors, ["host0"], both_ways)
+    rig.outlast_grace()
+    status = rig.status_of_all_donors()
+    assert (status["lost_bytes"], status["committed_bytes"]) == (0, committed)
+    assert status["health"] != "ok"
+    rig.heal()
+    reader.await_progress()
+    rig.await_health()
+    assert rig.counter("pages_pulled") == 0
     rig.verify()
 
 

@@ -96,12 +96,12 @@ def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, pa
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
     rig.clean_recorder(roles="rr", size=64 * MiB).do("work")
-    with rig.no_repair():
-        for _ in range(8):
-            getattr(rig, fault)("donor0")
-            time.sleep(0.4)
-            (rig.resume if fault == "pause" else rig.start_node)("donor0")
-            rig.await_health()
+    for _ in range(8):
+        getattr(rig, fault)("donor0")
+        time.sleep(0.4)
+        (rig.resume if fault == "pause" else rig.start_node)("donor0")
+        rig.await_health()
+    assert rig.counter("pages_pulled") == 0
     rig.verify()
 
 
