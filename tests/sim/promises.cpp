@@ -160,7 +160,8 @@ void Promises::on_granted(const Process& process) {
   const auto known = std::ranges::count_if(daemon->fleet.view(), [](const host::DonorView& donor) {
     return donor.capacity_extents != 0 && donor.health != host::Health::gone;
   });
-  granted_in_ignorance |= known < std::ssize(donors_);
+  // After several losses, no donor may be left to show how much an absent host has committed.
+  granted_in_ignorance |= known < std::ssize(donors_) || damaged.count() > 2;
 }
 
 void Promises::check_extent(Process& process, Extent extent) {
