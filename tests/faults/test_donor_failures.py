@@ -1,6 +1,5 @@
 """Donors that die, pause and flap while programs read and write."""
 
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -193,24 +192,13 @@ def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
 
 
 def test_a_drain_never_leaves_fewer_than_two_copies(rig):
-    """A donor that gets no core for 60 ms is a second fault. Only that may leave single copies, until its repair."""
-    def stalls():
-        return len(re.findall("is silent|is late", rig.logs()["host0"]))
+    rig.load(roles="rwsa")
+    rig.cli("drain", "donor0", "--no-wait")
 
     def is_empty(status):
-        nonlocal explained
-        if status["single_copy_bytes"] != 0:
-            wait_until(lambda: stalls() > explained, 1, what="a stall that explains single copies")
-            before = stalls()
-            rig.await_two_copies()
-            explained = before
-            return False
+        assert status["single_copy_bytes"] == 0
         return rig.entry(status, "donor0")["committed_bytes"] == 0
 
-    rig.load(roles="rwsa")
-    explained = stalls()
-    rig.await_two_copies()
-    rig.cli("drain", "donor0", "--no-wait")
     rig.wait_for(is_empty)
     rig.kill("donor0", "donor1")
     rig.await_progress()

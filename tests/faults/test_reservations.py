@@ -12,6 +12,7 @@ from record import anonymous_bytes, resident_bytes
 
 CACHE = 64 * MiB
 RESERVED = 16 * MiB
+OVERDRAFT = 8 * MiB  # Of one run.
 
 
 @pytest.fixture
@@ -117,7 +118,9 @@ def test_a_new_reservation_takes_frames_from_whoever_can_give_them(rig, habit):
     giver = rig.neighbour(habit, 96)
     service = rig.recorder(reserve=32 * MiB, size=48 * MiB, limit=0)
     assert frames_in_use(rig) <= CACHE
-    service.do("work").await_progress()
+    service.do("work")
+    assert frames_in_use(rig) <= CACHE + OVERDRAFT
+    service.await_progress()
     service.do("rest")
     wait_until(lambda: frames_in_use(rig) <= CACHE)
     service.do("work")
