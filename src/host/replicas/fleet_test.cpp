@@ -7,6 +7,7 @@
 
 #include "base/mapping.h"
 #include "host/replicas/commitment.h"
+#include "host/replicas/repair.h"
 #include "host/replicas/replicas.h"
 
 namespace farfence::host {
@@ -17,12 +18,20 @@ constexpr Duration kByteAt20Mbit = 400ns;
 struct FakeDonor {
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
+  uint64_t rescued_ticket = 0;
   bool alive = true;
   bool firewalled = false;
   Duration byte_time{};  // Of its link, beyond a burst.
   Duration burst{};      // How much unused time the link saves up.
   Duration queue{};      // Other traffic's.
   Instant link_free_at{};
+};
+
+// The first of each extent. No donor has it.
+struct OnePage : StoredPages {
+  void relied_on(Extent /*extent*/, ExtentVersions& versions) const override { versions = {lost ? 0U : 1U}; }
+  void lose(Page /*page*/, wire::Version /*version*/) override { lost = true; }
+  bool lost = false;
 };
 
 // Three donors, whose indices are their ports.
@@ -36,9 +45,12 @@ class FleetTest : public testing::Test, Sender {
     wire::Reader reader(head);
     const wire::Header request = *reader.take<wire::Header>();
     const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
+    const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
     wire::Writer reply;
-    reply.put(wire::Header{
-        .kind = request.kind, .count = is_grant ? request.count : uint16_t{}, .id = request.id, .stamp = 1});
+    reply.put(wire::Header{.kind = request.kind,
+                           .count = request.kind == wire::Kind::list_rescues ? rescues : request.count,
+                           .id = request.id,
+                           .stamp = 1});
     if (request.kind == wire::Kind::heartbeat) {
       const Name name = Name::from(std::to_string(to.port));
       reply.put(wire::DonorInfo{.name = name,
@@ -46,9 +58,13 @@ class FleetTest : public testing::Test, Sender {
                                 .identity = to.port + 1,
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
-                                .committed_extents = donor.committed});
+                                .committed_extents = donor.committed,
+                                .callers_rescues = rescues});
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
+    if (request.kind == wire::Kind::list_rescues)
+      reply.put(wire::Holding{.copy = wire::kFirstRescue + to.port, .ticket = donor.rescued_ticket});
+    if (request.kind == wire::Kind::sync) reply.put(wire::SyncResult{.lacking = {1}, .conclusive = 1});
     std::vector message(reply.bytes().begin(), reply.bytes().end());
     message.insert(message.end(), payload.begin(), payload.end());
     if (donor.link_free_at > now_ + 100ms) return;
@@ -60,6 +76,7 @@ class FleetTest : public testing::Test, Sender {
   void step() {
     fleet_.tick(*this, now_);
     replicas_.map.refresh();
+    repair_.run(outgoing_, now_);
     replicas_.grants.send(outgoing_, now_);
     outgoing_.flush(*this);
     now_ += 500us;
@@ -69,6 +86,7 @@ class FleetTest : public testing::Test, Sender {
       wire::Reader reader(message);
       const wire::Header header = *reader.take<wire::Header>();
       if (header.kind == wire::Kind::grant) replicas_.grants.on_reply(header, reader);
+      if (header.kind == wire::Kind::sync) repair_.on_reply(header, reader, now_);
     }
   }
   // Returns whether it came true within that time.
@@ -113,6 +131,8 @@ class FleetTest : public testing::Test, Sender {
   Fleet fleet_{*record_.as<HostRecord>(),
                {.incarnation = 1, .seeds = {{1, 0}, {1, 1}, {1, 2}}, .wake = [] {}}};
   Replicas replicas_{Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet_};
+  OnePage page_;
+  Repair repair_{replicas_.map, replicas_.grants, fleet_, page_};
   Outgoing outgoing_{1};
 };
 
@@ -213,6 +233,18 @@ TEST_F(FleetTest, ADonorThatReturnsEmptyKeepsItsRoomForAnotherHostsRepair) {
   EXPECT_EQ(verdict_within(too_much, 5s), channel::Refusal::capacity);
   Commitment the_rest = commit(4);
   EXPECT_EQ(verdict_within(the_rest, 5s), channel::Refusal::none);
+}
+
+TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  replicas_.record.extents[0].written = true;
+  for (FakeDonor& donor : donors_) donor.rescued_ticket = wire::ticket_of(replicas_.map.first_ticket(), 0);
+  const auto holders = [&] { return replicas_.map.copies(0).size() + replicas_.map.spares(0).size(); };
+  for (const DonorIndex donor : {0, 1, 2}) fleet_.suspect(donor);
+  ASSERT_TRUE(run_until([&] { return holders() == 5; }, 1s));
+  ASSERT_FALSE(page_.lost);
+  EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
 }
 
 // Two donors alone could be filled. With a third, those two must be able to stand in for each other.
