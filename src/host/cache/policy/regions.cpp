@@ -17,6 +17,7 @@ constexpr int kDrawsForMarker = 32;
 constexpr size_t kRunsRemembered = 64;
 constexpr int kRunsToWatch = 2;
 constexpr int kErrorsToStart = 4;  // Its credit must be able to pay for so many.
+constexpr int kEagerCredit = 6;    // To start. It doubles with each false start.
 constexpr int kMostCredit = 64;
 constexpr int kWrittenMarkers = 4;
 
@@ -158,7 +159,11 @@ void Regions::judge(size_t most_guesses) {
       course_.note_error(guess.lead.step);
     }
     credit_ = std::clamp(credit_ + (guess.came_true() ? 1 : -cost), 0, kMostCredit);
-    following_ = credit_ >= (following_ ? 1 : kErrorsToStart * cost);
+    if (following_ && credit_ == 0) false_starts_ = std::min(false_starts_ + 1, kErrorsToStart);
+    if (credit_ == kMostCredit) false_starts_ = 0;
+    const int to_start =
+        std::min(kErrorsToStart * cost, eager_ ? kEagerCredit << false_starts_ : kMostCredit);
+    following_ = credit_ >= (following_ ? 1 : to_start);
   }
   for (; guesses_.size() > most_guesses; --judged_) guesses_.pop_front();
 }

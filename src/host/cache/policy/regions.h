@@ -27,6 +27,10 @@ class Regions {
   // For a run, or a marker, that is being fetched. Adds to `ahead`, and keeps its guesses within `budget`.
   void advance(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
 
+  // While runs are tiny, reading them one by one is so slow that less evidence will do. Threads that each
+  // read one column also drift apart unless their regions are fetched, and then show none.
+  void set_eager(bool eager) { eager_ = eager; }
+
   [[nodiscard]] bool following() const { return following_; }
   [[nodiscard]] uint64_t pages_waiting(Instant now) const;
 
@@ -70,6 +74,8 @@ class Regions {
   Instant now_;  // Of the last advance.
   int credit_ = 0;
   int writing_ = 0;  // Rises with each marker that is written, and falls with each that is only read.
+  int false_starts_ = 0;
+  bool eager_ = false;
   bool following_ = false;
 };
 

@@ -7,6 +7,7 @@ namespace farfence::host {
 namespace {
 
 constexpr uint32_t kShortestFollowedRun = 8;
+constexpr uint32_t kLongestTinyRun = 24;
 constexpr Duration kMemory = 1s;
 constexpr double kMissesJudged = 32;
 constexpr double kShareThatExplainsAll = 0.2;
@@ -80,6 +81,8 @@ uint64_t RunReader::fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& a
 
 uint64_t RunReader::fetch_regions(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead) {
   const size_t own = ahead.ranges.size();
+  if (const uint32_t usual = runs_.usual().pages; usual > RunLengths::kEarlyMisses)
+    upwards_.set_eager(usual <= kLongestTinyRun);
   upwards_.advance(wanted, now, budget, ahead);
   if (!upwards_.following()) as_before_.advance(wanted, now, budget, ahead);
   uint64_t pages = 0;
