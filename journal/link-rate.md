@@ -42,8 +42,7 @@ grows with the round trip, and there is a floor. The same machines then filled t
 | Told, second run | 570 | 14.5 | 0.41 |
 | Found, second run | 41 | 1.4 | 0.60 |
 
-**So the target of 1.5 times the told tail is not shown on real processes,** and the best told runs are better than the best found ones. We did not trace why queries
-suffer more than misses; one queue that lasts 100 ms in a run of 8 s would do it. Setting `link` to the true rate avoids all probing.
+These runs did not show the target of 1.5 times the told tail. [The last section](#the-tail-of-a-found-rate) has the causes, and the current figures.
 
 | In the model, three seeds | Told | Found |
 |---|--:|--:|
@@ -64,8 +63,40 @@ suffer more than misses; one queue that lasts 100 ms in a run of 8 s would do it
 
 The first three of these predate the change for jitter. The loss is of whole sends; a network that loses single packets spoils more messages.
 
-## A floor for the batch class did not cure long forks
+## The tail of a found rate
 
-On full hosts a batch program wrote back 10-30 pages a second, and its `fork` took 8-14 s. We guessed that services, which book the link without waiting, kept its queues 200 ms in debt.
-So `31ff02a` gave the batch class queues of its own, at a tenth of the link and of each credit. A unit test shows that tenth. But on ten machines the forks still took
-[5-12 s](promise-check-0.4.md), so it has no shown gain there. The next guess is that a tenth of a low credit, shared by ten flows, is again 200 ms a message.
+On a quiet guest of eight cores, the query p99 was 10-14 ms with the rate found and 6-7 when told. A trace of each spell showed four faults.
+
+| Seen | Cause | Fix (`fc2f97b`) |
+|---|---|---|
+| 1 Gbit/s was found to be 1.25-1.4, and probes came several times a second | What passed in one spell of 2 ms varied by a third. The highest reading was kept, so no later one confirmed it | The rate is that of six spells |
+| A reading of 3.4 Gbit/s | What the shaper dropped counted as sent | Only the part that is answered counts |
+| A probe rested for over a second at a rate that filled the link | It ended only after two full spells in a row, and stalled whenever one spell looked idle | It ends once spells with some queue are more frequent than while the rate was held |
+| In the model, queues of 1-2 ms for tens of milliseconds after a probe | The rate fell only to that of the link, so the queue hardly drained | It falls to 80% until the queue is gone |
+
+Keeping only 95% of what a probe had seen left the model's donors a tenth too low, and was removed in `09d3928`.
+The rest of the tail, told or not, came from [scans that read on demand](link-sharing.md#scans-that-read-on-demand).
+
+`shaped_links.py --rate 1Gbit --only told --seconds 20`, three times on that guest, in the order of the runs:
+
+| A service beside four scans | Query p99, ms | Found over told | Scans, Gbit/s |
+|---|--:|--:|--:|
+| Told | 1.6, 2.0, 3.9 | | 0.54, 0.54, 0.54 |
+| Found | 1.1, 0.9, 4.1 | 0.7, 0.5, 1.1 | 0.55, 0.59, 0.57 |
+| Told, with 1% lost | 4.6, 3.7, 4.5 | | 0.53, 0.53, 0.53 |
+| Found, with 1% lost | 4.2, 5.5, 3.5 | 0.9, 1.5, 0.8 | 0.56, 0.57, 0.56 |
+
+The rate was found to be 1.02-1.09 Gbit/s. Runs of one setting differ by more than the settings do.
+
+CHANGES_ON_GUEST
+
+In the model's test, over 100 seeds, the p99 with the rate found was 0.82-1.15 times that when told, and the repair took 0.84-1.28 times as long. Before, 9 seeds of 16 were above 1.5 in p99, one of them at 11.
+The first second after a cold start still has a p99 of up to 12 times the told one, and a few seeds have one later second of 5-7 times.
+
+**What is left.**
+
+- Delay that is not ours and lasts over six spells still passes for a full link. In the unit test's queue, with 0-4 ms added for 30% of the time in stretches of up to 30 ms,
+  traffic that wants 60% of the link gets 46%, where it got 19%. With stretches of up to 100 ms it gets 20%, where it got 17%. In return, 4-7% of its messages meet a queue of its own of over 1 ms, where 0.2-0.5% did.
+- Demand reads are not counted in what passes. Where they took 40% of a link of 200 Mbit/s, its rate was at times found to be 100-130.
+- In one run at 200 Mbit/s, two hosts kept their queues full for 30 s. We suspect that the queue outlasted the four seconds after which a delay counts as the path's own. That time now grows with the delay.
+  The run was not traced, and it has not recurred.

@@ -64,14 +64,14 @@ TEST_P(Sharing, HungryServicesStarveNobodyAndAForkGoesBeforeItsClass) {
   flows.insert(flows.end(), 4, {Rank::latency});
   flows.push_back({Rank::awaited});
   for (const Flow& flow : run(flows)) {
-    const double sixteenths = flow.rank == Rank::batch ? 0.1 : 3;
-    EXPECT_NEAR(16 * flow.share, sixteenths, sixteenths / 20);
-    EXPECT_LT(flow.longest_wait, flow.rank == Rank::batch ? 70ms : 5ms);
+    const double sevenths = flow.rank == Rank::batch ? 0.1 : flow.rank == Rank::latency ? 1 : 2;
+    EXPECT_NEAR(7 * flow.share, sevenths, sevenths / 20);
+    EXPECT_LT(flow.longest_wait, flow.rank == Rank::batch ? 35ms : 5ms);
   }
 }
 
-TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAQuarter) {
-  for (const auto& [misses, share] : {std::pair(0.3, 0.7), std::pair(2.0, 0.25)}) {
+TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAThird) {
+  for (const auto& [misses, share] : {std::pair(0.3, 0.7), std::pair(2.0, 0.33)}) {
     constexpr DonorIndex kDonor = 0;
     LinkScheduler link(static_cast<uint64_t>(8 * kBytesPerSecond / 0.97));
     LinkScheduler::Turn turn;

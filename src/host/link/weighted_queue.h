@@ -45,7 +45,7 @@ class WeightedQueue {
   [[nodiscard]] Instant after(double bytes) const;
 
   // In the order of the ranks. A service goes before a neighbour's fork.
-  std::array<Line, kRanks> lines_{{{.weight = 1}, {.weight = 3}, {.weight = 12}}};
+  std::array<Line, kRanks> lines_{{{.weight = 1}, {.weight = 2}, {.weight = 4}}};
   double bytes_per_second_ = 1;
   Instant reached_{};
 };
