@@ -39,7 +39,8 @@ The code calls a column store's short stretches of pages *runs*. The policy star
 |---|---|---|
 | Their length, up to 8 MiB, and their alignment | A whole run at its first miss; or at its second or third, if many misses begin no run | The one run in 5 to 65 that it measures says otherwise |
 | That a sweep repeats its order | The next 8 MiB of runs, but for their first pages | A fifth of its predictions fail |
-| That runs under 160 KiB cluster | The 2 MiB around a run | A quarter of the regions that it watches goes unread |
+| That a sweep reads all that is stored, going upwards | The next six regions of 2 MiB, but for one page of each | One such page in 11 goes unread |
+| That it reads what it did on its last pass | The same, but only those pages, in that order | One in four goes unread |
 
 The policy keeps two bytes for each page touched, 4 to 12 more for each resident page, and about 30 for each run whose order it remembers.
 

@@ -4,6 +4,8 @@
 It reads blocks of 64 pages, 16 side by side, at no alignment, among about as many lone misses as there are blocks. Arrow reads 128 pages of every 160, in two halves.
 Each such run restarted a stream's ramp, and the heads of neighbouring columns passed for streams with a stride.
 
+[The second round](sweeps.md) replaced the regions and removed most of the waits described here.
+
 Figures are from `scans.py` on a 32-vCPU AMD EPYC guest that ran nothing else, in GiB/s (pages fetched for each one used). Each cell is one run unless it has a range.
 The same code differs by a third between runs.
 
