@@ -1,13 +1,11 @@
 #!/usr/bin/python3
 """Times a service's forks and program starts beside neighbours that make processes without pause. Prints JSON."""
 
-import functools
 import json
 import random
 import sys
 
 from one_machine import run_scenario  # It puts local_cluster on the path.
-from crowded_host import Host
 from local_cluster import BUILD, Cluster, MiB
 from usage import stolen_seconds
 
@@ -40,13 +38,9 @@ print(json.dumps(times))
 """
 
 
-def time_service(start_neighbours, seconds, native, apart):
-    """`fork` is timed until it returns to the parent, and a program until it has ended.
-
-    Donors that are `apart` have a quarter of the CPUs to themselves.
-    """
-    make_cluster = Host if apart else functools.partial(Cluster, donors=3)
-    with make_cluster(cache="512M", donor_size="32G", unbacked=True) as cluster:
+def time_service(start_neighbours, seconds, native):
+    """`fork` is timed until it returns to the parent, and a program until it has ended."""
+    with Cluster(donors=3, cache="512M", donor_size="32G", unbacked=True) as cluster:
         start = (lambda argv, **options: cluster.spawn(argv)) if native else cluster.start
         service = start([sys.executable, "-c", SERVICE], reserve="32M")
         service.stdout.readline()
@@ -63,17 +57,17 @@ def time_service(start_neighbours, seconds, native, apart):
     return figures
 
 
-def forkers(neighbours=8, mib=64, seconds=10, native=0, apart=0):
+def forkers(neighbours=8, mib=64, seconds=10, native=0):
     """Each neighbour writes a little, forks, and waits for its child."""
     program = [BUILD / "tests" / "faults" / "neighbour", "fork", mib * MiB]
     return time_service(lambda start: [start([*program, random.getrandbits(32)]) for _ in range(neighbours)],
-                        seconds, native, apart)
+                        seconds, native)
 
 
-def shells(neighbours=24, runs=24, seconds=10, native=0, apart=0):
+def shells(neighbours=24, runs=24, seconds=10, native=0):
     """Each shell starts one small program after another. They are spread over `runs`."""
     script = "echo ok;" + " while /bin/true; do :; done &" * (neighbours // runs) + " wait -n"
-    return time_service(lambda start: [start(["bash", "-c", script]) for _ in range(runs)], seconds, native, apart)
+    return time_service(lambda start: [start(["bash", "-c", script]) for _ in range(runs)], seconds, native)
 
 
 if __name__ == "__main__":

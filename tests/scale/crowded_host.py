@@ -37,11 +37,11 @@ def scaled(count):
 class Host(Cluster):
     """Its donors have a quarter of the CPUs, as if they were other machines. It and its programs have the rest."""
 
-    def __init__(self, donor_size="8G", **options):
+    def __init__(self, cache):
         os.sched_setaffinity(0, CPUS)
         # A donor that spins would keep another from its CPU.
-        options |= {"donor_option": "polling-cores=0"} if len(DONOR_CPUS) < 6 else {}
-        super().__init__(donors=3, donor_size=donor_size, **options)
+        options = {"donor_option": "polling-cores=0"} if len(DONOR_CPUS) < 6 else {}
+        super().__init__(cache=cache, donors=3, donor_size="8G", **options)
         for node in NODES:
             for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
                 with contextlib.suppress(ProcessLookupError):
