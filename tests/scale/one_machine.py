@@ -79,8 +79,14 @@ def light(hosts=300, donors=40, rate=200, seconds=10):
         status = cluster.status()
         pids = [node["pid"] for node in status["hosts"] + status["donors"]]
         pids += [partition["pid"] for partition in cluster.partitions()]
-        return {"warm_seconds": warm_seconds, "cores": cores(pids, seconds), "threads": thread_rates(pids, seconds),
-                "failed": finish(programs)["failed"]}
+        time.sleep(seconds)  # For rebalancing, and for programs that have fallen behind.
+        began, before = time.time(), cpu_seconds(pids)
+        threads = thread_rates(pids, seconds)
+        ended, used = time.time(), cpu_seconds(pids) - before
+        rates = [line["accesses"] / line["seconds"] for program in programs for line in program.lines()
+                 if began + 1 <= line["ended"] <= ended]
+        return {"warm_seconds": warm_seconds, "cores": round(used / (ended - began), 2),
+                "rate_reached": round(statistics.mean(rates)), "threads": threads, "failed": finish(programs)["failed"]}
 
 
 def saturated(hosts=12, donors=6, donor_mib=768, link="1Gbit"):
