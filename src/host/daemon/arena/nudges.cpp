@@ -16,8 +16,9 @@
 namespace farfence::host {
 namespace {
 
-constexpr unsigned kFaultsPerCounter = 32;  // Opening one costs about as much as that many nudges save.
-constexpr Duration kIdleCounter = 1s;       // After this it may go to another thread.
+constexpr unsigned kFaultsPerCounter = 32;      // Opening one costs about as much as that many nudges save.
+constexpr Duration kIdleCounter = 1s;           // After this it may go to another thread.
+constexpr Duration kIdleScarceCounter = 100ms;  // One of the few that a CPU quota allows.
 constexpr Duration kAfterFailure = 10s;
 // A nudge for a local fault is all loss, and as large as the gain on a far one.
 constexpr int kMostCredit = 16;
@@ -164,7 +165,8 @@ std::optional<size_t> Nudges::free_counter(Instant now) const {
   if (count_ < kMostCounters && static_cast<double>(count_) < quota_.cores) return count_;
   const auto counters = std::span(counters_).first(count_);
   const auto idlest = std::ranges::min_element(counters, {}, &Counter::used_at);
-  return now - idlest->used_at > kIdleCounter ? std::optional(idlest - counters.begin()) : std::nullopt;
+  const Duration enough = count_ < kMostCounters ? kIdleScarceCounter : kIdleCounter;
+  return now - idlest->used_at > enough ? std::optional(idlest - counters.begin()) : std::nullopt;
 }
 
 void Nudges::maintain(int pid, Instant now) {
