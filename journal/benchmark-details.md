@@ -185,13 +185,15 @@ the packets that each queue dropped.
 
 `sudo tests/scale/crowded_host.py [--only CASE...]` gives each program a session of its own, and the donors a quarter of the CPUs.
 Its counts are for 32 CPUs, and shrink on a smaller machine. The service is the graph workload, which sleeps between 2,000 queries a second.
+`start`, `forker` and `quota` alternate their variants five times. Each line has the time that the hypervisor stole, and each kind of thread's time on a core and in the queue for one.
 
 | Case | What happens | Prints |
 |---|---|---|
 | `start` | 35 busy graph programs and 12 scans start at once | The service's query p99, and the same with everything native |
+| `forker` | The `forker` workload runs under farfence, outside it, or not at all | The service's query p99 |
 | `status` | 200 random writers run, and then a donor is killed | The slowest of eight `status` commands, how many called a live node down, and the time to two copies, which is 4 s at least |
 | `riding` | One scan and one busy program outside farfence run for each CPU | The outsiders' share of the host. Half is fair |
-| `quota` | The service answers 8,000 queries a second, with a CPU quota of 0.7 and without | Its query p99 and its cores |
+| `quota` | The service answers 8,000 queries a second, with a CPU quota of 0.7, without, and without but asleep in its misses | Its query p99 and its cores |
 | `memory` | A rewriting scan of 1 GiB runs in a memory cgroup of 256 MiB, and with `--limit 200M` | Its rate, or that it was killed |
 
 ## A workload on its own
