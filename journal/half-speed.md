@@ -10,7 +10,11 @@ Three fault tests failed on a machine half as fast as ours. So we repeated the s
 | `up` found a host's port taken | 4 in 2,300 tests | That machine handed out ports from 16384, so presumably a donor's bulk port was 17403 | Ports start at 12400 |
 | `drain` knew no `donor0` | Starved only | No seed had answered in 1.5 s. We infer that the command counted its own pauses | It counts only its planned waits, and names the cause |
 | Python did not end after a refused `fork` | 3 of 16, with half the test's cache | Its own writes waited for a frame, as they must while one donor is left | The test gives it frames |
-| The copying was over before the second fault | Starved only | The test was late | A quota on the path holds the copying |
+| The copying was over before the second fault | Starved only | The test was late, or copies had moved before its first fault | A quota on the path holds the copying |
+| Status showed no single copies after a donor's death | Starved only | It answered after the repair | The donors are cut off from each other until it has |
+| A drain showed a single copy | Once | A donor had no core for 60 ms, and rightly counted as silent | **Stays.** The drain itself could cause such a stall, so none is excused |
+| No thread got a counter in 30 s | Once | Inferred: the daemon polls only with a core to spare, and there was none | **Stays** |
+| An allocation was refused, or a repair began, as donors restarted | Starved only | The restarts took over 3 s, so the donors were down | **Stays** |
 
 ## The overdraft
 
@@ -25,7 +29,7 @@ These are the failures of the test that sums the partitions, with four runs on f
 | After 100 ms, also when every page has been set aside | 6 of 32 |
 | The same, with the service at rest for the sum | 4 of 24, at twice the load |
 
-We kept the last with 500 ms. Services still overdraw at once, so the test sums while its service is at rest.
+We kept the last with 500 ms. Services still overdraw at once, so the test allows for one overdraft while its service works.
 The price is that a batch program with no clean page to drop waits out a donor's failure in its reads too.
 
 ## Long waits
@@ -48,3 +52,7 @@ Counting reports of one page would have blamed a thread that polls a flag while 
 
 Four of the soak's fleets excused a refused `fork` where the stores showed no room. In 12 runs with 6,385 forks none was refused, so the excuse is gone.
 The simulator no longer trusts the hosts' count of copies either.
+
+## The time of the stages
+
+The cache's two test programs each ran on one core, for 40 s and, under the sanitizers, 143 s. In seven shards the slowest take 17 and 58 s.
