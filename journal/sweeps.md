@@ -89,7 +89,7 @@ The last row is a loss. So is a pass of Polars' small chunks whose threads drift
 ## What bounds them now
 
 - **DuckDB** fetched 2.1-2.5 GiB/s while it was followed on a calm hypervisor, and summed at 1.9-2.0. Its header walks and its first pass wait for single misses. The last pass's pages
-  include what was fetched past the ends of runs, about an eighth, and nothing unlearns that.
+  include what was fetched past the ends of runs, about an eighth, and nothing unlearns that. With wrong guesses of order it fetches 1.14-1.26 pages for each one used.
 - **A block of 4 MiB** took 2.7 ms at best. A flat scan in the same minutes needed 1.7 ms for as much, where the link needs 1.35. The reader takes 0.3 ms, and the rest is waking workers
   and measuring runs. At the link's rate the bound would be about 2.2 GiB/s.
 - **Cores.** A flat scan alone took 1.5 for each GiB/s when calm, and 2.0 when not. Its profile is flat: waking and sleeping 15%, the cipher 9%, receiving 9%, spinning for the partition's lock 7% and for the page table's 5%,
