@@ -28,7 +28,7 @@ constexpr std::string_view describe(Ailment ailment) {
   constexpr std::array kWords{
       "sound", "far slower than its peers: check its link and its processor",
       "out of memory: something else has filled its tmpfs, or its memory limit has fallen",
-      "deaf to pages, though it answers heartbeats: check the firewall for its bulk port"};
+      "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
   return kWords[static_cast<size_t>(ailment)];
 }
 

@@ -125,8 +125,10 @@ class Fleet {
     int failures = 0;  // Of trials, in a row.
     int outrun = 0;    // Those that a quick witness won, less those in which it did no better.
     int convictions = 0;
+    int retrials = 0;              // That it still owes.
     Instant silent_from = kNever;  // For being mute.
 
+    [[nodiscard]] bool in_doubt() const { return failures != 0 || retrials != 0; }
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };

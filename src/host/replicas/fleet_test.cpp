@@ -187,6 +187,17 @@ TEST_F(FleetTest, AWitnessThatIsHeldUpDoesNotClearALateDonor) {
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailing(); }, 3s));
 }
 
+TEST_F(FleetTest, ALateDonorThatIsClearedByItsPeersBadSpellIsTriedAgainUnasked) {
+  run_for(1s);
+  donors_[0].firewalled = true;
+  ASSERT_TRUE(comes_to_pass(&DonorView::late, 1s));
+  donors_[0] = {.byte_time = kByteAt20Mbit, .burst = 4ms};
+  donors_[1].queue = donors_[2].queue = 20ms;
+  ASSERT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 2s));
+  donors_[1].queue = donors_[2].queue = {};
+  EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailing(); }, 4s));
+}
+
 TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues) {
   run_for(1s);
   for (const Duration burst : {0ms, 10ms, 100ms}) {

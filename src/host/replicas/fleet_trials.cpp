@@ -33,6 +33,7 @@ constexpr Duration kLongestSpell = 30s;
 constexpr Duration kLeastRest = 100ms;
 constexpr Duration kRestWhenSound = 4s;  // Up to twice this, so that trials do not coincide.
 constexpr Duration kRestWhenAiling = 500ms;
+constexpr int kRetrials = 8;
 constexpr int kMostDoublings = 3;
 constexpr int kMostTrialsAtOnce = 4;  // When everything is slow, trying every donor at once would keep it so.
 constexpr Duration kWaitForTrial = 50ms;
@@ -64,7 +65,7 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
   }
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
-  const bool quick = donor.failures == 0 && !view_[index].avoided() && !trial.out_of_memory &&
+  const bool quick = !donor.in_doubt() && !view_[index].avoided() && !trial.out_of_memory &&
                      trial.own.answers() >= (trial.witness ? kFewAnswers : 1) &&
                      keeps_pace(index, trial.own.typical());
   if (quick) {
@@ -110,8 +111,8 @@ Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   if (now >= trial.own.due()) {
     const bool alive =
         trial.own.answers() != 0 || signals_[accused].worked || donor.pulse.confirmed_at() > trial.began;
-    const bool in_doubt = donor.failures != 0 || (trial.own.sent() != 0 && alive);
-    if (!trial.witness && in_doubt) call_witness(accused, trial, now);
+    if (!trial.witness && (donor.in_doubt() || (trial.own.sent() != 0 && alive)))
+      call_witness(accused, trial, now);
     if (trial.own.sent() != 0 && trial.own.answers() == 0) donor.pulse.hurry(now);
     send(accused, trial.own);
   }
@@ -234,7 +235,11 @@ void Fleet::acquit(DonorIndex index, Instant now) {
   }
   if (donor.trial) donor.pace = donor.trial->own.typical();
   donor.failures = donor.outrun = donor.convictions = 0;
-  donor.rest(now, kRestWhenSound + Duration(random_() % kRestWhenSound.count()));
+  // If it is cleared only because its witnesses did badly, no work may be left there to show it up again.
+  const bool was_avoided = view_[index].avoided();
+  donor.retrials = donor.pace < kSlowPage ? 0 : was_avoided ? kRetrials : std::max(donor.retrials - 1, 0);
+  const Duration rest = kRestWhenSound + Duration(random_() % kRestWhenSound.count());
+  donor.rest(now, donor.retrials != 0 ? kRestWhenAiling : rest);
   announce(index, Ailment::none, now);
 }
 
