@@ -153,7 +153,7 @@ class Fleet {
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
   Instant try_out(DonorIndex index, Instant now);
-  [[nodiscard]] bool keeps_pace(DonorIndex index, Duration time) const;
+  [[nodiscard]] bool keeps_pace(DonorIndex index, const DonorTrial& trial) const;
   Instant trial_due(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
   void call_witness(DonorIndex accused, DonorTrial& trial, Instant now);

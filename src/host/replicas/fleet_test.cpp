@@ -198,6 +198,14 @@ TEST_F(FleetTest, ALateDonorThatIsClearedByItsPeersBadSpellIsTriedAgainUnasked) 
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailing(); }, 4s));
 }
 
+TEST_F(FleetTest, ASlowDonorHidesBehindNeitherABurstNorBusyPeers) {
+  donors_[1].queue = donors_[2].queue = 1ms;
+  run_for(1s);
+  ASSERT_FALSE(comes_to_pass(&DonorView::avoided, 1s));
+  donors_[0] = {.byte_time = kByteAt20Mbit, .burst = 3500us};
+  EXPECT_TRUE(comes_to_pass(&DonorView::ailing, 3s));
+}
+
 TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues) {
   run_for(1s);
   for (const Duration burst : {0ms, 10ms, 100ms}) {

@@ -66,8 +66,7 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
   const bool quick = !donor.in_doubt() && !view_[index].avoided() && !trial.out_of_memory &&
-                     trial.own.answers() >= (trial.witness ? kFewAnswers : 1) &&
-                     keeps_pace(index, trial.own.typical());
+                     trial.own.answers() >= (trial.witness ? kFewAnswers : 1) && keeps_pace(index, trial);
   if (quick) {
     acquit(index, now);
   } else if (trial.own.answers() >= Laps::kMost || now >= trial.ends) {
@@ -79,11 +78,14 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
   return donor.next_trial;
 }
 
-// With its peers, in the last trials that they passed.
-bool Fleet::keeps_pace(DonorIndex index, Duration time) const {
-  if (time < kSlowPage) return true;
+// It is quick, or its peers were all slow too in the last trials that they passed.
+bool Fleet::keeps_pace(DonorIndex index, const DonorTrial& trial) const {
+  const Duration time = trial.own.typical();
+  // Much of the first, short message can pass a shaper in one burst.
+  if (time < (trial.witness ? kSlowPage : kSlowPage / 2)) return true;
+  const Duration as_slow = std::max(kSlowPage, time / kTimesItsPeers);
   for (size_t other = 0; other < view_.size(); ++other) {
-    if (other != index && view_[other].sound() && time / kTimesItsPeers >= donors_[other].pace) return false;
+    if (other != index && view_[other].sound() && donors_[other].pace < as_slow) return false;
   }
   return true;
 }
