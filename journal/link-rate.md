@@ -88,15 +88,16 @@ The rest of the tail, told or not, came from [scans that read on demand](link-sh
 
 The rate was found to be 1.02-1.09 Gbit/s. Runs of one setting differ by more than the settings do.
 
-CHANGES_ON_GUEST
+With `--only changes`, in two runs, a host's link fell to 300 Mbit/s and then a donor's did. The rate followed within a second each time. That second's query p99 was 3-310 ms, because a queue
+must last before it counts. Later seconds had 1-7 ms, as before the change. When the host's link came back, its rate stayed low for 6 s, until the next probe.
 
-In the model's test, over 100 seeds, the p99 with the rate found was 0.82-1.15 times that when told, and the repair took 0.84-1.28 times as long. Before, 9 seeds of 16 were above 1.5 in p99, one of them at 11.
+In the model's test, over 100 seeds, the p99 with the rate found was 0.82-1.15 times that when told, and the repair took 0.84-1.28 times as long. Before, 9 seeds of 16 were above 1.5 in p99, one of them at 12.
 The first second after a cold start still has a p99 of up to 12 times the told one, and a few seeds have one later second of 5-7 times.
 
 **What is left.**
 
 - Delay that is not ours and lasts over six spells still passes for a full link. In the unit test's queue, with 0-4 ms added for 30% of the time in stretches of up to 30 ms,
-  traffic that wants 60% of the link gets 46%, where it got 19%. With stretches of up to 100 ms it gets 20%, where it got 17%. In return, 4-7% of its messages meet a queue of its own of over 1 ms, where 0.2-0.5% did.
+  traffic that wants 60% of the link gets 46%, where it got 19%. With stretches of up to 100 ms it gets 21%, where it got 17%. In return, 4-7% of its messages meet a queue of its own of over 1 ms, where 0.2-0.5% did.
 - Demand reads are not counted in what passes. Where they took 40% of a link of 200 Mbit/s, its rate was at times found to be 100-130.
 - In one run at 200 Mbit/s, two hosts kept their queues full for 30 s. We suspect that the queue outlasted the four seconds after which a delay counts as the path's own. That time now grows with the delay.
   The run was not traced, and it has not recurred.

@@ -1,7 +1,7 @@
 # The runs at scale
 
 These runs were made on builds of 0.1.0, and have not been repeated. A host then had threads and sockets for each process, and `link` had to be set to the
-network's rate. [The manual](../docs/scale.md) summarises them, and [scale.md](scale.md) says what they broke. Each section says whether its figures were **run** on real
+network's rate. [The manual](../docs/scale.md) has current figures, and [scale.md](scale.md) says what they broke. Each section says whether its figures were **run** on real
 processes or **modelled**.
 
 ## Run on one machine
@@ -194,6 +194,11 @@ The unpaced runs held 256 GiB a donor and were stopped after 8 s.
 **The 48 s assumes that a donor has the cores to take in 7.6 Gbit/s of pulled pages,** which it does on several threads.
 No real run has shown that rate. Three donors that shared four cores pulled 4.5-4.7 Gbit/s each, which would make 78-81 s
 (`tests/scale/one_machine.py repair --hosts 1 --donors 3 --donor-mib 3072`, two runs).
+
+The model was run again at `6734fca`, with `--untold`, for [the manual](../docs/scale.md#in-the-model). Its scans now read from both copies in turn and its hedges choose copies, both by the shipped code.
+They still keep their own list of requests, and do not resend one that was overtaken. The longest fault took 7.5 ms at 25 Gbit/s and 13 ms at 10, and the longest write 400 and 157 ms.
+
+In three runs of `one_machine.py repair --hosts 2 --donors 3` on 24 CPUs, donors pulled 8.7 and 13.6 Gbit/s, and 8.6 with the build before. On a guest of eight cores one run gave 1.6, which was not traced.
 
 ### Calibration
 

@@ -1,6 +1,6 @@
 # Snapshots, large hosts and rolling restarts
 
-`tests/scale/stalls.py` has a benchmark for each. [scale.md](../docs/scale.md#snapshots-and-restarts) has the current figures.
+`tests/scale/stalls.py` has a benchmark for each. [scale.md](../docs/scale.md#on-one-machine) has the current figures.
 
 ## Snapshots
 
@@ -26,7 +26,23 @@ donors. The later commit has other changes too. One earlier run timed out.
 | `e72ed34` | 0.7, 3.0 ms; 2.0, 1.8 ms | 10,100; 20,800 |
 | `a3d7628` | 0.5, 4.3 ms; 0.7, 2.5 ms; 1.8, 4.0 ms | 23,800; 25,900; 15,800 |
 
-There a donor had enough bulk threads before. The 2 to 4 ms that remain were not traced; the host's own work for a fork is one suspect.
+There a donor had enough bulk threads before. We later found two causes of the 2 to 4 ms that remained, both at the donors.
+
+We logged each pause of a donor's urgent thread. During forks they came to 1.3% of its time, and 1.4% of the service's misses were slow. Without forks there were almost none.
+
+- **The catalog's lock.** The last reader hands it to a sleeping writer, which then holds it while it waits for a core. Reads stood 36 times in 12 s, for 2.6 ms in the median.
+  Writers now spin first (`8a15e4e`), and two runs had no such wait.
+- **A lent core.** The urgent thread offers its core while it spins, and a copy of 4 MiB kept it for milliseconds. A copy now offers it back after each 256 KiB (`4364f00`).
+  In three alternating runs with and without a first form of this, the p99 during forks was 0.39-0.71 ms against 0.68-1.74.
+
+| Query p99 in the median second, without forks and with; alternating runs | Before | After |
+|---|---|---|
+| 24 CPUs that others also used, with the service at real-time priority, µs | 266, 295; 236, 598; 199, 348 | 266, 393; 295, 307; 266, 332 |
+| The ratios | 1.1, 2.5, 1.7 | 1.5, 1.0, 1.2 |
+| A guest of eight cores, ms | 12.8, 14.4; 7.5, 13.9 | 4.0, 10.1; 3.5, 2.8 |
+
+One second of the first run after had a p99 of 10 ms. **The guest still misses the target in one run of two, for lack of cores.** Copying takes 2.6 cores and freeing the copies 0.7, where
+three donors have four cores in all. In a run before these changes, the service's own thread also waited for a core for 0.35 s in each second, against 0.2 without forks.
 
 What was not built:
 
