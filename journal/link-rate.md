@@ -86,7 +86,8 @@ The rest of the tail, told or not, came from [scans that read on demand](link-sh
 | Told, with 1% lost | 4.6, 3.7, 4.5 | | 0.53, 0.53, 0.53 |
 | Found, with 1% lost | 4.2, 5.5, 3.5 | 0.9, 1.5, 0.8 | 0.56, 0.57, 0.56 |
 
-The rate was found to be 1.02-1.09 Gbit/s. Runs of one setting differ by more than the settings do.
+The rate was found to be 1.02-1.09 Gbit/s. A fourth round, with the final weights, gave 1.8 ms against 1.5, and **5.6 against 2.1 with loss**. That pair was not traced.
+Runs of one setting differ as much: with loss, the four told runs had 2.1-4.6 ms, and the found ones 3.5-5.6.
 
 With `--only changes`, in two runs, a host's link fell to 300 Mbit/s and then a donor's did. The rate followed within a second each time. That second's query p99 was 3-310 ms, because a queue
 must last before it counts. Later seconds had 1-7 ms, as before the change. When the host's link came back, its rate stayed low for 6 s, until the next probe.
