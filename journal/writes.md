@@ -58,7 +58,7 @@ so that column differs from the row above it by noise alone. The JVM below had a
 
 ## Not built
 
-Two orders in flight. In a profile of the read-then-write load the evictor was busy half of the time, and 60% of that was in
+Two orders in flight, which were [built later](store-stalls.md#the-roofline-of-a-write) and gained nothing. In a profile of the read-then-write load the evictor was busy half of the time, and 60% of that was in
 TLB flushes, which a second order would not shorten. One flush for all scattered dirty pages would, but nothing other than
 `UFFDIO_MOVE` refuses a pinned page.
 
