@@ -42,7 +42,7 @@ Meanwhile `52fe69f` let a child inherit the outbox, so a `fork` waits for write-
 |---|--:|--:|--:|
 | Before, two runs | 5.5-25 | 34-44 | 1,200-1,600 |
 | The second row's scheduler alone | 1.5-3.4 | 43-48 | 1,100-1,200 |
-| The last row. No program's `fork` took over 0.7 s | 0.13-0.25 | 30-32 | 1,500-1,600 |
+| The last row, two runs. No program's `fork` took over 0.9 s | 0.08-0.53 | 30-36 | 1,300-1,600 |
 
 `bench full-host` with four services and three scans, five alternating runs on that guest, gave an access p99 of 172-274 µs, against 158-256 before. Scans had 0.20-0.47 GiB/s, against 0.11-0.50.
 
