@@ -12,6 +12,7 @@ Three fault tests failed on a machine half as fast as ours. So we repeated the s
 | Python did not end after a refused `fork` | 3 of 16, with half the test's cache | Its own writes waited for a frame, as they must while one donor is left | The test gives it frames |
 | The copying was over before the second fault | Starved only | The test was late, or copies had moved before its first fault | A quota on the path holds the copying |
 | Status showed no single copies after a donor's death | Starved only | It answered after the repair | The donors are cut off from each other until it has |
+| A program had not reached its `fork` in 30 s | Once | Inferred: it swept 64 MiB until one page was evicted, which takes 6 to 21 passes | It evicts the page by `mprotect` |
 | A drain showed a single copy | Once | A donor had no core for 60 ms, and rightly counted as silent | **Stays.** The drain itself could cause such a stall, so none is excused |
 | No thread got a counter in 30 s | Once | Inferred: the daemon polls only with a core to spare, and there was none | **Stays** |
 | An allocation was refused, or a repair began, as donors restarted | Starved only | The restarts took over 3 s, so the donors were down | **Stays** |

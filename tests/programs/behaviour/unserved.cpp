@@ -6,6 +6,7 @@
 //   unserved clone   so does this one, whose parent is not suspended
 //   unserved threads no child, but many threads that print the text, and may outlast the evictor
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -73,7 +74,12 @@ int main(int /*argc*/, char** argv) {
   using namespace behaviour;
   const Bytes page = map_apart(kPage);
   text = std::strcpy(reinterpret_cast<char*>(page.data()), "far");
-  for (const Bytes other = map(kBeyondLimit); resident_pages(page) != 0;) fill(other, 1);
+  const Bytes other = map(kBeyondLimit);
+  fill(other, 1);
+  // Taking writing away evicts the page. Scans alone would take twenty passes to.
+  for (const int protection : {PROT_READ, PROT_READ | PROT_WRITE})
+    must(mprotect(page.data(), kPage, protection));
+  while (resident_pages(page) != 0) fill(other, 1);
 
   if (std::string_view(argv[1]) == "threads") print_from_threads();
   if (std::string_view(argv[1]) == "vfork") {
