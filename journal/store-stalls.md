@@ -102,6 +102,19 @@ The queries' thread spent 0.7-1.1 s of 6 waiting for pages that read-ahead had q
 Jumping cost a scan with a reservation 4-16% of its rate, in two pairs of runs. The thread still falls behind while G1 marks, since the marking evicts its hot pages.
 The real cure is not to mark so often. Just before these runs, while the guest was quicker, 0.3.0 gave 26 and 103 ms. Marking from 80% gave 2.8 and 2.9 ms, the parallel collector 2.2 and 4.4, and the native twin 0.27.
 
+**With G1's defaults the service got worse, and the cause is not isolated.** In four pairs of runs its p99 was 160-239 ms at `b35d8e8`, and 575-1,625 ms with these changes and the newer read-ahead.
+The median went from under 1 ms to 51-910. It first showed before threads jumped the queue. Each of these switches ran three times, and none was committed.
+
+| Switched off | Query p99, ms |
+|---|---|
+| Nothing | 379, 399, 521 |
+| Promoting pages that a sweep misses twice | 476, 499, 511 |
+| That, and following regions | 44, 385, 700 |
+| All read-ahead of short runs | 493, 697, 891 |
+| Jumping the queue | 241, 727, 792 |
+
+The older fetching of dense regions, which `b592d56` replaced, may have suited the collector. That was not tried. With the manual's options the p99 was 0.75 and 2.3 ms.
+
 ## A shape that was not tuned on
 
 `igraph_service.py --mib 200` ran once, before these changes. In three turns, as the policy learnt, its p99 was 6.2, 3.1 and 3.2 times native, and its rate 28%, 34% and 40%. We did not trace it.
