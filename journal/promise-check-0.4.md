@@ -187,3 +187,35 @@ The faults were shorter, no daemon stayed away, and one donor also had its bulk 
 | The transport's test and benchmark no longer have the caller rehearse | A mechanism that is gone. The donor's rehearsal keeps every assertion |
 | The simulator's faults no longer name a thread | A mechanism that is gone. In the simulated code only early wake-ups read it |
 | `link_scheduler_test.cpp` is new | Stricter. It covers the batch class's share of a donor's credit, but not its share of the link |
+
+## Sixty hosts, against 0.3.0
+
+A third model that had written none of the product ran 60 hosts of 48 recorders on 12 donors, each a machine of four virtual cores. They were joined by tunnels with packets of 9,000 bytes,
+which use the machines' own cores. `link` was not set. Processors differ between these machines, and there is one run of each build, so small differences mean nothing.
+
+The recorders were the fault tests' own, changed to rest longer so that the tunnels could carry them. Each host had eight services and a forking program with reservations, four writing scans,
+a program that allocates and forks, one that allocates, one that discards, and 32 batch writers. Each was in a session of its own. They had 1-12 MiB each, and the donors, which lent 64 GiB on paper, had granted 57 GiB.
+The fleet made about 120,000 accesses a second. A donor took in about 450 Mbit/s, and was 60-66% busy.
+
+A run lasted 230 s. One donor was destroyed and stayed away. Then one was slowed to 20 Mbit/s, one had its bulk port firewalled and one was cut off, for 20 s each.
+Last, the eleven restarted 4 s apart, without `ok-to-stop`. Each run had 35 million accesses and 15,000 forks, with **none wrong, lost or refused,** and no sample below a reservation.
+
+The p99 is of all the services' accesses that began in the worst second, to within 12%. Each cell has 0.3.0 and then `47a3357`. A row includes the 16-20 s after its fault ended.
+
+| Fault | Services' p99, ms | Longest read, s | Write | Allocation | `fork` | Last single copy seen after, s |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 11, 10 | 0.10, 0.07 | 0.10, 0.18 | 0.12, 0.21 | 0.27, 0.05 | |
+| Destroyed | 50, 25 | 0.74, 0.48 | 0.83, 0.73 | 0.52, **1.82** | 2.34, 1.76 | 6, 11 |
+| Slowed | 10, 35 | 0.20, **1.005** | 6.22, 0.40 | 2.71, 0.79 | 2.05, 1.09 | |
+| Firewalled | 13, 20 | 0.31, 0.15 | 20.0, 0.18 | 20.6, 0.35 | 20.6, 0.73 | |
+| Cut off | 35, 22 | 0.27, 0.24 | 0.26, 0.42 | 0.17, 0.32 | 0.65, 2.10 | 5, 13 |
+| Restarts | 9, 32 | 0.07, **0.45** | 0.13, **0.58** | 0.17, 0.32 | 0.52, 1.00 | |
+
+What `47a3357` missed:
+
+- **One read took just over a second** beside the slowed donor, and one allocation took 1.8 s during the repair. Both, and most of the longest stalls, were of the batch program that allocates and forks. They were not traced.
+- **Restarts stalled accesses for more than 250 ms,** where 0.3.0's did not. A donor took 0.5-0.7 s to return.
+- **Status gave the wrong cause for the slowed donor.** Hosts called it deaf, and pointed to the firewall.
+- **Overload alone made single copies.** At the end every program read all its memory back at once. Hosts then called healthy donors late, 26 called one ailing, and 0.3-2 GiB had one complete copy until the programs had gone, 21 s later.
+  So `check.py` failed that record, for ending without two copies.
+- **It was slower than 0.3.0** to repair, and to fill its memory: 9-18 s against 7-12 s.
