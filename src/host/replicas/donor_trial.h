@@ -39,8 +39,11 @@ class Laps {
     times_.insert(std::ranges::upper_bound(times_, time), time);
   }
 
+  void forget_times() { times_.clear(); }
+
   [[nodiscard]] unsigned sent() const { return sent_; }
   [[nodiscard]] size_t answers() const { return answers_; }
+  [[nodiscard]] size_t timed() const { return times_.size(); }
   // The time that this many answers kept within. The longest there is, if fewer were timed.
   [[nodiscard]] Duration best(size_t count) const {
     return count <= times_.size() ? times_[count - 1] : Duration::max();

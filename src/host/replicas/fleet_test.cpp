@@ -19,6 +19,7 @@ struct FakeDonor {
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
   uint64_t rescued_ticket = 0;
+  bool pays_later = false;  // Its link passes each message whole, and then holds up the next.
   bool alive = true;
   bool firewalled = false;
   Duration byte_time{};  // Of its link, beyond a burst.
@@ -68,9 +69,10 @@ class FleetTest : public testing::Test, Sender {
     std::vector message(reply.bytes().begin(), reply.bytes().end());
     message.insert(message.end(), payload.begin(), payload.end());
     if (donor.link_free_at > now_ + 100ms) return;
-    donor.link_free_at =
-        std::max(donor.link_free_at, now_ - donor.burst) + donor.byte_time * std::ssize(message);
-    replies_.emplace(std::max(now_, donor.link_free_at) + donor.queue, std::pair(to, std::move(message)));
+    const Instant start = std::max(donor.link_free_at, now_ - donor.burst);
+    donor.link_free_at = start + donor.byte_time * std::ssize(message);
+    const Instant passed = std::max(now_, donor.pays_later ? start : donor.link_free_at);
+    replies_.emplace(passed + donor.queue, std::pair(to, std::move(message)));
   }
 
   void step() {
@@ -204,6 +206,16 @@ TEST_F(FleetTest, ASlowDonorHidesBehindNeitherABurstNorBusyPeers) {
   ASSERT_FALSE(comes_to_pass(&DonorView::avoided, 1s));
   donors_[0] = {.byte_time = kByteAt20Mbit, .burst = 3500us};
   EXPECT_TRUE(comes_to_pass(&DonorView::ailing, 3s));
+}
+
+TEST_F(FleetTest, ALinkThatPassesWholeMessagesIsSlowOnlyBesideQuickOnes) {
+  run_for(1s);
+  for (FakeDonor& donor : donors_) donor = {.pays_later = true, .byte_time = kByteAt20Mbit};
+  donors_[0].queue = 50ms;
+  EXPECT_FALSE(comes_to_pass(&DonorView::ailing, 20s));
+  donors_ = {{{.pays_later = true, .byte_time = kByteAt20Mbit}}};
+  ASSERT_TRUE(comes_to_pass(&DonorView::ailing, 3s));
+  EXPECT_FALSE(run_until([&] { return fleet_.view()[0].sound(); }, 20s));
 }
 
 TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues) {

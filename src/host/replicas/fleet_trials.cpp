@@ -1,7 +1,7 @@
 // Judges donors by the work that they finish. docs/architecture.md, "Ailing donors".
 //
-// Chance can make an answer late, but never early. So a donor is held to its quickest answers, and counts as
-// *outrun* only by a witness whose answers no slow link could have given.
+// A shaper may pass a whole message at once and make the next one pay, so one quick answer proves nothing.
+// A donor counts as *outrun* only by a witness that carried more than a slow link could have.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -14,8 +14,10 @@ namespace {
 constexpr Duration kSlowPage = 1ms;
 constexpr int kTimesItsWitness = 4;
 constexpr int kTimesItsPeers = 8;
+constexpr size_t kShortAnswers = 2;
 constexpr size_t kFewAnswers = 3;
-constexpr size_t kFewPages = 4;  // At first, since demand reads wait behind them, and in repeats.
+constexpr size_t kManyAnswers = 12;  // More than a link of 20 Mbit/s carries in one trial.
+constexpr size_t kFewPages = 4;      // At first, since demand reads wait behind them, and in repeats.
 
 constexpr Duration kLongestTrial = 250ms;
 // Messages are counted as well as time, so that a host that was itself paused blames nobody.
@@ -64,9 +66,9 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
     signals_[index].worked = false;
   }
   DonorTrial& trial = *donor.trial;
-  // Trials are not paced, so a sound donor's must end early. Nearly all end at the first answer.
-  const bool quick = !donor.in_doubt() && !view_[index].avoided() && !trial.out_of_memory &&
-                     trial.own.answers() >= (trial.witness ? kFewAnswers : 1) && keeps_pace(index, trial);
+  // Trials are not paced, so a sound donor's must end early. Nearly all end at the second answer.
+  const bool quick =
+      !donor.in_doubt() && !view_[index].avoided() && !trial.out_of_memory && keeps_pace(index, trial);
   if (quick) {
     acquit(index, now);
   } else if (trial.own.answers() >= Laps::kMost || now >= trial.ends) {
@@ -80,9 +82,9 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
 
 // It is quick, or its peers were all slow too in the last trials that they passed.
 bool Fleet::keeps_pace(DonorIndex index, const DonorTrial& trial) const {
-  const Duration time = trial.own.typical();
-  // Much of the first, short message can pass a shaper in one burst.
-  if (time < (trial.witness ? kSlowPage : kSlowPage / 2)) return true;
+  const Duration time = trial.own.best(trial.witness ? kFewAnswers : kShortAnswers);
+  if (time == Duration::max() || trial.own.timed() > kFewAnswers + 1) return false;
+  if (time < kSlowPage) return true;
   const Duration as_slow = std::max(kSlowPage, time / kTimesItsPeers);
   for (size_t other = 0; other < view_.size(); ++other) {
     if (other != index && view_[other].sound() && donors_[other].pace < as_slow) return false;
@@ -113,8 +115,8 @@ Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   if (now >= trial.own.due()) {
     const bool alive =
         trial.own.answers() != 0 || signals_[accused].worked || donor.pulse.confirmed_at() > trial.began;
-    if (!trial.witness && (donor.in_doubt() || (trial.own.sent() != 0 && alive)))
-      call_witness(accused, trial, now);
+    const bool lags = trial.own.awaits_answer() || trial.own.answers() >= kShortAnswers;
+    if (!trial.witness && (donor.in_doubt() || (lags && alive))) call_witness(accused, trial, now);
     if (trial.own.sent() != 0 && trial.own.answers() == 0) donor.pulse.hurry(now);
     send(accused, trial.own);
   }
@@ -130,6 +132,7 @@ void Fleet::call_witness(DonorIndex accused, DonorTrial& trial, Instant now) {
     const auto witness = static_cast<DonorIndex>((first + step) % view_.size());
     if (witness == accused || !view_[witness].sound()) continue;
     trial.witness = witness;
+    trial.own.forget_times();
     trial.of_witness = {now, donors_[witness].pulse.least_round_trip()};
     return;
   }
@@ -179,7 +182,7 @@ void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
 
   const bool was_slow = view_[index].ailment == Ailment::slow;
   const Duration time = trial.own.typical();
-  const bool quick = was_slow ? time < kSlowPage / 2 : trial.own.best(kFewAnswers) < kSlowPage;
+  const bool quick = trial.own.best(kManyAnswers) < (was_slow ? kSlowPage / 2 : kSlowPage);
   // If most are slow, that is the fleet's pace, and the rest could not take their work.
   const auto slow = std::ranges::count_if(
       view_, [](const DonorView& other) { return other.up() && other.ailment == Ailment::slow; });
@@ -187,7 +190,9 @@ void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
     return acquit(index, now);
 
   const Duration peer = pace_of_witness(trial, donor.failures);
-  const bool outrun = peer < kSlowPage && time >= kTimesItsWitness * peer;
+  const bool witness_is_quick =
+      (donor.failures == 0 ? peer : trial.of_witness.best(kManyAnswers)) < kSlowPage;
+  const bool outrun = witness_is_quick && time >= std::max(kSlowPage, kTimesItsWitness * peer);
   const bool no_worse = peer != Duration::max() && time / 2 < peer;
   if (was_slow && !no_worse) return convict(index, Ailment::slow, now);
   // Step by step, since a witness that is held up for a moment must not clear it.
@@ -239,7 +244,7 @@ void Fleet::acquit(DonorIndex index, Instant now) {
   donor.failures = donor.outrun = donor.convictions = 0;
   // If it is cleared only because its witnesses did badly, no work may be left there to show it up again.
   const bool was_avoided = view_[index].avoided();
-  donor.retrials = donor.pace < kSlowPage ? 0 : was_avoided ? kRetrials : std::max(donor.retrials - 1, 0);
+  donor.retrials = donor.pace < kSlowPage / 4 ? 0 : was_avoided ? kRetrials : std::max(donor.retrials - 1, 0);
   const Duration rest = kRestWhenSound + Duration(random_() % kRestWhenSound.count());
   donor.rest(now, donor.retrials != 0 ? kRestWhenAiling : rest);
   announce(index, Ailment::none, now);
