@@ -278,6 +278,21 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
 }
 
+TEST(Balance, ALateDonorStartsNoMoveAmongTheOthers) {
+  FleetView fleet;
+  std::vector<size_t> copies{130, 100, 120, 180};
+  for (const size_t held : copies) {
+    fleet.push_back({.domain = static_cast<uint32_t>(fleet.size()),
+                     .health = Health::up,
+                     .capacity_extents = 1000,
+                     .committed_extents = static_cast<uint32_t>(held)});
+  }
+  fleet[3].late = true;
+  std::mt19937_64 random;
+  for (int round = 0; round < 20; ++round)
+    EXPECT_EQ(std::ranges::count(plan_moves(fleet, copies, random), 0, &Move::from), 0);
+}
+
 // Two donors alone could be filled. With a third, those two must be able to stand in for each other.
 TEST_F(FleetTest, AHostThatHasJustStartedWaitsToHearEveryDonorsSize) {
   donors_[2] = {.capacity = 4, .queue = 50ms};

@@ -47,6 +47,10 @@ Duration pace_of_witness(const DonorTrial& trial, int failures) {
   return trial.of_witness.best(answers_asked_of_witness(failures) / 2 + 1);
 }
 
+bool witness_is_quick(const DonorTrial& trial, int failures) {
+  return trial.of_witness.best(failures != 0 ? kManyAnswers : kFewAnswers) < kSlowPage;
+}
+
 }  // namespace
 
 void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
@@ -163,8 +167,7 @@ bool Fleet::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now)
     return false;
   }
   if (trial.own.answers() == 0 && !signals_[index].worked) return true;
-  return trial.own.answers() < kFewAnswers && trial.own.best(1) >= kSlowPage &&
-         trial.of_witness.typical() < kSlowPage;
+  return trial.own.answers() < kFewAnswers && trial.own.best(1) >= kSlowPage && witness_is_quick(trial, 0);
 }
 
 void Fleet::call_late(DonorIndex index) {
@@ -190,9 +193,8 @@ void Fleet::judge(DonorIndex index, const DonorTrial& trial, Instant now) {
     return acquit(index, now);
 
   const Duration peer = pace_of_witness(trial, donor.failures);
-  const bool witness_is_quick =
-      (donor.failures == 0 ? peer : trial.of_witness.best(kManyAnswers)) < kSlowPage;
-  const bool outrun = witness_is_quick && time >= std::max(kSlowPage, kTimesItsWitness * peer);
+  const bool outrun =
+      witness_is_quick(trial, donor.failures) && time >= std::max(kSlowPage, kTimesItsWitness * peer);
   const bool no_worse = peer != Duration::max() && time / 2 < peer;
   if (was_slow && !no_worse) return convict(index, Ailment::slow, now);
   // Step by step, since a witness that is held up for a moment must not clear it.
@@ -213,7 +215,7 @@ void Fleet::judge_silence(DonorIndex index, const DonorTrial& trial, Instant now
   if (!answers_heartbeats || trial.own.sent() < kSentForMute) return donor.rest(now, {});
 
   const bool alone = trial.of_witness.answers() >= kFewAnswers;
-  donor.outrun += int{alone && trial.of_witness.typical() < kSlowPage};
+  donor.outrun += int{witness_is_quick(trial, donor.failures)};
   const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
   const bool stands_out = donor.outrun >= kFailuresToAil && others >= 2 &&
                           others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
