@@ -148,6 +148,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
                              .draining = store_.draining() ? 1U : 0U,
+                             .busy = busy_ ? 1U : 0U,
                              .callers_rescues = store_.rescues_entered(caller)};
   return exchange.send(
       exchange.begin_reply(listing.addresses.size()).put(info).put_all<Address>(listing.addresses));

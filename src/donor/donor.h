@@ -38,6 +38,8 @@ class Donor {
 
   // For any number of threads. Answers every request that has a header. True if `tick` should run soon.
   bool handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder);
+  // Whether bulk requests wait to be read. Hosts hear it with the next heartbeat.
+  void set_busy(bool busy) { busy_ = busy; }
   // After the last heartbeat has been answered. Hosts then go around this donor without waiting for it.
   void say_farewell(Responder& responder) const;
   // The next bulk request is to wait until then.
@@ -93,6 +95,7 @@ class Donor {
   Rescuer rescuer_{config_.failure_domain, store_, directory_, sightings_, syncer_};
   Instant upkeep_due_{};
 
+  std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> pages_read_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;
   std::atomic<uint64_t> grants_refused_ = 0;

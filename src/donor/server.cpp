@@ -88,6 +88,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
                             Instant now) {
   const auto* header = wire::Reader(request.message).take<wire::Header>();
   const wire::Kind kind = header != nullptr ? header->kind : wire::Kind{};
+  if (kind == wire::Kind::heartbeat) donor_.set_busy(net::wait_readable({bulk_watch_->fd()}, now) != 0);
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);
   } else if (PortResponder responder(port); donor_.handle(request, traffic, now, responder)) {

@@ -42,6 +42,7 @@ class Server {
 
   Donor& donor_;
   net::Listener& listener_;
+  const std::unique_ptr<net::ListenerPort> bulk_watch_ = listener_.open_port(Traffic::bulk);  // Never read.
   const bool polls_;
   admin::Server admin_;
   std::array<Fd, kMaxPullers> work_to_pull_;

@@ -99,7 +99,7 @@ struct DonorInfo {
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;
-  uint32_t unused = 0;
+  uint32_t busy = 0;             // Bulk requests have arrived, and wait to be read.
   uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
 };
 

@@ -121,9 +121,10 @@ class Fleet {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
-    Duration pace{};   // For a page, in the last trial that it passed.
-    int failures = 0;  // Of trials, in a row.
-    int outrun = 0;    // Those that a quick witness won, less those in which it did no better.
+    Duration pace{};    // For a page, in the last trial that it passed.
+    bool busy = false;  // By its last heartbeat.
+    int failures = 0;   // Of trials, in a row.
+    int outrun = 0;     // Those that a quick witness won, less those in which it did no better.
     int convictions = 0;
     int retrials = 0;              // That it still owes.
     Instant silent_from = kNever;  // For being mute.

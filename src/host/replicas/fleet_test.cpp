@@ -22,6 +22,7 @@ struct FakeDonor {
   bool pays_later = false;  // Its link passes each message whole, and then holds up the next.
   bool alive = true;
   bool firewalled = false;
+  bool busy = false;
   Duration byte_time{};  // Of its link, beyond a burst.
   Duration burst{};      // How much unused time the link saves up.
   Duration queue{};      // Other traffic's.
@@ -60,6 +61,7 @@ class FleetTest : public testing::Test, Sender {
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
                                 .committed_extents = donor.committed,
+                                .busy = donor.busy ? 1U : 0U,
                                 .callers_rescues = rescues});
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
@@ -152,6 +154,13 @@ TEST_F(FleetTest, AnAllocationGoesAroundAFirewalledDonorBeforeAnyVerdict) {
   Commitment commitment = commit(16);
   EXPECT_EQ(verdict_within(commitment, 250ms), channel::Refusal::none);
   EXPECT_FALSE(fleet_.view()[0].ailing());
+}
+
+TEST_F(FleetTest, ADonorThatHasYetToReadItsRequestsIsNotGoneAround) {
+  run_for(1s);
+  donors_[0] = {.firewalled = true, .busy = true};
+  EXPECT_FALSE(comes_to_pass(&DonorView::avoided, 450ms));
+  EXPECT_TRUE(comes_to_pass(&DonorView::ailing, 300ms));
 }
 
 TEST_F(FleetTest, ASlowDonorIsAvoidedSoonAndNamedLater) {

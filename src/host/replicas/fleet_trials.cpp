@@ -172,7 +172,8 @@ bool Fleet::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now)
 
 void Fleet::call_late(DonorIndex index) {
   DonorView view = view_[index];
-  if (!view.sound()) return;
+  // A busy donor gets its work, and will soon do it. Going around it would only add copying to the load.
+  if (!view.sound() || donors_[index].busy) return;
   spdlog::info("donor {} is late", record_.donors[index].name.view());
   view.late = true;
   update(index, view);

@@ -97,6 +97,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info) != asked) return;
 
   if (cut_off()) cut_off_at_ = now;
+  donors_[asked].busy = info->busy != 0;
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
