@@ -1,5 +1,7 @@
 # Donors that half work
 
+The verdicts have since [been reworked](late-donors.md).
+
 **Problem.** Health rested on heartbeats, which are small and go to the urgent port. A donor could answer them all and take
 no page: behind a firewall, on a path that drops large packets, on a slow link, or with its tmpfs filled. Writes then waited
 for minutes while status said OK.

@@ -105,10 +105,10 @@ no order or call meets a discarded page that is not yet listed. The frames stay 
 
 ## Ailing donors
 
-A trial goes there and back on the donor's bulk port. A quick answer to its first four pages ends it. Otherwise it runs for up to 250 ms, while a healthy donor, the
+A trial goes there and back on the donor's bulk port. Quick answers to two messages of four pages end it. Otherwise it runs for up to 250 ms, while a healthy donor, the
 *witness*, does the same. A fault of the host's own slows the witness too, or makes every donor mute.
 
-- A donor is late if it has no prompt answer after 125 ms and five messages, while its witness has three. An extent that needs a write then gets a copy elsewhere, but nothing is copied yet.
+- A donor is late if it has no prompt answer after 125 ms and five messages, while its witness has three. An extent that needs a write then gets a copy elsewhere, but nothing is copied yet. A donor whose requests wait unread is never late.
 - A donor is slow after eight trials in which its witness took under 1 ms for a page. At most half of the donors are called slow.
 - A donor is mute after two trials. That takes six seconds if its witness is not quick, or few healthy donors would remain. If no witness answers, it stays up for 30 s more.
 - A donor is out of memory if it refuses a write to a granted copy, or says that its tmpfs cannot hold what it has granted.
