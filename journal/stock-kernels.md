@@ -40,3 +40,24 @@ Three things came from 6.13, and none was needed for a right answer.
 - Without `CAP_SYS_ADMIN` a page map hides swap types, and so a restarted host took poison and guard marks for resident pages. The
   host's trial of the kernel now poisons a page and looks for it.
 - `numactl --membind` does not reach far pages, because the daemon's thread allocates them.
+
+## The demo and the tests on 6.12
+
+These ran in Debian 13 guests with Linux 6.12.124, systemd and cgroup v2, under QEMU 10 without KVM. A guest pages a few thousand pages a second.
+
+| What | Commit | Result |
+|---|---|---|
+| `make demo` | `b35d8e8` | It took 12 minutes and read nothing wrong. The hit rate was 97.3% alone, 67.9% without the fence and 97.5% with it |
+| The unit stage | `b35d8e8` | 21 of 21 programs passed |
+| The system stage, dealt among 18 guests | `ee157ea` | 1,099 passed, 48 failed, 2 were skipped |
+| The faults stage, likewise | `ee157ea` | 193 passed, 25 failed |
+| `scripts/guest` | `0fccb80` | 12 of 12 passed |
+
+One failure was a defect. `ee157ea` was built with the headers of Linux 7.3, whose `struct rseq` is longer than what libc registers, so a thread on a far stack
+could not unregister it. Natively, 115 of 120 runs crashed before the fix and none after.
+
+Of the other 72, nearly all are time limits, and 63 also failed in the same guest with Linux 7.3.11. Nine passed there, and three of those passed on 6.12 with longer waits.
+The other six were not run again on 6.12, so their cause is not shown.
+
+At full speed, in a Debian 13 chroot on a new kernel with `process_madvise` and guard marks refused as 6.12 refuses them, 1,370 of 1,373 tests passed at `ed18c42`.
+One failure was that defect, one test calls `process_madvise` itself, and one leaves the chroot.
