@@ -319,8 +319,18 @@ TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfADividedReservation) {
 
 TEST_F(LedgerTest, OverdraftIsBounded) {
   host::FrameAccount& account = start(open(spec("pinned", 0, 256)), 1).process.account();
-  while (account.overdraw(32)) ASSERT_LT(account.allowance(), kFrames / 4);
+  while (account.overdraw(32, host::Overdraft::beyond_cache)) ASSERT_LT(account.allowance(), kFrames / 4);
   EXPECT_GT(account.allowance(), 1024);
+}
+
+TEST_F(LedgerTest, AnOverdraftWithinTheCacheTakesOnlyFreeFrames) {
+  host::FrameAccount& account = start(open(spec("service", 0, 256)), 1).process.account();
+  EXPECT_TRUE(account.overdraw(32, host::Overdraft::within_cache));
+  start(open(spec("hog")), 16 * kFrames);
+  run_for(2s);
+  while (account.overdraw(32, host::Overdraft::within_cache)) ASSERT_LE(total_allowance(), kFrames);
+  EXPECT_TRUE(account.overdraw(32, host::Overdraft::beyond_cache));
+  EXPECT_GT(total_allowance(), kFrames);
 }
 
 TEST_F(LedgerTest, WithoutTheFenceTheFasterMisserTakesAReservedServicesFrames) {

@@ -12,7 +12,6 @@ from record import anonymous_bytes, resident_bytes
 
 CACHE = 64 * MiB
 RESERVED = 16 * MiB
-OVERDRAFT = 8 * MiB  # Of one run.
 
 
 @pytest.fixture
@@ -24,7 +23,6 @@ def crowded(rig):
 
 
 def frames_in_use(rig):
-    """Status reads one partition after another, and a service's reads may overdraw. So a full cache must be still."""
     return sum(partition["resident_bytes"] for partition in rig.partitions())
 
 
@@ -119,11 +117,8 @@ def test_a_new_reservation_takes_frames_from_whoever_can_give_them(rig, habit):
     service = rig.recorder(reserve=32 * MiB, size=48 * MiB, limit=0)
     assert frames_in_use(rig) <= CACHE
     service.do("work")
-    assert frames_in_use(rig) <= CACHE + OVERDRAFT
-    service.await_progress()
-    service.do("rest")
-    wait_until(lambda: frames_in_use(rig) <= CACHE)
-    service.do("work")
+    for _ in range(10):
+        assert frames_in_use(rig) <= CACHE
     assert giver.poll() is None
     verify(rig)
 

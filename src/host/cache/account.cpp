@@ -18,9 +18,9 @@ void Account::ask(uint64_t frames) {
   books_.ledger.ask(member_, frames);
 }
 
-bool Account::overdraw(uint64_t frames) {
+bool Account::overdraw(uint64_t frames, Overdraft reach) {
   const std::scoped_lock lock(books_.mutex);
-  return books_.ledger.overdraw(member_, frames);
+  return books_.ledger.overdraw(member_, frames, reach);
 }
 
 void Account::give_back(uint64_t frames) {

@@ -30,11 +30,12 @@ class Account final : public FrameAccount {
   ~Account() override;
 
   [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
+  [[nodiscard]] uint64_t held() const override { return member_.notice.held; }
   [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
   [[nodiscard]] bool reservation_waits() const override { return member_.notice.gathering; }
   void ask(uint64_t frames) override;
-  bool overdraw(uint64_t frames) override;
+  bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
   void report(const FrameUsage& usage) override;
 

@@ -14,6 +14,8 @@ struct FrameUsage {
   Duration total_stall{};       // Summed over those misses.
 };
 
+enum class Overdraft : uint8_t { within_cache, beyond_cache };
+
 // One partition's standing with the host's cache. Called under the partition's lock, on the fault path.
 //
 // A partition loads a page only while held < allowance, and evicts ahead of need to keep some frames
@@ -24,6 +26,8 @@ class FrameAccount {
 
   // Frames in hand. Falls only through give_back.
   [[nodiscard]] virtual uint64_t allowance() const = 0;
+  // Frames in use, as last reported, less any that have been given back since.
+  [[nodiscard]] virtual uint64_t held() const = 0;
   // The quota that the controller wants.
   [[nodiscard]] virtual uint64_t target() const = 0;
   // This process's part of its run's reservation: all of it, once it is the owner. Eviction never takes the
@@ -36,8 +40,9 @@ class FrameAccount {
   // raise the target with it. Cheap when there is nothing to be had.
   virtual void ask(uint64_t frames) = 0;
   // For a fault that nothing else can serve, because the partition's pages cannot leave. Never draws on a
-  // neighbour's reservation. False once this partition's bounded overdraft is spent.
-  [[nodiscard]] virtual bool overdraw(uint64_t frames) = 0;
+  // neighbour's reservation. False once this partition's bounded overdraft is spent, or if it must stay
+  // within the cache and too few frames are free.
+  [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
 
   virtual void report(const FrameUsage& usage) = 0;

@@ -61,12 +61,13 @@ Json describe(const WaitWatch::Attaching& attaching, Instant now) {
           {"attaching", attaching.run.view().empty() ? Json() : Json(attaching.run.view())}};
 }
 
-// Quotas move between processes all the time. Only those of one instant add up.
+// Frames and quotas move between processes all the time. Only those of one instant add up.
 auto survey(const Processes& processes, Cache& cache) {
   std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
   for (const auto& process : processes.list()) reports.emplace_back(process, process->report());
   cache.while_still([&] {
     for (auto& [process, report] : reports) {
+      report.resident_pages = process->frames().held();
       report.quota_pages = process->frames().target();
       report.reserved_pages = process->frames().reserved();
     }

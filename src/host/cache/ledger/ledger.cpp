@@ -176,11 +176,11 @@ void Ledger::ask(Member& member, uint64_t frames) {
   if (due < frames && member.demand > member.target) member.notice.refused = true;
 }
 
-bool Ledger::overdraw(Member& member, uint64_t frames) {
+bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   const uint64_t bound = std::max(kLeastOverdraft, unreserved() / 8);
   uint64_t drawn = frames;
   for (const Member& sibling : member.run->members) drawn += sibling.overdraft;
-  if (drawn > bound) return false;
+  if (drawn > bound || (reach == Overdraft::within_cache && frames > available())) return false;
   member.overdraft += frames;
   set_allowance(member, member.allowance + frames);
   return true;
@@ -198,6 +198,7 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   member.overdraft = minus_or_zero(member.overdraft, frames);
   member.gave_back |= frames > 0;
   set_allowance(member, member.allowance - (frames - unshared));
+  member.notice.held = std::min<uint64_t>(member.notice.held, member.notice.allowance);
   hand_out_free_frames();
 }
 

@@ -31,7 +31,7 @@ class Ledger {
   void leave(Member& member);
 
   void ask(Member& member, uint64_t frames);
-  [[nodiscard]] bool overdraw(Member& member, uint64_t frames);
+  [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
   void give_back(Member& member, uint64_t frames);
   // Only with the fence off.
   void queue_admissions(Member& member, uint64_t pages, uint64_t held, uint64_t spare);

@@ -14,8 +14,8 @@ constexpr uint64_t kOverdraftStep = 32;
 constexpr uint64_t kFramesLeftForReads = 48;
 // No page can leave during a fork, and the thread that forks may itself need one.
 constexpr uint64_t kForkOverdraft = 4096;
-// On a busy machine write-backs often stall briefly, and batch work would soon spend its whole overdraft.
-constexpr Duration kBatchWaitsForStall = 500ms;
+// Write-backs stall for less than this on a busy machine, or until a failed donor has been replaced.
+constexpr Duration kLongStarvation = 500ms;
 constexpr Duration kStopAfter = 2s;
 
 }  // namespace
@@ -226,21 +226,23 @@ bool Faults::find_frame(bool write, Instant now) {
   const bool forking = context_.frozen() || (context_.fork == ForkStage::cloning && !write);
   if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
   // A read does not wait for write-backs that are getting no answer.
-  const Instant by = context_.run.latency_class ? now : now - kBatchWaitsForStall;
-  const bool stuck = eviction_.is_stuck(by) || (!write && outbox_.stalled(by));
-  if (!context_.frozen() && stuck && !(write && eviction_.short_of_replicas())) {
-    if (context_.frames.overdraw(kOverdraftStep)) {
+  const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
+  const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
+                        context_.table.stuck() != 0;
+  // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
+  const bool incurable = for_good || starved_since_ < now - kLongStarvation;
+  if (!context_.frozen() && stuck && (incurable || context_.run.latency_class) &&
+      !(write && eviction_.short_of_replicas())) {
+    if (context_.frames.overdraw(kOverdraftStep,
+                                 incurable ? Overdraft::beyond_cache : Overdraft::within_cache)) {
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;
     }
     eviction_.hasten_retry(now);
-    const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
-                          context_.table.stuck() != 0;
     if (for_good && starved_since_ < now - kStopAfter) {
       context_.surroundings.stop_process(
           "its pinned or locked pages exceed its quota and overdraft; if it is forbidden to call mbind, all "
-          "its "
-          "dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, Lustre, FUSE)");
+          "its dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, Lustre, FUSE)");
     }
   }
   starved_ = true;
