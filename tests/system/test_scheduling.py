@@ -9,7 +9,8 @@ import pytest
 
 from cgroups import CpuCgroup, made_or_skipped
 from holder import Holder
-from local_cluster import FARFENCE, Cluster, farfence, wait_until
+from local_cluster import FARFENCE, farfence, wait_until
+from polling_cluster import PollingCluster
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or os.nice(0) != 0, reason="needs root, at nice 0")
 
@@ -68,12 +69,12 @@ def threads_nudged(cluster, before_start):
 
 
 def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread_at_most():
-    with made_or_skipped(CpuCgroup, 0.9) as cgroup, Cluster(cache="64M", host_option="polling-cores=1") as cluster:
+    with made_or_skipped(CpuCgroup, 0.9) as cgroup, PollingCluster(cache="64M") as cluster:
         assert threads_nudged(cluster, cgroup.enter) <= 1
 
 
 def test_real_time_threads_do_not_spin_through_their_misses(make_cluster):
     if subprocess.run(["chrt", "--fifo", "1", "true"]).returncode != 0:
         pytest.skip("needs permission for real-time threads")
-    cluster = make_cluster(cache="64M", host_option="polling-cores=1")
+    cluster = make_cluster(PollingCluster, cache="64M")
     assert threads_nudged(cluster, lambda: os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))) == 0

@@ -6,13 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import Cluster, process_state, wait_until
+from local_cluster import process_state, wait_until
+from polling_cluster import PollingCluster
 from test_cases import PROGRAM, QUOTA, assert_passed, list_cases, run_cases
 
 
 @pytest.fixture(scope="module")
 def cluster():
-    with Cluster(cache="64M", donor_size="2G", host_option="polling-cores=1") as polling:
+    with PollingCluster(cache="64M", donor_size="2G") as polling:
         yield polling
 
 
