@@ -49,8 +49,9 @@ std::vector<JobSpec> jobs_of(const FullHost& host) {
 void size_cluster(ClusterOptions& cluster, const FullHost& host, const Machines& machines) {
   const uint64_t reserved = host.services * (host.service.bytes / 4);
   const uint64_t all = (host.services * host.service.bytes) + (host.scans * host.scan_bytes);
-  // A sixty-fourth of a cache cannot be reserved.
-  cluster.cache_bytes = reserved + std::max(host.scans * kCacheForEachScan, (reserved / 32) + kMiB);
+  // Each reservation needs slack for eviction on top of it, and a sixty-fourth of a cache cannot be reserved.
+  const uint64_t least_unreserved = (reserved / 16) + ((host.services + 1) * kMiB);
+  cluster.cache_bytes = reserved + std::max(host.scans * kCacheForEachScan, least_unreserved);
   cluster.donors = machines.donors.size() >= 4 ? 4 : 3;
   cluster.donor_bytes = all + (all / 4) + ((host.services + host.scans) * 32 * kMiB);
 }
