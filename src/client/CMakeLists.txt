@@ -20,7 +20,7 @@ add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
   evictor/unreachable_zeros.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/memory_tie.cpp evictor/page_remover.cpp
-  evictor/held/fuse_servers.cpp evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp
+  evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 

@@ -34,9 +34,7 @@ class Evictor {
   }
 
   // Before the process gets a ring, or a child that shares its memory.
-  void expect_unlisted_descriptors() {
-    remover_.kernel_held_pages().fuse_servers().expect_unlisted_descriptors();
-  }
+  void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
 
   // Makes the thread look at the mailbox.
   void ring();

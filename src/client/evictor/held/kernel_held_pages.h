@@ -5,9 +5,6 @@
 // Used only by the evictor thread, whose descriptors it opens.
 #pragma once
 
-#include <cstddef>
-
-#include "client/evictor/held/fuse_servers.h"
 #include "client/evictor/held/holders.h"
 #include "client/os/failure.h"
 
@@ -27,11 +24,15 @@ class KernelHeldPages {
   // Whether the kernel holds any of these pages. It takes a millisecond, and interrupts every CPU.
   static Answer any_among(uintptr_t address, size_t bytes);
 
-  FuseServers& fuse_servers() { return fuse_servers_; }
+  // From any thread, before the process may get a table of descriptors that no listing shows.
+  void expect_unlisted_descriptors() { taken_for_server_ = true; }
 
  private:
+  bool may_serve_fuse();
+
   Holders holders_;
-  FuseServers fuse_servers_;
+  long descriptors_ = -1;
+  std::atomic<bool> taken_for_server_ = false;  // For good, and in children of fork.
 };
 
 }  // namespace farfence::client

@@ -117,7 +117,7 @@ TEST_F(KernelHeldPagesTest, UblkMayInAProcessWithARing) {
   write("sys/class/ublk-char/ublkc0", "");
   count_device_event();
   EXPECT_FALSE(held_.are_possible());
-  held_.fuse_servers().expect_unlisted_descriptors();
+  held_.expect_unlisted_descriptors();
   EXPECT_TRUE(held_.are_possible());
 }
 
