@@ -14,8 +14,12 @@ constexpr size_t kLeastStackBytes = 32 << 10;  // For a handler of the program's
 [[gnu::tls_model("initial-exec")]] constinit thread_local uintptr_t own_stack = 0;
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<bool> was_nudged = false;
 
-bool is_to_spin(const channel::RunSpec& spec) {
-  return spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
+// A child of vfork only borrows its thread's variables.
+bool is_to_spin(const Attachment& attachment) {
+  const channel::RunSpec& spec = attachment.invitation.hello.spec;
+  const bool spins =
+      spec.wait == channel::Wait::by_class ? spec.is_latency_class() : spec.wait == channel::Wait::spin;
+  return spins && attachment.is_own_process();
 }
 
 bool is_roomy(const stack_t& stack) {
@@ -61,7 +65,7 @@ bool has_come(const channel::Channel& channel, uint32_t answer) {
 }  // namespace
 
 void offer_thread_for_nudges(const Attachment& attachment) {
-  if (!is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process()) return;
+  if (!is_to_spin(attachment)) return;
   auto& threads = attachment.host.evictor.channel().nudges.threads;
   const auto tid = static_cast<int>(sys(SYS_gettid));
   if (threads[own_slot] == tid || !give_thread_a_signal_stack()) return;
@@ -73,7 +77,7 @@ void offer_thread_for_nudges(const Attachment& attachment) {
 }
 
 void withdraw_thread_from_nudges(const Attachment& attachment) {
-  if (!is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process()) return;
+  if (!is_to_spin(attachment)) return;
   give_up_slot(attachment);
   // This fails if the thread is on that stack now, which then stays.
   constexpr stack_t kNone{.ss_flags = SS_DISABLE};
@@ -81,8 +85,7 @@ void withdraw_thread_from_nudges(const Attachment& attachment) {
 }
 
 void expect_signal_stack(const Attachment& attachment, const stack_t& stack) {
-  if (is_roomy(stack) || !is_to_spin(attachment.invitation.hello.spec) || !attachment.is_own_process())
-    return;
+  if (is_roomy(stack) || !is_to_spin(attachment)) return;
   give_up_slot(attachment);
   fault_until_not_nudged();
 }

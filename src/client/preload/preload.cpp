@@ -18,7 +18,6 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kExtraCalls{SYS_brk};
 constexpr size_t kTopPadBytes = 1 << 20;
 
 constinit Attachment* own_attachment = nullptr;
@@ -28,37 +27,26 @@ constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
 
-std::optional<long> handle_mprotect(Attachment& attachment, SystemCall& call) {
-  const uintptr_t address = call.arguments[0];
-  const size_t bytes = call.arguments[1];
-  const uint64_t last_page = attachment.arena.page_of(address + bytes - 1);
-  if (last_page >= kArenaPages || call.arguments[2] != kReadWrite || !is_for_libc_itself(call)) {
-    return handle_system_call(attachment, call);
-  }
-  return grow_thread_heap(attachment, address, bytes);
+bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
+  const uintptr_t last_byte = call.arguments[0] + call.arguments[1] - 1;
+  return arena.holds(last_byte) && call.arguments[2] == kReadWrite && is_for_libc_itself(call);
 }
 
 std::optional<long> handle_preloaded_call(SystemCall& call) {
-  Attachment* attachment = own_attachment;
-  if (attachment == nullptr) return std::nullopt;
-  if (!heap_is_far) return handle_system_call(*attachment, call);
-  switch (call.number) {
-    case SYS_mmap:
-      return place_mapping(*attachment, call);
-    case SYS_rt_sigaction:
-      notice_go_without_cgo(call);
-      return handle_system_call(*attachment, call);
-    case SYS_mprotect:
-      return handle_mprotect(*attachment, call);
-    case SYS_madvise:
-      return zeroed_purges.serve(*attachment, call) ? 0 : handle_system_call(*attachment, call);
-    case SYS_brk: {
-      const std::lock_guard lock(attachment->host.mutex);
-      return program_break.move(attachment->arena, call.arguments[0]);
-    }
-    default:
-      return handle_system_call(*attachment, call);
+  if (own_attachment == nullptr) return std::nullopt;
+  Attachment& attachment = *own_attachment;
+  if (!heap_is_far) return handle_system_call(attachment, call);
+
+  if (call.number == SYS_mmap) return place_mapping(attachment, call);
+  if (call.number == SYS_brk) {
+    const std::lock_guard lock(attachment.host.mutex);
+    return program_break.move(attachment.arena, call.arguments[0]);
   }
+  if (call.number == SYS_mprotect && grows_thread_heap(attachment.arena, call))
+    return grow_thread_heap(attachment, call.arguments[0], call.arguments[1]);
+  if (call.number == SYS_madvise && zeroed_purges.serve(attachment, call)) return 0;
+  if (call.number == SYS_rt_sigaction) notice_go_without_cgo(call);
+  return handle_system_call(attachment, call);
 }
 
 [[noreturn]] void give_up(std::string_view reason) {
@@ -117,13 +105,12 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
     give_up("the preload library works only under `farfence run`: FARFENCE_RUN is missing or damaged");
 
   Dl_info self{};
-  dladdr(&kExtraCalls, &self);
+  dladdr(&kTopPadBytes, &self);
   prepare_for_exec(*environment, self.dli_fname);
   runs_invitation = *invitation;
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
-  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call, kExtraCalls))
-    give_up(failure->reason.view());
+  if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
   farfence_process_4.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));

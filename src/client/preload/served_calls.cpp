@@ -20,11 +20,13 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kServedCalls{
-    SYS_mmap,    SYS_munmap,       SYS_mremap,         SYS_mprotect,   SYS_pkey_mprotect, SYS_madvise,
-    SYS_mlock,   SYS_mlock2,       SYS_munlock,        SYS_munlockall, SYS_mincore,       SYS_clone,
-    SYS_exit,    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_execve,     SYS_execveat,      SYS_set_robust_list,
-    SYS_unshare, SYS_close_range};
+constexpr std::array kDivertedCalls{SYS_mmap,       SYS_munmap,        SYS_mremap,
+                                    SYS_mprotect,   SYS_pkey_mprotect, SYS_madvise,
+                                    SYS_mlock,      SYS_mlock2,        SYS_munlock,
+                                    SYS_munlockall, SYS_mincore,       SYS_clone,
+                                    SYS_exit,       SYS_rt_sigaction,  SYS_rt_sigprocmask,
+                                    SYS_execve,     SYS_execveat,      SYS_set_robust_list,
+                                    SYS_unshare,    SYS_close_range,   SYS_brk};
 
 bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
   return address < arena.address_of(kArenaPages) &&
@@ -79,6 +81,21 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
     default:
       return calls.mincore(address, bytes, third);
   }
+}
+
+// The word's page is dirty and stays for the whole call.
+std::optional<long> handle_futex(const Arena& arena, const SystemCall& call) {
+  const auto command = static_cast<int>(call.arguments[1] & kFutexCommandBits);
+  const auto* operation =
+      std::ranges::find(kWritingFutexOperations, command, &WritingFutexOperation::command);
+  if (operation == kWritingFutexOperations.end()) return std::nullopt;
+  const uintptr_t word = call.arguments[operation->argument];
+  if (!arena.holds(word)) return std::nullopt;
+
+  bring_in_to_stay(arena, word);  // If the page may not be written, the call itself says so.
+  const long result = own_system_call(SYS_futex, call.arguments);
+  let_go(arena, word);
+  return result;
 }
 
 bool unshares_descriptors(const SystemCall& call) {
@@ -143,11 +160,8 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
 
 }  // namespace
 
-MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler,
-                          std::span<const int> extra_calls) {
-  std::array<int, kServedCalls.size() + 8> numbers{};
-  const auto end = std::ranges::copy(extra_calls, std::ranges::copy(kServedCalls, numbers.begin()).out).out;
-  if (auto failure = detour_libc({numbers.begin(), end}, handler, handle_robust_operation)) return failure;
+MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler) {
+  if (auto failure = detour_libc(kDivertedCalls, handler, handle_robust_operation)) return failure;
   serve_trapped_calls(attachment, handler);
   return std::nullopt;
 }

@@ -7,9 +7,8 @@
 
 namespace farfence::client {
 
-// Once, on the first thread. From then on these calls, and libc's `extra_calls`, go to `handler`.
-MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler,
-                          std::span<const int> extra_calls);
+// Once, on the first thread. From then on these calls, and brk, go to `handler`.
+MaybeFailure divert_calls(const Attachment& attachment, CallHandler handler);
 
 std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call);
 

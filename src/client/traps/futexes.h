@@ -1,9 +1,8 @@
 // Some futex operations write to their word. The kernel does not wait for userfaultfd to make that possible,
-// and fails with EFAULT, on which glibc aborts. So the word's page is dirty and kept for the whole call.
+// and fails with EFAULT, on which glibc aborts.
 #pragma once
 
-#include "client/memory/arena.h"
-#include "client/os/libc_detours.h"
+#include "client/os/kernel.h"
 
 namespace farfence::client {
 
@@ -20,7 +19,5 @@ inline constexpr std::array<WritingFutexOperation, 7> kWritingFutexOperations{{{
                                                                                {FUTEX_WAIT_REQUEUE_PI, 4},
                                                                                {FUTEX_CMP_REQUEUE_PI, 4}}};
 inline constexpr uint32_t kFutexCommandBits = FUTEX_PRIVATE_FLAG - 1;
-
-std::optional<long> handle_futex(const Arena& arena, const SystemCall& call);
 
 }  // namespace farfence::client
