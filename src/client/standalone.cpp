@@ -28,8 +28,7 @@ MaybeFailure make_arena() {
 
 MaybeFailure have_children_start_unattached() {
   const long result = sys(SYS_madvise, &farfence_process_4, sizeof farfence_process_4, MADV_WIPEONFORK);
-  return result < 0 ? MaybeFailure(kernel_failure("keep the attachment from children", result))
-                    : std::nullopt;
+  return failure_if_negative("keep the attachment from children", result);
 }
 
 MaybeFailure attach_standalone(const Invitation& invitation) {

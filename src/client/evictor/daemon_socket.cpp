@@ -51,9 +51,8 @@ MaybeFailure Invitation::make(const char* socket_path, const channel::RunSpec& s
   }
   std::ranges::copy(path.view(), socket.sun_path);
   hello.spec = spec;
-  const long result = sys_uninterrupted(SYS_getrandom, &hello.token, sizeof hello.token, 0);
-  if (result < 0) return kernel_failure("get random bytes", result);
-  return std::nullopt;
+  return failure_if_negative("get random bytes",
+                             sys_uninterrupted(SYS_getrandom, &hello.token, sizeof hello.token, 0));
 }
 
 DaemonSocket::~DaemonSocket() {

@@ -29,8 +29,7 @@ MaybeFailure confine_this_thread() {
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  const long result = filter.install(failing_with(EPERM), 0);
-  return result < 0 ? MaybeFailure(kernel_failure("confine the evictor thread", result)) : std::nullopt;
+  return failure_if_negative("confine the evictor thread", filter.install(failing_with(EPERM), 0));
 }
 
 // The kernel moves pages only in the caller's address space. In that one it finds this range unmapped.
@@ -118,8 +117,7 @@ MaybeFailure Evictor::join_daemon() {
   if (auto failure = filter_ == Filter::inherited ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;
-  if (const long result = remover_.register_staging(); result < 0)
-    return kernel_failure("register the staging area", result);
+  if (auto failure = remover_.register_staging()) return failure;
   if (filter_ == Filter::inherited) return std::nullopt;
   if (auto failure = filter_library()) return failure;
   return confine_this_thread();

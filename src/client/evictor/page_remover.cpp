@@ -59,10 +59,11 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   return std::nullopt;
 }
 
-long PageRemover::register_staging() const {
+MaybeFailure PageRemover::register_staging() const {
   // A move's destination must be registered. With write-protect alone, nothing here can ever wait.
   uffdio_register registration{.range = {staging_, kStagingBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
-  return sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration);
+  return failure_if_negative("register the staging area",
+                             sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration));
 }
 
 void PageRemover::close() {

@@ -16,8 +16,8 @@ namespace farfence::client {
 class PageRemover {
  public:
   MaybeFailure open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters);
-  // Once the userfaultfd has been enabled. Returns a negative errno on failure.
-  [[nodiscard]] long register_staging() const;
+  // Once the userfaultfd has been enabled.
+  [[nodiscard]] MaybeFailure register_staging() const;
   // After open, if the thread has failed.
   void close();
 

@@ -29,7 +29,7 @@ class PageRemoverTest : public testing::Test {
     uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
     ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_API, &api), 0);
     ASSERT_FALSE(remover_.open(reinterpret_cast<uintptr_t>(page(0)), userfaultfd_.get(), 0));
-    ASSERT_EQ(remover_.register_staging(), 0);
+    ASSERT_FALSE(remover_.register_staging());
     for (Page i = 0; i < kPages; ++i) std::memset(page(i), 'a' + static_cast<int>(i), kPageBytes);
   }
 

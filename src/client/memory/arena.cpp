@@ -57,11 +57,7 @@ MaybeFailure Arena::take_random_place() {
   return std::nullopt;
 }
 
-MaybeFailure Arena::serve_faults() {
-  if (const long result = enrol(kWholeArena); result < 0)
-    return kernel_failure("register far memory", result);
-  return std::nullopt;
-}
+MaybeFailure Arena::serve_faults() { return failure_if_negative("register far memory", enrol(kWholeArena)); }
 
 farfence_error Arena::map(PageRange pages, int protection) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};

@@ -20,24 +20,15 @@ inline Failure kernel_failure(std::string_view attempt, long result) {
   return {FARFENCE_ERROR_SYSTEM, Message({"cannot ", attempt, ": ", cause_of(result)})};
 }
 
-constexpr farfence_error error_of(channel::Refusal refusal) {
-  switch (refusal) {
-    case channel::Refusal::none:
-      return FARFENCE_OK;
-    case channel::Refusal::capacity:
-      return FARFENCE_ERROR_CAPACITY;
-    case channel::Refusal::replicas:
-      return FARFENCE_ERROR_REPLICAS;
-    case channel::Refusal::limit:
-      return FARFENCE_ERROR_LIMIT;
-    case channel::Refusal::reservation:
-      return FARFENCE_ERROR_RESERVATION;
-    case channel::Refusal::invalid:
-      return FARFENCE_ERROR_INVALID;
-    case channel::Refusal::host:
-      break;
-  }
-  return FARFENCE_ERROR_HOST;
+inline MaybeFailure failure_if_negative(std::string_view attempt, long result) {
+  return result < 0 ? MaybeFailure(kernel_failure(attempt, result)) : std::nullopt;
 }
+
+// The first errors are the daemon's refusals, in the same order.
+constexpr farfence_error error_of(channel::Refusal refusal) {
+  return static_cast<farfence_error>(std::min(refusal, channel::Refusal::host));
+}
+static_assert(error_of(channel::Refusal::capacity) == FARFENCE_ERROR_CAPACITY &&
+              error_of(channel::Refusal::host) == FARFENCE_ERROR_HOST);
 
 }  // namespace farfence::client

@@ -83,8 +83,7 @@ void guard_window(SeccompProgram& filter, uint32_t action) {
 
 MaybeFailure install_for_process(SeccompProgram& filter) {
   const long result = filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC);
-  if (result < 0) return kernel_failure("install a seccomp filter", result);
-  if (result == 0) return std::nullopt;
+  if (result <= 0) return failure_if_negative("install a seccomp filter", result);
   return Failure{FARFENCE_ERROR_SYSTEM,
                  Message({"cannot install a seccomp filter: some thread has one that the others lack"})};
 }
