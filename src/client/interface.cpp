@@ -37,8 +37,6 @@ MaybeFailure attach_with(const farfence_options& options) {
   return attach_in_run != nullptr ? attach_in_run(invitation) : attach_standalone(invitation);
 }
 
-uint32_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
-
 farfence_error obtain(size_t bytes, int protection, void** address) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
@@ -54,22 +52,16 @@ farfence_error obtain(size_t bytes, int protection, void** address) {
 
 // Applies `change` to the range, if all of it is far memory that is in use.
 template <typename Change>
-farfence_error change_range(void* pointer, size_t bytes, Change change) {
+farfence_error change_range(void* address, size_t bytes, Change change) {
   Attachment* attachment = current_attachment();
   if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
   Arena& arena = attachment->arena;
-  const auto address = reinterpret_cast<uintptr_t>(pointer);
-  const uint64_t first = arena.page_of(address);
-  if (address % kPageBytes != 0 || first >= kArenaPages || bytes > (kArenaPages - first) * kPageBytes) {
-    return FARFENCE_ERROR_INVALID;
-  }
+  const std::optional<PageRange> pages = arena.pages_at(reinterpret_cast<uintptr_t>(address), bytes);
+  if (!pages) return FARFENCE_ERROR_INVALID;
   if (bytes == 0) return FARFENCE_OK;
-  const PageRange pages{static_cast<Page>(first), pages_for(bytes)};
   const std::lock_guard lock(attachment->host.mutex);
-  if (arena.regions().any_of(pages, [](const Region& region) { return !region.usage.is_far(); })) {
-    return FARFENCE_ERROR_INVALID;
-  }
-  return change(arena, pages);
+  const auto is_not_far = [](const Region& region) { return !region.usage.is_far(); };
+  return arena.regions().any_of(*pages, is_not_far) ? FARFENCE_ERROR_INVALID : change(arena, *pages);
 }
 
 }  // namespace

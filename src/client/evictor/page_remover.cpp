@@ -48,12 +48,10 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   Departure::end();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
-  const long staging = sys_mmap(0, kStagingBytes, kReadWrite, kAnonymous);
+  // A merged page could not be put back.
+  const long staging = map_local(kStagingBytes, {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_UNMERGEABLE});
   if (staging < 0) return kernel_failure("map the staging area", staging);
   staging_ = staging;
-  sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
-  sys(SYS_madvise, staging_, kStagingBytes, MADV_NOHUGEPAGE);
-  sys(SYS_madvise, staging_, kStagingBytes, MADV_UNMERGEABLE);  // A merged page could not be put back.
   if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
   kernel_held_pages_.open();  // Last, as it can do without its descriptors.
   return std::nullopt;
@@ -79,7 +77,7 @@ void PageRemover::carry_out(channel::Channel& channel) {
   Pages remaining = order.pages;
   for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
     const uintptr_t address = address_of(step.pages.first);
-    const size_t bytes = size_t{step.pages.count} * kPageBytes;
+    const size_t bytes = bytes_of(step.pages.count);
     if (step.action == Action::discard) return empty_or_trap(address, bytes);
 
     const Pages pages = remaining.first(step.pages.count);

@@ -37,7 +37,7 @@ class PageRemover {
   };
 
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
-  [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + (size_t{page} * kPageBytes); }
+  [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
   void drop(size_t range_count, size_t staged_bytes);
   void move(Page first, uintptr_t staged, Pages pages);
   [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;

@@ -2,8 +2,8 @@
 // awaited.
 #include "client/evictor/staying_pages.h"
 
-#include "client/os/kernel.h"
 #include "client/os/message.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -14,10 +14,8 @@ constinit std::atomic<Word*> counts = nullptr;  // One for each page. They take 
 alignas(64) constinit std::atomic<PageRange> departing;
 
 [[gnu::cold]] void make_counts() {
-  const long address = sys_mmap(0, kCountsBytes, kReadWrite, kAnonymous);
+  const long address = map_local(kCountsBytes, {MADV_WIPEONFORK, MADV_NOHUGEPAGE, MADV_DONTDUMP});
   if (address < 0) stop_program({"cannot keep a robust mutex in memory: ", cause_of(address)});
-  for (const int advice : {MADV_WIPEONFORK, MADV_NOHUGEPAGE, MADV_DONTDUMP})
-    sys(SYS_madvise, address, kCountsBytes, advice);
   if (Word* none = nullptr; !counts.compare_exchange_strong(none, reinterpret_cast<Word*>(address)))
     sys(SYS_munmap, address, kCountsBytes);
 }

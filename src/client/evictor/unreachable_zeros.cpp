@@ -3,10 +3,8 @@
 namespace farfence::client {
 
 channel::PageBits* make_page_bits() {
-  const long address = sys_mmap(0, sizeof(channel::PageBits), kReadWrite, kAnonymous);
-  if (address < 0) return nullptr;
-  sys(SYS_madvise, address, sizeof(channel::PageBits), MADV_NOHUGEPAGE);
-  return reinterpret_cast<channel::PageBits*>(address);
+  const long address = map_local(sizeof(channel::PageBits), {MADV_NOHUGEPAGE});
+  return address < 0 ? nullptr : reinterpret_cast<channel::PageBits*>(address);
 }
 
 void set_bits(channel::PageBits& bits, PageRange pages, bool value) {
@@ -45,7 +43,7 @@ uint32_t UnreachableZeros::drop(PageRange pages, uintptr_t address) {
   dropping_ = 1;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const uint32_t count = marks->find(false, pages.first, pages.end()) - pages.first;
-  const long result = sys(SYS_madvise, address, size_t{count} * kPageBytes, MADV_DONTNEED_LOCKED);
+  const long result = sys(SYS_madvise, address, bytes_of(count), MADV_DONTNEED_LOCKED);
   publish(dropping_, 0);
   return result < 0 ? 0 : count;
 }

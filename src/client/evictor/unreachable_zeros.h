@@ -6,7 +6,7 @@
 #pragma once
 
 #include "channel/channel.h"
-#include "client/os/kernel.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 

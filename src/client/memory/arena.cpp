@@ -160,14 +160,15 @@ bool Arena::is_readable(Page page) const {
   return (regions_.at(page).usage.protection & PROT_READ) != 0 && !is_filled_ahead({page, 1});
 }
 
-std::optional<PageRange> Arena::plain_pages(uintptr_t address, size_t bytes) const {
-  const uint64_t first = page_of(address);
-  if (has_locked_ || address % kPageBytes != 0 || first >= kArenaPages ||
-      bytes > (kArenaPages - first) * kPageBytes)
+std::optional<PageRange> Arena::pages_at(uintptr_t address, size_t bytes) const {
+  if (address % kPageBytes != 0 || !holds(address) || bytes > address_of(kArenaPages) - address)
     return std::nullopt;
-  const PageRange pages{static_cast<Page>(first),
-                        static_cast<uint32_t>((bytes + kPageBytes - 1) / kPageBytes)};
-  return host_.evictor.channel().writable.all(true, pages) ? std::optional(pages) : std::nullopt;
+  return PageRange{static_cast<Page>(page_of(address)), static_cast<uint32_t>(pages_for(bytes))};
+}
+
+std::optional<PageRange> Arena::plain_pages(uintptr_t address, size_t bytes) const {
+  const std::optional<PageRange> pages = pages_at(address, bytes);
+  return pages && !has_locked_ && host_.evictor.channel().writable.all(true, *pages) ? pages : std::nullopt;
 }
 
 bool Arena::is_plainly_empty(uintptr_t address, size_t bytes) const {
@@ -275,7 +276,7 @@ void Arena::stop_filling(PageRange pages) {
 // Puts an inaccessible, unregistered mapping over the pages.
 void Arena::wall_off(PageRange pages) const {
   const long result =
-      sys_mmap(address_of(pages.first), size_t{pages.count} * kPageBytes, PROT_NONE, kAnonymous | MAP_FIXED);
+      sys_mmap(address_of(pages.first), bytes_of(pages.count), PROT_NONE, kAnonymous | MAP_FIXED);
   if (result < 0) stop_program({"cannot replace a mapping in far memory: ", cause_of(result)});
 }
 
@@ -286,7 +287,7 @@ long Arena::enrol(PageRange pages) {
   if (const long result = on_pages(SYS_madvise, pages, MADV_UNMERGEABLE); result < 0 && result != -EINVAL)
     return result;
   if (const long result = on_pages(SYS_madvise, pages, MADV_DONTFORK); result < 0) return result;
-  uffdio_register request{.range = {address_of(pages.first), size_t{pages.count} * kPageBytes},
+  uffdio_register request{.range = {address_of(pages.first), bytes_of(pages.count)},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
   return host_.evictor.control(UFFDIO_REGISTER, request);
 }

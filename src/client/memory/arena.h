@@ -31,11 +31,15 @@ class Arena {
   MaybeFailure claim_addresses(Past parents = {});
   MaybeFailure serve_faults();
 
-  [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + (size_t{page} * kPageBytes); }
+  // These five need no mutex.
+  [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + bytes_of(page); }
   [[nodiscard]] uintptr_t fence() const { return base_ - kPageBytes; }
-  // kArenaPages or more for an address outside. It and the two above need no mutex.
+  // kArenaPages or more for an address outside.
   [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
   [[nodiscard]] bool holds(uintptr_t address) const { return page_of(address) < kArenaPages; }
+  // Nothing unless the bytes start on a page, and lie inside.
+  [[nodiscard]] std::optional<PageRange> pages_at(uintptr_t address, size_t bytes) const;
+
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
 
   // Fresh far pages, in place of whatever was there.
@@ -82,7 +86,7 @@ class Arena {
  private:
   template <typename... Args>
   long on_pages(long number, PageRange pages, Args... args) const {
-    return sys(number, address_of(pages.first), size_t{pages.count} * kPageBytes, args...);
+    return sys(number, address_of(pages.first), bytes_of(pages.count), args...);
   }
   MaybeFailure take_random_place();
   MaybeFailure take_place_of(Past parents);

@@ -5,8 +5,6 @@ namespace {
 
 constexpr int kAllAccess = kReadWrite | PROT_EXEC;
 
-constexpr size_t round_up_to_page(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
-
 // A page that is both cannot be evicted once dirty, so compiled code stays local.
 bool is_for_code(int protection) { return (protection & PROT_WRITE) != 0 && (protection & PROT_EXEC) != 0; }
 
@@ -20,7 +18,7 @@ bool can_be_far(int protection, int flags) {
 
 MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
   constexpr uintptr_t kUserEnd = uintptr_t{1} << 47;
-  Span span{address, round_up_to_page(bytes),
+  Span span{address, bytes_of(pages_for(bytes)),
             address % kPageBytes == 0 && address < kUserEnd && bytes <= kUserEnd - address};
   if (!span.valid) return span;
   const auto clamp = [&](uintptr_t edge) {
@@ -32,7 +30,7 @@ MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
 }
 
 MemoryCalls::Span MemoryCalls::span_of(PageRange pages) const {
-  return span_of(arena_.address_of(pages.first), size_t{pages.count} * kPageBytes);
+  return span_of(arena_.address_of(pages.first), bytes_of(pages.count));
 }
 
 // Goes through the span until a part fails: far regions are served, free ones are not mapped, and the rest
@@ -71,8 +69,7 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
   const bool vacant = wanted.wholly_inside() && arena_.regions().all_free(wanted.inside);
 
   if ((flags & kFixed) == 0 && !vacant && far && new_mappings_far_) {
-    const auto found = bytes <= kArenaBytes ? arena_.regions().find_free(round_up_to_page(bytes) / kPageBytes)
-                                            : std::nullopt;
+    const auto found = bytes <= kArenaBytes ? arena_.regions().find_free(pages_for(bytes)) : std::nullopt;
     return found ? map_far(span_of(*found), protection, flags) : -ENOMEM;
   }
   if ((flags & kFixed) == 0 ? !vacant : wanted.outside())

@@ -38,9 +38,7 @@ class MemoryCalls {
 
     [[nodiscard]] uintptr_t end() const { return address + bytes; }
     [[nodiscard]] bool outside() const { return inside.count == 0; }
-    [[nodiscard]] bool wholly_inside() const {
-      return !outside() && size_t{inside.count} * kPageBytes == bytes;
-    }
+    [[nodiscard]] bool wholly_inside() const { return !outside() && bytes_of(inside.count) == bytes; }
   };
 
   enum class AtHole { stop, go_on };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/os/message.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 
@@ -16,7 +17,7 @@ class NodePool {
     if (spare_ != nullptr) return std::exchange(spare_, *static_cast<void**>(spare_));
     if (next_ == end_) {
       constexpr long kChunkBytes = 256 << 10;
-      next_ = sys_mmap(0, kChunkBytes, kReadWrite, kAnonymous);
+      next_ = map_local(kChunkBytes);
       if (next_ < 0) stop_program({"cannot record a mapping: ", cause_of(next_)});
       end_ = next_ + kChunkBytes;
     }

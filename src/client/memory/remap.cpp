@@ -1,9 +1,5 @@
 // mremap. A far page's place on the donors follows from its address, so only a resident page can
 // move, and becomes dirty. The others are copied.
-#include <fcntl.h>
-
-#include <cstring>
-
 #include "client/memory/memory_calls.h"
 #include "client/os/kernel_files.h"
 
@@ -11,10 +7,9 @@ namespace farfence::client {
 namespace {
 
 void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
-  for (size_t offset = 0; offset < size_t{pages} * kPageBytes; offset += kPageBytes) {
-    const auto* page = reinterpret_cast<const std::byte*>(from + offset);
-    if (page[0] != std::byte{0} || std::memcmp(page, page + 1, kPageBytes - 1) != 0)
-      std::memcpy(reinterpret_cast<void*>(to + offset), page, kPageBytes);
+  for (size_t offset = 0; offset < bytes_of(pages); offset += kPageBytes) {
+    if (!holds_zeros(from + offset))
+      std::memcpy(reinterpret_cast<void*>(to + offset), reinterpret_cast<void*>(from + offset), kPageBytes);
   }
 }
 
@@ -34,7 +29,7 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   const bool fixed = (flags & MREMAP_FIXED) != 0;
   const Span from = span_of(address, bytes);
   const Span to = span_of(fixed ? new_address : 0, new_bytes);
-  const bool from_arena = !from.outside() || arena_.page_of(address) < kArenaPages;
+  const bool from_arena = !from.outside() || arena_.holds(address);
   if (!from_arena && (!fixed || to.outside()))
     return sys(SYS_mremap, address, bytes, new_bytes, flags, new_address);
 
@@ -45,7 +40,7 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   }
   if (fixed && !to.outside() && !to.wholly_inside()) return -ENOMEM;
   if (!from_arena) return move_local_mapping(from, to, flags);
-  if (arena_.page_of(address) >= kArenaPages) return -EFAULT;
+  if (!arena_.holds(address)) return -EFAULT;
 
   const Usage usage = arena_.regions().at(arena_.page_of(address)).usage;
   if (usage.is_free()) return -EFAULT;
@@ -133,9 +128,8 @@ void MemoryCalls::move_contents(const Span& from, uintptr_t to, Usage usage) {
 void MemoryCalls::move_batch(PageRange batch, uintptr_t to) {
   constexpr uint32_t kCopiedBetweenTries = 64;
   for (PageRange run = arena_.next_used(batch); run.count != 0;) {
-    const uintptr_t target = to + (size_t{run.first - batch.first} * kPageBytes);
-    const uint64_t far_target = arena_.page_of(target);
-    uint32_t done = far_target < kArenaPages ? arena_.move(run, far_target) : 0;
+    const uintptr_t target = to + bytes_of(run.first - batch.first);
+    uint32_t done = arena_.holds(target) ? arena_.move(run, arena_.page_of(target)) : 0;
     if (done == 0) {
       done = std::min(run.count, kCopiedBetweenTries);
       copy_unless_zero(arena_.address_of(run.first), target, done);

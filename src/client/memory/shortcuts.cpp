@@ -39,8 +39,6 @@ uint32_t drop(channel::Channel& channel, PageRange pages, Take take) {
   return count;
 }
 
-constexpr size_t bytes_of(uint32_t pages) { return size_t{pages} * kPageBytes; }
-
 // The daemon may have filled the destination, and move_pages would then take a source in swap for moved.
 // Only a page that is still there refuses to move onto itself.
 long move_unless_taken(Evictor& evictor, kernel::UffdioMove& request) {

@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <new>
 
-#include "base/geometry.h"
 #include "client/os/instructions.h"
+#include "client/os/pages.h"
 
 // In: the call's registers, and the address of its `syscall` in %rcx. Like that instruction, it changes only
 // %rax, %rcx and %r11, and spares the red zone.
@@ -140,7 +140,7 @@ long protect_sites(const Sites& calls, const Sites& stores, int protection) {
   const uint8_t* first =
       std::min(calls.all().front().displaced.data(), stores.all().front().displaced.data());
   const uint8_t* last = std::max(calls.all().back().displaced.data(), stores.all().back().displaced.data());
-  const uintptr_t start = reinterpret_cast<uintptr_t>(first) / kPageBytes * kPageBytes;
+  const uintptr_t start = page_start(reinterpret_cast<uintptr_t>(first));
   return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(Jump) - start, protection);
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "base/geometry.h"
 #include "base/linux.h"
-#include "client/os/kernel.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 

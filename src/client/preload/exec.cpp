@@ -5,7 +5,7 @@
 
 #include <charconv>
 
-#include "base/geometry.h"
+#include "client/os/pages.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
 
@@ -40,7 +40,7 @@ class CarefulReader {
 
  private:
   bool reaches(const void* address) {
-    const uintptr_t page = reinterpret_cast<uintptr_t>(address) / kPageBytes * kPageBytes;
+    const uintptr_t page = page_start(reinterpret_cast<uintptr_t>(address));
     if (page != readable_page_ && !is_readable(reinterpret_cast<const void*>(page))) return false;
     readable_page_ = page;
     return true;
@@ -135,8 +135,7 @@ long handle_exec(const SystemCall& call) {
   }
   const size_t bytes = environment.repair_bytes();
   const bool mapped = bytes > kMaxBytesOnStack;
-  const long room =
-      mapped ? sys_mmap(0, bytes, kReadWrite, kAnonymous) : reinterpret_cast<long>(alloca(bytes));
+  const long room = mapped ? map_local(bytes) : reinterpret_cast<long>(alloca(bytes));
   if (room < 0) return room;
   list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room)));
   const long result = own_system_call(call.number, arguments);

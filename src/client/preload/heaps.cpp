@@ -13,8 +13,6 @@ constexpr uint32_t kMostPagesAhead = 4 * kExtentPages;
 constexpr uint32_t kLeastThreadHeapStep = 256;            // glibc's own is one page.
 constexpr uint32_t kThreadHeapPages = 16 * kExtentPages;  // Each is aligned to this.
 
-Page pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
-
 // How far a heap that has grown by so much is filled beyond its end, and so how much more it commits.
 uint32_t lead_for(uint32_t growth) { return std::min(growth / 4, kMostPagesAhead); }
 

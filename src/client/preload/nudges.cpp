@@ -33,7 +33,7 @@ void give_up_slot(const Attachment& attachment) {
 
 // The daemon switches a counter off at the first fault after its thread has given up its slot.
 void fault_until_not_nudged() {
-  const long page = sys_mmap(0, kPageBytes, kReadWrite, kAnonymous);
+  const long page = map_local(kPageBytes);
   if (page < 0) return;
   do {
     was_nudged = false;

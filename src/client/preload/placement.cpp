@@ -41,7 +41,7 @@ std::optional<long> reserve_past_arena(Attachment& attachment, size_t bytes) {
   const std::lock_guard lock(attachment.host.mutex);
   Arena& arena = attachment.arena;
   if (!arena.regions().all_free(kVastPlace)) return std::nullopt;
-  const size_t rest_bytes = bytes - (size_t{kVastPlace.count} * kPageBytes);
+  const size_t rest_bytes = bytes - bytes_of(kVastPlace.count);
   const long rest =
       sys_mmap(arena.address_of(kArenaPages), rest_bytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   if (rest < 0) return -ENOMEM;
@@ -76,7 +76,7 @@ void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int pr
   const bool is_code = (protection & kWritableCode) == kWritableCode;
   const int kind = flags & (MAP_TYPE | MAP_ANONYMOUS | MAP_STACK | MAP_GROWSDOWN);
   if (kind != (MAP_PRIVATE | MAP_ANONYMOUS) || bytes < kLeastPieceBytes) return;
-  if (!is_code && arena.page_of(address) < kArenaPages) return;
+  if (!is_code && arena.holds(address)) return;
   const size_t before = local_bytes.fetch_add(bytes);
   if (before >= kNoticedBytes || before + bytes < kNoticedBytes) return;
   const char* cause = is_code                      ? "is writable and executable"

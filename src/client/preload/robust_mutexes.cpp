@@ -211,7 +211,7 @@ void give_up_libcs_mutexes(Head& head, const Arena& arena, uint32_t self) {
 void bring_in_to_stay(const Arena& arena, uintptr_t address) {
   if (!arena.holds(address)) return;
   make_page_stay(arena.page_of(address));
-  sys(SYS_madvise, address / kPageBytes * kPageBytes, kPageBytes, MADV_POPULATE_WRITE);
+  sys(SYS_madvise, page_start(address), kPageBytes, MADV_POPULATE_WRITE);
 }
 
 void let_go(const Arena& arena, uintptr_t address) {

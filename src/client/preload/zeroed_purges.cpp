@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 #include <link.h>
 
-#include <cstring>
 #include <mutex>
 
 namespace farfence::client {
@@ -25,12 +24,6 @@ bool is_from_allocator(const SystemCall& call) {
           name.starts_with("libtcmalloc")) &&
          is_called_by_name(call, {static_cast<uint8_t*>(object.dlfo_map_start),
                                   static_cast<uint8_t*>(object.dlfo_map_end)});
-}
-
-// A new owner may be writing to it.
-bool holds_zeros(uintptr_t address) {
-  const auto* page = reinterpret_cast<const std::byte*>(address);
-  return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
 }
 
 }  // namespace
@@ -60,7 +53,7 @@ bool ZeroedPurges::serve(Attachment& attachment, const SystemCall& call) {
 
   for (PageRange run = arena.next_used(*pages); run.count != 0;
        run = arena.next_used({run.end(), pages->end() - run.end()}))
-    std::memset(reinterpret_cast<void*>(arena.address_of(run.first)), 0, size_t{run.count} * kPageBytes);
+    std::memset(reinterpret_cast<void*>(arena.address_of(run.first)), 0, bytes_of(run.count));
   return true;
 }
 
@@ -79,7 +72,7 @@ bool ZeroedPurges::admit(Attachment& attachment, PageRange pages, uint32_t newco
   return true;
 }
 
-// Returns whether it still counts.
+// Returns whether it still counts. A new owner may be writing to it meanwhile.
 bool ZeroedPurges::review_oldest(const Attachment& attachment) {
   const Page page = queue_[oldest_];
   oldest_ = (oldest_ + 1) % kMostPages;

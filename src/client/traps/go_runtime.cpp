@@ -1,9 +1,6 @@
 #include "client/traps/go_runtime.h"
 
-#include <cstring>
-
-#include "base/geometry.h"
-#include "client/os/kernel.h"
+#include "client/os/pages.h"
 
 // In Go's convention: four arguments and then the result lie above the return address, and no register is
 // kept. Go's stack may have no room, so the signal mask takes the first argument's place.
@@ -60,8 +57,7 @@ uint8_t* find_go_sigaction(uintptr_t handler) {
   const uintptr_t last = (handler / kFunctionAlignment * kFunctionAlignment) - kGoSigaction.size();
   const auto at = [](uintptr_t address) { return reinterpret_cast<uint8_t*>(address); };
   if (handler < kPageBytes || !is_readable(at(handler))) return nullptr;
-  const uintptr_t first =
-      is_readable(at(handler - kPageBytes)) ? handler - kPageBytes : handler / kPageBytes * kPageBytes;
+  const uintptr_t first = is_readable(at(handler - kPageBytes)) ? handler - kPageBytes : page_start(handler);
   for (uintptr_t address = last; address >= first; address -= kFunctionAlignment) {
     if (std::memcmp(at(address), kGoSigaction.data(), kGoSigaction.size()) == 0) return at(address);
   }
@@ -75,7 +71,7 @@ bool is_undiverted_go(uintptr_t handler) { return find_go_sigaction(handler) != 
 void divert_go_sigaction(uintptr_t handler) {
   uint8_t* function = find_go_sigaction(handler);
   if (function == nullptr) return;
-  const uintptr_t page = reinterpret_cast<uintptr_t>(function) / kPageBytes * kPageBytes;
+  const uintptr_t page = page_start(reinterpret_cast<uintptr_t>(function));
   if (sys(SYS_mprotect, page, kPageBytes, kReadWrite | PROT_EXEC) < 0) return;
   __m128i start = _mm_load_si128(reinterpret_cast<__m128i*>(function));
   const Jump jump;

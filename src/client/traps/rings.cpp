@@ -4,6 +4,7 @@
 
 #include "base/linux.h"
 #include "client/os/kernel_files.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -39,7 +40,7 @@ long forbid_madvise(long ring, uint32_t how, Restrictions& allowed) {
 
 // `how` says whether `ring` is a descriptor or an index. The list is too large for a small signal stack.
 long forbid_madvise(long ring, uint32_t how) {
-  const long room = sys_mmap(0, sizeof(Restrictions), kReadWrite, kAnonymous);
+  const long room = map_local(sizeof(Restrictions));
   if (room < 0) return room;
   const long result = forbid_madvise(ring, how, *reinterpret_cast<Restrictions*>(room));
   sys(SYS_munmap, room, sizeof(Restrictions));

@@ -1,0 +1,29 @@
+// Arithmetic on pages, and the library's own local memory.
+#pragma once
+
+#include <cstring>
+#include <initializer_list>
+
+#include "base/geometry.h"
+#include "client/os/kernel.h"
+
+namespace farfence::client {
+
+constexpr size_t bytes_of(size_t pages) { return pages * kPageBytes; }
+constexpr size_t pages_for(size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes; }
+constexpr uintptr_t page_start(uintptr_t address) { return address / kPageBytes * kPageBytes; }
+
+inline bool holds_zeros(uintptr_t address) {
+  const auto* page = reinterpret_cast<const std::byte*>(address);
+  return page[0] == std::byte{0} && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
+}
+
+// Returns the address, or a negative errno. It takes no memory until it is written.
+inline long map_local(size_t bytes, std::initializer_list<int> advice = {}) {
+  const long address = sys_mmap(0, bytes, kReadWrite, kAnonymous);
+  if (address < 0) return address;
+  for (const int each : advice) sys(SYS_madvise, address, bytes, each);
+  return address;
+}
+
+}  // namespace farfence::client
