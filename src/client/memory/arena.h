@@ -41,6 +41,11 @@ class Arena {
   [[nodiscard]] std::optional<PageRange> pages_at(uintptr_t address, size_t bytes) const;
 
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
+  // Makes a system call whose first two arguments are these pages. It changes no books.
+  template <typename... Args>
+  long on_pages(long number, PageRange pages, Args... args) const {
+    return sys(number, address_of(pages.first), bytes_of(pages.count), args...);
+  }
 
   // Fresh far pages, in place of whatever was there.
   farfence_error map(PageRange pages, int protection);
@@ -84,10 +89,6 @@ class Arena {
   void settle_in_child();
 
  private:
-  template <typename... Args>
-  long on_pages(long number, PageRange pages, Args... args) const {
-    return sys(number, address_of(pages.first), bytes_of(pages.count), args...);
-  }
   MaybeFailure take_random_place();
   MaybeFailure take_place_of(Past parents);
   void replace(PageRange pages, Usage usage);

@@ -5,9 +5,6 @@ namespace {
 
 constexpr int kAllAccess = kReadWrite | PROT_EXEC;
 
-// A page that is both cannot be evicted once dirty, so compiled code stays local.
-bool is_for_code(int protection) { return (protection & PROT_WRITE) != 0 && (protection & PROT_EXEC) != 0; }
-
 bool can_be_far(int protection, int flags) {
   constexpr int kLocalOnly = MAP_STACK | MAP_GROWSDOWN | MAP_HUGETLB | MAP_32BIT;
   return (flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_ANONYMOUS) != 0 && (flags & kLocalOnly) == 0 &&
@@ -37,7 +34,7 @@ MemoryCalls::Span MemoryCalls::span_of(PageRange pages) const {
 // is the kernel's. So is a span that is not valid, which the kernel then refuses in its own words.
 template <typename Serve, typename Forward>
 long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, AtHole at_hole) {
-  if (span.outside()) return forward(span.address, span.bytes);
+  if (span.outside()) return forward(span);
   long result = 0;
   const auto attempt = [&](auto step) {
     if (result < 0 && (result != -ENOMEM || at_hole == AtHole::stop)) return;
@@ -45,16 +42,16 @@ long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, 
   };
   const Span inside = span_of(span.inside);
   if (span.address < arena_.fence())
-    attempt([&] { return forward(span.address, arena_.fence() - span.address); });
+    attempt([&] { return forward(span_of(span.address, arena_.fence() - span.address)); });
   if (span.address <= arena_.fence()) attempt([] { return -ENOMEM; });
   arena_.regions().for_each(span.inside, [&](const Region& region) {
     attempt([&]() -> long {
       if (region.usage.is_free()) return -ENOMEM;
-      const Span part = span_of(region.pages);
-      return region.usage.is_far() ? serve(region) : forward(part.address, part.bytes);
+      return region.usage.is_far() ? serve(region) : forward(span_of(region.pages));
     });
   });
-  if (span.end() > inside.end()) attempt([&] { return forward(inside.end(), span.end() - inside.end()); });
+  if (span.end() > inside.end())
+    attempt([&] { return forward(span_of(inside.end(), span.end() - inside.end())); });
   return result;
 }
 
@@ -116,7 +113,7 @@ long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
 long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {
   return for_each_part(
       span_of(address, bytes), [&](const Region& region) { return protect_far(region, protection); },
-      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_mprotect, part, part_bytes, protection); });
+      [&](const Span& part) { return sys(SYS_mprotect, part.address, part.bytes, protection); });
 }
 
 long MemoryCalls::protect_far(const Region& region, int protection) {
@@ -135,8 +132,7 @@ long MemoryCalls::protect_far(const Region& region, int protection) {
 long MemoryCalls::madvise(uintptr_t address, size_t bytes, int advice) {
   return for_each_part(
       span_of(address, bytes), [&](const Region& region) { return advise_far(region, advice); },
-      [&](uintptr_t part, size_t part_bytes) { return sys(SYS_madvise, part, part_bytes, advice); },
-      AtHole::go_on);
+      [&](const Span& part) { return sys(SYS_madvise, part.address, part.bytes, advice); }, AtHole::go_on);
 }
 
 long MemoryCalls::advise_far(const Region& region, int advice) {
@@ -157,10 +153,8 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
       arena_.set_flag(region.pages, &Usage::wiped_in_child, advice == MADV_WIPEONFORK);
       return 0;
     case MADV_POPULATE_READ:
-    case MADV_POPULATE_WRITE: {
-      const Span span = span_of(region.pages);
-      return sys(SYS_madvise, span.address, span.bytes, advice);
-    }
+    case MADV_POPULATE_WRITE:
+      return arena_.on_pages(SYS_madvise, region.pages, advice);
     case MADV_NORMAL:
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:
@@ -180,30 +174,24 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
 }
 
 long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
-  const auto lock = [&](uintptr_t part, size_t part_bytes) {
-    return sys(SYS_mlock2, part, part_bytes, flags);
-  };
+  const auto lock = [&](const Span& part) { return sys(SYS_mlock2, part.address, part.bytes, flags); };
   const auto lock_far = [&](const Region& region) -> long {
     if (!region.usage.locked && !arena_.may_lock(region.pages)) return -ENOMEM;
-    const Span span = span_of(region.pages);
-    const long result = lock(span.address, span.bytes);
+    const long result = lock(span_of(region.pages));
     if (result == 0) arena_.set_flag(region.pages, &Usage::locked, true);
-    if (result < 0 && !region.usage.locked) sys(SYS_munlock, span.address, span.bytes);
+    if (result < 0 && !region.usage.locked) arena_.on_pages(SYS_munlock, region.pages);
     return result;
   };
-  return for_each_part(span_of(address - (address % kPageBytes), bytes + (address % kPageBytes)), lock_far,
-                       lock);
+  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), lock_far, lock);
 }
 
 long MemoryCalls::munlock(uintptr_t address, size_t bytes) {
-  const auto unlock = [](uintptr_t part, size_t part_bytes) { return sys(SYS_munlock, part, part_bytes); };
+  const auto unlock = [](const Span& part) { return sys(SYS_munlock, part.address, part.bytes); };
   const auto unlock_far = [&](const Region& region) {
-    const Span span = span_of(region.pages);
     arena_.set_flag(region.pages, &Usage::locked, false);
-    return unlock(span.address, span.bytes);
+    return unlock(span_of(region.pages));
   };
-  return for_each_part(span_of(address - (address % kPageBytes), bytes + (address % kPageBytes)), unlock_far,
-                       unlock);
+  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), unlock_far, unlock);
 }
 
 long MemoryCalls::munlockall() {

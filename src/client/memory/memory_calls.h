@@ -6,6 +6,9 @@
 
 namespace farfence::client {
 
+// A page that is both writable and executable cannot be evicted once dirty, so compiled code stays local.
+constexpr bool is_for_code(int protection) { return (~protection & (PROT_WRITE | PROT_EXEC)) == 0; }
+
 // Used under the host link's mutex.
 class MemoryCalls {
  public:

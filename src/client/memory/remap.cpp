@@ -113,15 +113,14 @@ void MemoryCalls::take_on(const Span& span, Usage usage) {
 void MemoryCalls::move_contents(const Span& from, uintptr_t to, Usage usage) {
   arena_.regions().for_each(from.inside, [&](const Region& region) {
     if (!region.usage.backed) return;
-    const Span source = span_of(region.pages);
     const bool unreadable = (usage.protection & kReadWrite) == 0;
-    if (unreadable) sys(SYS_mprotect, source.address, source.bytes, PROT_READ);
+    if (unreadable) arena_.on_pages(SYS_mprotect, region.pages, PROT_READ);
     for (Page first = region.pages.first; first < region.pages.end(); first += kExtentPages) {
       const PageRange batch{first, std::min(kExtentPages, region.pages.end() - first)};
       move_batch(batch, to + (arena_.address_of(first) - from.address));
       arena_.discard(batch);
     }
-    if (unreadable) sys(SYS_mprotect, source.address, source.bytes, usage.protection);
+    if (unreadable) arena_.on_pages(SYS_mprotect, region.pages, usage.protection);
   });
 }
 

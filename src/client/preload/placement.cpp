@@ -71,9 +71,8 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
 void notice_if_local(const Arena& arena, uintptr_t address, size_t bytes, int protection, int flags) {
   constexpr size_t kLeastPieceBytes = 1 << 20;
   constexpr size_t kNoticedBytes = 256 << 20;
-  constexpr int kWritableCode = PROT_WRITE | PROT_EXEC;
   static constinit std::atomic<size_t> local_bytes = 0;
-  const bool is_code = (protection & kWritableCode) == kWritableCode;
+  const bool is_code = is_for_code(protection);
   const int kind = flags & (MAP_TYPE | MAP_ANONYMOUS | MAP_STACK | MAP_GROWSDOWN);
   if (kind != (MAP_PRIVATE | MAP_ANONYMOUS) || bytes < kLeastPieceBytes) return;
   if (!is_code && arena.holds(address)) return;
