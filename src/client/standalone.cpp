@@ -18,7 +18,7 @@ MaybeFailure make_arena() {
   static constinit Arena::Past past{};
   if (latest != nullptr && latest->arena.past().base != 0) past = latest->arena.past();
   latest = &make_attachment();
-  latest->host.evictor.expect_unlisted_descriptors();  // Nothing tells of its rings, or its threads' tables.
+  latest->host.evictor.expect_unlisted_descriptors();  // The library sees no ring or table being made.
   if (auto failure = latest->arena.claim_addresses(past)) return failure;
   sys(SYS_madvise, latest->arena.address_of(0), kArenaBytes, MADV_DONTFORK);  // Even if attaching fails.
   return std::nullopt;

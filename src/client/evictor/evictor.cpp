@@ -32,7 +32,7 @@ MaybeFailure confine_this_thread() {
   return failure_if_negative("confine the evictor thread", filter.install(failing_with(EPERM), 0));
 }
 
-// The kernel moves pages only in the caller's address space. In that one it finds this range unmapped.
+// The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
 bool is_for_this_process(int userfaultfd) {
   const auto hole = static_cast<uintptr_t>(sys_mmap(0, 2 * kPageBytes, PROT_NONE, kAnonymous));
   sys(SYS_munmap, hole, 2 * kPageBytes);

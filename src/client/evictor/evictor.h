@@ -20,7 +20,7 @@ enum class Filter : uint8_t { inherited, to_install };
 class Evictor {
  public:
   // Starts the thread, and waits until it has attached or adopted. After a failure no thread is left.
-  // The thread installs any filter for all: not before the daemon has agreed, nor after it has its own.
+  // With Filter::to_install it filters the whole process, once the daemon has agreed.
   MaybeFailure start(const Invitation& invitation, uintptr_t arena_address, Filter filter);
 
   // An ioctl on the userfaultfd, which only the thread has. It gets a copy, as the caller's stack may be far.

@@ -1,6 +1,5 @@
 #include "client/evictor/last_thread.h"
 
-#include <fcntl.h>
 #include <sys/wait.h>
 
 #include <utility>
@@ -11,7 +10,7 @@ namespace farfence::client {
 namespace {
 
 constinit long stat_file = -1;  // In the evictor's table.
-constinit Word exits = 0;       // From the first thread's on: until then none can be the last.
+constinit Word exits = 0;       // Counted from the first thread's exit, before which none is the last.
 constinit std::atomic<int> last_status = 0;
 
 void end_if_last_thread_left() {

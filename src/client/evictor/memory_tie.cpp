@@ -34,8 +34,8 @@ bool may_poll() {
 
 }  // namespace
 
-// Many machines forbid io_uring, and a filter may kill for it. There only the processes that page pay for the
-// slow tie.
+// Many machines forbid io_uring, and a foreign filter may kill a program that tries it. The tie by poll slows
+// the process's end, so it is made only once data is about to leave.
 MaybeFailure MemoryTie::open(int userfaultfd, uint32_t own_filters) {
   userfaultfd_ = userfaultfd;
   context_ = 0;

@@ -26,7 +26,7 @@ class Departure {
   [[nodiscard]] uint32_t count_free(PageRange pages) const;
 
  private:
-  bool any_staying_ = false;  // Ever.
+  bool any_staying_ = false;  // Some page has been made to stay, now or earlier.
 };
 
 }  // namespace farfence::client

@@ -14,7 +14,7 @@ constexpr size_t kMostRegionsAsMappings = 8192;
 // Half of the least overdraft that the daemon gives a run. It kills a process whose pages cannot leave.
 constexpr uint64_t kAlwaysLockablePages = 1024;
 
-// As the daemon sees it.
+// Whether the daemon may fill such pages as writable ones.
 bool is_writable(Usage usage) { return (usage.protection & PROT_WRITE) != 0 || usage.unreachable_zeros; }
 
 }  // namespace
@@ -31,7 +31,7 @@ MaybeFailure Arena::claim_addresses(Past parents) {
   return std::nullopt;
 }
 
-// The fence has been inherited.
+// The child has inherited the sealed page below the arena.
 MaybeFailure Arena::take_place_of(Past parents) {
   const long result = sys_mmap(parents.base, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   if (result < 0) return kernel_failure("reserve the addresses of the parent's far memory", result);

@@ -13,7 +13,7 @@ void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
   }
 }
 
-// Lasting ones, as for RDMA. It leaves out those of a privileged process's rings.
+// The kernel counts lasting pins, as for RDMA, but not those of a privileged process's rings.
 bool kernel_counts_pins() { return own_status_number("\nVmPin:").value_or(0) != 0; }
 
 bool flags_are_valid(int flags, bool resizing) {

@@ -117,8 +117,8 @@ inline void publish(Word& word, uint32_t value) {
   wake(word);
 }
 
-inline constexpr uint64_t kTicksPerMicrosecond =
-    3000;  // Of the time-stamp counter: near enough to bound a spin.
+// The time-stamp counter's rate differs between machines, but this is near enough to bound a spin.
+inline constexpr uint64_t kTicksPerMicrosecond = 3000;
 
 class SpinBudget {
  public:

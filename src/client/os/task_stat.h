@@ -1,7 +1,7 @@
 // The line in a /proc/PID/stat.
 #pragma once
 
-#include "client/os/kernel.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 
@@ -28,10 +28,7 @@ class TaskStat {
 
   [[nodiscard]] bool is_zombie() const { return *find(state) == 'Z'; }
   [[nodiscard]] uint64_t number(Field field) const {
-    uint64_t value = 0;
-    for (const char* digit = find(field); *digit >= '0' && *digit <= '9'; ++digit)
-      value = (value * 10) + (*digit - '0');
-    return value;
+    return number_from([at = find(field)]() mutable { return *at++; }).value_or(0);
   }
 
  private:

@@ -100,18 +100,17 @@ long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
   return child;
 }
 
-// A child with descriptors of its own may read into far memory from them, unless it is one of vfork.
-std::optional<long> prepare_to_share_memory(HostLink& host, uint64_t& flags) {
-  if ((flags & (CLONE_FILES | CLONE_VFORK)) == 0) host.evictor.expect_unlisted_descriptors();
-  flags = with_mark(flags);
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
-  if ((arguments[0] & CLONE_VM) != 0) return prepare_to_share_memory(attachment.host, call.arguments[0]);
+  if ((arguments[0] & CLONE_VM) != 0) {
+    // A child with descriptors of its own may read into far memory from them, unless it is one of vfork.
+    if ((arguments[0] & (CLONE_FILES | CLONE_VFORK)) == 0)
+      attachment.host.evictor.expect_unlisted_descriptors();
+    call.arguments[0] = with_mark(arguments[0]);
+    return std::nullopt;
+  }
   // Such a child could not be awaited, or could not run this code.
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);

@@ -1,7 +1,5 @@
 #include "client/preload/heaps.h"
 
-#include <fcntl.h>
-
 #include <mutex>
 
 #include "client/os/task_stat.h"

@@ -88,7 +88,7 @@ void note_unlisted(const Arena& arena, Link entry) {
   on_pages_of(arena, entry, let_go);
 }
 
-// From the front of the kernel's list.
+// Moves the first mutex of the kernel's list to the second list.
 void set_aside(Head& head, const Arena& arena) {
   const Link link = head.first;
   Entry& entry = Entry::at(link);
@@ -127,7 +127,7 @@ void finish(Head& head, const Arena& arena) {
     set_aside(head, arena);
 }
 
-// The aligned 8 bytes around it are in its page.
+// Tests the aligned 8 bytes around the word, which lie in its page.
 bool is_usable(uintptr_t lock_word) {
   return lock_word % sizeof(Word) == 0 && is_readable(reinterpret_cast<void*>(lock_word & ~uintptr_t{7}));
 }

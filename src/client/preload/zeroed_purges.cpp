@@ -13,7 +13,7 @@ constexpr uint32_t kMostPagesInOneCall = 256;  // The daemon fills longer runs a
 constexpr uint32_t kLeastAllowance = 64;
 constexpr uint32_t kShareOfResident = 8;
 
-// One that is linked into the program cannot be told from the rest of it.
+// An allocator that is linked into the program cannot be told from the rest of it, and so does not count.
 bool is_from_allocator(const SystemCall& call) {
   if (is_for_libc_itself(call)) return true;
   dl_find_object object{};

@@ -42,7 +42,7 @@ void guard_window_from_below(SeccompProgram& filter, uint32_t action) {
                     sum_at_least(upper_half(0), upper_half(1), upper(kWindowAddress)));
 }
 
-// It comes first, as programs make this call most.
+// These rules come first, since futex is the call that programs make most.
 void guard_futexes(SeccompProgram& filter, uint32_t action) {
   for (const auto [command, argument] : kWritingFutexOperations)
     filter.add(SYS_futex, action,
@@ -58,23 +58,23 @@ void guard_window(SeccompProgram& filter, uint32_t action) {
   filter.add(SYS_mremap, action, {in_window(4), has_flag(3, MREMAP_FIXED), unmarked()});
   for (const int number : {SYS_set_robust_list, SYS_set_tid_address})
     filter.add(number, action, {in_window(0), unmarked()});
-  // Its word must be kept first, and a trap cannot resume on the child's stack.
+  // A far tid word must first be made to stay, but a trapped call cannot resume on the child's stack.
   filter.add(SYS_clone, failing_with(EINVAL),
              {has_flag(0, CLONE_VM | CLONE_CHILD_CLEARTID), in_window(3), unmarked(0)});
-  filter.add(SYS_clone3, failing_with(ENOSYS),
-             {});  // Its flags are out of sight. Callers fall back on clone.
+  // A filter cannot read this call's flags. Callers fall back on clone.
+  filter.add(SYS_clone3, failing_with(ENOSYS), {});
   // These have no far form, and programs expect that they may fail.
   filter.add(SYS_shmat, failing_with(EINVAL), {in_window(1), has_flag(2, SHM_REMAP)});
   filter.add(kernel::kSysMseal, failing_with(EINVAL), {in_window(0), unmarked()});
-  // It would undo MADV_UNMERGEABLE. A kernel without same-page merging gives this error too.
+  // Merging would undo MADV_UNMERGEABLE. A kernel without same-page merging gives this error too.
   filter.add(SYS_prctl, failing_with(EINVAL),
              {equals(lower_half(0), kernel::kPrSetMemoryMerge), is_not_null(1)});
   // The kernel would decrypt into pages that it has not pinned. TLS libraries then do it themselves.
   filter.add(SYS_setsockopt, failing_with(ENOPROTOOPT),
              {equals(lower_half(1), SOL_TLS), equals(lower_half(2), TLS_RX)});
-  // So would this device's reads, into a guest's memory.
+  // vhost-scsi would likewise read into a guest's memory without pinning it.
   filter.add(SYS_ioctl, failing_with(EOPNOTSUPP), {equals(lower_half(1), kernel::kVhostScsiSetEndpoint)});
-  // Its ranges are out of the filter's sight. The advice that is let through changes no contents.
+  // A filter cannot read this call's ranges, so only advice that changes no contents is let through.
   const uint32_t advice = lower_half(3);
   filter.add(SYS_process_madvise, failing_with(EINVAL),
              {differs(advice, MADV_COLD), differs(advice, MADV_PAGEOUT), differs(advice, MADV_WILLNEED),
@@ -98,12 +98,13 @@ MaybeFailure filter_run() {
   for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, CLONE_VM), unmarked()});
-  // A tracer would see the trap, so the usual place of libc is spared. Executables lie below it.
+  // A tracer would see the trap, so only calls from below the libraries, where executables lie, are trapped.
   constexpr uintptr_t kBelowLibraries = uintptr_t{0x68} << 40;
   filter.add(
       SYS_ptrace, kTrap,
       {equals(lower_half(0), PTRACE_TRACEME), at_most(kCaller + 4, upper(kBelowLibraries)), unmarked()});
-  // Unless handle_fork has made it safe. The leak sanitizer's child, which is untraced, dies with its parent.
+  // A child may share memory only by way of handle_fork. The leak sanitizer's, which is untraced, is exempt
+  // because it dies with its parent.
   filter.add(
       SYS_clone, failing_with(EINVAL),
       {equals(lower_half(0), CLONE_VM, CLONE_VM | CLONE_THREAD | CLONE_VFORK | CLONE_UNTRACED), unmarked(0)});
@@ -113,7 +114,7 @@ MaybeFailure filter_run() {
   filter.add(SYS_unshare, kTrap, {has_flag(0, CLONE_FILES), unmarked()});
   filter.add(SYS_close_range, kTrap, {has_flag(2, CLOSE_RANGE_UNSHARE), unmarked()});
   filter.add(SYS_mlockall, failing_with(ENOMEM), {});
-  // It would hand the library's own calls to the program's emulator.
+  // Syscall user dispatch would hand the library's own calls to the program's emulator.
   filter.add(
       SYS_prctl, failing_with(EINVAL),
       {equals(lower_half(0), PR_SET_SYSCALL_USER_DISPATCH), differs(lower_half(1), PR_SYS_DISPATCH_OFF)});

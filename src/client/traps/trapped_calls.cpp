@@ -68,7 +68,7 @@ void serve(int number, ucontext_t& context) {
   registers[REG_RSP] = static_cast<greg_t>(call.stack);
 }
 
-// Blocks the signal in earnest, and leaves it pending.
+// Really blocks the signal, and sends it again so that it stays pending.
 void put_off(siginfo_t& info, ucontext_t& context) {
   mask_of(context) |= kSigsysBit;
   change_signal_mask(SIG_BLOCK, kSigsysBit);
@@ -85,7 +85,7 @@ void on_sigsys(int signal, siginfo_t* info, void* saved) {
   if (info->si_code == SI_SIGIO) return await_nudged_page();
   const bool trapped = info->si_code == kFromSeccomp;
   if (trapped && info->si_errno == kTrapTag) return serve(info->si_syscall, context);
-  // If it is blocked in earnest and came anyway, a call like sigsuspend has let it in.
+  // If it is really blocked and came anyway, a call like sigsuspend has let it in.
   if (!trapped && seems_blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(*info, context);
 
   const SignalAction action = programs_action;

@@ -41,7 +41,7 @@ Holders::Kind Holders::look() {
   return sees_nfs_ && nfs_has_read_directly() ? Kind::anyone : surveyed_;
 }
 
-// A disk's is named after its numbers, and so are NFS's and FUSE's, with 0 for the first. Other file systems
+// A disk's backing device is named MAJOR:MINOR, and those of NFS and FUSE are 0:MINOR. Other file systems
 // give their own names, and are trusted only if we have read their code.
 Holders::Kind Holders::kind_of_backing_device(const char* name) {
   for (const char* pinning : {"btrfs-", "cifs-", "9p-", "mtd-"}) {
@@ -64,7 +64,7 @@ Holders::Kind Holders::kind_of_backing_device(const char* name) {
   return may_be_nfs ? Kind::anyone : Kind::fuse_servers;
 }
 
-// By any process. NFS counts the bytes before it takes the pages.
+// The count covers every process, and NFS raises it before it takes the pages.
 bool Holders::nfs_has_read_directly() const {
   for (Text text(mount_statistics_); text.skip_past("\n\tbytes:\t");) {
     if (text.skip_past(" ") && text.skip_past(" ") && text.next() != '0') return true;
