@@ -16,8 +16,8 @@ std::vector<Command> all_commands() {
           host_command(),       donor_command(),   keygen_command(), bench_command()};
 }
 
-std::string placeholder(Type type) {
-  switch (type) {
+std::string placeholder(const Option& option) {
+  switch (option.type) {
     case Type::name:
       return "NAME";
     case Type::path:
@@ -32,8 +32,8 @@ std::string placeholder(Type type) {
       return "TIME";
     case Type::address:
       return "HOST:PORT";
-    case Type::run_class:
-      return "latency|batch";
+    case Type::choice:
+      return std::string(option.choices);
     case Type::reservation:
       return "NAME=SIZE";
     default:
@@ -55,7 +55,7 @@ void declare(CLI::App& app, const Command& command) {
       continue;
     }
     CLI::Option* added =
-        parser->add_option(spelling(option))->description(help)->type_name(placeholder(option.type));
+        parser->add_option(spelling(option))->description(help)->type_name(placeholder(option));
     added->required(option.form == Form::required || option.form == Form::operand);
     if (option.form == Form::list) added->take_all();
     if (option.form == Form::single) added->take_last();

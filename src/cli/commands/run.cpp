@@ -54,13 +54,6 @@ Result<int> run(const Invocation& call) {
     complain("run needs a program: farfence run [OPTIONS] -- COMMAND...");
     return kExitUsage;
   }
-  for (const auto& [name, one, other] : {std::array{"heap", "far", "local"}, {"wait", "spin", "sleep"}}) {
-    if (const std::string word = call.settings.get_or(name, std::string(one)); word != one && word != other) {
-      complain(
-          call.settings.blame(name, fmt::format("'{:.64}' is neither {} nor {}", word, one, other)).value());
-      return kExitUsage;
-    }
-  }
   const auto socket = chosen_socket(call.settings);
   if (!socket) {
     complain(socket.error());
@@ -86,7 +79,7 @@ Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most cache to use; 0 for no limit"},
-      {"class", Type::run_class, "Unless stated: latency with a reservation, and batch without"},
+      choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
   };
 }
 
@@ -95,8 +88,8 @@ Command run_command() {
       {"dir", Type::path, "A local cluster's directory"},
       {"divide-reservation", Type::flag,
        "Its processes divide the reservation by need; otherwise one owns it"},
-      {"heap", Type::text, "far, or local: only what the program gets from libfarfence is far", "far"},
-      {"wait", Type::text, "spin or sleep, while a page comes (default: the latency class spins)"},
+      choice_of("heap", "far|local", "With local, only what the program gets from libfarfence is far", "far"),
+      choice_of("wait", "spin|sleep", "How a thread waits for a page (default: the latency class spins)"),
   };
   return {"run", "Become a program whose memory is far", options + term_options() + socket_options(), run,
           /*takes_program=*/true};

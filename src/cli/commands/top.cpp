@@ -12,18 +12,10 @@
 namespace farfence::cli {
 namespace {
 
-struct Rate {
-  const char* counter;
-  const char* key;
-};
-constexpr auto kRates = std::to_array<Rate>({{"faults", "faults_per_second"},
-                                             {"write_protect_faults", "write_protect_faults_per_second"},
-                                             {"misses", "misses_per_second"},
-                                             {"pages_ahead_used", "pages_ahead_used_per_second"},
-                                             {"pages_ahead_wasted", "pages_ahead_wasted_per_second"},
-                                             {"pages_read", "pages_read_per_second"},
-                                             {"pages_written", "pages_written_per_second"},
-                                             {"stall_seconds", "stall_seconds_per_second"}});
+// Each row also gets the rate of each of these, as COUNTER_per_second.
+constexpr std::array kCounters{"faults",           "write_protect_faults", "misses",
+                               "pages_ahead_used", "pages_ahead_wasted",   "pages_read",
+                               "pages_written",    "stall_seconds"};
 
 const std::map<std::string, const char*> kSortKeys{
     {"misses", "misses_per_second"}, {"faults", "faults_per_second"},  {"stall", "stall_seconds_per_second"},
@@ -74,9 +66,9 @@ std::vector<Json> rows_between(const Sample& before, const Sample& after, const 
     const Json& earlier = known == before.partitions.end() ? partition : known->second;
     Json& row = rows.emplace_back(partition);
     row["host"] = id.first;
-    for (const auto& [counter, key] : kRates) {
+    for (const std::string counter : kCounters) {
       const double rise = partition.value(counter, 0.0) - earlier.value(counter, 0.0);
-      row[key] = std::max(rise, 0.0) / to_seconds(after.taken - before.taken);
+      row[counter + "_per_second"] = std::max(rise, 0.0) / to_seconds(after.taken - before.taken);
     }
     row["miss_p50_seconds"] = miss_quantile(earlier, partition, 0.5);
     row["miss_p99_seconds"] = miss_quantile(earlier, partition, 0.99);
@@ -118,8 +110,7 @@ void print_frame(std::vector<Json> rows, const Sample& sample, const std::string
 
 Result<int> top(const Invocation& call) {
   const Settings& settings = call.settings;
-  const auto order = kSortKeys.find(settings.get("sort"));
-  if (order == kSortKeys.end()) return settings.blame("sort", "`farfence top --help` lists the orders");
+  const std::string order = settings.get("sort");
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
   const bool live = terminal_rows() && !settings.flag("json");
@@ -129,11 +120,11 @@ Result<int> top(const Invocation& call) {
     std::this_thread::sleep_for(settings.get<Duration>("interval"));
     auto after = take_sample(*fleet, settings);
     FARFENCE_TRY(after);
-    std::vector<Json> rows = rows_between(*before, *after, order->second);
+    std::vector<Json> rows = rows_between(*before, *after, kSortKeys.at(order));
     if (settings.flag("json")) {
       print_json({{"partitions", rows}, {"silent_hosts", after->silent_hosts}});
     } else {
-      print_frame(std::move(rows), *after, order->first);
+      print_frame(std::move(rows), *after, order);
     }
     before = std::move(after);
   }
@@ -145,7 +136,7 @@ Result<int> top(const Invocation& call) {
 Command top_command() {
   const Options options{
       kHostOption,
-      {"sort", Type::text, "misses, faults, p99, stall, resident, committed or lost", "misses"},
+      choice_of("sort", "misses|faults|p99|stall|resident|committed|lost", "Largest first", "misses"),
       {"interval", Type::duration, "Between frames", "1s"},
       {"count", Type::count, "Frames to show (default: until Ctrl-C on a terminal, and one elsewhere)"},
       kJsonOption,

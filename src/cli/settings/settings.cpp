@@ -51,9 +51,10 @@ Result<std::string> parse_path(const std::string& text) {
   return text;
 }
 
-Result<std::string> parse_class(const std::string& text) {
-  if (text != "latency" && text != "batch") return fail("'{:.64}' is neither latency nor batch", text);
-  return text;
+Result<std::string> parse_choice(const std::string& text, std::string_view choices) {
+  const std::vector<std::string> words = absl::StrSplit(std::string(choices), '|');
+  if (std::ranges::count(words, text) != 0) return text;
+  return fail("'{:.64}' is neither {}", text, fmt::join(words, " nor "));
 }
 
 Result<WrittenReservation> parse_reservation(const std::string& text) {
@@ -67,8 +68,8 @@ Result<WrittenReservation> parse_reservation(const std::string& text) {
   return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1)};
 }
 
-Result<Parsed> parse(Type type, const std::string& text) {
-  switch (type) {
+Result<Parsed> parse(const Option& option, const std::string& text) {
+  switch (option.type) {
     case Type::flag:
       return parse_flag(text);
     case Type::text:
@@ -87,8 +88,8 @@ Result<Parsed> parse(Type type, const std::string& text) {
       return parse_duration(text);
     case Type::address:
       return net::split_address(text).map([&](const auto& /*parts*/) { return text; });
-    case Type::run_class:
-      return parse_class(text);
+    case Type::choice:
+      return parse_choice(text, option.choices);
     case Type::reservation:
       return parse_reservation(text);
   }
@@ -117,7 +118,7 @@ Result<> Settings::add(const Option& option, std::string_view text, const std::s
   // Sizes are never split, since "1,5G" would pass for two of them.
   const bool split = option.form == Form::list && option.type != Type::size;
   for (const std::string& item : split ? split_list(text) : std::vector{std::string(text)}) {
-    auto value = parse(option.type, item);
+    auto value = parse(option, item);
     if (!value) return fail("{}: {}", origin, value.error());
     Entry& entry = entries_[std::string(option.name)];
     entry.origin = origin;

@@ -28,7 +28,7 @@ enum class Type {
   rate,         // uint64_t
   duration,     // Duration
   address,      // std::string: HOST:PORT, not yet resolved
-  run_class,    // std::string
+  choice,       // std::string, one of the option's choices
   reservation,  // WrittenReservation
 };
 
@@ -53,7 +53,14 @@ struct Option {
   std::string_view help;
   std::string_view fallback;  // Empty for none.
   Form form = Form::single;
+  std::string_view choices;  // As in "far|local".
 };
+
+constexpr Option choice_of(std::string_view name, std::string_view choices, std::string_view help,
+                           std::string_view fallback = {}) {
+  return {name, Type::choice, help, fallback, Form::single, choices};
+}
+
 using Options = std::vector<Option>;
 
 Options operator+(Options first, const Options& second);
