@@ -1,17 +1,13 @@
 #include "base/cgroups.h"
 
-#include <cmath>
-#include <fstream>
 #include <map>
-#include <sstream>
+
+#include "base/proc_files.h"
 
 namespace farfence {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Version 1 writes "no limit" as -1, or as a number just under 2^63.
-constexpr uint64_t kBeyondAnyMachine = uint64_t{1} << 62;
 
 bool lists(const std::string& commas, std::string_view controller) {
   return ("," + commas + ",").find("," + std::string(controller) + ",") != std::string::npos;
@@ -61,9 +57,7 @@ double quota_of(const Cgroup& cgroup) {
 }  // namespace
 
 std::string cgroup_membership(const std::string& pid, const fs::path& proc) {
-  std::string text;
-  std::getline(std::ifstream(proc / pid / "cgroup"), text, '\0');
-  return text;
+  return text_in(proc / pid / "cgroup");
 }
 
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
@@ -86,14 +80,6 @@ std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view c
     paths.erase(own);
   }
   return cgroups;
-}
-
-uint64_t number_in(const fs::path& path, std::string_view key) {
-  std::ifstream file(path);
-  for (std::string word; word != key && file >> word;) {
-  }
-  uint64_t number = 0;
-  return file >> number && number < kBeyondAnyMachine ? number : UINT64_MAX;
 }
 
 CpuQuota cpu_quota(const std::string& pid, const fs::path& proc) {

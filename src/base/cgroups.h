@@ -22,9 +22,6 @@ std::string cgroup_membership(const std::string& pid = "self", const std::filesy
 std::vector<Cgroup> cgroups_of(const std::string& membership, std::string_view controller,
                                const std::filesystem::path& proc = "/proc");
 
-// The number after the word `key`, or at the file's start. UINT64_MAX for no limit, or for a missing file.
-uint64_t number_in(const std::filesystem::path& path, std::string_view key = {});
-
 struct CpuQuota {
   double cores = HUGE_VAL;
   std::filesystem::path cgroup;  // Empty if none has a quota.

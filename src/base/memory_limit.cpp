@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/cgroups.h"
+#include "base/proc_files.h"
 
 namespace farfence {
 

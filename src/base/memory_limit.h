@@ -30,7 +30,4 @@ std::vector<MemoryBound> memory_bounds(const std::filesystem::path& proc = "/pro
 // The one that allows least just now.
 MemoryBound tightest(const std::vector<MemoryBound>& bounds);
 
-// The most memory that this process may use just now, in bytes.
-inline uint64_t memory_limit() { return tightest(memory_bounds()).bytes(); }
-
 }  // namespace farfence

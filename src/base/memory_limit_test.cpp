@@ -84,7 +84,7 @@ TEST_F(CpuQuota, IsTheLeastOfEveryLevelOfEitherVersion) {
   EXPECT_EQ(cpu_quota("self", top).cores, 0.5);
 }
 
-TEST_F(MemoryLimit, OfThisProcessIsKnown) { EXPECT_LT(memory_limit(), UINT64_MAX); }
+TEST_F(MemoryLimit, OfThisProcessIsKnown) { EXPECT_LT(tightest(memory_bounds()).bytes(), UINT64_MAX); }
 
 }  // namespace
 }  // namespace farfence

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
-#include <fstream>
 #include <latch>
 
+#include "base/proc_files.h"
 #include "base/scheduling.h"
 #include "base/spinner.h"
 
@@ -106,9 +106,7 @@ class PoolThreads::Thread final : public Worker {
     port_->send(to, traffic, head, payload);
   }
   [[nodiscard]] bool is_blocked() const override {
-    std::string stat;
-    std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", tid_.load())), stat);
-    return stat.find(") R ") == std::string::npos;
+    return text_in(fmt::format("/proc/self/task/{}/stat", tid_.load())).find(") R ") == std::string::npos;
   }
   void ring() override {
     const std::lock_guard lock(bell_mutex_);

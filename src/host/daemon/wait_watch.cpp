@@ -2,8 +2,7 @@
 
 #include <poll.h>
 
-#include <fstream>
-
+#include "base/proc_files.h"
 #include "base/process.h"
 
 namespace farfence::host {
@@ -12,33 +11,19 @@ namespace {
 constexpr Duration kInterval = 500ms;
 constexpr Duration kTimeToNotice = 3 * kInterval;  // A thread's wait is dated from the third look at worst.
 
-std::string first_line(const std::string& path) {
-  std::string line;
-  std::getline(std::ifstream(path), line);
-  return line;
-}
-
-// The word after `key` in a file of /proc.
-std::string proc_field(const std::string& path, std::string_view key) {
-  std::ifstream file(path);
-  std::string word;
-  while (file >> word && word != key) continue;
-  return file >> word ? word : "";
-}
-
 bool has_sleepers(const Userfault& arena) {
-  const std::string total = proc_field(fmt::format("/proc/self/fdinfo/{}", arena.fd()), "total:");
+  const std::string total = word_in(fmt::format("/proc/self/fdinfo/{}", arena.fd()), "total:");
   return !total.empty() && total != "0";
 }
 
 bool is_stopped(int pid) {
-  const std::string state = proc_field(fmt::format("/proc/{}/status", pid), "State:");
+  const std::string state = word_in(fmt::format("/proc/{}/status", pid), "State:");
   return state == "T" || state == "t";
 }
 
 // The kernel counts a fault only once it is over, however often it was tried.
 uint64_t faults_completed(const std::string& task) {
-  const std::string stat = first_line(task + "/stat");
+  const std::string stat = text_in(task + "/stat");
   std::istringstream fields(stat.substr(stat.rfind(')') + 1));
   std::string skipped;
   uint64_t minor = 0;
@@ -85,7 +70,7 @@ void WaitWatch::Watched::look_at_threads(ServedProcess& process, bool any_sleeps
     const auto again = reported.find(thread);
     if (again != reported.end() ? again->second != access.page : !any_sleeps) continue;
     const std::string task = fmt::format("/proc/{}/task/{}", process.pid(), outer_tid(process.pid(), thread));
-    if (again == reported.end() && first_line(task + "/wchan") != "handle_userfault") continue;
+    if (again == reported.end() && word_in(task + "/wchan") != "handle_userfault") continue;
     access.standstill.observe(true, faults_completed(task));
     accesses[thread] = access;
     if (access.standstill.since < now) oldest_access = std::min(oldest_access, access.standstill.since);

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "base/proc_files.h"
 #include "base/process.h"
 
 namespace farfence::host {

@@ -6,9 +6,9 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
-#include <fstream>
 
 #include "base/linux.h"
+#include "base/proc_files.h"
 #include "base/process.h"
 
 namespace farfence::host {
@@ -23,16 +23,6 @@ Result<> check_kind(int fd, std::string_view kind) {
   if (target != fmt::format("anon_inode:[{}]", kind))
     return fail("a descriptor is not the {} expected", kind);
   return {};
-}
-
-// Negative once it has ended.
-int task_named_by(const Fd& pidfd) {
-  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", pidfd.get()));
-  int tid = -1;
-  for (std::string word; facts >> word;) {
-    if (word == "Pid:") facts >> tid;
-  }
-  return tid;
 }
 
 struct stat status_of(int fd) {
@@ -70,7 +60,8 @@ Result<> check_userfaultfd(int fd) { return check_kind(fd, "userfaultfd"); }
 
 Result<Task> Task::thread_of(int pid, Fd pidfd) {
   FARFENCE_TRY(check_kind(pidfd.get(), "pidfd"));
-  const int tid = task_named_by(pidfd);
+  // It is -1 once the thread has ended.
+  const auto tid = static_cast<int>(number_in(fmt::format("/proc/self/fdinfo/{}", pidfd.get()), "Pid:"));
   if (access(fmt::format("/proc/{}/task/{}", pid, tid).c_str(), F_OK) != 0) {
     return fail("the evictor is not a thread of the process that attaches");
   }
