@@ -8,31 +8,40 @@ namespace {
 constexpr Duration kWatchIdleFor = 1s;
 constexpr Duration kHelpFor = 1ms;
 constexpr Duration kRetireAfter = 3s;  // Off duty.
-constexpr Duration kListenEvery =
-    3us;  // While polling. The call takes a microsecond, in which hints go unseen.
+// While polling. Asking for signals takes a microsecond, in which hints go unseen.
+constexpr Duration kListenEvery = 3us;
 // On a host that is short of cores every worker is held up now and then, and more threads would not help.
 // So beyond these spares, one is added only for a worker that is blocked.
 constexpr unsigned kSpareWorkers = 2;
 
 }  // namespace
 
+// The first of these that has work makes the step's one visit.
 bool Pool::step(Worker& worker) {
   const Instant now = system_.now();
   report_for_work(worker, now);
+
+  // 1. Replies come first, since each may end a miss. Off duty, a worker takes only its own.
   if (take_reply(worker, worker, now)) return true;
   if (!worker.on_duty_) return false;
+
+  // 2. Nobody else is reading the sockets of workers that are held up.
   supervise(now);
   if (roster_.any_held_up()) {
     for (Worker* other : roster_.workers()) {
       if (other->held_up_ && take_reply(worker, *other, now)) return true;
     }
   }
+
+  // 3. Processes with a hint or a fault join the queue, and the next one in it gets a turn.
   look_for_work(worker, now);
-  return (now >= next_due_.load(std::memory_order_relaxed) && take_turn(worker, now)) ||
-         help_out(worker, now);
+  if (now >= next_due_.load(std::memory_order_relaxed) && take_turn(worker, now)) return true;
+
+  // 4. With nothing of its own to do, it maps pages that another worker has asked for.
+  return help_out(worker, now);
 }
 
-// A run's pages come faster than one worker maps them, and its reader waits for them all.
+// The pages of a short batch come faster than one worker maps them, and its reader waits for them all.
 bool Pool::help_out(Worker& worker, Instant now) {
   return std::ranges::any_of(roster_.workers(), [&](Worker* other) {
     return now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor &&
@@ -140,12 +149,13 @@ void Pool::end_visit(Worker& worker, Member& member, Instant began) {
   load_.add(cost, member.latency_class());
   visits_.store(visits() + 1, std::memory_order_relaxed);
   queue_.set_timer(member, member.due());
-  settle_debt(member);
+  give_owed_turn(member);
   follow_load(now, rings);
 }
 
 Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   const Instant now = system_.now();
+  // A worker that goes on polling or lingering needs no lock.
   const auto polls = [&] { return may_spin && worker.on_duty_ && worth_polling_; };
   if (polls() && worker.polling_ && now < window_ends_.load(std::memory_order_relaxed)) return {};
   const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger;
@@ -204,7 +214,7 @@ void Pool::adjust_patience() {
     patience_ = next;
 }
 
-// Each gets a turn, in which to tell its process.
+// Each member that is no longer watched gets a turn, in which it tells its process so.
 template <typename Predicate>
 void Pool::stop_watching(Predicate&& unwanted) {
   watched_.remove_if([&](Member& member) {
@@ -300,7 +310,7 @@ void Pool::limit_visitors(Member& member, unsigned most) {
   if (!members_.contains(member.number_)) return;
   member.most_visitors_ = most;
   if (most == 0) watched_.remove_if([&](const Member& one) { return &one == &member; });
-  settle_debt(member);
+  give_owed_turn(member);
 }
 
 unsigned Pool::visitors(const Member& member) {
@@ -314,7 +324,7 @@ void Pool::make_ready(Member& member, bool signalled) {
   publish();
 }
 
-void Pool::settle_debt(Member& member) {
+void Pool::give_owed_turn(Member& member) {
   if (member.turn_owed_ && admits(member)) {
     member.turn_owed_ = false;
     queue_.make_ready(member);

@@ -93,7 +93,7 @@ class Pool {
   void begin_visit(Worker& worker, Member& member, Instant now, Rings& rings);
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
   void make_ready(Member& member, bool signalled);
-  void settle_debt(Member& member);
+  void give_owed_turn(Member& member);
   void follow_load(Instant now, Rings& rings);
   void adjust_patience();
   template <typename Predicate>
