@@ -219,3 +219,27 @@ What `47a3357` missed:
 - **Overload alone made single copies.** At the end every program read all its memory back at once. Hosts then called healthy donors late, 26 called one ailing, and 0.3-2 GiB had one complete copy until the programs had gone, 21 s later.
   So `check.py` failed that record, for ending without two copies.
 - **It was slower than 0.3.0** to repair, and to fill its memory: 9-18 s against 7-12 s.
+
+## The edits to tests from `31ff02a` to `f79ce55`
+
+A fourth model that had written none of the product read these, and ran nothing for it. None excuses a wrong byte or a lost page.
+
+| Edit | Verdict |
+|---|---|
+| With a new reservation's service at work, the partitions may hold 8 MiB more than the cache | **Looser** for that one sample. The old bound is now asked before the work and after it |
+| A process with a CPU quota of under a core may have one spinning thread, where it had none | **Looser,** since the product now lets it spin. The test also passes if none does |
+| With the limit at the reservation, the owner's relatives get 384 frames, where they got 128 | **Looser** for the limit, as the manual now says. The owner's frames are judged as before, and a new test gives a lone owner no such window |
+| The simulator admits that repair lacks room once three donors have been damaged | **Looser,** in a case that the guarantees exclude |
+| The program whose `fork` is refused with one donor left gets 32 MiB of cache first | **Looser.** It no longer has to end under its first limit. The refusal and its cause are judged as before |
+| The simulator looks at a child's clones at its birth, if two donors are damaged | As strict. It excuses only pages that no donor holds |
+| The simulator no longer trusts the hosts' count of copies; four of the soak's fleets admit no refused `fork` | Stricter |
+| Two tests of donors' deaths hold the copying back until their second fault or their status | As strict. They can no longer miss their case |
+| The long waits have a file of their own, and the test names what is waited for again | Stricter, but that test's program is now of the latency class |
+| The link's test judges shares by weight, in place of the batch class's tenth | Stricter. It covers the link as well as the credit |
+| The rate finder's test counts a queue from 300 µs, in place of 250 µs and two messages | Stricter at 1 Gbit/s and below |
+| The fleet's tests have a fuller fake donor; the model's test has a second seed | Stricter |
+| The unserved child evicts its page by `mprotect`; the roomy fleet is `unbacked`; the daemons' new nice values; renames and shards | As strict |
+
+The same reader went through `52fe69f`, by which a child inherits its parent's outbox, and found no way to a wrong byte or to a frame that is freed too soon.
+No page enters the outbox once it has been copied. A page that the parent changes afterwards is dirty when the child gets it, so the child drops the stale copy.
+Repair ignores an inherited version until the child has written the page under one of its own. A daemon's death before the child's handshake ends the child, and afterwards the pages are in its channel.
