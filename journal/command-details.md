@@ -22,7 +22,7 @@ These facts are too small for [commands.md](../docs/commands.md), [monitoring.md
 ## Daemons
 
 - A daemon stops on `SIGTERM` or `SIGINT`. Without root, it needs a large `net.core.rmem_max` to enlarge its socket buffers.
-- `polling-cores` is rounded down. A donor spins on one core if it has four. A host that may not call `perf_event_open` logs that once.
+- `polling-cores` is rounded down. A donor spins on two cores at most, and by default only if it has four. A host that may not call `perf_event_open` logs that once.
 - The units' `CPUWeight` counts among the other units of their slice. A daemon that has a session to itself, as under `farfence up`, also gives that session the weight of one program for each core but the first, and of nine at most, which counts where no cgroup divides the processors.
 - Within a daemon, the threads that programs wait for have nice -20, and a host's bulk work has 0. Heartbeats, status and a donor's bulk work and repairs lie between.
 - Hosts and donors with different network protocols take each other for down, so hosts start repairs and may have to wait.

@@ -31,7 +31,7 @@ so it is now always refused. The price is that containers need `CAP_SYS_NICE`, a
 
 ## What it changed
 
-| | 0.3.0 | Now |
+| | 0.3.0 | After this change |
 |---|--:|--:|
 | Lines in `src/client`, without tests | 7,233 | 6,708 |
 | Code in `libfarfence.so` | 122 KiB | 66 KiB |
@@ -40,3 +40,5 @@ so it is now always refused. The price is that containers need `CAP_SYS_NICE`, a
 | The same under `run --heap local`, with its snapshot | | 4.2-5.2 ms |
 
 Times are the range of five medians of 100 forks, run in turn on a machine with a load of 60.
+
+Nudges and later fixes then added about 600 lines. With helpers that had been written twice folded together, 0.4.0 is only a few lines under 0.3.0.

@@ -149,7 +149,8 @@ Options donor_options() {
              {"listen", Type::address, "This donor's address", "127.0.0.1:7400"},
              {"failure-domain", Type::name,
               "Donors that fail together share one (default: the machine's name)"},
-             {"polling-cores", Type::count, "With 0 it never spins for reads (default: 1, given four cores)"},
+             {"polling-cores", Type::count,
+              "0 never spins; any other allows two (default: 0 under four cores)"},
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
          } +
          node_options();
