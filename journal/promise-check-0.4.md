@@ -226,7 +226,7 @@ A fourth model that had written none of the product read these, and ran nothing 
 
 | Edit | Verdict |
 |---|---|
-| With a new reservation's service at work, the partitions may hold 8 MiB more than the cache | **Looser** for that one sample. The old bound is now asked before the work and after it |
+| With a new reservation's service at work, the partitions may hold 8 MiB more than the cache | **Looser** for that one sample. The old bound is asked before the work and after it. `7b91239` then restored it throughout |
 | A process with a CPU quota of under a core may have one spinning thread, where it had none | **Looser,** since the product now lets it spin. The test also passes if none does |
 | With the limit at the reservation, the owner's relatives get 384 frames, where they got 128 | **Looser** for the limit, as the manual now says. The owner's frames are judged as before, and a new test gives a lone owner no such window |
 | The simulator admits that repair lacks room once three donors have been damaged | **Looser,** in a case that the guarantees exclude |

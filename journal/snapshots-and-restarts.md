@@ -66,6 +66,9 @@ in the latency class too. A service that is itself the last of 47 such processes
 
 `status` now reads totals that are kept as extents change: it took 193 ms before, and 29 ms after. A donor's change of state still walks a process's extents once.
 
+Asking for it every second still shows when the command shares four CPUs with the service, the host and four donors. In three runs at `a0eb90a`, the query p99 of
+the median second went from 0.79, 1.36 and 0.91 ms to 1.02, 1.52 and 1.15. The machine's other CPUs were overloaded, and we did not try it with a core to spare.
+
 ## Donors that restart in turn
 
 On 340 machines, writes stalled for 1.46 s. **That was not reproduced, and its cause is not isolated.**

@@ -80,8 +80,8 @@ class Exchange {
   uint64_t id_;
   Duration patience_;
   Instant start_;
-  Duration
-      waited_{};  // For an answer, as planned. If this process is held up, that is not the node's silence.
+  // The planned waits since the last answer. If this process is held up, that is not the node's silence.
+  Duration waited_{};
   Instant next_send_;
   Duration retry_ = kFirstRetry;
   std::string text_;

@@ -1,5 +1,4 @@
-// Reads the small text files of /proc and /sys. One that is missing, as a process's is once it has ended, is
-// empty.
+// Reads the small text files of /proc and /sys. A missing one, such as an ended process's, is empty.
 #pragma once
 
 #include <cstdint>

@@ -79,7 +79,10 @@ def snapshots(writers=4, writer_mib=1024, period="3s", seconds=12):
 
 
 def large_host(processes=47, space_mib=117 << 10, written_mib=16, seconds=8):
-    """A service among processes that have committed far more than they wrote. Status is polled; the daemon restarts."""
+    """A service among processes that have committed far more than they wrote. Status is polled; the daemon restarts.
+
+    Donors promise only what their tmpfs could hold. So start this after `unshare -m` and
+    `mount -t tmpfs -o size=64T tmpfs /dev/shm`."""
     with Cluster(donors=4, cache=f"{8 * processes + 128}M", donor_size=f"{processes * space_mib + 1024}M",
                  unbacked=True) as cluster, start_service(cluster) as service:
         neighbours = []

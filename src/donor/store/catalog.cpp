@@ -54,8 +54,8 @@ void Catalog::load_copies(BodyPool& pool) {
   for (auto& [id, owner] : owners_) {
     for (auto& [copy_id, copy] : owner.copies) {
       const uint32_t body = view_.copy(copy.slot).body();
-      attach({id, copy_id}, copy,
-             body < bodies.size() ? bodies[body] : nullptr);  // Past the end if the file was cut.
+      // The body is past the end if the file was cut.
+      attach({id, copy_id}, copy, body < bodies.size() ? bodies[body] : nullptr);
     }
   }
 }

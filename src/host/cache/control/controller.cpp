@@ -16,8 +16,8 @@ constexpr double kFloorSpeedUp = 0.02;
 constexpr double kFloorMissesSaved = 0.15;
 constexpr double kFloorHysteresis = 1.5;
 constexpr double kLeastGainPerShare = 0.001;
-constexpr uint64_t kEpochsToSettle =
-    60;  // A new run's curve is rough, so its first moves may be undone freely.
+// A new run's curve is rough, so its first moves may be undone freely.
+constexpr uint64_t kEpochsToSettle = 60;
 constexpr double kHeldReluctance = 1e6;
 constexpr size_t kMovesRemembered = 8;
 

@@ -73,8 +73,8 @@ void Gauge::classify(Instant now) {
     behaviour_ = Behaviour::scanning;
     valued_spent_ = 0;
   } else if (now < filling_until_) {
-    behaviour_ =
-        Behaviour::filling;  // It may be a scan's first pass, so its new pages count for nothing yet.
+    // It may be a scan's first pass, so its new pages count for nothing yet.
+    behaviour_ = Behaviour::filling;
     valued_spent_ = std::min<uint64_t>(valued_spent_, spent_);
   } else {
     behaviour_ = idle ? Behaviour::idle : Behaviour::reusing;
