@@ -138,8 +138,9 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Reply> receive() override {
     if (const std::optional<Delivery> got = inbox_.receive(*this)) {
-      if (traffic_of(got->lane) == Traffic::bulk) measure(*got);
-      return Reply{got->from, got->message};
+      if (traffic_of(got->lane) != Traffic::bulk) return Reply{got->from, got->message};
+      measure(*got);
+      return Reply{got->from, got->message, got->arrived};
     }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;

@@ -23,8 +23,9 @@ class InjectedLink;
 std::shared_ptr<InjectedLink> make_link(LinkInjection injection);
 
 struct Reply {
-  Address from;   // As given to send.
-  Bytes message;  // Aligned to 8 bytes. Valid until the next receive.
+  Address from;                    // As given to send.
+  Bytes message;                   // Aligned to 8 bytes. Valid until the next receive.
+  std::optional<Instant> arrived;  // By the kernel's clock, if it answers a bulk request.
 };
 
 // One socket, used by one thread at a time. No call blocks.

@@ -75,7 +75,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
         while (const auto reply = (*port)->receive())
-          fleet.on_reply(reply->from, reply->message, clock_now());
+          fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());
         const Instant due = fleet.tick(**port, clock_now());
         if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {

@@ -1,86 +1,88 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
-#include <vector>
+#include <utility>
 
 #include "base/time.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
 
-// Times one donor at the work that paging gives it: messages of pages, there and back on its bulk port, each
-// sent when the last is answered. Times are for one page, beyond an empty message's round trip.
+// Finds out whether the way to one donor's bulk port and back is fast. A *lap* is a few messages of pages
+// that leave together. A queue delays them all alike, however long it is, and only a slow link draws them
+// apart. So a lap is *quick* if its answers come close together.
+//
+// An overdue lap is followed by empty messages, which add no load. An answer to one says that the rest of the
+// lap is lost.
 class Laps {
  public:
-  static constexpr size_t kMost = 16;  // More than a shaper lets through in a burst.
+  static constexpr size_t kMessages = 3;
+  static constexpr size_t kPagesEach = 4;
 
-  Laps() = default;
-  Laps(Instant now, Duration round_trip) : round_trip_(round_trip), due_(now) {}
+  // Of one round of a trial.
+  struct Tally {
+    unsigned sendings = 0;
+    unsigned quick = 0;
+    unsigned failed = 0;
 
-  // When to send the next message.
+    [[nodiscard]] unsigned laps() const { return quick + failed; }
+    [[nodiscard]] bool good() const { return quick > failed; }
+  };
+
+  explicit Laps(Duration slow_page) : slow_page_(slow_page) {}
+
+  // When to send next: a new lap, or an empty message after the one that is under way.
   [[nodiscard]] Instant due() const { return due_; }
-  [[nodiscard]] bool awaits_answer() const { return awaits_answer_; }
-  void on_sent(Instant now) {
-    awaits_answer_ = true;
-    ++sent_;
-    last_sent_ = now;
-    due_ = now + kResendAfter + round_trip_;
-  }
-  void on_answer(Instant sent_at, Instant now) {
-    ++answers_;
-    if (sent_at < last_sent_) return;
-    awaits_answer_ = false;
-    due_ = now;
-  }
-  void add_time(Duration there_and_back, size_t pages) {
-    const Duration time = std::max(there_and_back - std::min(round_trip_, kFarthest), Duration{}) /
-                          std::max<int64_t>(static_cast<int64_t>(pages), 1);
-    times_.insert(std::ranges::upper_bound(times_, time), time);
+  // Of the lap that is under way, or zero.
+  [[nodiscard]] uint64_t id() const { return id_; }
+  void on_sent(uint64_t id, Instant now) {
+    id_ = id;
+    ++tally_.sendings;
+    due_ = now + kOverdueAfter;
   }
 
-  void forget_times() { times_.clear(); }
-
-  [[nodiscard]] unsigned sent() const { return sent_; }
-  [[nodiscard]] size_t answers() const { return answers_; }
-  [[nodiscard]] size_t timed() const { return times_.size(); }
-  // The time that this many answers kept within. The longest there is, if fewer were timed.
-  [[nodiscard]] Duration best(size_t count) const {
-    return count <= times_.size() ? times_[count - 1] : Duration::max();
+  void on_answer(size_t pages, Instant arrived) {
+    if (pages != 0) {
+      if (answers_++ == 0) first_answer_ = arrived;
+      spread_ = arrived - first_answer_;
+      if (answers_ < kMessages) return;
+    }
+    const bool quick = answers_ > 1 && spread_ < slow_page_ * static_cast<int>((answers_ - 1) * kPagesEach);
+    ++(quick ? tally_.quick : tally_.failed);
+    failed_in_a_row_ = quick ? 0 : failed_in_a_row_ + 1;
+    id_ = answers_ = 0;
+    due_ = {};
   }
-  // The median, so that a pause does not count as slowness.
-  [[nodiscard]] Duration typical() const { return best(times_.size() / 2 + 1); }
+
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] unsigned failed_in_a_row() const { return failed_in_a_row_; }
+  void begin_round() { tally_ = {}; }
 
  private:
-  static constexpr Duration kResendAfter = 25ms;
-  // A lasting queue can pass for distance, and would then make a slow link seem quick.
-  static constexpr Duration kFarthest = 5ms;
+  static constexpr Duration kOverdueAfter = 25ms;
 
-  Duration round_trip_{};
+  Duration slow_page_;
   Instant due_{};
-  Instant last_sent_{};
-  bool awaits_answer_ = false;
-  unsigned sent_ = 0;
+  uint64_t id_ = 0;
   size_t answers_ = 0;
-  std::vector<Duration> times_;  // Ascending.
+  Instant first_answer_{};
+  Duration spread_{};
+  Tally tally_;
+  unsigned failed_in_a_row_ = 0;
 };
 
-// The books of one trial. fleet_trials.cpp sends and judges.
+// The books of one trial, which goes on for round after round while the donor fails. fleet_trials.cpp sends
+// and judges.
 struct DonorTrial {
-  // A message's id tells when it left, rounded up by a few microseconds, and whose trial it is for.
-  static uint64_t id_of(DonorIndex accused, Instant now) {
-    return static_cast<uint64_t>(now.time_since_epoch().count()) / kMaxDonors * kMaxDonors + accused;
-  }
-  static DonorIndex accused_in(uint64_t id) { return id % kMaxDonors; }
-  static Instant sent_at(uint64_t id) { return Instant(Duration(id - accused_in(id) + kMaxDonors)); }
-
   Instant began{};
-  Instant ends{};
+  Instant round_began{};
   Laps own;
-  bool out_of_memory = false;
-  // Another donor, which does the same work at the same time. If the fault is this host's, it does no better.
+  // Another donor, which runs laps in the same round. If the fault is this host's, it does no better.
   std::optional<DonorIndex> witness;
   Laps of_witness;
+  int failures = 0;  // In rounds.
+  int silences = 0;  // The latest of them, in which it answered nothing.
+  int outrun = 0;    // Those in which the witness did well, less those in which it failed too.
 };
 
 }  // namespace farfence::host

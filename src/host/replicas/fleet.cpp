@@ -20,7 +20,7 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
       view_(record.donor_count),
       donors_(record.donor_count),
       random_(options_.random_seed),
-      last_heartbeat_(options_.incarnation << 32) {
+      last_request_(options_.incarnation << 32) {
   for (size_t index = 0; index < view_.size(); ++index) {
     const auto donor = static_cast<DonorIndex>(index);
     if (record.donors[donor].gone) {

@@ -50,6 +50,7 @@ class Fleet {
   void add_seed(Address address);
   // Frees copies that no partition has claimed, once it is not restoring.
   Instant tick(Sender& sender, Instant now);
+  // For the answer to a trial, `now` should be when it arrived, and not when it was read.
   void on_reply(Address from, Bytes message, Instant now);
 
   // Rises whenever the view changes in anything but load. Partitions should then be woken.
@@ -60,6 +61,11 @@ class Fleet {
 
   // A request went unanswered, or its answer was odd. Reads avoid the donor until it answers a heartbeat.
   void suspect(DonorIndex donor);
+  // The same, of a request to its bulk port. That also brings its next trial forward.
+  void note_overdue(DonorIndex donor) {
+    signals_[donor].overdue = true;
+    suspect(donor);
+  }
   // It has answered a bulk read or write, so it is not mute.
   void note_work(DonorIndex donor) {
     if (!signals_[donor].worked.load(std::memory_order_relaxed)) signals_[donor].worked = true;
@@ -121,21 +127,17 @@ class Fleet {
     std::optional<DonorTrial> trial;
     Instant next_trial = kNever;
     Instant earliest_trial{};
-    Duration pace{};    // For a page, in the last trial that it passed.
     bool busy = false;  // By its last heartbeat.
-    int failures = 0;   // Of trials, in a row.
-    int outrun = 0;     // Those that a quick witness won, less those in which it did no better.
     int convictions = 0;
-    int retrials = 0;              // That it still owes.
     Instant silent_from = kNever;  // For being mute.
 
-    [[nodiscard]] bool in_doubt() const { return failures != 0 || retrials != 0; }
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };
   struct Signals {
     std::atomic<bool> suspected = false;
-    std::atomic<bool> worked = false;  // Since its trial began.
+    std::atomic<bool> overdue = false;
+    std::atomic<bool> worked = false;  // In this round of its trial.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
     std::atomic<Instant> next_sync{};
@@ -154,15 +156,17 @@ class Fleet {
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
   Instant try_out(DonorIndex index, Instant now);
-  [[nodiscard]] bool keeps_pace(DonorIndex index, const DonorTrial& trial) const;
   Instant trial_due(DonorIndex index, Instant now);
+  void begin_round(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
-  void call_witness(DonorIndex accused, DonorTrial& trial, Instant now);
+  void send_lap(DonorIndex to, Laps& laps, Instant now);
+  std::optional<DonorIndex> choose_witness(DonorIndex accused);
   void on_trial_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
+  [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
   [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
   void call_late(DonorIndex index);
-  void judge(DonorIndex index, const DonorTrial& trial, Instant now);
-  void judge_silence(DonorIndex index, const DonorTrial& trial, Instant now);
+  void judge(DonorIndex index, DonorTrial& trial, Instant now);
+  void judge_silence(DonorIndex index, DonorTrial& trial, Instant now);
   void acquit(DonorIndex index, Instant now);
   void convict(DonorIndex index, Ailment ailment, Instant now);
   void announce(DonorIndex index, Ailment ailment, Instant now);
@@ -193,7 +197,7 @@ class Fleet {
   Instant back_at_{};                                // The same, for the first after a long gap.
   std::vector<Move> moves_;
   Instant next_balance_{};
-  uint64_t last_heartbeat_ = 0;
+  uint64_t last_request_ = 0;  // The id of a heartbeat or a lap.
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
   Instant first_tick_ = kNever;

@@ -23,9 +23,10 @@ struct FakeDonor {
   bool alive = true;
   bool firewalled = false;
   bool busy = false;
-  Duration byte_time{};  // Of its link, beyond a burst.
-  Duration burst{};      // How much unused time the link saves up.
-  Duration queue{};      // Other traffic's.
+  bool drops_pages = false;  // Its queue has room only for short messages.
+  Duration byte_time{};      // Of its link, beyond a burst.
+  Duration burst{};          // How much unused time the link saves up.
+  Duration queue{};          // Other traffic's.
   Instant link_free_at{};
 };
 
@@ -44,6 +45,7 @@ class FleetTest : public testing::Test, Sender {
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     FakeDonor& donor = donors_.at(to.port);
     if (!donor.alive || (donor.firewalled && traffic == Traffic::bulk)) return;
+    if (donor.drops_pages && !payload.empty()) return;
     wire::Reader reader(head);
     const wire::Header request = *reader.take<wire::Header>();
     const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
@@ -108,7 +110,7 @@ class FleetTest : public testing::Test, Sender {
     return run_until(
         [&] {
           for (size_t donor = 0; donor < donors_.size(); ++donor)
-            fleet_.suspect(static_cast<DonorIndex>(donor));
+            fleet_.note_overdue(static_cast<DonorIndex>(donor));
           return std::ranges::any_of(fleet_.view(), for_some_donor);
         },
         time);
@@ -173,10 +175,26 @@ TEST_F(FleetTest, ASlowDonorIsAvoidedSoonAndNamedLater) {
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 1s));
 }
 
+TEST_F(FleetTest, ADonorThatHasTheFleetsWholeQueueIsNotGoneAround) {
+  run_for(1s);
+  const auto is_shunned = [](const DonorView& donor) { return !donor.sound(); };
+  for (Duration& queue = donors_[0].queue; queue < 400ms; queue += 10ms)
+    ASSERT_FALSE(comes_to_pass(is_shunned, 200ms)) << queue.count();
+  EXPECT_FALSE(comes_to_pass(is_shunned, 20s));
+}
+
+TEST_F(FleetTest, ADonorWhoseSlowLinkOthersKeepFullIsCalledSlowAndNotDeaf) {
+  run_for(1s);
+  donors_[0] = {.drops_pages = true, .byte_time = kByteAt20Mbit, .queue = 50ms};
+  ASSERT_TRUE(comes_to_pass(&DonorView::avoided, 500ms));
+  ASSERT_TRUE(comes_to_pass(&DonorView::ailing, 3s));
+  EXPECT_EQ(fleet_.view()[0].ailment, Ailment::slow);
+}
+
 TEST_F(FleetTest, ADonorThatSlowsByStepsDoesNotSetItsOwnMark) {
   run_for(1s);
   const auto ails = [&] {
-    fleet_.suspect(0);
+    fleet_.note_overdue(0);
     return fleet_.view()[0].ailing();
   };
   for (const Duration byte_time : {kByteAt20Mbit / 4, kByteAt20Mbit / 2}) {
@@ -203,9 +221,9 @@ TEST_F(FleetTest, ALateDonorThatIsClearedByItsPeersBadSpellIsTriedAgainUnasked) 
   donors_[0].firewalled = true;
   ASSERT_TRUE(comes_to_pass(&DonorView::late, 1s));
   donors_[0] = {.byte_time = kByteAt20Mbit, .burst = 4ms};
-  donors_[1].queue = donors_[2].queue = 20ms;
+  donors_[1].byte_time = donors_[2].byte_time = kByteAt20Mbit;
   ASSERT_TRUE(run_until([&] { return fleet_.view()[0].sound(); }, 2s));
-  donors_[1].queue = donors_[2].queue = {};
+  donors_[1].byte_time = donors_[2].byte_time = {};
   EXPECT_TRUE(run_until([&] { return fleet_.view()[0].ailing(); }, 4s));
 }
 

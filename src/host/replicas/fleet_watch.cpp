@@ -41,9 +41,9 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
   DonorView view = view_[index];
   if (suspected(index)) donor.pulse.hurry(now);
   if (now >= donor.pulse.due()) {
-    donor.pulse.on_sent(++last_heartbeat_, now);
+    donor.pulse.on_sent(++last_request_, now);
     if (view.address != Address{}) {
-      outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_heartbeat_})
+      outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_request_})
           .put(wire::Heartbeat{.name = options_.host_name,
                                .listens_at = own_address_,
                                .role = wire::Role::host,

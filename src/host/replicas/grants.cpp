@@ -57,7 +57,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
   due_ = now + kPatience;
   for (auto& [id, grant] : pending_) {
     if (now < grant.due) continue;
-    if (grant.due != Instant{}) fleet_.suspect(grant.donor);
+    if (grant.due != Instant{}) fleet_.note_overdue(grant.donor);
     batches[{grant.donor, grant.ceiling}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }

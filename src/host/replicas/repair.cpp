@@ -274,7 +274,7 @@ Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant n
       !fleet_.begin_asking(sync.donor, now, now + kSyncPatience + 4 * round_trip)) {
     return now + std::max(round_trip, kTurnPoll);
   }
-  if (!std::exchange(sync.answered, false)) fleet_.suspect(sync.donor);
+  if (!std::exchange(sync.answered, false)) fleet_.note_overdue(sync.donor);
   outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
       .put(sync.request);
   return now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) + 4 * round_trip;

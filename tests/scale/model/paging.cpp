@@ -49,9 +49,9 @@ void Flow::ask(Request& request, const Copy& copy, wire::Kind kind, Traffic traf
   request.asked.push_back(copy);
 }
 
-void Flow::suspect_silent(const Request& request) {
+void Flow::suspect_silent(const Request& request, void (host::Fleet::*report)(host::DonorIndex)) {
   for (const Copy& copy : request.asked) {
-    if (!contains(request.answered, copy)) host_.fleet.suspect(copy.donor());
+    if (!contains(request.answered, copy)) (host_.fleet.*report)(copy.donor());
   }
 }
 
@@ -109,7 +109,7 @@ Instant Scan::repeat_overdue(Instant now) {
   for (Request& request : requests_) {
     if (now >= request.due && has_turn(now)) {
       timed_out |= !request.asked.empty();
-      suspect_silent(request);
+      suspect_silent(request, &host::Fleet::note_overdue);
       send_request(request, now);
     }
     first = std::min(first, request.due);
@@ -195,7 +195,7 @@ Instant Faults::step(Instant now) {
 void Faults::hedge(Request& request, Instant now) {
   const host::Copies order = request.process->map().read_order(extent_of(request.pages.first));
   const Copy& copy = request.asked.empty() ? order[0] : host::copy_after(order, request.asked[0].donor());
-  suspect_silent(request);
+  suspect_silent(request, &host::Fleet::suspect);
   request.asked.clear();
   ask(request, copy, wire::Kind::read, Traffic::urgent);
   request.due = now + host::hedge_after(now - request.began, host_.fleet.round_trip(copy.donor()));

@@ -37,7 +37,7 @@ class Flow : public Task, private Socket {
 
   Request& begin(Process& process, PageRange pages, Instant now);
   void ask(Request& request, const host::Copy& copy, wire::Kind kind, Traffic traffic);
-  void suspect_silent(const Request& request);
+  void suspect_silent(const Request& request, void (host::Fleet::*report)(host::DonorIndex));
   void forget_done();
   virtual void on_answer(Request& request, Instant now) = 0;
 

@@ -158,7 +158,7 @@ Instant Outbox::review(Instant now) {
     if (missing.empty()) continue;
     if (!overtaken(slots_[slot], missing)) {
       if (!overdue) break;
-      for (const Copy& copy : missing) context_.fleet.suspect(copy.donor());
+      for (const Copy& copy : missing) context_.fleet.note_overdue(copy.donor());
       timed_out = true;
     }
     post(queued_, slot, Slot::Stage::queued, now);

@@ -112,7 +112,7 @@ Instant Loader::expire_read_ahead(Instant now) {
         if (Load* load = load_of(ahead.page); load != nullptr && load->attempts == 1) load->attempts = 0;
       }
     } else {
-      context_.fleet.suspect(flight.donor);
+      context_.fleet.note_overdue(flight.donor);
       for (const AheadPage ahead : flight.pages) abandon(ahead.page);
     }
   }
