@@ -11,7 +11,9 @@
 namespace farfence::host {
 
 // Decides when to send one donor a heartbeat, and when to call it silent. Silence takes several unanswered
-// heartbeats as well as time, so that a host that was itself paused blames nobody.
+// heartbeats as well as time, so that a host that was itself paused blames nobody. Both stretch once an
+// answer has come late, since a donor that is short of time would otherwise be asked more, and given up too
+// soon.
 class Pulse {
  public:
   [[nodiscard]] Instant due() const { return due_; }
@@ -23,8 +25,8 @@ class Pulse {
   [[nodiscard]] Instant unanswered_since() const { return unanswered_since_; }
 
   [[nodiscard]] bool silent(Instant now) const {
-    return left_ ||
-           (unanswered_ > kMissesForSilence && now - unanswered_since_ > kLeastSilence + 8 * round_trip_);
+    return left_ || (unanswered_ > kMissesForSilence &&
+                     now - unanswered_since_ > kLeastSilence + allowance(now) + 8 * round_trip_);
   }
 
   void hurry(Instant now) {
@@ -45,7 +47,7 @@ class Pulse {
     if (in_flight_.size() == kRemembered) in_flight_.pop_front();
     in_flight_.push_back({id, now});
     const Duration backoff = std::min<Duration>((now - unanswered_since_) / 8, kLongestRetry);
-    due_ = now + std::max<Duration>(kRetry + round_trip_, backoff);
+    due_ = now + std::max(kRetry + allowance(now) / (kMissesForSilence + 1) + round_trip_, backoff);
   }
 
   // It has said that it is stopping. Only the answer to a later heartbeat says otherwise.
@@ -59,7 +61,7 @@ class Pulse {
   bool on_answer(uint64_t id, Instant now, Duration rest) {
     const auto sent = std::ranges::find(in_flight_, id, &Sent::id);
     if (sent == in_flight_.end()) return false;
-    if (sent->at >= answered_at_) measure(now - sent->at);
+    if (sent->at >= answered_at_) measure(now - sent->at, now);
     answered_at_ = now;
     confirmed_at_ = sent->at;
     in_flight_.erase(in_flight_.begin(), sent + 1);
@@ -76,6 +78,8 @@ class Pulse {
   static constexpr Duration kLeastInterval = 1ms;
   static constexpr Duration kRetry = 10ms;
   static constexpr Duration kLongestRetry = 500ms;
+  static constexpr Duration kMostAllowance = 400ms;
+  static constexpr Duration kAllowanceLasts = 10s;
   static constexpr size_t kRemembered = 64;
 
   struct Sent {
@@ -83,9 +87,17 @@ class Pulse {
     Instant at;
   };
 
+  [[nodiscard]] Duration allowance(Instant now) const {
+    return now < allowed_until_ ? allowance_ : Duration{};
+  }
+
   // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
   // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
-  void measure(Duration sample) {
+  void measure(Duration sample, Instant now) {
+    if (const Duration wanted = std::min(2 * sample, kMostAllowance); 2 * wanted >= allowance(now)) {
+      allowance_ = std::max(wanted, allowance(now));
+      allowed_until_ = now + kAllowanceLasts;
+    }
     least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
     const bool previous_was_slow = std::exchange(last_was_slow_, sample > credible);
@@ -99,6 +111,8 @@ class Pulse {
   Instant answered_at_{};
   Instant due_{};
   Duration round_trip_ = 100us;
+  Duration allowance_{};
+  Instant allowed_until_{};
   std::optional<Duration> least_round_trip_;
   bool last_was_slow_ = false;
   bool left_ = false;

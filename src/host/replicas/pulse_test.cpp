@@ -14,7 +14,10 @@ class PulseTest : public testing::Test {
     const uint64_t first = last_id_ + 1;
     now_ = std::max(now_, pulse_.due());
     const Instant end = now_ + delay;
-    for (; now_ < end; now_ = pulse_.due()) pulse_.on_sent(++last_id_, now_);
+    for (; now_ < end; now_ = pulse_.due()) {
+      pulse_.on_sent(++last_id_, now_);
+      silences_ += int{pulse_.silent(now_)};
+    }
     now_ = end;
     for (uint64_t id = first; id <= last_id_; ++id) ASSERT_TRUE(pulse_.on_answer(id, now_ += 1us, kRest));
   }
@@ -22,6 +25,7 @@ class PulseTest : public testing::Test {
   Pulse pulse_;
   Instant now_ = Instant{} + 1s;
   uint64_t last_id_ = 0;
+  int silences_ = 0;
 };
 
 TEST_F(PulseTest, APauseHardlyRaisesTheRoundTrip) {
@@ -36,6 +40,22 @@ TEST_F(PulseTest, PausesDoNotAddUp) {
     ASSERT_LT(pulse_.round_trip(), 1ms);
     for (const Instant end = now_ + 100ms; pulse_.due() < end;) answer_after(100us);
   }
+}
+
+TEST_F(PulseTest, ADonorThatIsOftenKeptWaitingIsAskedLessAndNotCalledSilentAgain) {
+  answer_after(150ms);
+  silences_ = 0;
+  const uint64_t before = last_id_;
+  for (int spells = 0; spells < 100; ++spells) {
+    answer_after(100us);
+    answer_after(150ms);
+  }
+  EXPECT_EQ(silences_, 0);
+  EXPECT_LE(last_id_ - before, 100 * (1 + 3));
+
+  for (const Instant end = now_ + 10s; now_ < end;) answer_after(100us);
+  answer_after(100ms);
+  EXPECT_NE(silences_, 0);
 }
 
 TEST_F(PulseTest, ASlowLinkIsSoonLearnt) {
