@@ -294,7 +294,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     CallerSession& session = *screened_->session;
     if (envelope.purpose == Purpose::path_echo) {
       session.path.narrow = false;
-      session.probes.on_echo();
+      session.probes.on_echo(clock_now());
       return std::nullopt;
     }
     if (session.path.narrow) session.probes.on_narrow_reply();

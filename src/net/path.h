@@ -37,11 +37,15 @@ class PathProbes {
   bool take_turn(Instant now) {
     if (now < due_.load()) return false;
     if (heard_.exchange(false)) failures_ = std::min(failures_ + 1, kFailuresForProof);
+    sent_at_ = now;
     due_ = now + kGap * (1 << failures_);
     return true;
   }
   void on_narrow_reply() { heard_.store(true, std::memory_order_relaxed); }
-  void on_echo() {
+  // A queue makes replies seem missed, and small datagrams would lengthen it. So the longer the echo took,
+  // the longer it is good.
+  void on_echo(Instant now) {
+    due_ = now + std::clamp<Duration>(10 * (now - sent_at_.load()), kGap, kLongestTrust);
     failures_ = 0;
     heard_ = false;
   }
@@ -50,8 +54,10 @@ class PathProbes {
 
  private:
   static constexpr Duration kGap = 100ms;
+  static constexpr Duration kLongestTrust = 500ms;
   static constexpr int kFailuresForProof = 4;
 
+  std::atomic<Instant> sent_at_{};
   std::atomic<Instant> due_{};
   std::atomic<int> failures_ = 0;
   std::atomic<bool> heard_ = false;

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/fd.h"
+#include "net/path.h"
 #include "net/test_cluster.h"
 
 namespace farfence::net {
@@ -52,6 +53,18 @@ TEST(PathMtu, MessagesAreCutToFitAndIpNeverFragments) {
     call_while_the_mtu_falls({});
     call_while_the_mtu_falls({3us, 25'000'000'000});
   }).join();
+}
+
+TEST(PathProbes, APathWithALongQueueIsNarrowOnlyForAPartOfTheTime) {
+  constexpr Duration kRoundTrip = 100ms;
+  PathProbes probes;
+  Duration narrow{};
+  for (Instant now{1h}; now < Instant{1h + 10s}; now += 1ms) {
+    if (!probes.take_turn(now)) continue;
+    probes.on_echo(now += kRoundTrip);
+    narrow += kRoundTrip;
+  }
+  EXPECT_LT(narrow, 2s);
 }
 
 }  // namespace
