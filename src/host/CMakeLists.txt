@@ -42,6 +42,7 @@ target_link_libraries(farfence_pager PUBLIC
 farfence_unit_test(replicas_test SOURCES replicas/fleet_test.cpp replicas/pulse_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(fetching_test SOURCES paging/evicting/write_habits_test.cpp paging/fetching/faults_test.cpp
   LIBRARIES farfence_pager)
 

@@ -81,6 +81,24 @@ def test_a_store_answers_as_its_native_twin_does(server, phases):
     assert next(figure["value"] for figure in figures if figure["measure"] == "misses a query") > 0
 
 
+BESIDE_SCANNER = ["store", "memcached", "--size", "16M", "--only", "scans", "--rate", "500", "--rounds", "1",
+                  "--duration", "500ms", "--seed", "1", "--scanner"]
+
+
+def test_a_store_is_measured_beside_a_scanner_that_pages():
+    scanner = """exec python3 -uc 'table = b"x" * (256 << 20)\nwhile b"y" not in table: print()'"""
+    figures = {figure["measure"]: figure["value"] for figure in bench(*BESIDE_SCANNER, scanner)["figures"]
+               if figure["row"] == "scans"}
+    assert figures["query p99"] > 0
+    assert figures["fetch rate"] > 0
+
+
+def test_a_scanner_that_ends_fails_the_run():
+    result = farfence("bench", *BESIDE_SCANNER, "true", check=False)
+    assert result.returncode != 0
+    assert "the scanner ended" in result.stderr
+
+
 def test_a_store_that_answers_wrongly_fails_the_run(tmp_path):
     server = tmp_path / "redis-server"
     server.write_text('#!/bin/sh\nexec redis-server "$@" --set-max-intset-entries 1\n')  # Its members lose their order.
