@@ -87,7 +87,7 @@ def measure(name: str, options: argparse.Namespace) -> str:
     argv = [options.python, SCANNERS, program, *flags(**{**common, **shape})]
     cache_mib = options.cache_mib or options.mib // 10
     with Cluster(cache=f"{cache_mib}M", donor_size=f"{3 * options.mib + 8192}M") as cluster:
-        native, far = cluster.spawn(argv), cluster.start(argv, name=name)
+        native, far = cluster.spawn(argv), cluster.start(argv, name=name, **{"class": options.run_class})
         scan(native)
         first = scan(far)
         natives, fars = zip(*((scan(native), watched_scan(far, cluster)) for _ in range(options.passes)))
@@ -104,6 +104,7 @@ def main() -> None:
     parser.add_argument("--columns", type=int, default=4)
     parser.add_argument("--summed", type=int, help="if not all columns")
     parser.add_argument("--batch-rows", type=int, default=65_536, help="of an Arrow record batch or a Polars chunk")
+    parser.add_argument("--class", dest="run_class", choices=("batch", "latency"), default="batch", help="of the run")
     parser.add_argument("--passes", type=int, default=5, help="after the first")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     options = parser.parse_args()
