@@ -11,11 +11,6 @@
 
 namespace farfence::host {
 
-struct AheadPage {
-  Page page = 0;
-  bool write = false;  // Its stream is expected to write it.
-};
-
 // One message of read-ahead that has been asked for.
 struct Flight {
   const Sender* socket = nullptr;
@@ -23,7 +18,7 @@ struct Flight {
   Instant sent_at;
   Instant due;
   bool overtaken = false;  // Its donor has answered a later one on the same socket.
-  absl::InlinedVector<AheadPage, wire::kMaxPagesPerMessage> pages;
+  absl::InlinedVector<Page, wire::kMaxPagesPerMessage> pages;
 };
 
 // The flights that have had no answer, in the order of their sending.
@@ -67,7 +62,7 @@ class Flights {
 
   [[nodiscard]] const Flight* carrying(Page page) const {
     for (const std::optional<Flight>& flight : flights_) {
-      if (flight && std::ranges::count(flight->pages, page, &AheadPage::page) != 0) return &*flight;
+      if (flight && std::ranges::count(flight->pages, page) != 0) return &*flight;
     }
     return nullptr;
   }

@@ -22,8 +22,13 @@ Loader::Load* Loader::load_of(Page page) {
   return found == loads_.end() ? nullptr : &found->second;
 }
 
-void Loader::demand(Page page, bool write, Instant now) {
+void Loader::begin_loading(Page page, bool write_expected) {
   context_.table.set_state(page, PageState::loading);
+  writes_expected().set(page, write_expected);
+}
+
+void Loader::demand(Page page, bool write, Instant now) {
+  begin_loading(page, false);
   want(page, {.write = write}, now);
   // A service need not declare itself. But a scan's own few misses must not slow the link for it.
   scanning_ = !context_.run.latency_class && context_.policy.headroom() != 0;
@@ -35,7 +40,7 @@ void Loader::demand(Page page, bool write, Instant now) {
 }
 
 void Loader::await(Page page, bool write, Instant now) {
-  context_.table.set_state(page, PageState::loading);
+  begin_loading(page, false);
   want(page, {.write = write, .due = now + kAwaitBatchFor}, now);
   batch_awaited_ = true;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <deque>
 
 #include "host/paging/context.h"
@@ -37,14 +38,12 @@ class Loader {
   // overdue.
   void await(Page page, bool write, Instant now);
 
-  // For a page that was demanded for a read: it is to be mapped writable, if its mapping allows that.
-  void expect_write(Page page) {
-    if (Load* load = load_of(page)) load->write_expected = true;
-  }
+  // For a page that is loading: it is to be mapped writable, if its mapping allows that.
+  void expect_write(Page page) { writes_expected().set(page); }
 
-  void queue(AheadPage page) { ahead_.push_back(page); }
+  void queue(Page page) { ahead_.push_back(page); }
   // At the front, if `last` has left the queue.
-  void queue_after(Page last, AheadPage page);
+  void queue_after(Page last, Page page);
   // A thread waits for a page that is loading.
   void expedite(Page page, bool write, Instant now);
   // For a page that is loading. Its waiters fault again.
@@ -78,9 +77,10 @@ class Loader {
   bool take_retry() { return std::exchange(retry_, false); }
 
  private:
+  using PageBits = std::bitset<kArenaPages>;
+
   struct Load {
     bool write = false;
-    bool write_expected = false;
     bool speculative = false;  // It began as read-ahead.
     bool mend = false;         // A donor has a forged copy, so the page is to be written afresh.
     uint8_t attempts = 0;
@@ -88,16 +88,13 @@ class Loader {
     Instant wanted_at{};
     Instant due{};
   };
-  // Read-ahead of zeros.
-  struct FreshRun {
-    PageRange pages;
-    bool write = false;
-  };
   struct Asked {
     DonorIndex donor;
     wire::PageItem item;
   };
 
+  void begin_loading(Page page, bool write_expected);
+  [[nodiscard]] PageBits& writes_expected() const { return *writes_expected_.as<PageBits>(); }
   Load& want(Page page, const Load& load, Instant now);
   // The page is on its way in this flight, so it is not asked for again yet.
   void follow(const Flight& flight, Load& load) const;
@@ -121,14 +118,15 @@ class Loader {
 
   void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
   void on_forgery(Page page);
-  void claim_page(AheadPage page, const std::byte* contents, Delivery& delivery);
+  void claim_page(Page page, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
   absl::flat_hash_map<Page, Load> loads_;
+  Mapping writes_expected_ = Mapping::zeroed(sizeof(PageBits));  // Of the pages that are loading.
   // These four may name pages whose loads have ended.
   std::vector<Page> wanted_;
-  std::deque<AheadPage> ahead_;
-  std::deque<FreshRun> fresh_;
+  std::deque<Page> ahead_;
+  std::deque<PageRange> fresh_;  // Read-ahead of zeros.
   Flights flights_;
   std::vector<Asked> asked_;
   LinkScheduler::Turn turn_;

@@ -8,24 +8,23 @@
 namespace farfence::host {
 
 void Loader::read_ahead(Page page, bool write) {
-  context_.table.set_state(page, PageState::loading);
-  if (context_.table.version(page) != 0) return ahead_.push_back({page, write});
-  if (fresh_.empty() || fresh_.back().pages.end() != page || fresh_.back().write != write)
-    fresh_.push_back({{page, 0}, write});
-  ++fresh_.back().pages.count;
+  begin_loading(page, write);
+  if (context_.table.version(page) != 0) return ahead_.push_back(page);
+  if (fresh_.empty() || fresh_.back().end() != page) fresh_.push_back({page, 0});
+  ++fresh_.back().count;
 }
 
-void Loader::queue_after(Page last, AheadPage page) {
-  ahead_.insert(std::ranges::find(ahead_.rbegin(), ahead_.rend(), last, &AheadPage::page).base(), page);
+void Loader::queue_after(Page last, Page page) {
+  ahead_.insert(std::ranges::find(ahead_.rbegin(), ahead_.rend(), last).base(), page);
 }
 
 void Loader::cancel_read_ahead() {
-  for (const AheadPage ahead : std::exchange(ahead_, {})) abandon(ahead.page);
-  for (const FreshRun run : std::exchange(fresh_, {})) {
-    for (Page page = run.pages.first; page != run.pages.end(); ++page) abandon(page);
+  for (const Page page : std::exchange(ahead_, {})) abandon(page);
+  for (const PageRange run : std::exchange(fresh_, {})) {
+    for (Page page = run.first; page != run.end(); ++page) abandon(page);
   }
   while (const auto flight = flights_.remove_oldest()) {
-    for (const AheadPage ahead : flight->pages) abandon(ahead.page);
+    for (const Page page : flight->pages) abandon(page);
   }
 }
 
@@ -71,7 +70,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
   const size_t most = context_.link.pages_per_message(Direction::in, now);
   Copies order;
   for (Extent extent = kArenaExtents; !ahead_.empty() && asked_.size() < most; ahead_.pop_front()) {
-    const Page page = ahead_.front().page;
+    const Page page = ahead_.front();
     Load* const load = load_of(page);
     if (!is_loading(page) || context_.table.version(page) == 0 || (load != nullptr && load->attempts != 0))
       continue;
@@ -83,7 +82,7 @@ size_t Loader::ask_next_ahead(Lane& lane, Instant now) {
     const Copy& copy = choose_copies(order, now).first;
     if (!asked_.empty() && flight.donor != copy.donor()) break;
     flight.donor = copy.donor();
-    flight.pages.push_back(ahead_.front());
+    flight.pages.push_back(page);
     ask(copy, page);
     if (load != nullptr) follow(flight, *load);
   }
@@ -108,12 +107,12 @@ Instant Loader::expire_read_ahead(Instant now) {
     const Flight flight = *flights_.remove_oldest();
     if (flight.overtaken) {
       ahead_.insert(ahead_.begin(), flight.pages.begin(), flight.pages.end());
-      for (const AheadPage ahead : flight.pages) {
-        if (Load* load = load_of(ahead.page); load != nullptr && load->attempts == 1) load->attempts = 0;
+      for (const Page page : flight.pages) {
+        if (Load* load = load_of(page); load != nullptr && load->attempts == 1) load->attempts = 0;
       }
     } else {
       context_.fleet.note_overdue(flight.donor);
-      for (const AheadPage ahead : flight.pages) abandon(ahead.page);
+      for (const Page page : flight.pages) abandon(page);
     }
   }
   return kNever;

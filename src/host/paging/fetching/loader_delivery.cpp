@@ -61,12 +61,11 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
     } else if (!item.genuine) {
       on_forgery(item.tag);
     } else {
-      const bool write = flight && index < flight->pages.size() && flight->pages[index].write;
-      claim_page({item.tag, write}, &lane.read.plain[index * kPageBytes], delivery);
+      claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
     }
   }
   if (!flight) return;
-  for (const AheadPage ahead : flight->pages) abandon(ahead.page);  // The donor did not supply these.
+  for (const Page page : flight->pages) abandon(page);  // The donor did not supply these.
 }
 
 // A refusal only sets repair going. Whether the page is lost is for repair to say.
@@ -101,30 +100,32 @@ void Loader::on_forgery(Page page) {
 // seldom in the same page table, whose lock they would fight over for every page.
 void Loader::claim_fresh(Delivery& delivery) {
   for (size_t claimed = 0; !fresh_.empty() && claimed < kFreshPagesAtOnce; fresh_.pop_front()) {
-    auto [pages, write] = fresh_.front();
+    PageRange pages = fresh_.front();
     for (; pages.count != 0 && claimed < kFreshPagesAtOnce; ++pages.first, --pages.count) {
-      if (is_fresh(pages.first)) claim_page({pages.first, write}, zeros() + claimed++ * kPageBytes, delivery);
+      if (is_fresh(pages.first)) claim_page(pages.first, zeros() + claimed++ * kPageBytes, delivery);
     }
-    if (pages.count != 0) fresh_.push_back({pages, write});
+    if (pages.count != 0) fresh_.push_back(pages);
   }
 }
 
 void Loader::claim_overtaken(Page first, Delivery& delivery) {
   constexpr Page kMostPages = 16;  // Other faults wait meanwhile.
-  for (Page page = first; page < first + kMostPages && is_fresh(page); ++page)
-    claim_page({page, true}, zeros() + (page - first) * kPageBytes, delivery);
+  for (Page page = first; page < first + kMostPages && is_fresh(page); ++page) {
+    expect_write(page);
+    claim_page(page, zeros() + (page - first) * kPageBytes, delivery);
+  }
 }
 
-void Loader::claim_page(AheadPage page, const std::byte* contents, Delivery& delivery) {
-  const Load* const load = load_of(page.page);
+void Loader::claim_page(Page page, const std::byte* contents, Delivery& delivery) {
+  const Load* const load = load_of(page);
   const bool certain = load != nullptr && load->write && !load->speculative;
-  const bool likely = page.write || (load != nullptr && (load->write || load->write_expected || load->mend));
-  context_.table.set_state(page.page, PageState::installing);
+  const bool likely = writes_expected().test(page) || (load != nullptr && (load->write || load->mend));
+  context_.table.set_state(page, PageState::installing);
   // A dirty page cannot leave a mapping that is not writable, so none is made dirty there on a guess.
-  delivery.items.push_back({.page = page.page,
-                            .version = context_.table.version(page.page),
+  delivery.items.push_back({.page = page,
+                            .version = context_.table.version(page),
                             .contents = contents,
-                            .writable = certain || (likely && context_.channel.writable.test(page.page))});
+                            .writable = certain || (likely && context_.channel.writable.test(page))});
 }
 
 void Loader::deliver(Delivery& delivery) const {

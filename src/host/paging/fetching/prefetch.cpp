@@ -14,13 +14,12 @@ constexpr uint64_t kMostFramesAtOnce = 240;    // So that the lock is not held f
 void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant now) {
   enlist(ahead);
   loader_.await(marker.page, marker.write, now);
-  const bool write = marker.write && !eviction_.short_of_replicas();
   if (const auto last = std::find_if(waiting_.rbegin(), waiting_.rend(),
                                      [&](const Wish& wish) { return wish.page == *ahead.batch_end; });
       last != waiting_.rend()) {
-    waiting_.insert(last.base(), {.page = marker.page, .write = write, .marker = true});
+    waiting_.insert(last.base(), {.page = marker.page, .marker = true});
   } else {
-    loader_.queue_after(*ahead.batch_end, {marker.page, write});
+    loader_.queue_after(*ahead.batch_end, marker.page);
   }
   grant_waiting();
   queued_ = true;
@@ -76,7 +75,7 @@ void Prefetch::grant_waiting() {
 bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
   const Page page = wish.page;
   if (wish.marker) {
-    loader_.queue({page, may_dirty && wish.write});
+    loader_.queue(page);
     return true;
   }
   if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
