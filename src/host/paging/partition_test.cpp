@@ -122,19 +122,31 @@ TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyShareTheirDonors) {
   for (const Request& write : writes_) EXPECT_EQ(write.items.size(), kExtents / kDonors);
 }
 
-TEST_F(PartitionTest, AServiceAsksAtOnceForAPageThatIsQueuedForReadAhead) {
+TEST_F(PartitionTest, AServiceAsksAtOnceForAPageThatIsQueuedAndForItsNeighbours) {
   terms_.latency_class = true;
   Partition partition(parts_, {}, false, now_);
   const Page page = queue_read_ahead(partition) + 1;
   miss(partition, page);
   ASSERT_EQ(reads_.size(), 1);
   EXPECT_EQ(reads_[0].traffic, Traffic::urgent);
-  EXPECT_EQ(reads_[0].items.at(0).tag, page);
+  const auto tags = reads_[0].items | std::views::transform(&wire::PageItem::tag);
+  EXPECT_EQ(std::vector<Page>(tags.begin(), tags.end()), (std::vector<Page>{3, 4, 5, 6}));
 
   reads_.clear();
   partition.maintain(lane_, now_);
   ASSERT_FALSE(reads_.empty());
   for (const Request& read : reads_) EXPECT_EQ(std::ranges::count(read.items, page, &wire::PageItem::tag), 0);
+}
+
+TEST_F(PartitionTest, AServiceDoesNotWaitForReadAheadThatIsUnderWay) {
+  terms_.latency_class = true;
+  Partition partition(parts_, {}, false, now_);
+  const Page page = queue_read_ahead(partition);
+  partition.maintain(lane_, now_);
+  ASSERT_EQ(reads_.size(), 1);
+  miss(partition, page);
+  ASSERT_EQ(reads_.size(), 2);
+  EXPECT_EQ(reads_[1].traffic, Traffic::urgent);
 }
 
 TEST_F(PartitionTest, BatchWorkLeavesSuchAPageInTheQueue) {

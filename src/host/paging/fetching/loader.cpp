@@ -50,9 +50,10 @@ void Loader::expedite(Page page, bool write, Instant now) {
     load->write |= write;
     return;
   }
-  // A service's thread does not wait in the queue, which may be another thread's, such as a collector's.
-  const Instant due = context_.run.latency_class ? Instant{} : now + kExpediteAfter;
-  Load& load = want(page, {.write = write, .speculative = true, .due = due}, now);
+  Load& load = want(page, {.write = write, .speculative = true}, now);
+  // A service's thread waits neither for the queue, which may be a collector's, nor for the bulk pool.
+  if (context_.run.latency_class) return;
+  load.due = now + kExpediteAfter;
   if (const Flight* flight = flights_.carrying(page)) follow(*flight, load);
 }
 
@@ -117,10 +118,26 @@ void Loader::retry(Page page, Load& load, Instant now) {
   }
   if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
   const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
-  ask(copy, page);
+  if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
+    ask_with_neighbours(copy, page);
+  } else {
+    ask(copy, page);
+  }
   load.donor = copy.donor();
   if (load.attempts < UINT8_MAX) ++load.attempts;
   load.due = now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
+}
+
+// A thread that has caught up with its read-ahead would otherwise miss every page. The neighbours stay
+// queued, so they are not hedged.
+void Loader::ask_with_neighbours(const Copy& copy, Page page) {
+  constexpr uint32_t kBlock = 16;
+  const Page first = page - page % kBlock;
+  for (Page other = first; other != first + kBlock; ++other) {
+    if (other != page && (!is_loading(other) || is_fresh(other) || loads_.contains(other))) continue;
+    ask(copy, other);
+    context_.link.note_scans_miss();
+  }
 }
 
 void Loader::ask(const Copy& copy, Page page) {

@@ -101,6 +101,7 @@ class Loader {
   void let_queue_drain(Load& load) const;
   void retry(Page page, Load& load, Instant now);
   void ask(const Copy& copy, Page page);
+  void ask_with_neighbours(const Copy& copy, Page page);
   void send_asked(Lane& lane, std::optional<Flights::Number> flight = {});
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
