@@ -17,8 +17,7 @@ constexpr Duration kScarcityMemory = 1s;
 void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant now, ReadAhead& ahead) {
   now_ = now;
   Stream* stream = runs_.awaits(page, now) ? nullptr : streams_.follow(page, absence, now);
-  // A third each for the windows, for pages on their way out, and for the next windows' free frames.
-  const uint64_t budget = account_.target() / 3;
+  const uint64_t budget = read_ahead_budget();
   RunReader::Outcome run;
   if (stream == nullptr && absence == Absence::remote) run = runs_.on_miss(page, write, now, budget, ahead);
   if (run.finding == Finding::stream) {
@@ -47,6 +46,13 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     return;
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
+}
+
+// A third each for the windows, for pages on their way out, and for the next windows' free frames. But a
+// reservation stays mapped, so wider windows than the rest would take the frames that misses need.
+uint64_t PartitionPolicy::read_ahead_budget() const {
+  const uint64_t target = account_.target();
+  return std::min(target / 3, target - std::min({target, account_.reserved(), replacement_.resident()}));
 }
 
 uint64_t PartitionPolicy::headroom() const {

@@ -30,6 +30,7 @@ class PartitionPolicy final : public PagePolicy {
   void forget(Page page) override;
 
  private:
+  [[nodiscard]] uint64_t read_ahead_budget() const;
   void drop_behind(Stream& stream, Absence absence);
   [[nodiscard]] PageRange block_to_fill(Page page) const;
   void stop_watching(Page page);

@@ -62,6 +62,17 @@ class PartitionPolicyTest : public testing::Test {
   std::optional<Page> late_;  // Mapped with its batch, but not admitted.
 };
 
+TEST_F(PartitionPolicyTest, ReadAheadFitsTheFramesBeyondAReservation) {
+  constexpr Page kReserved = 8192;
+  ASSERT_TRUE(
+      run_->change({.reserve_bytes = kReserved * kPageBytes, .limit_bytes = kReserved * kPageBytes}, now_));
+  cache_->tick(now_);
+  ASSERT_EQ(member_.frames->reserved(), kReserved);
+  scan(2 * kReserved);
+  EXPECT_LE(*mapped_.rbegin(), 2 * kReserved + eviction_slack(kReserved));
+  EXPECT_GT(*mapped_.rbegin(), 2 * kReserved);
+}
+
 TEST_F(PartitionPolicyTest, AScansPageGainsNothingByWaitingToLeave) {
   miss(kHot);
   scan(2000);
