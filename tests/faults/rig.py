@@ -20,7 +20,7 @@ from room import GRACE
 class Rig(Cluster):
     """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
 
-    APART = Cluster.APART if STARVED else {"process_group": 0}  # See conftest.py.
+    OWN_SESSIONS = STARVED  # See conftest.py.
 
     def __init__(self, **options):
         self.memory = Path(tempfile.mkdtemp(prefix="farfence-faults-", dir="/dev/shm"))
@@ -131,8 +131,11 @@ class Rig(Cluster):
         """For its next start."""
         self._options[name].update(options)
 
-    def start_node(self, name, empty=False):
-        """Does not wait for it. With empty=True it starts as after a reboot."""
+    def start_node(self, name, empty=False, own_session=False):
+        """Does not wait for it. With empty=True it starts as after a reboot.
+
+        In the test's session it is loaded at nice 0 beside threads at -20, which can take seconds on full cores.
+        """
         options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
                    "inject_latency": self._latency, **self._options[name]}
         if empty and name in self.donors:
@@ -141,7 +144,7 @@ class Rig(Cluster):
             shutil.rmtree(options["state_dir"])
         with open(self.dir / f"{name}.log", "a") as log:
             argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet_flags(), *flags(**options)]
-            self._daemons[name] = self.spawn(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self._daemons[name] = self.spawn(argv, own_session, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def revive(self, donor):
         """Starts it, and returns as soon as it listens. No host need have noticed."""

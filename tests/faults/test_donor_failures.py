@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from draining import drain_with_two_copies
 from local_cluster import MiB, wait_until
 
 
@@ -98,7 +99,10 @@ def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
     for _ in range(8):
         getattr(rig, fault)("donor0")
         time.sleep(0.4)
-        (rig.resume if fault == "pause" else rig.start_node)("donor0")
+        if fault == "pause":
+            rig.resume("donor0")
+        else:
+            rig.start_node("donor0", own_session=True)
         rig.await_health()
     assert rig.counter("pages_pulled") == 0
     rig.verify()
@@ -193,14 +197,8 @@ def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
 
 def test_a_drain_never_leaves_fewer_than_two_copies(rig):
     rig.load(roles="rwsa")
-    rig.cli("drain", "donor0", "--no-wait")
-
-    def is_empty(status):
-        assert status["single_copy_bytes"] == 0
-        return rig.entry(status, "donor0")["committed_bytes"] == 0
-
-    rig.wait_for(is_empty)
-    rig.kill("donor0", "donor1")
+    drained, others = drain_with_two_copies(rig, rig.donors)
+    rig.kill(drained, others[0])
     rig.await_progress()
     rig.verify()
 

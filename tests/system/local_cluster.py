@@ -71,7 +71,7 @@ def process_state(pid):
 class Cluster:
     """A context manager. Options are those of `farfence up`; nodes are named host0, donor0 and so on."""
 
-    APART = {"start_new_session": True}  # How spawn gives a process a group of its own.
+    OWN_SESSIONS = True  # Otherwise spawn gives a process only a group of its own.
 
     def __init__(self, **options):
         self.dir = Path(tempfile.mkdtemp(prefix="farfence-test-"))
@@ -121,10 +121,11 @@ class Cluster:
         """Starts a program under `farfence run`, as spawn does."""
         return self.spawn(self.prefix(**options) + list(argv), env=env)
 
-    def spawn(self, argv, **popen):
+    def spawn(self, argv, own_session=False, **popen):
         """Starts a process with pipes for stdin and stdout. It is killed, with its children, at the end."""
         popen = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, **popen}
-        self._programs.append(subprocess.Popen([str(word) for word in argv], **self.APART, **popen))
+        apart = {"start_new_session": True} if own_session or self.OWN_SESSIONS else {"process_group": 0}
+        self._programs.append(subprocess.Popen([str(word) for word in argv], **apart, **popen))
         return self._programs[-1]
 
     def socket(self, host=0):
