@@ -20,6 +20,7 @@ constexpr double kMessagesOfItsOwn = 3;  // A queue that holds fewer is not this
 constexpr double kDeepestCut = 1.0 / 8;
 // What passes in fewer is too uneven to go by: shapers let bursts through, and threads count late.
 constexpr unsigned kSpellsOfALastingQueue = 6;
+constexpr Duration kLongestHoldUp = 100ms;  // Of packets, by a busy machine.
 constexpr double kWhileDraining = 0.8;
 
 // A probe ends once enough spells have shown a queue, beyond the usual part and this much more.
@@ -46,7 +47,8 @@ Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 
 RateFinder::RateFinder(unsigned least_peers, double ceiling)
     : least_peers_(least_peers),
       ceiling_(ceiling != 0 ? ceiling : INFINITY),
-      rate_(ceiling != 0 ? ceiling : kFirstRate) {}
+      rate_(ceiling != 0 ? ceiling : kFirstRate),
+      carried_(ceiling) {}
 
 RateFinder::Volume RateFinder::Counter::take() {
   const uint64_t packed = packed_.exchange(0, std::memory_order_relaxed);
@@ -94,16 +96,21 @@ void RateFinder::begin_spell(Instant now) {
 void RateFinder::judge(Instant now) {
   const bool of_this_link = queues_.size() >= least_peers_;
   full_ = of_this_link && spell_.queue > harmless_queue();
-  if (full_) ++full_spells_;
+  if (full_ && full_spells_++ == 0) full_since_ = spell_.began;
   if (spell_.queue <= harmless_queue()) full_spells_ = 0;
+  if (full_spells_ == 0 && recent_.size() == kSpellsOfALastingQueue)
+    carried_ = std::max(carried_, passed(now) > kBusy * rate() ? rate() : passed(now));
 
   // Delays that are none of this node's making come and go. If each lowered the rate to what happened to
   // pass, it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
+  // To go below what the link has carried before, it must outlast any hold-up too.
   if (full_ && full_spells_ >= kSpellsOfALastingQueue &&
       recent_.front().queue - spell_.queue < (now - recent_.front().began) / 16) {
     const double its_own = kMessagesOfItsOwn * static_cast<double>(largest_) / to_seconds(spell_.queue);
-    const double least = std::max({kDeepestCut * rate(), kLeastRate, its_own});
-    return fall_back(std::min(std::max(passed(now), least), rate()), now);
+    const double found = std::min(std::max({passed(now), kLeastRate, its_own}), rate());
+    if (spell_.began - full_since_ >= kLongestHoldUp) return fall_back(carried_ = found, now);
+    if (const double least = std::max({found, carried_, kDeepestCut * rate()}); least < rate())
+      return fall_back(least, now);
   }
   // Word of a queue comes late, so the first sign of one is heeded.
   const bool troubled = spell_.queue > harmless_queue() / 2;

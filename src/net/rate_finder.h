@@ -84,6 +84,8 @@ class RateFinder {
   std::deque<Spell> recent_;  // The latest is last.
   Instant observed_at_{};
   unsigned full_spells_ = 0;  // In a row, since the rate was last lowered.
+  Instant full_since_{};
+  double carried_;  // The most that has passed since the link last got slower. At first, the ceiling.
 
   Phase phase_ = Phase::probing;
   double found_ = 0;   // When the rate was last lowered.

@@ -39,11 +39,11 @@ class Bottleneck : public testing::Test {
     return {messages * kMessageBytes / capacity / to_seconds(time), queued / messages};
   }
 
-  void add_jitter(uint64_t seed) {
-    noise = [this, dice = Dice(seed), until = now, delay = Duration{}]() mutable {
+  void add_jitter(uint64_t seed, uint32_t longest_ms = 10) {
+    noise = [this, longest_ms, dice = Dice(seed), until = now, delay = Duration{}]() mutable {
       if (now >= until) {
         delay = dice.chance(0.3) ? 4ms * static_cast<int>(dice.below(100)) / 100 : 0ms;
-        until = now + 1ms * static_cast<int>(1 + dice.below(10));
+        until = now + 1ms * static_cast<int>(1 + dice.below(longest_ms));
       }
       return delay;
     };
@@ -88,6 +88,16 @@ TEST_F(Bottleneck, DelaysThatComeAndGoDoNotRatchetTheRateDown) {
   add_jitter(1);
   run(finder, kGbit, 5s);
   EXPECT_GT(run(finder, kGbit, 30s).used, 0.5);
+}
+
+TEST_F(Bottleneck, NorDoLongerOnesPassForAFullLink) {
+  for (const double ceiling : {0.0, kGbit}) {
+    RateFinder finder(2, ceiling);
+    share = 0.6;
+    add_jitter(1, 30);
+    run(finder, kGbit, 5s);
+    EXPECT_GT(run(finder, kGbit, 30s).used, ceiling != 0 ? 0.59 : 0.5);
+  }
 }
 
 TEST_F(Bottleneck, NorDoTheyKeepItFromRising) {
