@@ -13,7 +13,10 @@ constexpr double kUsableInBursts = 0.85;
 constexpr double kPagingFloor = 0.1;
 constexpr double kRepairShare = 0.35;
 constexpr double kRepairShareUncontested = 0.5;
-constexpr double kRepairRamp = 0.08;  // Above its recent rate, so that paging has time to make way.
+// Repair may exceed its recent rate only so far, so that paging has time to make way. Without the factor, a
+// puller whose uneven path lets it use just a part of its credit would never reach its share.
+constexpr double kRepairRamp = 0.08;
+constexpr double kRepairGrowth = 1.5;
 
 // A debt of N times this divides the budget by N + 1. Below two messages, the credit oscillates.
 constexpr double kDebtPerCaller = 128 << 10;
@@ -61,7 +64,7 @@ void CreditPool::advance(size_t repair_bytes, Instant now) {
   const double usable = (crowded ? kUsableShared : kUsableAlone) * link_rate_;
   paging.budget = std::max(usable - urgent_rate_ - repair_rate_, kPagingFloor * link_rate_);
   repair.budget = std::min((paging.debt > 0 ? kRepairShare : kRepairShareUncontested) * link_rate_,
-                           repair_rate_ + kRepairRamp * link_rate_);
+                           kRepairGrowth * repair_rate_ + kRepairRamp * link_rate_);
   for (Account& account : accounts_) account.share = account.budget / (1 + account.debt / kDebtPerCaller);
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kMeasured = 1s;
 struct Mover {
   Flow flow;
   double wants;
+  double uses = 1;  // Of its credit.
   double credit = 1;
   Instant due{};
   double rate = 0;  // As measured.
@@ -37,7 +38,8 @@ class CreditTest : public testing::Test {
       for (size_t i = 0; i < movers.size(); ++i) {
         Mover& mover = movers[i];
         if (now < mover.due || mover.wants == 0) continue;
-        const Duration gap(std::llround(1e9 * kMessageBytes / kLink / std::min(mover.wants, mover.credit)));
+        const Duration gap(
+            std::llround(1e9 * kMessageBytes / kLink / std::min(mover.wants, mover.uses * mover.credit)));
         mover.due = std::max(mover.due, now - kStep) + gap;
         mover.rate += kMessageBytes / kLink / to_seconds(kMeasured);
         const CallerId id{static_cast<uint8_t>(i), static_cast<uint8_t>(i >> 8)};
@@ -79,6 +81,12 @@ TEST_F(CreditTest, RepairAloneLeavesHalfTheLink) {
   movers.assign(39, {Flow::repair, 1});
   run();
   EXPECT_NEAR(total(Flow::repair), 0.5, 0.01);
+}
+
+TEST_F(CreditTest, RepairThatLosesTimeOnItsPathStillRampsUpToItsShare) {
+  movers = {{Flow::repair, 1, 0.6}};
+  run();
+  EXPECT_NEAR(movers[0].credit, 0.5, 0.01);
 }
 
 TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {
