@@ -19,7 +19,6 @@ namespace {
 
 // The rest bounds the size of a history when every access is a hit.
 constexpr uint32_t kStepsBetweenRests = 32;
-constexpr Duration kRest = 1ms;
 constexpr uint32_t kChildSteps = 200;
 constexpr uint32_t kChildStamps = 1U << 31;
 
@@ -142,6 +141,8 @@ void Worker::step() {
 }
 
 void Worker::work(const std::stop_token& stop) {
+  const char* rest_ms = std::getenv("RECORDER_REST_MS");
+  const Duration rest = 1ms * (rest_ms != nullptr ? std::stoi(rest_ms) : 1);
   while (!stop.stop_requested()) {
     for (uint32_t steps = 0; steps < kStepsBetweenRests && region_.pages() != 0; ++steps) step();
     if (role_ == Role::allocator) change_a_block();
@@ -151,7 +152,7 @@ void Worker::work(const std::stop_token& stop) {
         role_ == Role::forker || role_ == Role::splitter || role_ == Role::trimmer || role_ == Role::heaper;
     if (forks && !child_) fork_child();
     if (role_ == Role::starter && !child_) start_program();
-    std::this_thread::sleep_for(kRest);
+    std::this_thread::sleep_for(rest);
   }
   reap_child(0);
 }

@@ -1,0 +1,143 @@
+// tunnel DEVICE SEED: carries the packets of a TUN device back into it, as a network of slow machines would.
+//
+// Each address has a link, with a queue each way. A line of input sets one, and is answered with "ok":
+//   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US
+// A link pauses for a tenth of the time, as a tunnel does that shares its machine's processors.
+// At the end of the input it prints how many packets it carried, and how many it dropped.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <netinet/ip.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <iostream>
+#include <map>
+#include <vector>
+
+#include "base/dice.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace farfence::faults {
+namespace {
+
+enum Way : uint8_t { out, in };
+
+struct Link {
+  int64_t mbit = 100'000;
+  int64_t queue_kib = 1 << 20;
+  int64_t delay_us = 0;
+  int64_t longest_pause_us = 0;
+
+  struct Queue {
+    Instant free_at{};
+    Instant next_pause{};
+    int64_t bytes = 0;
+  };
+  std::array<Queue, 2> queues;
+};
+
+struct Packet {
+  std::vector<std::byte> bytes;
+  Way way = out;
+
+  [[nodiscard]] uint32_t address() const {
+    iphdr header{};
+    std::memcpy(&header, bytes.data(), sizeof header);
+    return way == out ? header.saddr : header.daddr;
+  }
+};
+
+class Tunnel {
+ public:
+  Tunnel(const char* name, uint64_t seed) : dice_(seed) {
+    ifreq request{};
+    request.ifr_flags = IFF_TUN | IFF_NO_PI;
+    std::strncpy(request.ifr_name, name, IFNAMSIZ - 1);
+    FARFENCE_CHECK(ioctl(device_, TUNSETIFF, &request) == 0);
+  }
+
+  void run() {
+    std::array<pollfd, 2> watched{{{STDIN_FILENO, POLLIN}, {device_, POLLIN}}};
+    do {
+      take_packets();
+      pass_packets();
+      const Duration wait = under_way_.empty() ? 100ms : under_way_.begin()->first - clock_now();
+      const timespec timeout{0, std::clamp<Duration>(wait, {}, 100ms).count()};
+      ppoll(watched.data(), watched.size(), &timeout, nullptr);
+    } while (watched[0].revents == 0 || set_link());
+    fmt::print("{} {}\n", carried_, dropped_);
+  }
+
+ private:
+  bool set_link() {
+    std::string address;
+    if (!(std::cin >> address)) return false;
+    Link& link = links_[inet_addr(address.c_str())];
+    std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us;
+    std::cout << "ok\n" << std::flush;
+    return true;
+  }
+
+  void take_packets() {
+    std::array<std::byte, IP_MAXPACKET> buffer;
+    for (int left = 64; left > 0; --left) {
+      const ssize_t size = read(device_, buffer.data(), buffer.size());
+      if (size < 0) return;
+      enqueue({{buffer.begin(), buffer.begin() + size}}, clock_now());
+    }
+  }
+
+  void enqueue(Packet packet, Instant now) {
+    Link& link = links_[packet.address()];
+    Link::Queue& queue = link.queues.at(packet.way);
+    const int64_t size = std::ssize(packet.bytes);
+    if (queue.bytes + size > (link.queue_kib << 10) + link.mbit * link.delay_us / 8) {
+      ++dropped_;
+      return;
+    }
+    queue.bytes += size;
+    queue.free_at = std::max(queue.free_at, now);
+    if (queue.free_at >= queue.next_pause) {
+      const Duration pause = 1us * dice_.below(link.longest_pause_us);
+      queue.free_at += pause;
+      queue.next_pause = queue.free_at + 9us * dice_.below(link.longest_pause_us);
+    }
+    queue.free_at += Duration(8000 * size / link.mbit);
+    under_way_.emplace(queue.free_at + 1us * link.delay_us, std::move(packet));
+  }
+
+  void pass_packets() {
+    for (const Instant now = clock_now(); !under_way_.empty() && under_way_.begin()->first <= now;) {
+      auto passed = under_way_.extract(under_way_.begin());
+      Packet& packet = passed.mapped();
+      links_[packet.address()].queues.at(packet.way).bytes -= std::ssize(packet.bytes);
+      if (std::exchange(packet.way, in) == out) {
+        enqueue(std::move(packet), passed.key());
+      } else if (write(device_, packet.bytes.data(), packet.bytes.size()) > 0) {
+        ++carried_;
+      }
+    }
+  }
+
+  int device_ = open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  Dice dice_;
+  std::map<uint32_t, Link> links_;
+  std::multimap<Instant, Packet> under_way_;
+  uint64_t carried_ = 0;
+  uint64_t dropped_ = 0;
+};
+
+}  // namespace
+}  // namespace farfence::faults
+
+int main(int count, char** words) {
+  FARFENCE_CHECK(count == 3);
+  farfence::faults::Tunnel(words[1], std::stoull(words[2])).run();
+}
