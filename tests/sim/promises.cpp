@@ -160,8 +160,21 @@ void Promises::on_granted(const Process& process) {
   const auto known = std::ranges::count_if(daemon->fleet.view(), [](const host::DonorView& donor) {
     return donor.capacity_extents != 0 && donor.health != host::Health::gone;
   });
-  // After several losses, no donor may be left to show how much an absent host has committed.
-  granted_in_ignorance |= known < std::ssize(donors_) || damaged.count() > 2;
+  granted_in_ignorance |=
+      known < std::ssize(donors_) || (damaged.count() > 2 && others_need_unseen_room(process));
+}
+
+// Another host has lost every copy of an extent, so that no donor shows the room that it will need.
+bool Promises::others_need_unseen_room(const Process& process) const {
+  for (const HostNode& host : hosts_) {
+    if (&host == &host_of(process)) continue;
+    for (const auto& other : host.state().processes) {
+      for (Extent extent = 0; extent < kExtents && !other->has_exited; ++extent) {
+        if (other->committed[extent] && copies_of(*other, extent).empty()) return true;
+      }
+    }
+  }
+  return false;
 }
 
 void Promises::check_extent(Process& process, Extent extent) {

@@ -37,7 +37,8 @@ class Promises {
   bool hosts_claim_recovery();
 
   DonorSet damaged;
-  // Some host granted memory without knowing every donor's size, so it may have kept too little room back.
+  // Some host granted memory without knowing every donor's size or every host's needs, so it may have kept
+  // too little room back.
   bool granted_in_ignorance = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
@@ -58,6 +59,7 @@ class Promises {
   [[nodiscard]] NamedCopies copies_of(const Process& process, Extent extent) const;
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
   [[nodiscard]] bool in_two_domains(DonorSet donors) const;
+  [[nodiscard]] bool others_need_unseen_room(const Process& process) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);
   [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;

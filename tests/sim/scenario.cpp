@@ -176,7 +176,7 @@ class Scenario {
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
     };
     if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full() &&
-        world_.promises.granted_in_ignorance) {
+        some_host_reports_no_room() && world_.promises.granted_in_ignorance) {
       stage_.note("operator", "repair has no room until a dead donor is replaced");
       mischief_.replace_dead_donor();
       wait_until(recovered);
@@ -227,6 +227,14 @@ class Scenario {
   [[nodiscard]] bool some_donor_is_full() const {
     return std::ranges::any_of(world_.donors, [](const DonorNode& donor) {
       return donor.store() != nullptr && donor.store()->committed_extents() == donor.plan().capacity_extents;
+    });
+  }
+
+  [[nodiscard]] bool some_host_reports_no_room() const {
+    return std::ranges::any_of(world_.hosts, [](const HostNode& host) {
+      return std::ranges::any_of(host.daemon()->services(), [](const Service& service) {
+        return service.report().shortage == channel::Refusal::capacity;
+      });
     });
   }
 
