@@ -305,6 +305,15 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
 }
 
+TEST(Placement, OfTwoDomainsOneThatHasLostCopiesKeepsItsRoomForTheNextRepair) {
+  const auto donor = [](uint32_t domain, uint32_t capacity, uint32_t committed) {
+    return DonorView{
+        .domain = domain, .health = Health::up, .capacity_extents = capacity, .committed_extents = committed};
+  };
+  EXPECT_TRUE(has_room_for_partners({donor(0, 8, 1), donor(0, 6, 2), donor(1, 12, 3), donor(1, 11, 3)}));
+  EXPECT_FALSE(has_room_for_partners({donor(0, 8, 2), donor(0, 6, 2), donor(1, 12, 4), donor(1, 11, 3)}));
+}
+
 TEST(Balance, ALateDonorStartsNoMoveAmongTheOthers) {
   FleetView fleet;
   std::vector<size_t> copies{130, 100, 120, 180};

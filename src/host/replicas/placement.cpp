@@ -13,6 +13,13 @@ constexpr double kClearlyEmptier = 0.96;
 struct Domain {
   double total = 0;
   double largest = 0;
+  double copies = 0;  // On the donors that are up.
+
+  void add(const DonorView& donor) {
+    total += donor.capacity_extents;
+    largest = std::max<double>(largest, donor.capacity_extents);
+    copies += donor.up() ? donor.committed_extents : 0;
+  }
 };
 
 // The highest fill at which the other donors, of those that count, can absorb any one of them.
@@ -21,9 +28,7 @@ double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining)
   double total = 0;
   for (const DonorView& donor : fleet) {
     if (donor.health > worst || (donor.draining && !with_draining) || donor.capacity_extents == 0) continue;
-    Domain& domain = by_id[donor.domain];
-    domain.total += donor.capacity_extents;
-    domain.largest = std::max<double>(domain.largest, donor.capacity_extents);
+    by_id[donor.domain].add(donor);
     total += donor.capacity_extents;
   }
   if (by_id.size() < 2) return 1;
@@ -96,15 +101,21 @@ uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
 }
 
 bool has_room_for_partners(const FleetView& fleet) {
-  // A domain's copies fit outside it if, with its own capacity, they are within the fleet's.
-  std::map<uint32_t, uint64_t> copies_and_capacity;
-  uint64_t capacity = 0;
+  std::map<uint32_t, Domain> domains;
+  double total = 0;
   for (const DonorView& donor : fleet) {
-    if (donor.health == Health::gone) continue;
-    capacity += donor.capacity_extents;
-    copies_and_capacity[donor.domain] += donor.capacity_extents + (donor.up() ? donor.committed_extents : 0);
+    if (donor.health == Health::gone || donor.capacity_extents == 0) continue;
+    domains[donor.domain].add(donor);
+    total += donor.capacity_extents;
   }
-  return std::ranges::all_of(copies_and_capacity, [&](const auto& own) { return own.second <= capacity; });
+  return std::ranges::all_of(domains, [&](const auto& own) {
+    double room = total - own.second.total;
+    // Of two domains, either shows how much the other must hold, also after the loss of its largest donor.
+    for (const auto& [id, other] : domains) {
+      if (domains.size() == 2 && id != own.first && other.largest < other.total) room -= other.largest;
+    }
+    return own.second.copies <= room;
+  });
 }
 
 tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const PlacementRequest& request,
