@@ -85,7 +85,7 @@ class RateFinder {
   Instant observed_at_{};
   unsigned full_spells_ = 0;  // In a row, since the rate was last lowered.
   Instant full_since_{};
-  double carried_;  // The most that has passed since the link last got slower. At first, the ceiling.
+  double carried_;  // The ceiling, or the highest rate borne since the link last got slower.
 
   Phase phase_ = Phase::probing;
   double found_ = 0;   // When the rate was last lowered.

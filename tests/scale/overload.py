@@ -94,12 +94,6 @@ def verdicts(rig):
                                for verdict in VERDICT.findall((rig.dir / f"{host}.log").read_text()))
 
 
-def longest(rig, began, recorders):
-    events = np.concatenate([recorder.events() for recorder in recorders])
-    events = history.only(events[events["ended"] >= began * 1e9], history.Kind.read, history.Kind.write)
-    return round((events["ended"] - events["began"]).max(initial=0) / 1e9, 2)
-
-
 def measure(rig, name, phase):
     before, began = verdicts(rig), time.monotonic()
     phase(rig)
@@ -110,7 +104,6 @@ def measure(rig, name, phase):
     for kind in "read", "write", "allocate", "fork":
         chosen = history.only(events, history.Kind[kind])
         figures[f"longest_{kind}"] = round((chosen["ended"] - chosen["began"]).max(initial=0) / 1e9, 2)
-    figures["longest_but_forkers"] = longest(rig, began, [one for one in rig.recorders if one.name != "forker"])
     samples = [sample for sample in read_lines(rig.record / "status.jsonl") if sample["time"] >= began]
     figures["most_single_mib"] = max(((sample["single_copy_bytes"] or 0) >> 20 for sample in samples), default=None)
     print(json.dumps(figures | verdicts(rig) - before), flush=True)

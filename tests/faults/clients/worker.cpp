@@ -17,7 +17,7 @@
 namespace farfence::faults {
 namespace {
 
-// The rest bounds the size of a history when every access is a hit.
+// The rest bounds the size of a history when every access is a hit. It takes 1 ms, or RECORDER_REST_MS.
 constexpr uint32_t kStepsBetweenRests = 32;
 constexpr uint32_t kChildSteps = 200;
 constexpr uint32_t kChildStamps = 1U << 31;
