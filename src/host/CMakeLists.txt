@@ -10,11 +10,11 @@ add_library(farfence_pager STATIC
   paging/calls/snapshot.cpp
   paging/evicting/eviction.cpp
   paging/evicting/outbox.cpp
+  paging/fetching/delivery.cpp
   paging/fetching/faults.cpp
   paging/fetching/first_writes.cpp
   paging/fetching/loader.cpp
   paging/fetching/loader_ahead.cpp
-  paging/fetching/loader_delivery.cpp
   paging/fetching/prefetch.cpp
   paging/page_table.cpp
   paging/partition.cpp

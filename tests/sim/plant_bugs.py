@@ -31,7 +31,7 @@ BUGS = {
     # Donors also refuse to send one, so that guard goes too.
     "the host accepts an old version": [
         Edit(
-            "src/host/paging/fetching/loader_delivery.cpp",
+            "src/host/paging/fetching/loader.cpp",
             "} else if (item.version != context_.table.version(item.tag)) {",
             "} else if (context_.table.set_version(item.tag, item.version); false) {",
         ),

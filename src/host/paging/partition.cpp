@@ -198,7 +198,7 @@ void Partition::take_pages(Lane& lane, Instant now) {
 void Partition::deliver(Delivery& delivery, Lock& lock, Instant now) {
   if (delivery.items.empty()) return;
   lock.unlock();
-  loader_.deliver(delivery);
+  delivery.map_into(context_.space);
   lock.lock();
   loader_.finish(delivery, now);
   wake_after_calls();

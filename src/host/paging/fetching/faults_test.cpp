@@ -271,7 +271,7 @@ class FreshRuns : public LoneProcess, protected StoredPages {
     for (Page page = pages.first; page < pages.end(); ++page) loader.read_ahead(page, write);
   }
   Pages fill(Delivery& delivery) {
-    loader.deliver(delivery);
+    delivery.map_into(context.space);
     loader.finish(delivery, now);
     return std::exchange(space.installed, {});
   }

@@ -6,21 +6,10 @@
 #include <deque>
 
 #include "host/paging/context.h"
+#include "host/paging/fetching/delivery.h"
 #include "host/paging/fetching/flights.h"
 
 namespace farfence::host {
-
-// Pages that a worker has claimed, and maps outside the lock.
-struct Delivery {
-  struct Item {
-    Page page = 0;
-    wire::Version version = 0;
-    const std::byte* contents = nullptr;
-    bool writable = false;
-    enum class Fate : uint8_t { mapped, was_present, refused } fate = Fate::refused;
-  };
-  absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
-};
 
 // Brings pages in. A page that is `loading` or `installing` has a Load here if a thread waits for it.
 // Otherwise it is read-ahead, which is queued, in a flight or in a delivery.
@@ -58,14 +47,13 @@ class Loader {
   Instant expire_read_ahead(Instant now);
   [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
 
-  // open outside the lock, claim, deliver outside the lock, finish.
+  // A reply is opened outside the lock, claimed under it, mapped outside it, and finished under it again.
   void open(wire::Reader reader, Lane& lane) const;
   // Takes the lane's reply. The delivery is good until that lane opens another.
   void claim(Lane& lane, Delivery& delivery, Instant now);
   void claim_fresh(Delivery& delivery);
   // For a thread that has overtaken the bulk pool: this fresh page, and the next few that are queued.
   void claim_overtaken(Page first, Delivery& delivery);
-  void deliver(Delivery& delivery) const;
   void finish(const Delivery& delivery, Instant now);
 
   [[nodiscard]] bool any_awaited() const { return !loads_.empty(); }
