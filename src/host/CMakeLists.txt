@@ -29,12 +29,11 @@ add_library(farfence_pager STATIC
   replicas/copy_register.cpp
   replicas/extent_map.cpp
   replicas/fleet.cpp
-  replicas/fleet_rescues.cpp
-  replicas/fleet_trials.cpp
   replicas/fleet_watch.cpp
   replicas/grants.cpp
   replicas/placement.cpp
   replicas/repair.cpp
+  replicas/trials.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector

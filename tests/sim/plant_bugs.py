@@ -55,7 +55,7 @@ BUGS = {
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
     "a returning host calls pages lost before it has looked for rescues": [
-        Edit("src/host/replicas/fleet_rescues.cpp", "if (now - in_touch_at_ > kLongestUnnoticedGap ||",
+        Edit("src/host/replicas/fleet.cpp", "if (now - in_touch_at_ > kLongestUnnoticedGap ||",
              "if (now > Instant()) { return true; } if ("),
     ],
     "a host that was paused trusts its copies over a rescue": [

@@ -71,8 +71,7 @@ class Laps {
   unsigned failed_in_a_row_ = 0;
 };
 
-// The books of one trial, which goes on for round after round while the donor fails. fleet_trials.cpp sends
-// and judges.
+// The books of one trial, which goes on for round after round while the donor fails. Trials sends and judges.
 struct DonorTrial {
   Instant began{};
   Instant round_began{};

@@ -77,6 +77,11 @@ void Fleet::suspect(DonorIndex donor) {
   if (!signals_[donor].suspected.exchange(true)) options_.wake();
 }
 
+void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
+  const std::lock_guard lock(mutex_);
+  trials_.on_out_of_memory(donor, now);
+}
+
 bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   const std::lock_guard lock(mutex_);
   bool heard = true;
@@ -94,12 +99,10 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
 
 bool Fleet::expects_first_word(Instant now) const {
   const std::lock_guard lock(mutex_);
-  return now - kWaitForFirstWord < first_tick_ && std::ranges::any_of(
-                                                      view_,
-                                                      [](const DonorView& donor) {
-                                                        return donor.health == Health::silent &&
-                                                               donor.capacity_extents == 0;
-                                                      });
+  const auto is_unheard = [](const DonorView& donor) {
+    return donor.health == Health::silent && donor.capacity_extents == 0;
+  };
+  return now - kWaitForFirstWord < first_tick_ && std::ranges::any_of(view_, is_unheard);
 }
 
 bool Fleet::forget(std::string_view name, Address address) {
@@ -191,6 +194,35 @@ bool Fleet::claim_move(DonorIndex from) {
   const auto move = std::ranges::find(moves_, from, &Move::from);
   if (move == moves_.end()) return false;
   moves_.erase(move);
+  return true;
+}
+
+void Fleet::enrol(uint64_t first_ticket) {
+  const std::lock_guard lock(mutex_);
+  rescues_.try_emplace(first_ticket);
+}
+
+void Fleet::withdraw(uint64_t first_ticket) {
+  const std::vector<Rescue> unclaimed = [&] {
+    const std::lock_guard lock(mutex_);
+    return std::move(rescues_.extract(first_ticket).mapped());
+  }();
+  for (const Rescue& rescue : unclaimed) release_copy(rescue.copy);
+}
+
+std::vector<Rescue> Fleet::take_rescues(uint64_t first_ticket) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(rescues_.at(first_ticket), {});
+}
+
+bool Fleet::knows_all_rescues(uint64_t first_ticket, Instant now) const {
+  const std::lock_guard lock(mutex_);
+  if (now - in_touch_at_ > kLongestUnnoticedGap || !rescues_.at(first_ticket).empty()) return false;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    const Health least_hopeless = record_.donors[donor].identity != 0 ? Health::gone : Health::down;
+    if (view_[donor].health < least_hopeless && donors_[donor].copies.rescues_known_at() < back_at_)
+      return false;
+  }
   return true;
 }
 

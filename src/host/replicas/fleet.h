@@ -10,8 +10,7 @@
 
 #include "host/replicas/balance.h"
 #include "host/replicas/copy_register.h"
-#include "host/replicas/donor_trial.h"
-#include "host/replicas/pulse.h"
+#include "host/replicas/trials.h"
 
 namespace farfence::host {
 
@@ -40,7 +39,7 @@ struct Rescue {
 
 // The donors as this host knows them: found from seeds, watched by heartbeat and trial, and chosen for new
 // copies. One thread calls tick and on_reply; the rest is safe for any thread.
-class Fleet {
+class Fleet final : private Trials::Surroundings {
  public:
   Fleet(HostRecord& record, FleetOptions options);
 
@@ -63,13 +62,11 @@ class Fleet {
   void suspect(DonorIndex donor);
   // The same, of a request to its bulk port. That also brings its next trial forward.
   void note_overdue(DonorIndex donor) {
-    signals_[donor].overdue = true;
+    trials_.note_overdue(donor);
     suspect(donor);
   }
   // It has answered a bulk read or write, so it is not mute.
-  void note_work(DonorIndex donor) {
-    if (!signals_[donor].worked.load(std::memory_order_relaxed)) signals_[donor].worked = true;
-  }
+  void note_work(DonorIndex donor) { trials_.note_work(donor); }
   // It has refused a write to a copy that it had granted.
   void note_out_of_memory(DonorIndex donor, Instant now);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
@@ -120,24 +117,16 @@ class Fleet {
   uint64_t next_fork() { return ++record_.last_fork; }
 
  private:
+  // After a longer gap in this host's heartbeats, donors may have taken it for away. An idle one leaves 6 s.
+  static constexpr Duration kLongestUnnoticedGap = wire::kHostAwayAfter - 2s;
+
   struct Donor {
     Pulse pulse;
     CopyRegister copies;
     uint64_t directory_digest = 0;
-    std::optional<DonorTrial> trial;
-    Instant next_trial = kNever;
-    Instant earliest_trial{};
-    bool busy = false;  // By its last heartbeat.
-    int convictions = 0;
-    Instant silent_from = kNever;  // For being mute.
-
-    void rest(Instant now, Duration time);
-    void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };
   struct Signals {
     std::atomic<bool> suspected = false;
-    std::atomic<bool> overdue = false;
-    std::atomic<bool> worked = false;  // In this round of its trial.
     std::atomic<Duration> round_trip{};
     std::atomic<Duration> least_round_trip{};
     std::atomic<Instant> next_sync{};
@@ -155,25 +144,16 @@ class Fleet {
   Instant watch(DonorIndex donor, Instant now);
   void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
   void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
-  Instant try_out(DonorIndex index, Instant now);
-  Instant trial_due(DonorIndex index, Instant now);
-  void begin_round(DonorIndex index, Instant now);
-  Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
-  void send_lap(DonorIndex to, Laps& laps, Instant now);
-  std::optional<DonorIndex> choose_witness(DonorIndex accused);
-  void on_trial_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
-  [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
-  [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
-  void call_late(DonorIndex index);
-  void judge(DonorIndex index, DonorTrial& trial, Instant now);
-  void judge_silence(DonorIndex index, DonorTrial& trial, Instant now);
-  void acquit(DonorIndex index, Instant now);
-  void convict(DonorIndex index, Ailment ailment, Instant now);
-  void announce(DonorIndex index, Ailment ailment, Instant now);
-  [[nodiscard]] bool cut_off() const;
   Instant balance(Instant now);
-  void update(DonorIndex donor, const DonorView& view);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
+
+  Pulse& pulse_of(DonorIndex donor) override { return donors_[donor].pulse; }
+  [[nodiscard]] std::string_view name_of(DonorIndex donor) const override {
+    return record_.donors[donor].name.view();
+  }
+  void update(DonorIndex donor, const DonorView& view) override;
+  uint64_t next_request() override { return ++last_request_; }
+  void wake() override { options_.wake(); }
 
   HostRecord& record_;
   const FleetOptions options_;
@@ -192,6 +172,7 @@ class Fleet {
   std::set<Address> aliases_;  // Further addresses of donors that are known by another.
   std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
+  Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Rescue>> rescues_;  // By the first ticket of an enrolled process.
   Instant in_touch_at_{};                            // When the latest heartbeat that was answered left.
   Instant back_at_{};                                // The same, for the first after a long gap.

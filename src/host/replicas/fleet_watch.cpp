@@ -24,7 +24,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     const std::lock_guard lock(mutex_);
     first_tick_ = std::min(first_tick_, now);
     watching_ = !restoring_;
-    if (cut_off()) cut_off_at_ = now;
+    if (trials_.cut_off()) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
         next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
@@ -36,7 +36,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
 }
 
 Instant Fleet::watch(DonorIndex index, Instant now) {
-  const Instant next_trial = try_out(index, now);
+  const Instant next_trial = trials_.tick(index, now);
   Donor& donor = donors_[index];
   DonorView view = view_[index];
   if (suspected(index)) donor.pulse.hurry(now);
@@ -52,7 +52,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     }
   }
   const Instant silent_since =
-      std::min(donor.pulse.silent(now) ? donor.pulse.unanswered_since() : kNever, donor.silent_from);
+      std::min(donor.pulse.silent(now) ? donor.pulse.unanswered_since() : kNever, trials_.silent_from(index));
   if (silent_since <= now) {
     const Duration grace = kGrace + kGraceSpread * Dice(options_.random_seed).below(1000) / 1000;
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
@@ -73,7 +73,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   const auto donor = find(from);
   if (header == nullptr || !donor) return;
   if (header->kind == wire::Kind::trial)
-    on_trial_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
+    trials_.on_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
   if (header->status != wire::Status::ok) return;
   if (header->kind == wire::Kind::heartbeat) {
     on_heartbeat(*donor, *header, reader, now);
@@ -84,7 +84,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   } else if (header->kind == wire::Kind::free) {
     donors_[*donor].copies.on_freed(now);
   } else if (header->kind == wire::Kind::farewell && header->stamp == view_[*donor].generation) {
-    spdlog::info("donor {} is stopping", record_.donors[*donor].name.view());
+    spdlog::info("donor {} is stopping", name_of(*donor));
     donors_[*donor].pulse.on_farewell(now);
   }
 }
@@ -96,13 +96,13 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (!donors_[asked].pulse.on_answer(header.id, now, rest)) return;
   if (identify(asked, *info) != asked) return;
 
-  if (cut_off()) cut_off_at_ = now;
-  donors_[asked].busy = info->busy != 0;
+  if (trials_.cut_off()) cut_off_at_ = now;
+  trials_.set_busy(asked, info->busy != 0);
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
                  .domain = view_[asked].domain,
-                 .health = donors_[asked].silent_from <= now ? view_[asked].health : Health::up,
+                 .health = trials_.silent_from(asked) <= now ? view_[asked].health : Health::up,
                  .ailment = view_[asked].ailment,
                  .late = view_[asked].late,
                  .draining = info->draining != 0,
@@ -119,6 +119,29 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   donors_[asked].directory_digest = info->directory_digest;
   for (const Address address : reader.take<Address>(header.count)) {
     if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);
+  }
+}
+
+void Fleet::look_for_rescues(DonorIndex donor, uint64_t rescues_taken) {
+  const Instant asked_at = donors_[donor].pulse.confirmed_at();
+  if (asked_at - in_touch_at_ > kLongestUnnoticedGap) back_at_ = asked_at;
+  in_touch_at_ = std::max(in_touch_at_, asked_at);
+  donors_[donor].copies.on_rescues_taken(view_[donor].generation, rescues_taken, asked_at);
+}
+
+// Hands the copies that a donor made while this host was away to the processes whose extents they are.
+void Fleet::on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader) {
+  CopyRegister& copies = donors_[donor].copies;
+  for (const wire::Holding& found : copies.on_rescues(header.id, reader.take<wire::Holding>(header.count))) {
+    const uint64_t first_ticket = found.ticket / wire::kTicketsOfProcess * wire::kTicketsOfProcess;
+    if (const auto process = rescues_.find(first_ticket); process != rescues_.end()) {
+      process->second.push_back(
+          {.extent = static_cast<Extent>((found.ticket - first_ticket) / wire::kTicketStep),
+           .copy = {.id = found.copy, .donor = donor}});
+      ++revision_;
+    } else {
+      copies.remove(found.copy);
+    }
   }
 }
 
@@ -194,6 +217,7 @@ std::optional<DonorIndex> Fleet::add(Address address) {
   const auto donor = static_cast<DonorIndex>(index);
   view_[donor] = {};
   donors_[donor] = {};
+  trials_.reset(donor);
   record_.donors[donor].identity = 0;
   record_.donors[donor].name = {};
   record_.donors[donor].capacity_extents = 0;
@@ -228,8 +252,7 @@ void Fleet::update(DonorIndex donor, const DonorView& view) {
   if (view == view_[donor]) return;
   if (view.health != view_[donor].health && record_.donors[donor].identity != 0) {
     constexpr std::array kWords{"up", "silent", "down", "gone"};
-    spdlog::info("donor {} is {}", record_.donors[donor].name.view(),
-                 kWords[static_cast<size_t>(view.health)]);
+    spdlog::info("donor {} is {}", name_of(donor), kWords[static_cast<size_t>(view.health)]);
   }
   // A donor that is out of reach may answer at one of its other addresses.
   if (view.health == Health::down) {

@@ -1,12 +1,8 @@
-// Judges donors by what their links can carry. docs/architecture.md, "Ailing donors".
-//
-// How long an answer takes proves nothing: under overload the whole queue forms at the weakest donor, however
-// slightly it is weaker, and going around that donor only adds copying to the load.
+#include "host/replicas/trials.h"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-
-#include "host/replicas/fleet.h"
 
 namespace farfence::host {
 namespace {
@@ -38,17 +34,21 @@ constexpr Duration kWaitForTrial = 50ms;
 
 }  // namespace
 
-void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
-  const std::lock_guard lock(mutex_);
-  if (view_[donor].ailment == Ailment::out_of_memory || !view_[donor].up()) return;
-  convict(donor, Ailment::out_of_memory, now);
-  options_.wake();
+void Trials::reset(DonorIndex donor) {
+  if (donor == donors_.size()) donors_.emplace_back();
+  donors_[donor] = {};
 }
 
-Instant Fleet::try_out(DonorIndex index, Instant now) {
+void Trials::on_out_of_memory(DonorIndex donor, Instant now) {
+  if (view_[donor].ailment == Ailment::out_of_memory || !view_[donor].up()) return;
+  convict(donor, Ailment::out_of_memory, now);
+  fleet_.wake();
+}
+
+Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
-  if (!view.up() && (view.ailment != Ailment::mute || donor.pulse.silent(now))) {
+  if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
     donor.trial.reset();
     return kNever;
   }
@@ -71,7 +71,7 @@ Instant Fleet::try_out(DonorIndex index, Instant now) {
   return std::min(send_trial(index, trial, now), trial.round_began + kRound);
 }
 
-Instant Fleet::trial_due(DonorIndex index, Instant now) {
+Instant Trials::trial_due(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   if (donor.next_trial == kNever) acquit(index, now);
   if (signals_[index].overdue.exchange(false) && !view_[index].ailing()) donor.hurry_trial();
@@ -80,7 +80,7 @@ Instant Fleet::trial_due(DonorIndex index, Instant now) {
   return std::ranges::count_if(donors_, on_trial) < kMostTrialsAtOnce ? now : now + kWaitForTrial;
 }
 
-void Fleet::begin_round(DonorIndex index, Instant now) {
+void Trials::begin_round(DonorIndex index, Instant now) {
   DonorTrial& trial = *donors_[index].trial;
   trial.round_began = now;
   trial.own.begin_round();
@@ -90,8 +90,8 @@ void Fleet::begin_round(DonorIndex index, Instant now) {
 }
 
 // Returns when the next message is due.
-Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
-  Pulse& pulse = donors_[accused].pulse;
+Instant Trials::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
+  Pulse& pulse = fleet_.pulse_of(accused);
   if (now >= trial.own.due()) {
     if (trial.own.id() != 0 && !signals_[accused].worked) pulse.hurry(now);
     send_lap(accused, trial.own, now);
@@ -107,16 +107,16 @@ Instant Fleet::send_trial(DonorIndex accused, DonorTrial& trial, Instant now) {
   return std::min(trial.own.due(), trial.of_witness.due());
 }
 
-void Fleet::send_lap(DonorIndex to, Laps& laps, Instant now) {
+void Trials::send_lap(DonorIndex to, Laps& laps, Instant now) {
   const bool is_new = laps.id() == 0;
-  laps.on_sent(is_new ? ++last_request_ : laps.id(), now);
+  laps.on_sent(is_new ? fleet_.next_request() : laps.id(), now);
   for (size_t left = is_new ? Laps::kMessages : 1; left > 0; --left) {
     outgoing_.add(view_[to].address, Traffic::bulk, {.kind = wire::Kind::trial, .id = laps.id()},
                   Bytes(wire::kTrialLoad).first(is_new ? Laps::kPagesEach * kPageBytes : 0));
   }
 }
 
-std::optional<DonorIndex> Fleet::choose_witness(DonorIndex accused) {
+std::optional<DonorIndex> Trials::choose_witness(DonorIndex accused) {
   const size_t first = random_() % view_.size();
   for (size_t step = 0; step < view_.size(); ++step) {
     const auto witness = static_cast<DonorIndex>((first + step) % view_.size());
@@ -125,7 +125,7 @@ std::optional<DonorIndex> Fleet::choose_witness(DonorIndex accused) {
   return std::nullopt;
 }
 
-void Fleet::on_trial_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now) {
+void Trials::on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now) {
   note_work(from);
   if (view_[from].ailment == Ailment::mute) donors_[from].hurry_trial();  // However late it is.
   if (header.status == wire::Status::no_room && donors_[from].trial)
@@ -139,13 +139,13 @@ void Fleet::on_trial_answer(DonorIndex from, const wire::Header& header, size_t 
 }
 
 // Its bulk port has answered nothing in this round, and its urgent port has.
-bool Fleet::seems_mute(DonorIndex index, const DonorTrial& trial) const {
+bool Trials::seems_mute(DonorIndex index, const DonorTrial& trial) const {
   return !signals_[index].worked && trial.own.tally().sendings >= kSendingsForSilence &&
-         donors_[index].pulse.confirmed_at() >= trial.round_began + kOvertakenAfter;
+         fleet_.pulse_of(index).confirmed_at() >= trial.round_began + kOvertakenAfter;
 }
 
 // Whether writes and grants should go around it at once, whatever the verdict will be.
-bool Fleet::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const {
+bool Trials::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const {
   const Laps::Tally& witness = trial.of_witness.tally();
   if (now - trial.began < kLateAfter || witness.laps() < kFewLaps) return false;
   // A busy donor gets its work, and will soon do it.
@@ -153,15 +153,15 @@ bool Fleet::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now)
                                   : trial.own.failed_in_a_row() >= kFewLaps && witness.good();
 }
 
-void Fleet::call_late(DonorIndex index) {
+void Trials::call_late(DonorIndex index) {
   DonorView view = view_[index];
   if (!view.sound()) return;
-  spdlog::info("donor {} is late", record_.donors[index].name.view());
+  spdlog::info("donor {} is late", fleet_.name_of(index));
   view.late = true;
-  update(index, view);
+  fleet_.update(index, view);
 }
 
-void Fleet::judge(DonorIndex index, DonorTrial& trial, Instant now) {
+void Trials::judge(DonorIndex index, DonorTrial& trial, Instant now) {
   if (!signals_[index].worked) return judge_silence(index, trial, now);
   trial.silences = 0;
   const bool was_slow = view_[index].ailment == Ailment::slow;
@@ -183,7 +183,7 @@ void Fleet::judge(DonorIndex index, DonorTrial& trial, Instant now) {
 
 // A mute donor counts as silent, so allocations may be refused for want of it. That must not come soon if its
 // peers do no better, or are too few to do without it.
-void Fleet::judge_silence(DonorIndex index, DonorTrial& trial, Instant now) {
+void Trials::judge_silence(DonorIndex index, DonorTrial& trial, Instant now) {
   if (!seems_mute(index, trial)) return begin_round(index, now);
   trial.outrun += int{trial.of_witness.tally().good()};
   const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
@@ -197,7 +197,7 @@ void Fleet::judge_silence(DonorIndex index, DonorTrial& trial, Instant now) {
   convict(index, Ailment::mute, now);
 }
 
-bool Fleet::cut_off() const {
+bool Trials::cut_off() const {
   for (size_t donor = 0; donor < view_.size(); ++donor) {
     const std::optional<DonorTrial>& trial = donors_[donor].trial;
     const bool mute = view_[donor].ailment == Ailment::mute || (trial && trial->failures >= kFailuresToAil);
@@ -206,13 +206,13 @@ bool Fleet::cut_off() const {
   return true;
 }
 
-void Fleet::acquit(DonorIndex index, Instant now) {
+void Trials::acquit(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   if (view_[index].avoided() || (donor.trial && donor.trial->failures != 0)) {
     for (size_t other = 0; other < view_.size(); ++other) {  // The fault may have been this host's.
       if (view_[other].ailment == Ailment::mute) donors_[other].hurry_trial();
     }
-    options_.wake();
+    fleet_.wake();
   }
   donor.convictions = 0;
   // No work may be left on a donor that was avoided, to show it up again.
@@ -221,7 +221,7 @@ void Fleet::acquit(DonorIndex index, Instant now) {
   announce(index, Ailment::none, now);
 }
 
-void Fleet::convict(DonorIndex index, Ailment ailment, Instant now) {
+void Trials::convict(DonorIndex index, Ailment ailment, Instant now) {
   Donor& donor = donors_[index];
   // Memory comes back as soon as copies leave, so that verdict must last long enough for status to show it.
   const int doublings = ailment == Ailment::out_of_memory ? kMostDoublings : donor.convictions++;
@@ -229,22 +229,22 @@ void Fleet::convict(DonorIndex index, Ailment ailment, Instant now) {
   announce(index, ailment, now);
 }
 
-void Fleet::announce(DonorIndex index, Ailment ailment, Instant now) {
+void Trials::announce(DonorIndex index, Ailment ailment, Instant now) {
   DonorView view = view_[index];
   if (ailment != view.ailment) {
-    spdlog::info("donor {} is {}", record_.donors[index].name.view(), describe(ailment));
+    spdlog::info("donor {} is {}", fleet_.name_of(index), describe(ailment));
     if (view.ailment == Ailment::mute) {
       donors_[index].silent_from = kNever;
-      donors_[index].pulse.hurry(now);
+      fleet_.pulse_of(index).hurry(now);
     }
   }
   view.ailment = ailment;
   view.late = false;
-  update(index, view);
+  fleet_.update(index, view);
 }
 
 // However it is hurried, trials take up at most half of the time.
-void Fleet::Donor::rest(Instant now, Duration time) {
+void Trials::Donor::rest(Instant now, Duration time) {
   earliest_trial = now + std::max(kLeastRest, trial ? now - trial->round_began : Duration{});
   next_trial = now + time;
   trial.reset();

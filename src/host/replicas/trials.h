@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <random>
+
+#include "host/link/outgoing.h"
+#include "host/replicas/donor_trial.h"
+#include "host/replicas/donor_view.h"
+#include "host/replicas/pulse.h"
+
+namespace farfence::host {
+
+// Judges donors by what their links can carry. docs/architecture.md, "Ailing donors".
+//
+// How long an answer takes proves nothing: under overload the whole queue forms at the weakest donor, however
+// slightly it is weaker, and going around that donor only adds copying to the load.
+//
+// Used under the fleet's lock, but for the two notes.
+class Trials {
+ public:
+  // What the trials need of the fleet.
+  class Surroundings {
+   public:
+    virtual ~Surroundings() = default;
+    virtual Pulse& pulse_of(DonorIndex donor) = 0;
+    [[nodiscard]] virtual std::string_view name_of(DonorIndex donor) const = 0;
+    virtual void update(DonorIndex donor, const DonorView& view) = 0;
+    virtual uint64_t next_request() = 0;
+    virtual void wake() = 0;
+  };
+
+  Trials(Surroundings& fleet, const FleetView& view, Outgoing& outgoing, std::mt19937_64& random)
+      : fleet_(fleet), view_(view), outgoing_(outgoing), random_(random), donors_(view.size()) {}
+
+  void note_overdue(DonorIndex donor) { signals_[donor].overdue = true; }
+  void note_work(DonorIndex donor) {
+    if (!signals_[donor].worked.load(std::memory_order_relaxed)) signals_[donor].worked = true;
+  }
+
+  // Another donor has this index from now on. It may be one past the last.
+  void reset(DonorIndex donor);
+  // Returns when to call again for that donor.
+  Instant tick(DonorIndex index, Instant now);
+  void on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
+  void on_out_of_memory(DonorIndex donor, Instant now);
+  // By its last heartbeat.
+  void set_busy(DonorIndex donor, bool busy) { donors_[donor].busy = busy; }
+
+  // When it begins to count as silent for being mute, if ever.
+  [[nodiscard]] Instant silent_from(DonorIndex donor) const { return donors_[donor].silent_from; }
+  // No donor is both up and doing work.
+  [[nodiscard]] bool cut_off() const;
+
+ private:
+  struct Donor {
+    std::optional<DonorTrial> trial;
+    Instant next_trial = kNever;
+    Instant earliest_trial{};
+    bool busy = false;
+    int convictions = 0;
+    Instant silent_from = kNever;
+
+    void rest(Instant now, Duration time);
+    void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
+  };
+  struct Signals {
+    std::atomic<bool> overdue = false;
+    std::atomic<bool> worked = false;  // In this round of its trial.
+  };
+
+  Instant trial_due(DonorIndex index, Instant now);
+  void begin_round(DonorIndex index, Instant now);
+  Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);
+  void send_lap(DonorIndex to, Laps& laps, Instant now);
+  std::optional<DonorIndex> choose_witness(DonorIndex accused);
+  [[nodiscard]] bool seems_mute(DonorIndex index, const DonorTrial& trial) const;
+  [[nodiscard]] bool falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const;
+  void call_late(DonorIndex index);
+  void judge(DonorIndex index, DonorTrial& trial, Instant now);
+  void judge_silence(DonorIndex index, DonorTrial& trial, Instant now);
+  void acquit(DonorIndex index, Instant now);
+  void convict(DonorIndex index, Ailment ailment, Instant now);
+  void announce(DonorIndex index, Ailment ailment, Instant now);
+
+  Surroundings& fleet_;
+  const FleetView& view_;
+  Outgoing& outgoing_;
+  std::mt19937_64& random_;
+  std::deque<Donor> donors_;
+  std::vector<Signals> signals_{kMaxDonors};
+};
+
+}  // namespace farfence::host
