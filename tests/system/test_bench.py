@@ -67,6 +67,12 @@ def test_a_full_host_reports_each_phase_against_its_floor():
     assert floors["hinted, miss p67"] > 6e-6 < floors["asleep, miss p67"]
 
 
+def test_a_full_host_without_scans_has_room_for_its_reservations():
+    results = bench("full-host", "--services", "2", "--size", "64M", "--scans", "0", "--only", "alone", "--no-floor",
+                    "--duration", "200ms", "--seed", "1")
+    assert results["trials"][0]["workloads"][0]["queries"] > 0
+
+
 def test_a_forking_neighbour_reads_right(cluster):
     output = farfence("run", "--dir", cluster.dir, "--limit", "8M", "--", FARFENCE, "bench", "workload", "forker",
                       "--size", "16M", "--duration", "1s", "--reread", "--json").stdout
