@@ -35,7 +35,8 @@ BUGS = {
             "} else if (item.version != context_.table.version(item.tag)) {",
             "} else if (context_.table.set_version(item.tag, item.version); false) {",
         ),
-        Edit("src/host/paging/fetching/loader.cpp", ".version = context_.table.version(page),", ".version = 1,"),
+        Edit("src/host/paging/fetching/loader.cpp", "{.copy = copy.id(),\n                     .version =",
+             "{.copy = copy.id(), .version = true ? 1 :"),
     ],
     "count an acknowledgement from a replaced replica": [
         Edit(
@@ -76,14 +77,15 @@ def simulate(tree: Path) -> list[str]:
 
 
 def is_caught(tree: Path, name: str, edits: list[Edit]) -> bool:
-    sources = {edit: (tree / edit.path).read_text() for edit in edits}
-    for edit, source in sources.items():
+    originals = {edit.path: (tree / edit.path).read_text() for edit in edits}
+    for edit in edits:
+        source = (tree / edit.path).read_text()
         if source.count(edit.sound) != 1:
             sys.exit(f"cannot plant '{name}': {edit.path} does not have `{edit.sound}` exactly once")
         (tree / edit.path).write_text(source.replace(edit.sound, edit.broken))
     failures = simulate(tree)
-    for edit, source in sources.items():
-        (tree / edit.path).write_text(source)
+    for path, source in originals.items():
+        (tree / path).write_text(source)
     print(f"{name}: caught by {len(failures)} of {SEEDS} seeds", *failures[:1], sep="\n    ", flush=True)
     # A crash suggests that the edit no longer fits the code, and shows nothing about the checks.
     return any(not line.endswith("crashed") for line in failures)
