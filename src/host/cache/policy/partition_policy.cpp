@@ -20,9 +20,12 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
   const uint64_t budget = read_ahead_budget();
   RunReader::Outcome run;
   if (stream == nullptr && absence == Absence::remote) run = runs_.on_miss(page, write, now, budget, ahead);
+  // Runs only go upwards, so a reader that comes down must be left for the streams to find.
+  const bool may_descend =
+      run.finding == Finding::object && page + 1 < kArenaPages && queues_.is_resident(page + 1);
   if (run.finding == Finding::stream) {
-    stream = streams_.take_over(page, now);
-  } else if (run.finding != Finding::nothing) {
+    stream = streams_.take_over(page, run.stream_length, now);
+  } else if (run.finding != Finding::nothing && !may_descend) {
     streams_.note_run(run.finding == Finding::scan, now);
   } else if (stream == nullptr && absence != Absence::arriving) {
     stream = streams_.detect(page, absence, now);

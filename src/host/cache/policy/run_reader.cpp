@@ -32,7 +32,7 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   if (!step)
     return {share_in_runs_ > kShareThatExplainsAll || pages_in_regions(now) != 0 ? Finding::object
                                                                                  : Finding::nothing};
-  if (step->endless) return {Finding::stream};
+  if (step->outgrown != 0) return {.finding = Finding::stream, .stream_length = step->outgrown};
   share_in_runs_ += 1 / kMissesJudged;
   reading_until_ = now + kMemory;
   last_step_ = std::max(step->fetch.count, step->run.count);

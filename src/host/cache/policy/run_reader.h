@@ -30,6 +30,7 @@ class RunReader {
   struct Outcome {
     Finding finding = Finding::nothing;
     uint64_t pages_scanned = 0;
+    uint32_t stream_length = 0;  // So far.
   };
   // Keeps the pages that wait for their readers near `budget`.
   Outcome on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead);

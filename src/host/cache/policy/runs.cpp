@@ -34,7 +34,7 @@ std::optional<Runs::Step> Runs::on_miss(Page page, bool write, Instant now, uint
     run.closed = true;
     return std::nullopt;
   }
-  if (run.reached > kLongestRun || run.behind > 2 * kLongestRun) return Step{.endless = true};
+  if (has_outgrown(run)) return Step{.outgrown = std::max(run.chained, run.behind) + run.reached};
   run.writes += write ? 1 : 0;
   const bool still_writes = run.writes > std::max(std::exchange(run.writes_before_step, run.writes), 1U);
   Step step{.write = write || still_writes};
@@ -57,6 +57,15 @@ std::optional<Runs::Step> Runs::on_miss(Page page, bool write, Instant now, uint
   run.last_step = ++steps_;
   step.scan = std::max(run.expected != 0 ? usual().pages : 0, run.asked) >= kShortestScannedRun;
   return step;
+}
+
+// Where most runs are short, one thread may still write far, as a JVM's allocator does while its collector
+// marks. Fetched by their plan, it would miss every few pages.
+bool Runs::has_outgrown(const Run& run) const {
+  const uint32_t planned = usual().pages;
+  const bool among_short_runs = planned != 0 && planned < kShortestScannedRun;
+  return run.reached > kLongestRun || run.behind > 2 * kLongestRun ||
+         (among_short_runs && run.chained > std::max(2 * kRunsHead, 2 * planned));
 }
 
 void Runs::apply_plan(Run& run, uint32_t most, Step& step) {
@@ -103,14 +112,15 @@ bool Runs::runs_are_common(const Run& run, Instant now) {
 
 Runs::Run& Runs::run_for(Page page) {
   const auto awaited = awaited_.extract(page);
-  if (!awaited) return begin(page, 0);
+  if (!awaited) return begin(page, 0, 0);
   Run& run = runs_[awaited.mapped() - forgotten_];
   const uint64_t pause = begun() - run.last_active;
   if (run.asked >= kEarlyMisses && run.asked <= kRunsHead + run.expected / 2) note_pause(pause);
   // At a run's end, a miss that comes late is its neighbour's first.
   const bool ended = run.asked == run.expected && pause > side_by_side_ + 1;
-  if (run.closed || ended) return begin(page, 0);
-  if (run.trusted) return begin(page, run.behind + run.asked);
+  const uint32_t chained = run.chained != 0 || run.writes != 0 ? run.chained + run.asked : 0;
+  if (run.closed || ended) return begin(page, 0, chained);
+  if (run.trusted) return begin(page, run.behind + run.asked, chained);
   run.reached = ++run.asked;
   run.last_active = begun();
   return run;
@@ -125,7 +135,7 @@ void Runs::note_pause(uint64_t pause) {
   }
 }
 
-Runs::Run& Runs::begin(Page page, uint32_t behind) {
+Runs::Run& Runs::begin(Page page, uint32_t behind, uint32_t chained) {
   close_idle_runs();
   if (runs_.size() == kRunsRemembered) {
     const auto awaited = awaited_.find(runs_.front().next());
@@ -136,6 +146,7 @@ Runs::Run& Runs::begin(Page page, uint32_t behind) {
   return runs_.emplace_back(Run{.number = begun(),
                                 .first = page,
                                 .behind = behind,
+                                .chained = chained,
                                 .last_active = begun() + 1,
                                 .after_jump = behind == 0 && (page == 0 || !queues_.is_resident(page - 1))});
 }

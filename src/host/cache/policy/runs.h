@@ -24,11 +24,11 @@ class Runs {
  public:
   // What to do about a miss.
   struct Step {
-    PageRange fetch;       // Just after the missed page.
-    PageRange run;         // From its first page, if its length has been guessed just now.
-    bool scan = false;     // It is, or is expected to be, too long for one object.
-    bool write = false;    // Its reader rewrites it.
-    bool endless = false;  // It has outgrown every run, and is for Streams.
+    PageRange fetch;        // Just after the missed page.
+    PageRange run;          // From its first page, if its length has been guessed just now.
+    bool scan = false;      // It is, or is expected to be, too long for one object.
+    bool write = false;     // Its reader rewrites it.
+    uint32_t outgrown = 0;  // If it is too long for a run, and so is for Streams: its pages so far.
   };
 
   Runs(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {}
@@ -51,6 +51,7 @@ class Runs {
     uint32_t asked = 1;     // Pages that were fetched for it.
     uint32_t expected = 0;  // By the plan, if there was one.
     uint32_t behind = 0;    // Pages of the trusted runs that led straight to this one.
+    uint32_t chained = 0;   // The same for any runs, from the first that was written.
     uint32_t writes = 0;
     uint32_t writes_before_step = 0;
     uint64_t last_active = 0;  // In runs begun.
@@ -67,7 +68,8 @@ class Runs {
   };
 
   Run& run_for(Page page);
-  Run& begin(Page page, uint32_t behind);
+  Run& begin(Page page, uint32_t behind, uint32_t chained);
+  [[nodiscard]] bool has_outgrown(const Run& run) const;
   bool runs_are_common(const Run& run, Instant now);
   void apply_plan(Run& run, uint32_t most, Step& step);
   void note_pause(uint64_t pause);

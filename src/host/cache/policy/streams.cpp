@@ -116,7 +116,7 @@ Stream* Streams::detect(Page page, Absence absence, Instant now) {
   return start({.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0}, now);
 }
 
-Stream* Streams::take_over(Page page, Instant now) {
+Stream* Streams::take_over(Page page, uint32_t length, Instant now) {
   constexpr int64_t kBehind = kLeastMarkedWindow;  // So that it is a scan at once.
   return start({.origin = page - kBehind,
                 .stride = 1,
@@ -124,7 +124,7 @@ Stream* Streams::take_over(Page page, Instant now) {
                 .reader = kBehind,
                 .marker = kBehind,
                 .frontier = kBehind + 1,
-                .window = kWidestWindow / 4},
+                .window = std::min(int64_t{2} * length, kWidestWindow / 4)},
                now);
 }
 

@@ -51,8 +51,8 @@ class Streams {
   Stream* follow(Page page, Absence absence, Instant now);
   // For a fault that continues none: the one that it completes the evidence for, if any.
   Stream* detect(Page page, Absence absence, Instant now);
-  // For a reader that has come upwards to this page, from far below.
-  Stream* take_over(Page page, Instant now);
+  // For a reader that has come upwards to this page, over `length` others.
+  Stream* take_over(Page page, uint32_t length, Instant now);
   // For a fault that continues none, and is in a run. Among a scan's runs, a stream that has stopped would
   // only catch the next reader to begin near its front.
   void note_run(bool scan, Instant now);
