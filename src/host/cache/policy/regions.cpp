@@ -17,7 +17,7 @@ constexpr int kDrawsForMarker = 32;
 constexpr size_t kRunsRemembered = 64;
 constexpr int kRunsToWatch = 2;
 constexpr int kErrorsToStart = 4;  // Its credit must be able to pay for so many.
-constexpr int kEagerCredit = 6;    // To start. It doubles with each false start.
+constexpr int kEagerCredit = 2;    // To start. It doubles with each false start.
 constexpr int kMostCredit = 64;
 constexpr int kWrittenMarkers = 4;
 
