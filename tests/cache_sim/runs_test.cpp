@@ -133,6 +133,16 @@ TEST_F(RunsTest, GiveWayToAFlatScan) {
   EXPECT_LT(read({{0, kPages}}).misses, 0.004);
 }
 
+TEST_F(RunsTest, LeaveAReaderThatComesDownToAStream) {
+  constexpr uint32_t kDescent = 4096;
+  Sweep runs = blocks(8, 16, 2 * kDescent);
+  learn(runs);
+  runs = shuffled(runs);
+  Sweep both;
+  for (Page page = kDescent; page-- > 0;) both.insert(both.end(), {runs[page], {page, 1}});
+  EXPECT_LT(read(both).misses, 1.6 / 9);  // Two for each nine pages, if each of its pages missed.
+}
+
 TEST_F(RunsTest, InARepeatedOrderAreFetchedBeforeTheyBegin) {
   const Sweep sweep = shuffled(blocks(64, 64));
   for (int pass = 0; pass < 2; ++pass) read(sweep, 16);

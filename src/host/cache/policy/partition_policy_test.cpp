@@ -62,6 +62,24 @@ class PartitionPolicyTest : public testing::Test {
   std::optional<Page> late_;  // Mapped with its batch, but not admitted.
 };
 
+TEST_F(PartitionPolicyTest, AWriterThatGoesFarAmongShortRunsIsStreamed) {
+  constexpr Page kWritten = 1024;
+  Page next_run = kHot;
+  const auto read_short_run = [&] {
+    for (Page page = next_run; page < next_run + 6; ++page) read(page);
+    next_run += 5000;
+  };
+  for (int run = 0; run < 200; ++run) read_short_run();
+  int misses = 0;
+  for (Page page = 0; page < kWritten; ++page) {
+    misses += mapped_.contains(page) ? 0 : 1;
+    read(page);
+    if (dirty_.insert(page).second) policy_.on_first_write(page);
+    read_short_run();
+  }
+  EXPECT_LT(misses, 40);
+}
+
 TEST_F(PartitionPolicyTest, ReadAheadFitsTheFramesBeyondAReservation) {
   constexpr Page kReserved = 8192;
   ASSERT_TRUE(
