@@ -47,6 +47,7 @@ bool Userfault::read_reports(std::vector<Fault>& faults) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
   std::array<uffd_msg, 8> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
   const ssize_t size = read(fd_.get(), messages.data(), sizeof messages);
+  const size_t first = faults.size();
   for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
     if (message.event == UFFD_EVENT_FORK)
       on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
@@ -58,7 +59,9 @@ bool Userfault::read_reports(std::vector<Fault>& faults) {
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                       .thread = static_cast<int>(fault.feat.ptid)});
   }
-  return std::cmp_equal(size, sizeof messages);
+  const bool more = std::cmp_equal(size, sizeof messages);
+  if (rounds_.on_read(std::span(faults).subspan(first), more)) wake({0, kArenaPages});
+  return more;
 }
 
 // Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and
@@ -119,12 +122,20 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
+  const uint64_t round = rounds_.current();
+  const Installed installed = copy_in(
+      pages, contents, (writable ? 0 : UFFDIO_COPY_MODE_WP) | (round != 0 ? UFFDIO_COPY_MODE_DONTWAKE : 0));
+  if (round != 0 && round != rounds_.current()) wake(pages);  // It may have ended before they were mapped.
+  return installed;
+}
+
+AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* contents, uint64_t mode) {
   uint32_t done = 0;
   for (uint32_t most = pages.count; done < pages.count;) {
     uffdio_copy copy{.dst = address_of(pages.first + done),
                      .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
                      .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
-                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
+                     .mode = mode};
     ioctl(fd_.get(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       done += static_cast<uint32_t>(copy.copy / kPageBytes);

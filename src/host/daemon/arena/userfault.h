@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "host/daemon/arena/wake_rounds.h"
 #include "host/paging/process.h"
 
 namespace farfence::host {
@@ -51,6 +52,7 @@ class Userfault final : public AddressSpace {
 
  private:
   [[nodiscard]] int probe() const;
+  Installed copy_in(PageRange pages, const std::byte* contents, uint64_t mode);
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
   [[nodiscard]] Result<Page> first_in_use(const Fd& pagemap, Page from, Page end) const;
 
@@ -59,6 +61,7 @@ class Userfault final : public AddressSpace {
   ForkHandler on_fork_;
   std::atomic<uint64_t> expected_fork_ = 0;
   channel::Previews* previews_ = nullptr;
+  WakeRounds rounds_;
 };
 
 }  // namespace farfence::host
