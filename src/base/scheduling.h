@@ -35,7 +35,7 @@ enum class Precedence : int8_t {
   serves_waiters = -20,
 };
 
-// For the calling thread. One that serves waiters also gets a short slice, to preempt others when it wakes.
+// For the calling thread. All but ordinary ones also get a short slice, to preempt others when they wake.
 // The nice value falls only with CAP_SYS_NICE.
 inline void set_precedence(Precedence precedence) {
   constexpr uint64_t kShortestSliceNanoseconds = 100'000;
@@ -48,7 +48,7 @@ inline void set_precedence(Precedence precedence) {
     uint32_t priority = 0;
     uint64_t runtime = 0, deadline = 0, period = 0;
   } attributes;
-  if (precedence <= Precedence::serves_waiters_soon) attributes.runtime = kShortestSliceNanoseconds;
+  if (precedence != Precedence::ordinary) attributes.runtime = kShortestSliceNanoseconds;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
   setpriority(PRIO_PROCESS, 0, first_nice + static_cast<int>(precedence));
 }
