@@ -2,6 +2,7 @@
 
 #include <linux/close_range.h>
 #include <sched.h>
+#include <stdlib.h>
 
 #include "base/linux.h"
 #include "client/evictor/last_thread.h"
@@ -12,7 +13,7 @@ namespace farfence::client {
 namespace {
 
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
-constexpr uint64_t kSpinMicroseconds = 50;
+uint64_t kSpinMicroseconds = 50; bool evb;
 
 // libc changes the identity only of the threads that it made, so this one stays root if the program drops
 // its privileges. Hence it gives up every system call that it does not need.
@@ -43,7 +44,7 @@ bool is_for_this_process(int userfaultfd) {
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address, Filter filter) {
-  invitation_ = invitation;
+  invitation_ = invitation; evb = getenv("EVB"); if (getenv("EVS")) kSpinMicroseconds = 0;
   filter_ = filter;
   ready_.arena_address = arena_address;
   channel_ = nullptr;
@@ -72,6 +73,7 @@ void Evictor::ring() {
 
 int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
+  if (evb) { int p = 0; sys(SYS_sched_setscheduler, 0, SCHED_BATCH, &p); }
   failure_ = join_daemon();
   if (!failure_) {
     publish(phase_, serving);
