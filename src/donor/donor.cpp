@@ -1,7 +1,6 @@
 #include "donor/donor.h"
 
 #include <absl/container/inlined_vector.h>
-#include "base/trace.h"
 
 namespace farfence::donor {
 
@@ -222,13 +221,11 @@ Status Donor::serve_read(Exchange& exchange) {
     exchange.credit =
         outbound_.spend(caller, is_pull ? Flow::repair : Flow::paging, payload.size(), exchange.now);
   }
-  stamp_trace(4);
   net::ReturnPath path = exchange.request.path;
   path.sealed_payload = !is_pull;  // A donor has no key to open them with.
   exchange.responder.reply(path, exchange.begin_reply(items.size()).put_all<PageItem>(items).bytes(),
                            payload);
   if (path.rehearsal) return Status::ok;
-  if (exchange.traffic == Traffic::urgent && !items.empty()) { stamp_trace(5); emit_trace(3, items[0].tag); }
   if (exchange.traffic == Traffic::urgent) outbound_.spend_urgent(payload.size());
   pages_read_ += found;
   return Status::ok;

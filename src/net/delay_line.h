@@ -7,7 +7,6 @@
 #include "net/buffer.h"
 #include "net/injected_link.h"
 #include "net/link_gauge.h"
-#include "base/trace.h"
 
 namespace farfence::net {
 
@@ -19,7 +18,6 @@ struct Delivery {
   uint16_t lane = 0;
   CallerId caller{};  // Requests only.
   Instant due{};      // While it is held: when it leaves its present stage.
-  Instant got{}, lands{};
   // Bulk only.
   Instant arrived{};  // Off the link, however much later a thread took it.
   uint32_t stamp_ns = 0;

@@ -16,7 +16,6 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
     // A system call now, or the bookkeeping afterwards, would make the message later than the link says.
     if (auto released = delay_line_.empty() ? std::nullopt : delay_line_.release(clock_now() + kAboutDue)) {
       while (clock_now() < released->due) continue;
-      trace_now.t[0] = trace_ns(released->got); trace_now.t[1] = trace_ns(released->lands); trace_now.t[2] = trace_ns(released->due); stamp_trace(3);
       return released;
     }
     if (unread_.empty()) unread_ = socket_.receive(*received_, from_, &arrived_);
@@ -48,7 +47,6 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
     std::memcpy(assembled_->data(), message.data(), message.size());
     delivery->message = {assembled_->data(), message.size()};
   }
-  delivery->got = clock_now(); delivery->lands = delivery->got + Duration(piece.envelope.delay_ns);
   delay_line_.hold(*delivery, in_received ? received_ : assembled_,
                    clock_now() + Duration(piece.envelope.delay_ns));
   return std::nullopt;

@@ -6,7 +6,6 @@
 
 #include "net/address.h"
 #include "net/reassembly.h"
-#include "base/trace.h"
 
 namespace farfence::net {
 namespace {
@@ -116,7 +115,6 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
   if (link != nullptr) {
     const std::optional<Duration> delay = link->depart(size, clock_now());
     if (!delay) return;
-    trace_now.t[10] = delay->count(); stamp_trace(11);
     envelope.delay_ns = static_cast<uint32_t>(std::min<int64_t>(delay->count(), UINT32_MAX));
   }
   envelope.tag = session.tag(envelope, message.callers_port, message.head, message.payload);

@@ -81,8 +81,6 @@ class Driver {
         options_.warm_up * static_cast<double>(options_.bytes) / kPageBytes / options_.threads;
     while (running() && static_cast<double>(worker.accesses()) < warm_up) workload_.query(worker);
     warming_.count_down();
-    if (getenv("SB") && !options_.sleep) { sched_param p{}; sched_setscheduler(0, SCHED_BATCH, &p); }
-    if (getenv("PIN") && options_.sleep) { cpu_set_t s; CPU_ZERO(&s); CPU_SET(options_.seed % 24, &s); sched_setaffinity(0, sizeof s, &s); }
 
     for (Instant arrival = clock_now(); running();) {
       while (meter_.resting && running()) std::this_thread::sleep_for(kTick);

@@ -2,7 +2,6 @@
 
 #include "base/dice.h"
 #include "bench/measure/meter.h"
-#include "base/trace.h"
 
 namespace farfence::bench {
 
@@ -27,7 +26,6 @@ class Worker {
     ++accesses_;
     (intent == Intent::read ? mine_.timings.reads : mine_.timings.writes).record(took);
     if (took >= kFastestMiss) record_if_missed(took);
-    if (took >= 12us) { trace_now.t[0] = trace_ns(start); trace_now.t[1] = trace_ns(start + took); trace_now.t[2] = intent == Intent::write; emit_trace(1, (uintptr_t)address >> 12); }
     expect(right, address);
   }
 

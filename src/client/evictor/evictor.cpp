@@ -2,7 +2,6 @@
 
 #include <linux/close_range.h>
 #include <sched.h>
-#include <stdlib.h>
 
 #include "base/linux.h"
 #include "client/evictor/last_thread.h"
@@ -13,7 +12,7 @@ namespace farfence::client {
 namespace {
 
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
-uint64_t kSpinMicroseconds = 50; bool evb;
+constexpr uint64_t kSpinMicroseconds = 50;
 
 // libc changes the identity only of the threads that it made, so this one stays root if the program drops
 // its privileges. Hence it gives up every system call that it does not need.
@@ -44,7 +43,7 @@ bool is_for_this_process(int userfaultfd) {
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address, Filter filter) {
-  invitation_ = invitation; evb = getenv("EVB"); if (getenv("EVS")) kSpinMicroseconds = 0;
+  invitation_ = invitation;
   filter_ = filter;
   ready_.arena_address = arena_address;
   channel_ = nullptr;
@@ -73,7 +72,6 @@ void Evictor::ring() {
 
 int Evictor::run() {
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
-  if (evb) { int p = 0; sys(SYS_sched_setscheduler, 0, SCHED_BATCH, &p); }
   failure_ = join_daemon();
   if (!failure_) {
     publish(phase_, serving);

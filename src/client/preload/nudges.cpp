@@ -1,9 +1,7 @@
 #include "client/preload/nudges.h"
-#include <stdlib.h>
 
 namespace farfence::client {
 namespace {
-bool ny;
 
 // A few misses long. Then the thread faults again, and the daemon lets it sleep.
 constexpr uint64_t kSpinMicroseconds = 150;
@@ -68,7 +66,6 @@ bool has_come(const channel::Channel& channel, uint32_t answer) {
 
 void offer_thread_for_nudges(const Attachment& attachment) {
   if (!is_to_spin(attachment)) return;
-  ny = getenv("NY");
   auto& threads = attachment.host.evictor.channel().nudges.threads;
   const auto tid = static_cast<int>(sys(SYS_gettid));
   if (threads[own_slot] == tid || !give_thread_a_signal_stack()) return;
@@ -101,7 +98,6 @@ void await_nudged_page() {
   Word& answer = channel.nudges.answers[own_slot].word;
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {
     if (const uint32_t word = answer; word != 0 && has_come(channel, word)) break;
-    if (ny) sys(SYS_sched_yield);
   }
   if (answer.exchange(0) == 0) sleep_while(answer, 0, &kUnansweredNap);
 }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/trace.h"
-
 namespace farfence::host {
 namespace {
 
@@ -125,12 +123,12 @@ size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const 
 size_t LinkScheduler::pages_per_turn(Instant now) const {
   const size_t message = pages_per_message(Direction::in, now);
   if (urgent_reads_about(now)) return message;
-  return message * std::clamp<size_t>(pages_in(int(KNOB("TURN", 100)) * 1us) / message, 1, 99);
+  return message * std::clamp<size_t>(pages_in(kLongestTurn) / message, 1, kMostMessagesPerTurn);
 }
 
 size_t LinkScheduler::most_in_flight(Duration least_round_trip) const {
   constexpr size_t kLeast = 8 * wire::kMaxPagesPerMessage;
-  return bytes_per_second_ == 0 ? SIZE_MAX : std::max(pages_in(least_round_trip + int(KNOB("LQ", 1000)) * 1us), kLeast);
+  return bytes_per_second_ == 0 ? SIZE_MAX : std::max(pages_in(least_round_trip + kLongestQueue), kLeast);
 }
 
 size_t LinkScheduler::pages_in(Duration time) const {

@@ -6,7 +6,6 @@
 #include "host/paging/calls/fork_stage.h"
 #include "host/paging/miss_times.h"
 #include "host/paging/run_terms.h"
-#include "base/trace.h"
 
 namespace farfence::host {
 

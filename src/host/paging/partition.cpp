@@ -64,18 +64,14 @@ void Partition::take_over() {
 }
 
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
-  stamp_trace(2); trace_now.key = -1;
   Lock lock(mutex_);
-  stamp_trace(3);
   Delivery zeros;
   FirstWrites writes(context_);
   const Instant retry_faults = faults_.serve(faults, zeros, writes, now);
   const Instant retry_reads = loader_.send_demands(lane, now);
   demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
   lock.unlock();
-  stamp_trace(4);
   lane.outgoing.flush(lane.sender);
-  if (trace_now.key != -1 && context_.run.latency_class) { stamp_trace(5); emit_trace(2, trace_now.key); }
   writes.lift();
   lock.lock();
   faults_.study_misses(now);
@@ -121,11 +117,9 @@ void Partition::maintain(Lane& lane, Instant now) {
   loader_.claim_fresh(zeros);
   due = std::min({due, loader_.expire_read_ahead(now), outbox_.review(now)});
   Shipment shipment;
-  use_link(lane, shipment, now);
-  due = std::min({due, outbox_.next_turn(), loader_.expire_read_ahead(now), outbox_.review(now), repair_.run(lane.outgoing, now)});
+  due = std::min(due, use_link(lane, shipment, now));
+  due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
-  other_due_ = zeros.items.empty() ? due : now;
-  due = std::min(due, loader_.next_turn());
   upkeep_due_.store(zeros.items.empty() ? due : now, std::memory_order_relaxed);
   // This worker is about to be busy, so what is left is offered to another.
   const bool more = loader_.has_fresh() || (!shipment.items.empty() && due <= now);
@@ -187,37 +181,24 @@ void Partition::take_answer(const wire::Header& header, wire::Reader reader, Ins
 
 void Partition::take_pages(Lane& lane, Instant now) {
   Delivery delivery;
-  stamp_trace(4);
   Lock lock(mutex_);
-  stamp_trace(5);
   const Instant next_turn = loader_.next_turn();
   loader_.claim(lane, delivery, now);
   const bool retry = loader_.take_retry();
-  bool window_opened = loader_.next_turn() < next_turn;
-  if (KNOB("CHAIN", 0) && delivery.items.size() > 1 && loader_.next_turn() <= now && now < other_due_ + int(KNOB("CHAIN", 0)) * 1us) {
-    loader_.take_turn(lane, now);
-    upkeep_due_.store(std::min(other_due_, loader_.next_turn()), std::memory_order_relaxed);
-    window_opened = false;
-    lock.unlock();
-    lane.outgoing.flush(lane.sender);
-    lock.lock();
-  }
+  const bool window_opened = loader_.next_turn() < next_turn;
   deliver(delivery, lock, now);
   if (!loader_.any_awaited() && !faults_.any_waiting()) demand_due_.store(kNever, std::memory_order_relaxed);
   const bool upkeep = needs_waking(window_opened || context_.map.has_changed() || eviction_.is_due(now));
   lock.unlock();
   if (retry) context_.surroundings.wake_for_faults();
   if (upkeep) context_.surroundings.wake_for_upkeep();
-  if (context_.run.latency_class && !delivery.items.empty()) { stamp_trace(8); emit_trace(4, delivery.items[0].page); }
 }
 
 // Maps the pages, with the lock released meanwhile.
 void Partition::deliver(Delivery& delivery, Lock& lock, Instant now) {
   if (delivery.items.empty()) return;
   lock.unlock();
-  stamp_trace(6);
   delivery.map_into(context_.space);
-  stamp_trace(7);
   lock.lock();
   loader_.finish(delivery, now);
   wake_after_calls();

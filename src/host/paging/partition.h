@@ -92,7 +92,6 @@ class Partition final : private StoredPages {
   std::atomic<Instant> upkeep_due_{};
   std::atomic<bool> scanning_ = false;
   Backoff turn_backoff_{200us};  // While the process has the turn to drop pages.
-  Instant other_due_{};
   bool upkeep_asked_ = false;    // Since the last call of maintain.
 };
 

@@ -1,7 +1,6 @@
 #include "host/pools/pool.h"
 
 #include <thread>
-#include "base/trace.h"
 
 namespace farfence::host {
 namespace {
@@ -44,7 +43,6 @@ bool Pool::step(Worker& worker) {
 
 // The pages of a short batch come faster than one worker maps them, and its reader waits for them all.
 bool Pool::help_out(Worker& worker, Instant now) {
-  if (KNOB("NOHELP", 0)) return false;
   return std::ranges::any_of(roster_.workers(), [&](Worker* other) {
     return now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor &&
            other->visiting_ != nullptr && take_reply(worker, *other, now);
@@ -119,14 +117,13 @@ bool Pool::take_turn(Worker& worker, Instant now) {
     if (worker.polling_ && !member->watched_) watched_.add(*member);
     begin_visit(worker, *member, now, rings);
   }
-  trace_now.t[0] = trace_ns(now); stamp_trace(1); trace_now.t[6] = trace_ns(worker.worked_at_); trace_now.t[7] = signalled;
   member->take_turn(worker.lane_, signalled, now);
   end_visit(worker, *member, now);
   return true;
 }
 
 bool Pool::admits(const Member& member) {
-  return member.visitors_ < member.most_visitors_ && member.held_up_visitors_ <= KNOB("HU", 0);
+  return member.visitors_ < member.most_visitors_ && member.held_up_visitors_ == 0;
 }
 
 void Pool::begin_visit(Worker& worker, Member& member, Instant now, Rings& rings) {

@@ -1,5 +1,4 @@
 #include "host/pools/pools.h"
-#include "base/trace.h"
 
 namespace farfence::host {
 namespace {
@@ -16,13 +15,13 @@ Pool::Settings urgent_settings(Pools::Cores cores) {
 }
 
 Pool::Settings bulk_settings(Pools::Cores cores) {
-  const unsigned most = KNOB("MOST", 0) ? unsigned(KNOB("MOST", 0)) : std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers);
+  const unsigned most = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers);
   // Every busy core slows the services' misses a little, through the kernel's locks and the shared caches.
-  const unsigned most_beside_services = std::min(most, KNOB("BULK", 0) ? unsigned(KNOB("BULK", 0)) : std::max((cores.all + 2) / 5, 4U));
-  return {.staffing = {.most = most, .margin = KNOB("BM", 1)},
+  const unsigned most_beside_services = std::min(most, std::max((cores.all + 2) / 5, 4U));
+  return {.staffing = {.most = most, .margin = 1},
           .beside_services = {.most = most_beside_services, .margin = 0.25},
           .memory = 5ms,
-          .patience = int(KNOB("PAT", 300)) * 1us,  // An ordinary visit can take 200.
+          .patience = 300us,  // An ordinary visit can take 200.
           .linger = cores.polling != 0 ? kWakeUp : Duration()};
 }
 

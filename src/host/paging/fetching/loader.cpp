@@ -41,7 +41,6 @@ void Loader::begin_loading(Page page, bool write_expected) {
 void Loader::demand(Page page, bool write, Instant now) {
   begin_loading(page, false);
   want(page, {.write = write}, now);
-  trace_now.key = page;
   // A service need not declare itself. But a scan's own few misses must not slow the link for it.
   scanning_ = !context_.run.latency_class && context_.policy.headroom() != 0;
   if (context_.run.latency_class || (!scanning_ && !context_.giving_way())) {
