@@ -72,7 +72,7 @@ On another guest eight workers gave 115 µs and 1.69 GiB/s, and four gave 89 µs
 ## Many threads in one process
 
 The kernel wakes a thread while it holds the userfaultfd's lock, and the wake-up takes 12-15 µs here. So sleeping threads of one process get about 55,000 misses a second
-however many workers serve them: with 16 threads a `read` of the userfaultfd took 40 µs and a `UFFDIO_COPY` 56. Each wake-up also walks the list of all waiters, which is what slows 1,000 threads.
+however many workers serve them: with 16 threads a `read` of the userfaultfd took 40 µs and a `UFFDIO_COPY` 56. Each wake-up also walks the list of all waiters, which slowed 1,000 threads until they were [woken in rounds](miss-timeline.md#a-thousand-threads).
 
 ## What each change gains by itself
 
@@ -94,4 +94,4 @@ Each row is one run of a small full host, with one thing taken out of the finish
 - Redis's p99 at a paced load went from 3.8 to 45 ms in one run, and from 9.8 to 19.7 ms in another. It comes and goes: on a second machine two alternate runs at 384 MiB
   gave 1.75 and 3.28 ms for 0.3.0, and 43 and 1.75 ms for 0.4.0. We suspected the nudges. But at 256 MiB, where no stall showed, they gave 1.62 and 1.64 ms against 2.42 and 3.01 with `--wait sleep`
   (and 5.11 against 2.75 on a busy machine). The stall was [traced later](store-stalls.md).
-- On two cores one scan went from 1.12 to 0.85 GiB/s, and the query p99 beside scans from 4.3 to 12.3 ms. We have not traced either.
+- On two cores one scan went from 1.12 to 0.85 GiB/s, and the query p99 beside scans from 4.3 to 12.3 ms. Both were [traced later](miss-timeline.md#two-cores).
