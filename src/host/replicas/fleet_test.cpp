@@ -23,6 +23,8 @@ struct FakeDonor {
   bool alive = true;
   bool firewalled = false;
   bool busy = false;
+  bool finishes_syncs = true;
+  int syncs = 0;             // That it was asked for.
   bool drops_pages = false;  // Its queue has room only for short messages.
   Duration byte_time{};      // Of its link, beyond a burst.
   Duration burst{};          // How much unused time the link saves up.
@@ -48,6 +50,8 @@ class FleetTest : public testing::Test, Sender {
     if (donor.drops_pages && !payload.empty()) return;
     wire::Reader reader(head);
     const wire::Header request = *reader.take<wire::Header>();
+    donor.syncs += int{request.kind == wire::Kind::sync};
+    if (request.kind == wire::Kind::sync && !donor.finishes_syncs) return;
     const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
     const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
     wire::Writer reply;
@@ -303,6 +307,21 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   ASSERT_TRUE(run_until([&] { return holders() == 5; }, 1s));
   ASSERT_FALSE(page_.lost);
   EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
+}
+
+TEST_F(FleetTest, ADonorThatReturnsIsAuditedWithoutWaitingForItsReplacement) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  replicas_.record.extents[0].written = true;
+  const Copies copies = replicas_.map.copies(0);
+  FakeDonor& absent = donors_.at(copies[0].donor());
+  FakeDonor& replacement = donors_.at(3 - copies[0].donor() - copies[1].donor());
+  absent.alive = replacement.finishes_syncs = false;
+  replicas_.map.set_complete(0, copies[0].id(), false);
+  replicas_.map.note_waiter(0, ExtentMap::Waiter::read);
+  ASSERT_TRUE(run_until([&] { return replacement.syncs != 0; }, 1s));
+  absent.alive = true;
+  EXPECT_TRUE(run_until([&] { return absent.syncs != 0; }, 300ms));
 }
 
 TEST(Placement, OfTwoDomainsOneThatHasLostCopiesKeepsItsRoomForTheNextRepair) {

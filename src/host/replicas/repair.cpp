@@ -76,6 +76,11 @@ Copies Repair::keepers(Extent extent) const {
   return kept;
 }
 
+Copies Repair::to_complete(Extent extent) const {
+  const Copies kept = keepers(extent);
+  return kept.size() == 2 ? kept : map_.copies(extent);
+}
+
 void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
   queued_unwritten_.erase(extent);
@@ -183,15 +188,16 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
 }
 
 void Repair::advance(Extent extent, Job& job, Instant now) {
-  if (job.sync && map_.find(extent, job.sync->request.copy) != nullptr && map_.view()[job.sync->donor].up()) {
+  // A donor that has come back lacks only a few pages, so the filling of its replacement is not waited for.
+  if (job.sync && map_.view()[job.sync->donor].up() &&
+      std::ranges::count(to_complete(extent), job.sync->request.copy, &Copy::id) != 0) {
     return;
   }
   job.sync.reset();
   add_copies(extent, now);
 
-  const Copies kept = keepers(extent);
   Copies lagging;
-  for (const Copy& copy : kept.size() == 2 ? kept : map_.copies(extent)) {
+  for (const Copy& copy : to_complete(extent)) {
     if (!copy.granted) return;
     if (!copy.complete && map_.view()[copy.donor()].up()) lagging.push_back(copy);
   }

@@ -60,6 +60,7 @@ class Repair {
   void reconcile(Extent extent, Instant now);
   void regrant(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
+  [[nodiscard]] Copies to_complete(Extent extent) const;
   void make_way(Extent extent, const Copy& keeper);
   void relieve(Extent extent, Instant now);
   void add_copies(Extent extent, Instant now);
