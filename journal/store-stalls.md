@@ -102,18 +102,36 @@ The queries' thread spent 0.7-1.1 s of 6 waiting for pages that read-ahead had q
 Jumping cost a scan with a reservation 4-16% of its rate, in two pairs of runs. The thread still falls behind while G1 marks, since the marking evicts its hot pages.
 The real cure is not to mark so often. Just before these runs, while the guest was quicker, 0.3.0 gave 26 and 103 ms. Marking from 80% gave 2.8 and 2.9 ms, the parallel collector 2.2 and 4.4, and the native twin 0.27.
 
-**With G1's defaults the service got worse, and the cause is not isolated.** In four pairs of runs its p99 was 160-239 ms at `b35d8e8`, and 575-1,625 ms with these changes and the newer read-ahead.
-The median went from under 1 ms to 51-910. It first showed before threads jumped the queue. Each of these switches ran three times, and none was committed.
+### Why it then got worse
 
-| Switched off | Query p99, ms |
-|---|---|
-| Nothing | 379, 399, 521 |
-| Promoting pages that a sweep misses twice | 476, 499, 511 |
-| That, and following regions | 44, 385, 700 |
-| All read-ahead of short runs | 493, 697, 891 |
-| Jumping the queue | 241, 727, 792 |
+With G1's defaults the p99 rose from 160-239 ms at `b35d8e8` to 379-1,625. Switching off one change at a time cured nothing (promoting a sweep's pages, regions, runs, or jumping the queue).
+A trace of each thread's faults showed three causes, and three times the misses. Most of the queries' faults were not on the graph, but on the young generation, which G1 fills 1 MiB at a time.
 
-The older fetching of dense regions, which `b592d56` replaced, may have suited the collector. That was not tried. With the manual's options the p99 was 0.75 and 2.3 ms.
+- **Jumping the queue brought one page.** The thread then missed the next. If a page was already asked for, the thread waited 0.3-2 ms for the bulk pool, where a demand read took 30 µs.
+  It now asks at once, and for the rest of that block of 16 pages (`de2adb8`). Some pages so cross the link twice.
+- **The collector's read-ahead took every free frame.** Its budget was a third of the quota, but a full reservation leaves only 2,048 frames to turn over. The allocator's read-ahead was dropped,
+  and misses waited for write-backs. The budget is now at most those frames (`b1ebccf`).
+- **Short runs hid the streams.** While G1 marks, the usual run is about five pages, and the allocator was fetched by that plan. The markers also read downwards, which runs never do.
+  Both are now handed to the streams (`d108a5c`). Handing over readers as well as writers made a scan of six columns in eight fetch 1.27 pages for each, in the simulator.
+
+| Query p99, ms, in turn | 32 vCPUs | Eight cores of a busy machine |
+|---|---|---|
+| 0.3.0 | 126, 200, 131 | 224, 345, 246, 379, 193 |
+| **All three** | 19, 25, 28, 38, 17, 74 | 77, 45, 217, 131, 55 |
+
+These are from other series, so compare them only roughly. The first two had blocks of 8 pages.
+
+| Query p99, ms | 32 vCPUs | Eight cores |
+|---|---|---|
+| All three, with the budget as it was | 224, 279, 437 | 57, 78, 73 |
+| All three | 37, 15, 32 | 155, 68, 22 |
+| No handing over; on 32 vCPUs with blocks of 8 and a third of the budget | 57, 10, 12 | 488, 202, 581, 465, 218 |
+
+The last row made us drop the handing over (`37a66a8`), until its right half was measured. These gained nothing that we could see, and were not committed: moving the awaited
+pages to the queue's front, giving each request half of the free frames, shrinking a window that was dropped, and guessing a stream's writes from its pages' habits.
+
+**The price.** DuckDB in the latency class fetches 1.34-1.40 pages for each one used, against 1.19-1.21, at the same 0.3-0.4 GiB/s. A flat scan with a reservation reads as fast as before,
+and rewrote at 0.36-0.40 GiB/s against 0.41-0.46. With the manual's options the service's p99 is 0.8 and 1.9 ms, so that advice stands.
 
 ## A shape that was not tuned on
 

@@ -84,7 +84,18 @@ We had replayed traces of these while choosing constants:
 | DuckDB, 8 threads, 3 columns of 12 | 0.40 (1.18) | 0.41 | 0.56 (1.18) |
 | pyarrow, the same, in batches of 20,000 rows; two runs | 0.90 (1.16) | 0.35 | 0.71, 0.78 (1.20) |
 
-The last row is a loss. So is a pass of Polars' small chunks whose threads drift apart before it is followed, which makes 0.2-0.4 GiB/s: about one pass in four, and more on a crowded machine.
+The last row looked like a loss, but not in three later pairs of runs on 32 vCPUs: 0.95, 1.26 and 1.10 before, and 0.93, 1.22 and 1.96 after.
+
+Polars' small chunks were one. Its threads drifted apart before six guesses had come true, and each false start doubled the number needed. Two are now enough at first (`d6ea1ab`).
+
+| Polars, 4,096 rows, GiB/s | 32 vCPUs | Eight cores, six columns and threads |
+|---|---|---|
+| Before this round | 0.79, 0.72, 0.66 | |
+| Six true guesses | 0.30, 0.31, 0.32 | 0.31, 0.39, 0.33 |
+| **Two** | 1.59, 1.34, 1.60 | 1.62, 1.48, 0.30, 1.51 |
+| One | | 0.34 |
+
+So a run can still lose its sweep for good. With less doubling, a scan of some of the columns fetched 1.28 pages for each in the simulator.
 
 ## What bounds them now
 
@@ -92,5 +103,7 @@ The last row is a loss. So is a pass of Polars' small chunks whose threads drift
   include what was fetched past the ends of runs, about an eighth, and nothing unlearns that. With wrong guesses of order it fetches 1.14-1.26 pages for each one used.
 - **A block of 4 MiB** took 2.7 ms at best. A flat scan in the same minutes needed 1.7 ms for as much, where the link needs 1.35. The reader takes 0.3 ms, and the rest is waking workers
   and measuring runs. At the link's rate the bound would be about 2.2 GiB/s.
+  A later trace on eight cores gave 2.2-2.3 ms: the requests take 1.25, the last page is mapped 0.3-0.7 later, and the reader takes 0.3. One block in 13 is measured, and takes 4 ms.
+  Waking the reader at three quarters, or having donors spin meanwhile, gained nothing on 32 vCPUs (1.09-1.32 and 1.21-1.39 GiB/s, against 1.17-1.34).
 - **Cores.** A flat scan alone took 1.5 for each GiB/s when calm, and 2.0 when not. Its profile is flat: waking and sleeping 15%, the cipher 9%, receiving 9%, spinning for the partition's lock 7% and for the page table's 5%,
   and most of the rest is the kernel's mapping. A column scan misses often enough to keep pollers awake as well.
