@@ -19,6 +19,8 @@ Three fault tests failed on a machine half as fast as ours. So we repeated the s
 | A flapping donor was repaired | Once on two cores | Its 15 ms of loading ran at nice 0 beside threads at -20, and waited over 2 s for a core | It starts in a session of its own, as under systemd |
 | A rescue never seemed to end | 9 of 18 on two cores | Each of the host's copies had missed a write, so the rescue equalled neither. The test wanted two equal copies | It wants each page's latest version twice |
 | The same | Then 1 of 54 | Inferred: it had listed copies that the host had just freed. 5 of 501 such lists had some | It lists them afresh |
+| A service whose evictor was traced did not get through its work in 60 s | 7 of 8, six at a time on two cores | The tracer holds the evictor at every system call, and ran at nice 0 beside a storm | It has -20. 9 of 9 passed |
+| With large packets dropped on every path, a read took 1.5 s | Once on two cores | Not traced | **Stays** |
 
 ## The overdraft
 

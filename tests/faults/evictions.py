@@ -6,6 +6,7 @@ page can be freed until the evictor reports, so the count owes nothing to what t
 It says "ok" once it has begun, and ends with the process.
 """
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -51,6 +52,8 @@ def is_held(thread):
 
 
 def main(pid, path):
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -20)  # The evictor waits for this process at every system call.
     [evictor] = [task for task in Path(f"/proc/{pid}/task").iterdir()
                  if (task / "comm").read_text() == "farfence-evict\n"]
     moved = False
