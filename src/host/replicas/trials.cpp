@@ -148,14 +148,13 @@ bool Trials::seems_mute(DonorIndex index, const DonorTrial& trial) const {
 bool Trials::falls_behind(DonorIndex index, const DonorTrial& trial, Instant now) const {
   const Laps::Tally& witness = trial.of_witness.tally();
   if (now - trial.began < kLateAfter || witness.laps() < kFewLaps) return false;
-  // A busy donor gets its work, and will soon do it.
-  return seems_mute(index, trial) ? !donors_[index].busy
-                                  : trial.own.failed_in_a_row() >= kFewLaps && witness.good();
+  return seems_mute(index, trial) || (trial.own.failed_in_a_row() >= kFewLaps && witness.good());
 }
 
 void Trials::call_late(DonorIndex index) {
   DonorView view = view_[index];
-  if (!view.sound()) return;
+  // A busy donor gets its work, and will soon do it. Going around it would only add copying to the load.
+  if (!view.sound() || donors_[index].busy) return;
   spdlog::info("donor {} is late", fleet_.name_of(index));
   view.late = true;
   fleet_.update(index, view);
