@@ -1,5 +1,7 @@
 # Going around a donor before judging it
 
+Trials have since [been reworked](overload.md).
+
 **Problem.** A firewalled donor stalled writes and allocations for 1.5 s in CI, and for 1.1-1.4 s on ten machines. In another run one donor was called slow when all were.
 Restarts in turn stalled writes for up to 0.43 s. [The first design](ailing-donors.md) had one verdict, which had to be both quick and sure.
 

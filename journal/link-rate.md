@@ -97,7 +97,7 @@ The first second after a cold start still has a p99 of up to 12 times the told o
 
 **What is left.**
 
-- Delay that is not ours and lasts over six spells still passes for a full link. In the unit test's queue, with 0-4 ms added for 30% of the time in stretches of up to 30 ms,
+- Delay that is not ours and lasts over six spells passed for a full link, [until later](overload.md). In the unit test's queue, with 0-4 ms added for 30% of the time in stretches of up to 30 ms,
   traffic that wants 60% of the link gets 46%, where it got 19%. With stretches of up to 100 ms it gets 21%, where it got 17%. In return, 4-7% of its messages meet a queue of its own of over 1 ms, where 0.2-0.5% did.
 - Demand reads are not counted in what passes. Where they took 40% of a link of 200 Mbit/s, its rate was at times found to be 100-130.
 - In one run at 200 Mbit/s, two hosts kept their queues full for 30 s. We suspect that the queue outlasted the four seconds after which a delay counts as the path's own. That time now grows with the delay.
