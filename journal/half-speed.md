@@ -46,6 +46,8 @@ We did not measure them apart.
 
 The price is that a service on a full cache waits for a silent donor's replacement, once it has used up its eviction slack and has no clean page above its reservation.
 A service of `full-host` takes about 45 frames in those 60 ms and has 512, so we set none aside for this. In 89 lone failures in the simulator, a read waited over 10 ms in 15 before and in 14 after.
+It does cost a small service on starved cores. The test that traces one of 2 MiB beside a storm took 22-34 s before and 49-64 s after, in eight runs each with two on two cores.
+Inferred: it had lived on its overdraft. A few frames kept free for services might win that back, and are not built.
 
 ## Stalled cores
 
