@@ -28,7 +28,7 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
   } else if (run.finding != Finding::nothing && !may_descend) {
     streams_.note_run(run.finding == Finding::scan, now);
   } else if (stream == nullptr && absence != Absence::arriving) {
-    stream = streams_.detect(page, absence, now);
+    stream = streams_.detect(page, absence, may_descend, now);
   }
   gauge_.count_streamed(run.pages_scanned, false);
   if (stream != nullptr) {

@@ -104,7 +104,7 @@ Stream* Streams::follow(Page page, Absence absence, Instant now) {
   return followed;
 }
 
-Stream* Streams::detect(Page page, Absence absence, Instant now) {
+Stream* Streams::detect(Page page, Absence absence, bool descent_only, Instant now) {
   // Faults at random over a small region soon line up. Unlike a reader, they also land ahead of the line.
   end_if([&](const Stream& young) {
     return young.window < kLeastMarkedWindow && young.position_of(page, young.frontier + kClearRoad);
@@ -112,7 +112,7 @@ Stream* Streams::detect(Page page, Absence absence, Instant now) {
   const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
   const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
   history_[unmatched_++ % kHistory] = static_cast<int32_t>(page);
-  if (stride == 0) return nullptr;
+  if (stride == 0 || (descent_only && stride != -1)) return nullptr;
   return start({.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0}, now);
 }
 

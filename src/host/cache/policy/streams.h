@@ -50,7 +50,7 @@ class Streams {
   // The one that this fault continues, if any.
   Stream* follow(Page page, Absence absence, Instant now);
   // For a fault that continues none: the one that it completes the evidence for, if any.
-  Stream* detect(Page page, Absence absence, Instant now);
+  Stream* detect(Page page, Absence absence, bool descent_only, Instant now);
   // For a reader that has come upwards to this page, over `length` others.
   Stream* take_over(Page page, uint32_t length, Instant now);
   // For a fault that continues none, and is in a run. Among a scan's runs, a stream that has stopped would
