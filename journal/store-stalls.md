@@ -130,7 +130,10 @@ These are from other series, so compare them only roughly. The first two had blo
 The last row made us drop the handing over (`37a66a8`), until its right half was measured. These gained nothing that we could see, and were not committed: moving the awaited
 pages to the queue's front, giving each request half of the free frames, shrinking a window that was dropped, and guessing a stream's writes from its pages' habits.
 
-**The price.** DuckDB in the latency class fetches 1.34-1.40 pages for each one used, against 1.19-1.21, at the same 0.3-0.4 GiB/s. A flat scan with a reservation reads as fast as before,
+At first one write could start a hand-over. DuckDB in the latency class then fetched 1.33-1.40 pages for each one used, against 1.19-1.21 before. Now a run must be written twice,
+and among runs no stream but a descent is looked for. DuckDB then fetched 1.15 and 1.22, and the service's p99 on eight cores was 42, 37 and 53 ms. The tables above are from before that.
+
+**The price.** A flat scan with a reservation reads as fast as before,
 and rewrote at 0.36-0.40 GiB/s against 0.41-0.46. With the manual's options the service's p99 is 0.8 and 1.9 ms, so that advice stands.
 
 ## A shape that was not tuned on

@@ -118,7 +118,7 @@ Runs::Run& Runs::run_for(Page page) {
   if (run.asked >= kEarlyMisses && run.asked <= kRunsHead + run.expected / 2) note_pause(pause);
   // At a run's end, a miss that comes late is its neighbour's first.
   const bool ended = run.asked == run.expected && pause > side_by_side_ + 1;
-  const uint32_t chained = run.chained != 0 || run.writes != 0 ? run.chained + run.asked : 0;
+  const uint32_t chained = run.chained != 0 || run.writes > 1 ? run.chained + run.asked : 0;
   if (run.closed || ended) return begin(page, 0, chained);
   if (run.trusted) return begin(page, run.behind + run.asked, chained);
   run.reached = ++run.asked;

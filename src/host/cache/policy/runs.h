@@ -51,7 +51,7 @@ class Runs {
     uint32_t asked = 1;     // Pages that were fetched for it.
     uint32_t expected = 0;  // By the plan, if there was one.
     uint32_t behind = 0;    // Pages of the trusted runs that led straight to this one.
-    uint32_t chained = 0;   // The same for any runs, from the first that was written.
+    uint32_t chained = 0;   // The same for any runs, from the first that was rewritten.
     uint32_t writes = 0;
     uint32_t writes_before_step = 0;
     uint64_t last_active = 0;  // In runs begun.
