@@ -13,7 +13,7 @@ Three fault tests failed on a machine half as fast as ours. So we repeated the s
 | The copying was over before the second fault | Starved only | The test was late, or copies had moved before its first fault | A quota on the path holds the copying |
 | Status showed no single copies after a donor's death | Starved only | It answered after the repair | The donors are cut off from each other until it has |
 | A program had not reached its `fork` in 30 s | Once | Inferred: it swept 64 MiB until one page was evicted, which takes 6 to 21 passes | It evicts the page by `mprotect` |
-| A drain showed a single copy | Once | A donor had no core for 60 ms, and rightly counted as silent | The next donor is drained in its place, if the kernel shows the stall. See below |
+| A drain showed a single copy | Once | A donor had no core for 60 ms, and rightly counted as silent | **Stays.** See "Stalled cores" |
 | No thread got a counter in 30 s | Once | The daemon polls only with a core to spare. Beside two busy loops on two cores, 2 of 2 failed | The test's daemon has a `/proc/stat` in which all cores are idle. 4 of 4 passed |
 | An allocation was refused, or a repair began, as donors restarted | Starved only | The restarts took over 3 s, so the donors were down | **Stays** |
 | A flapping donor was repaired | Once on two cores | Its 15 ms of loading ran at nice 0 beside threads at -20, and waited over 2 s for a core | It starts in a session of its own, as under systemd |
@@ -54,9 +54,8 @@ Inferred: it had lived on its overdraft. A few frames kept free for services mig
 A real-time thread that takes a core stalls nobody, since Linux moves the others away. To act like a hypervisor, we also bound the threads that had last run there to that core, for 20-100 ms.
 With such a stall every sixth of a second, a host called some donor silent about once a second, and the two drain tests failed 4 of 79 runs.
 
-Status was right each time, since writes go around a silent donor. So the tests now sample stolen time, and the time for which each donor's urgent thread waits for a core. If either jumps by 50 ms
-and the host logs a silence, they drain another donor, four at most. None of 60 failed. A donor that we stopped for 200 ms, as a drain might block it, was excused in none of the five runs that saw it.
-Summing those waits over the drain would not do: a thread that spins and yields waits that long on an idle machine, and it excused all five.
+Status was right each time, since writes go around a silent donor. We tried draining another donor whenever the host logged a silence and the kernel showed a stall of 50 ms (`d93cbb0`), and none of 60 runs failed.
+But that repeats a test until it passes, and an independent reader judged it looser. So both tests are as they were, and they can fail on a machine that stalls.
 
 ## Long waits
 

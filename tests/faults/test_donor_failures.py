@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from draining import drain_with_two_copies
 from local_cluster import MiB, wait_until
 
 
@@ -197,8 +196,14 @@ def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
 
 def test_a_drain_never_leaves_fewer_than_two_copies(rig):
     rig.load(roles="rwsa")
-    drained, others = drain_with_two_copies(rig, rig.donors)
-    rig.kill(drained, others[0])
+    rig.cli("drain", "donor0", "--no-wait")
+
+    def is_empty(status):
+        assert status["single_copy_bytes"] == 0
+        return rig.entry(status, "donor0")["committed_bytes"] == 0
+
+    rig.wait_for(is_empty)
+    rig.kill("donor0", "donor1")
     rig.await_progress()
     rig.verify()
 

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 
-from draining import drain_with_two_copies
 from holder import Holder
 from local_cluster import wait_until
 
@@ -20,10 +19,17 @@ def ok_to_stop(cluster, donor):
 def test_a_drained_donor_can_go_with_another_and_nothing_is_lost(make_cluster):
     cluster = make_cluster(donors=4)
     holder = Holder(cluster)
-    drained, others = drain_with_two_copies(cluster, ["donor0", "donor1", "donor2", "donor3"])
-    assert "is empty" in cluster.cli("drain", drained).stdout
-    cluster.kill(drained)
-    cluster.kill(others[0])
+    assert cluster.node("donor0")["committed_bytes"] > 0
+    cluster.cli("drain", "donor0", "--no-wait")
+
+    def is_empty(status):
+        assert status["single_copy_bytes"] == 0 and status["donors"][0]["state"] == "draining"
+        return status["donors"][0]["committed_bytes"] == 0
+
+    cluster.wait_for(is_empty)
+    assert "is empty" in cluster.cli("drain", "donor0").stdout
+    cluster.kill("donor0")
+    cluster.kill("donor1")
     holder.check()
 
 
