@@ -243,3 +243,57 @@ A fourth model that had written none of the product read these, and ran nothing 
 The same reader went through `52fe69f`, by which a child inherits its parent's outbox, and found no way to a wrong byte or to a frame that is freed too soon.
 No page enters the outbox once it has been copied. A page that the parent changes afterwards is dirty when the child gets it, so the child drops the stale copy.
 Repair ignores an inherited version until the child has written the page under one of its own. A daemon's death before the child's handshake ends the child, and afterwards the pages are in its channel.
+
+## The final commit, `90b0f13`
+
+A fifth model that had written none of the product checked it against the promises above. **This ran on one machine, in network namespaces, and not on separate machines.**
+It had 16 of 32 shared cores, at a load of 30-190. No read was wrong, no page was lost, no thread hung, and no sample was below a reservation.
+
+Three hosts and five donors each had a namespace, with a link that the kernel shaped. `link` was not set. Each host had six recorders: two services, a scan, two that fork, and one that moves, discards or trims.
+One more had 300 threads, and `bench workload random --threads 300` ran again and again. The first run had 1 Gbit/s and packets of 9,000 bytes, and the second 500 Mbit/s and 1,500.
+They lasted 200 s, and had 65 and 18 million accesses, with none refused. Each cell has the first and then the second, without the children of `fork`.
+
+| Fault | Longest access, s | Among 300 threads | Allocation | `fork` |
+|---|--:|--:|--:|--:|
+| None | 0.26, 0.17 | **1.35, 1.89** | 0.19, 0.13 | 0.16, 0.14 |
+| A donor is destroyed | 0.18, 0.14 | 0.54, **1.84** | 0.29, 0.12 | 0.29, 0.53 |
+| One is slowed to 20 Mbit/s | 0.16, 0.50 | 0.69, 0.90 | 0.33, 0.29 | 0.40, 0.42 |
+| One has its bulk port firewalled | 0.25, 0.16 | 0.62, **1.05** | 0.19, 0.23 | 0.82, 0.76 |
+| One is cut off | 0.17, 0.16 | 0.63, 0.91 | 0.30, 0.15 | 0.45, 0.66 |
+| All restart, 2.5 s apart | 0.25, 0.14 | 0.78, 0.81 | 0.17, 0.12 | 0.24, 0.20 |
+| Every host daemon is killed four times | 0.26, 0.18 | 0.26, 0.54 | 0.22, 0.13 | 0.43, 0.31 |
+| The 18 recorders read all their memory at once, for 15 s | 0.29, 0.09 | 0.66, 0.93 | 0.12, 0.04 | 0.19, 0.06 |
+
+Last, one daemon was away for 28 s while two donors were destroyed 25 s apart. Its programs waited, and lost nothing. That was the longest spell with single copies, at 29 s.
+Status named the slow and the firewalled donor within 2.3 s, each with the right cause. Overload made no single copy, and no donor was called ailing for it.
+
+**Two kinds of access took over a second, even with no fault.**
+
+- A child of the batch program that allocates and forks waited for a frame for 1.2 s in the first run and 2.2 s in the second. Beside the firewalled donor it waited 2.6 s, and status showed `LONG_WAIT`.
+  It was writing back about 150 pages a second, and shrinking. We infer that it must shed the dirty pages that it inherited first. In two shorter runs of each build, any child's longest access was 1.2 and 2.4 s, against 3.6 and 3.7 s at `f79ce55`.
+- The process of 300 threads, which has 1 MiB of cache, is in the table. That was not traced. In the shorter runs its longest was 0.9 and 1.4 s, against 0.3 and 0.4 s at `f79ce55`.
+
+| Other run | Result |
+|---|---|
+| Only processes of 300 threads for 100 s, with 14 kills of the daemon and 25 other faults | All 50 ended, and read right. The daemon woke a whole process 19,005 times, so rounds were in use |
+| The upgrade from 0.3.0 by the manual's steps, with builds and not packages | Passed. Stores opened with the same commitments and the same bytes. A new host refused the old state, and going back to 0.3.0 gave the waiting programs every page |
+| `soak.py` on every fleet and `soak_services.py` on one seed, 100 s each | 11 of 11 passed. 46 million accesses |
+| Simulator, 20,000 new seeds | None failed |
+| The README and the manual's first steps in a bare Debian 13, at `d93cbb0`, without systemd | One stumble: the README's example needs `python3`, which `make demo` does not install |
+
+One of three rehearsals, at `59389a7`, failed for 18 refused forks. The 300 threads had committed 1 GiB, and took the four working donors to the 60% that batch work may fill.
+So the refusals were right, and named their cause. The runs above had donors of twice the size.
+
+### The edits to tests from `f79ce55`
+
+| Edit | Verdict |
+|---|---|
+| The two drain tests tried another donor if the machine had stalled (`d93cbb0`) | **Looser.** `90b0f13` restored both |
+| A rescue is judged page by page, over the extents that donors then hold | As strict. Equal copies were never promised, the second loss comes no later, and every page is still read back |
+| The flapping donor starts in its own session; the evictor's tracer has nice -20 | As strict in what they assert. Both get more processor time than before |
+| The tests of spinning threads show the daemon idle cores | As strict, and stricter where no thread may spin. They no longer depend on its reading of the real cores |
+| A working service may not overfill the cache, in ten samples | Stricter |
+| The simulator excuses a repair without room only if a host reports it, and after three losses only if another host's need was unseen | Stricter |
+| A late donor's peers have slow links, in place of queues; the old bound on overdrafts names its kind | As strict |
+| Fuller fakes and new cases in the fleet, pulse, credit, rate, path, policy, ledger and benchmark tests | Stricter |
+| Renames, the recorders' optional rest, and the planted bugs' new places | As strict. We did not run `plant_bugs.py` |
