@@ -48,6 +48,7 @@ On links of 5 Gbit/s that pause for up to 30 ms, 0.3.0, the old code and the new
 |---|---|
 | Every cut of the rate waits 100 ms | In the model, a cold start's fault p99 was 2-5 ms, against 0.6-1.0 with quick cuts down to what the link has borne |
 | Repair's recent rate counts twice | In the model, one seed of four had a worst second of 0.9 ms, against 0.45 |
+| Any late answer stretches the patience, even after a pause of 2 s | `bench failure` cuts that donor off next, and a write then stalled for 466 ms instead of 62. An answer that is over 460 ms late now earns no patience |
 | A witness must pass four laps in five | No fewer donors were called late |
 | A busy donor may be late, if its answers are far apart | The starved fleet called donors late about 150 times in 5 s, in two runs of three. With the rule back, one run had none |
 

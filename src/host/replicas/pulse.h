@@ -91,13 +91,19 @@ class Pulse {
     return now < allowed_until_ ? allowance_ : Duration{};
   }
 
+  // An outage that no allowance would have covered earns none, or the donor's next failure would be seen
+  // late.
+  void allow_for(Duration sample, Instant now) {
+    const Duration wanted = std::min(2 * sample, kMostAllowance);
+    if (sample > kLeastSilence + kMostAllowance || 2 * wanted < allowance(now)) return;
+    allowance_ = std::max(wanted, allowance(now));
+    allowed_until_ = now + kAllowanceLasts;
+  }
+
   // Every timeout grows with the round trip, so a pause must not pass for a slow link. The heartbeats that
   // queued up in it make one sample. That counts only if the next, which follows soon, is slow too.
   void measure(Duration sample, Instant now) {
-    if (const Duration wanted = std::min(2 * sample, kMostAllowance); 2 * wanted >= allowance(now)) {
-      allowance_ = std::max(wanted, allowance(now));
-      allowed_until_ = now + kAllowanceLasts;
-    }
+    allow_for(sample, now);
     least_round_trip_ = std::min(sample, least_round_trip_.value_or(sample) * 129 / 128);
     const Duration credible = 4 * round_trip_ + 1ms;
     const bool previous_was_slow = std::exchange(last_was_slow_, sample > credible);

@@ -58,6 +58,13 @@ TEST_F(PulseTest, ADonorThatIsOftenKeptWaitingIsAskedLessAndNotCalledSilentAgain
   EXPECT_NE(silences_, 0);
 }
 
+TEST_F(PulseTest, AfterAnOutageTheNextIsSeenAsSoonAsEver) {
+  answer_after(2s);
+  silences_ = 0;
+  answer_after(100ms);
+  EXPECT_NE(silences_, 0);
+}
+
 TEST_F(PulseTest, ASlowLinkIsSoonLearnt) {
   for (const Instant end = now_ + 1s; pulse_.due() < end;) answer_after(30ms);
   EXPECT_GT(pulse_.round_trip(), 15ms);
