@@ -123,3 +123,6 @@ The first version began a round after any 64 reports in a row, and gave the firs
 
 Sixteen threads stay near 55,000 misses a second, because each wake-up holds the userfaultfd's lock for 12-15 µs. Threads that spin avoid it: with a reservation, 4, 16 and 64 of them
 made 64-79, 68-92 and 50 thousand. Their bound is the partition's lock.
+
+On 32 vCPUs the final code made 43-51 thousand with 1,000 threads, which is 1.2-1.4 times the rate of four. In the [last check](promise-check-0.4.md), 300 threads that shared 1 MiB of cache
+had longest waits of 0.9 and 1.4 s, against 0.3 and 0.4 s before. Rounds and [a stricter overdraft](half-speed.md) both came in between, and we did not find out which it was.
