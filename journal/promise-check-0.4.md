@@ -284,6 +284,10 @@ Status named the slow and the firewalled donor within 2.3 s, each with the right
 One of three rehearsals, at `59389a7`, failed for 18 refused forks. The 300 threads had committed 1 GiB, and took the four working donors to the 60% that batch work may fill.
 So the refusals were right, and named their cause. The runs above had donors of twice the size.
 
+In the second run at `90b0f13`, one child's allocation also took 1.02 s.
+Another checker repeated the first run, the upgrade from 0.3.0 and the simulator at `1007ea8`, the one product commit since: none of 76 million accesses was wrong or refused, no sample was below a reservation, the upgrade passed, and none of 4,000 new seeds failed.
+Leaving out the children of `fork` and the 28 s without a daemon, the longest access was 0.33 s (**1.03 s** among the 300 threads), the longest allocation 0.59 s and the longest `fork` 0.83 s, at a load of 20-125.
+
 ### The edits to tests from `f79ce55`
 
 | Edit | Verdict |
