@@ -17,7 +17,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 5;
+inline constexpr uint64_t kStateFormat = 6;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
