@@ -21,7 +21,7 @@ def _judge(report, failure, name, *, shows, depends_on_timing=False):
     elif report.passed and depends_on_timing:
         report.wasxfail = name
     elif report.passed:
-        report.outcome, report.longrepr = "failed", f"The known bug {name} did not show. If it is fixed, remove the mark."
+        report.outcome, report.longrepr = "failed", f"{name} did not show. If it is fixed, remove the mark."
 
 
 @pytest.hookimpl(hookwrapper=True)
