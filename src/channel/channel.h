@@ -62,13 +62,13 @@ enum class Call : uint32_t {
   commit = 1,  // Backs every extent that the range touches, or none. Touching other extents raises SIGBUS.
   release,     // Discards the range, then gives up every extent that lies wholly inside it.
   discard,     // The range reads as zeros afterwards.
-  // Writes back the range's dirty pages. Clear their `writable` bits first; take write access away after.
+  // Writes back the range's dirty pages, whose writes must be held. The answer's value is how many stayed.
   flush,
   // Stops orders, and commits a snapshot for a child; the answer's value is the child's ticket. Orders
   // resume when the kernel reports the fork, or at fork_end. A fork at any other time is not served.
   fork_begin,
   fork_end,  // Drops the snapshot, unless a child has adopted it.
-  take_in,   // The process has moved pages here that it lists as dropped. They are dirty.
+  take_in,   // The process has put pages here by itself, while it holds all access. They are dirty.
 };
 
 enum class Refusal : uint32_t {
@@ -108,6 +108,27 @@ struct Drops {
   alignas(64) std::atomic<uint32_t> listed;  // By the process.
   std::atomic<uint32_t> forgotten;           // By the daemon.
   std::array<PageRange, kDropSlots> ranges;
+};
+
+// ---- Holds: a memory call takes several steps, and other threads must not see between them.
+//
+// The daemon leaves a held fault unanswered, and sets `awaited`. It maps no page unasked where all access is
+// held, and makes none dirty where writes are. What it had begun before a hold ends before its next answer to
+// a discard or flush of those pages. The process ends a hold, and then wakes its threads if `awaited` is set.
+
+inline constexpr uint32_t kHoldSlots = 4;
+
+struct Holds {
+  using Slots = std::array<std::atomic<PageRange>, kHoldSlots>;  // An empty range holds nothing.
+
+  [[nodiscard]] bool stop(Page page, bool write) const {
+    const auto has_page = [&](const std::atomic<PageRange>& slot) { return slot.load().contains(page); };
+    return std::ranges::any_of(all_access, has_page) || (write && std::ranges::any_of(writes, has_page));
+  }
+
+  alignas(64) Slots all_access;
+  Slots writes;
+  alignas(64) std::atomic<bool> awaited;
 };
 
 // ---- Hints. Losing one costs only time.
@@ -207,6 +228,7 @@ struct Channel {
   Order order;
   Mailbox mailbox;
   Drops drops;
+  Holds holds;
   Hints hints;
   Previews previews;
   Nudges nudges;
@@ -221,6 +243,8 @@ struct Channel {
   // By the process: the page is far, allocated, and writable. Only such pages are made dirty ahead of need.
   // A child of fork starts with its parent's bits.
   alignas(kPageBytes) PageBits writable;
+  // By the process: a file or other local memory is mapped here. The daemon leaves such a page alone.
+  alignas(kPageBytes) PageBits foreign;
   alignas(kPageBytes) std::array<std::array<std::byte, kPageBytes>, kOutboxSlots> outbox;
 };
 
