@@ -18,7 +18,7 @@ farfence_loaded_code(farfence_door)
 
 add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
-  evictor/unreachable_zeros.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
+  evictor/page_marks.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
   evictor/memory_tie.cpp evictor/page_remover.cpp
   evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp
   memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp os/mutex.cpp)
@@ -38,7 +38,7 @@ add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/l
 farfence_loaded_code(farfence_detours)
 
 farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
-  memory/memory_calls.cpp memory/remap.cpp
+  memory/memory_calls.cpp memory/mover.cpp memory/remap.cpp
   preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
   traps/go_runtime.cpp traps/trapped_calls.cpp)

@@ -21,7 +21,7 @@ class Fetcher {
 
   [[nodiscard]] bool is_absent(const void* address) const {
     const uint64_t page = page_of(address);
-    return page < kArenaPages && !channel_.resident.test(page);
+    return page < kArenaPages && !channel_.resident.test(page) && !channel_.foreign.test(page);
   }
 
   [[nodiscard]] bool would_fault(const void* address) const {

@@ -42,7 +42,8 @@ class Evictor {
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
-  UnreachableZeros& unreachable_zeros() { return remover_.unreachable_zeros(); }
+  PageMarks& unreachable_zeros() { return remover_.unreachable_zeros(); }
+  PageMarks& read_only_pages() { return remover_.read_only_pages(); }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };

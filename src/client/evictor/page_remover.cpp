@@ -1,5 +1,7 @@
 #include "client/evictor/page_remover.h"
 
+#include <linux/mempolicy.h>
+
 #include <numeric>
 
 #include "client/evictor/staying_pages.h"
@@ -44,7 +46,8 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   arena_ = arena_address;
   staging_ = 0;
   userfaultfd_ = userfaultfd;
-  unreachable_zeros_.forget_drop();
+  unreachable_zeros_.forget_work();
+  read_only_pages_.forget_work();
   Departure::end();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
@@ -174,16 +177,16 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
   for (size_t next = 0; next < pages.size();) {
     const size_t offset = next * kPageBytes;
     const PageRange rest{static_cast<Page>(first + next), static_cast<uint32_t>(pages.size() - next)};
-    if (const uint32_t dropped = unreachable_zeros_.drop(rest, source + offset)) {
-      report(pages.subspan(next, dropped), Outcome::gone);  // Their place in the staging area reads as zeros.
-      next += dropped;
-      continue;
-    }
-    const size_t count = std::min<size_t>(stride, departure.count_free(rest));
-    if (count == 0) {
+    const uint32_t free = departure.count_free(rest);
+    if (free == 0) {
       pages[next++].outcome = Outcome::stayed;
       continue;
     }
+    if (const uint32_t marked = remove_marked({rest.first, free}, staged + offset, pages.subspan(next))) {
+      next += marked;
+      continue;
+    }
+    const size_t count = std::min<size_t>(stride, free);
     const auto [moved, result] = move_run(staged + offset, source + offset, count);
     if (moved != 0) {
       report(pages.subspan(next, moved), Outcome::gone);
@@ -201,6 +204,45 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
       pages[next++].outcome = Outcome::stayed;
     }
   }
+}
+
+// Deals with as many of the first pages as have a mark, and returns how many.
+uint32_t PageRemover::remove_marked(PageRange pages, uintptr_t staged, Pages ordered) {
+  const uint32_t zeros = unreachable_zeros_.while_marked(pages, [&](uint32_t count) {
+    empty_or_trap(address_of(pages.first), bytes_of(count));
+    report(ordered.first(count), Outcome::gone);  // Their place in the staging area reads as zeros.
+  });
+  if (zeros != 0) return zeros;
+  return read_only_pages_.while_marked(pages, [&](uint32_t count) {
+    report(ordered.first(count), copy_out({pages.first, count}, staged) ? Outcome::gone : Outcome::stayed);
+  });
+}
+
+// Two things can write to a read-only page: /proc/PID/mem, which write protection stops, and I/O that took
+// hold of the page earlier, which the test finds.
+bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
+  const uintptr_t address = address_of(pages.first);
+  const size_t bytes = bytes_of(pages.count);
+  const bool unwritable = set_write_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0 &&
+                          KernelHeldPages::any_among(address, bytes) == Answer::no;
+  raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // The test's policy has split the mapping.
+  size_t copied = 0;
+  for (; unwritable && copied < bytes && presence_of(address + copied) == 1; copied += kPageBytes)
+    copy_page(reinterpret_cast<void*>(staged + copied), address + copied);
+  if (copied == bytes) {
+    empty_or_trap(address, bytes);
+  } else if (set_write_protection(pages, 0) < 0) {
+    __builtin_trap();  // They would pass for clean with the next daemon.
+  }
+  return copied == bytes;
+}
+
+long PageRemover::set_write_protection(PageRange pages, uint64_t mode) const {
+  uffdio_writeprotect request{.range = {address_of(pages.first), bytes_of(pages.count)}, .mode = mode};
+  long result = 0;
+  while ((result = sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request)) == -EAGAIN)
+    sys(SYS_sched_yield);
+  return result;
 }
 
 }  // namespace farfence::client

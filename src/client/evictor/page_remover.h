@@ -6,12 +6,12 @@
 
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/memory_tie.h"
-#include "client/evictor/unreachable_zeros.h"
+#include "client/evictor/page_marks.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
 
-// Carries out the daemon's orders (see channel/channel.h). It has no policy, and never reads the arena.
+// Carries out the daemon's orders (see channel/channel.h). It has no policy, and waits for no page.
 // Used only by the evictor thread, whose descriptors it opens.
 class PageRemover {
  public:
@@ -24,8 +24,15 @@ class PageRemover {
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel);
 
-  // For the process's other threads too.
-  UnreachableZeros& unreachable_zeros() { return unreachable_zeros_; }
+  // These three are for the process's other threads too. The kernel moves only writable pages, so dirty ones
+  // that are not writable need one of two marks.
+
+  // Pages that the daemon may fill with zeros while the program cannot yet reach them. They are dropped. Such
+  // a page lies beyond the end of its heap, and is inaccessible except in the call that moves that end past
+  // it.
+  PageMarks& unreachable_zeros() { return unreachable_zeros_; }
+  // Pages that are readable, and neither writable nor locked. They are copied and dropped, which is slow.
+  PageMarks& read_only_pages() { return read_only_pages_; }
   KernelHeldPages& kernel_held_pages() { return kernel_held_pages_; }
 
  private:
@@ -41,6 +48,9 @@ class PageRemover {
   void drop(size_t range_count, size_t staged_bytes);
   void move(Page first, uintptr_t staged, Pages pages);
   [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
+  uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
+  [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
+  long set_write_protection(PageRange pages, uint64_t mode) const;
   void settle(size_t staged_count);
   void return_held(size_t first, size_t end);
 
@@ -48,7 +58,8 @@ class PageRemover {
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
-  UnreachableZeros unreachable_zeros_;
+  PageMarks unreachable_zeros_;
+  PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
   MemoryTie tie_;
   std::array<Staged, channel::kOrderPages> staged_;  // By place in the staging area.

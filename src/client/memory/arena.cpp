@@ -57,22 +57,26 @@ MaybeFailure Arena::take_random_place() {
   return std::nullopt;
 }
 
-MaybeFailure Arena::serve_faults() { return failure_if_negative("register far memory", enrol(kWholeArena)); }
+MaybeFailure Arena::serve_faults() {
+  return failure_if_negative("register far memory", enrol(base_, kArenaBytes));
+}
 
 farfence_error Arena::map(PageRange pages, int protection) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
+  const Hold hold = hold_access(pages);
   replace(pages, usage);
   if (on_pages(SYS_mprotect, pages, protection) < 0) {
     unmap(pages);
     return FARFENCE_ERROR_SYSTEM;
   }
-  if (is_writable(usage)) mark_writable(pages, true);
+  mark_protection(pages);
   return FARFENCE_OK;
 }
 
 void Arena::unmap(PageRange pages) {
+  const Hold hold = hold_access(pages);
   replace(pages, {});
   const PageRange hole = regions_.at(pages.first).pages;
   const bool own_mapping = regions_.size() <= kMostRegionsAsMappings || hole.count >= kExtentPages;
@@ -84,26 +88,26 @@ void Arena::unmap(PageRange pages) {
     stop_program({"cannot unmap far memory (is vm.max_map_count too low?): ", cause_of(result)});
 }
 
+// The old mapping stays in place, so that threads wait there.
 void Arena::cede(PageRange pages) {
-  replace(pages, {});
-  // Read-ahead could install pages until they lost their registration, and an order would then follow them.
-  wall_off(pages);
+  regions_.for_each(pages, [&](const Region& region) {
+    if (region.usage.is_foreign()) return;
+    replace(region.pages, {});
+    commitment_.clear(region.pages);
+  });
   regions_.assign(pages, {Usage::Kind::foreign});
-  commitment_.empty(pages);
+  set_bits(host_.evictor.channel().foreign, pages, true);
 }
 
 farfence_error Arena::protect(PageRange pages, int protection) {
   const bool accessible = protection != PROT_NONE;
   const bool writable = (protection & PROT_WRITE) != 0;
   if (const farfence_error error = accessible ? commitment_.back(pages) : FARFENCE_OK) return error;
-  // The kernel moves only writable pages, so a dirty one could not leave afterwards.
-  if (!writable && regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
-    mark_writable(pages, false);
-    if (may_be_dirty(host_.evictor.channel(), pages) && !brief_protections_.on_taking_writing(pages))
-      host_.call(channel::Call::flush, pages);
-  }
+  const Hold hold = hold_writes(writable ? PageRange{} : pages);
+  if (!writable) prepare_for_no_writing(pages, protection);
+  host_.evictor.read_only_pages().unmark(pages);
   if (on_pages(SYS_mprotect, pages, protection) < 0) {
-    restore_writable(pages);
+    mark_protection(pages);
     return FARFENCE_ERROR_SYSTEM;
   }
   stop_filling(pages);
@@ -112,11 +116,37 @@ farfence_error Arena::protect(PageRange pages, int protection) {
     region.usage.backed |= accessible;
     regions_.assign(region.pages, region.usage);
   });
-  if (writable) {
-    mark_writable(pages, true);
-    brief_protections_.on_giving_writing(pages);
-  }
+  mark_protection(pages);
+  if (writable) brief_protections_.on_giving_writing(pages);
   return FARFENCE_OK;
+}
+
+// The kernel moves only writable pages. A dirty page that is read-only leaves slowly, and one that is not
+// even readable cannot leave.
+void Arena::prepare_for_no_writing(PageRange pages, int protection) {
+  if (regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
+    mark_writable(pages, false);
+    if (!may_be_dirty(host_.evictor.channel(), pages) || brief_protections_.on_taking_writing(pages) ||
+        write_back(pages))
+      return;
+  }
+  if ((protection & PROT_READ) != 0) return;
+  regions_.for_each(pages, [&](const Region& region) {
+    if ((region.usage.protection & PROT_READ) != 0) write_back_as_read_only(region);
+  });
+}
+
+// Leaves the region's protection as it was.
+void Arena::write_back_as_read_only(const Region& region) {
+  const auto [pages, usage] = region;
+  if (usage.locked || is_filled_ahead(pages) || host_.evictor.channel().unprotected.all(false, pages)) return;
+  if (on_pages(SYS_mprotect, pages, (usage.protection & ~PROT_WRITE) | PROT_READ) == 0) {
+    host_.evictor.read_only_pages().mark(pages);
+    write_back(pages);
+    host_.evictor.read_only_pages().unmark(pages);
+  }
+  if (const long result = on_pages(SYS_mprotect, pages, usage.protection); result < 0)
+    stop_program({"cannot protect far memory (is vm.max_map_count too low?): ", cause_of(result)});
 }
 
 void Arena::discard(PageRange pages) {
@@ -147,7 +177,7 @@ void Arena::fill_ahead_as_writable(PageRange pages) {
 }
 
 bool Arena::open_filled(PageRange pages, uint32_t following) {
-  UnreachableZeros& unreachable_zeros = host_.evictor.unreachable_zeros();
+  PageMarks& unreachable_zeros = host_.evictor.unreachable_zeros();
   if (following > kArenaPages - pages.end() ||
       !unreachable_zeros.all_marked({pages.first, pages.count + following}))
     return false;
@@ -183,21 +213,32 @@ PageRange Arena::next_used(PageRange pages) const {
 }
 
 bool Arena::write_back(PageRange pages) {
-  mark_writable(pages, false);
   host_.call(channel::Call::flush, pages);
-  const bool clean = host_.evictor.channel().unprotected.all(false, pages);
-  restore_writable(pages);
-  return clean;
+  return host_.evictor.channel().mailbox.value == 0;
 }
 
 uint32_t Arena::move(PageRange from, Page to) {
-  constexpr uint32_t kWorthACall = 16;
-  const channel::PageBits& resident = host_.evictor.channel().resident;
-  from.count = resident.find(false, from.first, from.end()) - from.first;
-  if (from.count < kWorthACall) return 0;
   const uint32_t moved = move_alone(host_.evictor, from, to);
   if (moved != 0) host_.call(channel::Call::take_in, {to, moved});
   return moved;
+}
+
+void Arena::fill(PageRange pages, uintptr_t local_contents) {
+  const size_t bytes = bytes_of(pages.count);
+  for (size_t done = 0, most = bytes; done < bytes;) {
+    uffdio_copy request{.dst = address_of(pages.first) + done,
+                        .src = local_contents + done,
+                        .len = std::min(most, bytes - done)};
+    const long result = host_.evictor.control(UFFDIO_COPY, request);
+    if (request.copy > 0) {
+      done += request.copy;
+    } else if (result == -ENOENT && request.len > kPageBytes) {
+      most = kPageBytes;  // One call cannot span two mappings.
+    } else if (result != -EAGAIN) {
+      stop_program({"cannot fill far memory: ", cause_of(result)});
+    }
+  }
+  host_.call(channel::Call::take_in, pages);
 }
 
 bool Arena::may_lock(PageRange pages) const {
@@ -207,8 +248,18 @@ bool Arena::may_lock(PageRange pages) const {
   return locked <= std::max(kAlwaysLockablePages, host_.evictor.channel().statistics.quota_pages / 2);
 }
 
+void Arena::set_locked(PageRange pages, bool locked) {
+  if (locked) has_locked_ = true;
+  regions_.for_each(pages, [&](Region region) {
+    if (!region.usage.is_far() || std::exchange(region.usage.locked, locked) == locked) return;
+    regions_.assign(region.pages, region.usage);
+    host_.evictor.read_only_pages().unmark(region.pages);
+    if (!locked && (region.usage.protection & PROT_READ) == 0) write_back_as_read_only(region);
+    mark_protection(region.pages);
+  });
+}
+
 void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
-  if (flag == &Usage::locked && value) has_locked_ = true;
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.is_far()) return;
     region.usage.*flag = value;
@@ -233,34 +284,36 @@ long Arena::set_inherited(bool inherited) {
 }
 
 void Arena::settle_in_child() {
-  set_flag(kWholeArena, &Usage::locked, false);
+  set_locked(kWholeArena, false);
   regions_.for_each(kWholeArena, [&](const Region& region) {
     if (region.usage.kept_from_child) return unmap(region.pages);
+    if (region.usage.is_foreign()) return set_bits(host_.evictor.channel().foreign, region.pages, true);
     if (region.usage.wiped_in_child) discard(region.pages);
     if (is_writable(region.usage)) mark_writable(region.pages, true);
   });
 }
 
-// Forgets what the pages held, and records their new usage. Their protection is left to the caller.
+// Forgets what the pages held, and records their new usage. The caller holds them, and sets their
+// protection.
 void Arena::replace(PageRange pages, Usage usage) {
   bool held_anything = false;
+  bool was_foreign = false;
   regions_.for_each(pages, [&](const Region& old) {
     held_anything |= old.usage.backed || old.usage.is_foreign();
     if (is_writable(old.usage)) mark_writable(old.pages, false);
+    if (old.usage.backed) host_.evictor.read_only_pages().unmark(old.pages);
     stop_filling(old.pages);
     if (old.usage.locked) on_pages(SYS_munlock, old.pages);
     if (has_guards_ && old.usage.is_free() && !usage.is_free()) {
       on_pages(SYS_madvise, old.pages, kernel::kMadvGuardRemove);
-      held_anything = true;  // After a hint there, the daemon would take the mark for a page.
+      held_anything = true;  // After a late fault there, the daemon would take the mark for a page.
     }
-    if (!old.usage.is_foreign()) return;
-    wall_off(old.pages);
-    if (const long result = enrol(old.pages); result < 0) {
-      stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
-    }
+    if (old.usage.is_foreign()) take_back(old.pages, usage.protection);
+    was_foreign |= old.usage.is_foreign();
   });
   regions_.assign(pages, usage);
   brief_protections_.on_emptying(pages);
+  if (was_foreign) commitment_.clear(pages);  // A daemon that is taking over may have seen them mapped.
   if (held_anything) commitment_.empty(pages);
 }
 
@@ -273,28 +326,40 @@ void Arena::stop_filling(PageRange pages) {
   });
 }
 
-// Puts an inaccessible, unregistered mapping over the pages.
-void Arena::wall_off(PageRange pages) const {
-  const long result =
-      sys_mmap(address_of(pages.first), bytes_of(pages.count), PROT_NONE, kAnonymous | MAP_FIXED);
-  if (result < 0) stop_program({"cannot replace a mapping in far memory: ", cause_of(result)});
+// Puts empty far pages in place of foreign ones. If they are accessible they must be served from their first
+// moment, so they are made elsewhere. The kernel then waits for the daemon to learn of the move.
+void Arena::take_back(PageRange pages, int protection) {
+  const uintptr_t address = address_of(pages.first);
+  const size_t bytes = bytes_of(pages.count);
+  const bool in_place = protection == PROT_NONE;
+  const long made =
+      sys_mmap(in_place ? address : 0, bytes, protection, kAnonymous | (in_place ? MAP_FIXED : 0));
+  long result = made < 0 ? made : enrol(made, bytes);
+  if (result == 0 && !in_place)
+    result = sys(SYS_mremap, made, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
+  if (result < 0) stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
+  set_bits(host_.evictor.channel().foreign, pages, false);
 }
 
-long Arena::enrol(PageRange pages) {
-  on_pages(SYS_madvise, pages, MADV_NOHUGEPAGE);
-  on_pages(SYS_madvise, pages, MADV_DONTDUMP);  // A core file would show absent pages as zeros.
+long Arena::enrol(uintptr_t address, size_t bytes) {
+  const auto advise = [&](int advice) { return sys(SYS_madvise, address, bytes, advice); };
+  advise(MADV_NOHUGEPAGE);
+  advise(MADV_DONTDUMP);  // A core file would show absent pages as zeros.
   // Same-page merging takes a clean page's write protection away. A kernel without it answers EINVAL.
-  if (const long result = on_pages(SYS_madvise, pages, MADV_UNMERGEABLE); result < 0 && result != -EINVAL)
-    return result;
-  if (const long result = on_pages(SYS_madvise, pages, MADV_DONTFORK); result < 0) return result;
-  uffdio_register request{.range = {address_of(pages.first), bytes_of(pages.count)},
+  if (const long result = advise(MADV_UNMERGEABLE); result < 0 && result != -EINVAL) return result;
+  if (const long result = advise(MADV_DONTFORK); result < 0) return result;
+  uffdio_register request{.range = {address, bytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
   return host_.evictor.control(UFFDIO_REGISTER, request);
 }
 
-void Arena::restore_writable(PageRange pages) {
-  regions_.for_each(pages,
-                    [&](const Region& region) { mark_writable(region.pages, is_writable(region.usage)); });
+// Tells the daemon and the evictor what the regions allow. What they forbid has been unmarked already.
+void Arena::mark_protection(PageRange pages) {
+  regions_.for_each(pages, [&](const Region& region) {
+    if (is_writable(region.usage)) return mark_writable(region.pages, true);
+    if ((region.usage.protection & PROT_READ) != 0 && !region.usage.locked)
+      host_.evictor.read_only_pages().mark(region.pages);
+  });
 }
 
 void Arena::mark_writable(PageRange pages, bool writable) {

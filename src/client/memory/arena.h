@@ -3,11 +3,13 @@
 //
 // - Pages that are not backed hold no data, here or on donors, so they read as zeros once mapped.
 // - The daemon knows of no foreign page, and cannot install one.
+// - Other threads see a call as one step, since their faults are held until it ends.
 // - Far and free pages stay out of children, except during a fork that the daemon has been told of.
 // - The page below is sealed, as a fence: the kernel refuses a mapping that would reach in from there.
 #pragma once
 
 #include "client/memory/commitment.h"
+#include "client/memory/hold.h"
 #include "client/memory/region_map.h"
 #include "client/memory/shortcuts.h"
 #include "client/memory/window.h"
@@ -47,10 +49,17 @@ class Arena {
     return sys(number, address_of(pages.first), bytes_of(pages.count), args...);
   }
 
+  [[nodiscard]] Hold hold_access(PageRange pages) const {
+    return {host_.evictor, host_.evictor.channel().holds.all_access, pages};
+  }
+  [[nodiscard]] Hold hold_writes(PageRange pages) const {
+    return {host_.evictor, host_.evictor.channel().holds.writes, pages};
+  }
+
   // Fresh far pages, in place of whatever was there.
   farfence_error map(PageRange pages, int protection);
   void unmap(PageRange pages);
-  // Makes way for the caller to map something local over the pages.
+  // Makes way for the caller to map something local over the pages, which it holds until it has.
   void cede(PageRange pages);
 
   // For far pages.
@@ -76,12 +85,20 @@ class Arena {
   [[nodiscard]] bool is_plainly_empty(uintptr_t address, size_t bytes) const;
   // The first run of these pages that may hold anything but zeros.
   [[nodiscard]] PageRange next_used(PageRange pages) const;
-  // False if some dirty page could not leave.
+  [[nodiscard]] bool is_resident(PageRange pages) const {
+    return host_.evictor.channel().resident.all(true, pages);
+  }
+  // For pages whose writes are held. False if some dirty page could not leave.
   bool write_back(PageRange pages);
-  // Moves as many of the first pages as will go without copying into empty ones, and returns how many.
+  // Empties pages that are held, so that the next two can put contents there.
+  void clear(PageRange pages) { commitment_.clear(pages); }
+  // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);
+  void fill(PageRange pages, uintptr_t local_contents);
   // Whether the cache has room for them beside the pages that are locked already.
   [[nodiscard]] bool may_lock(PageRange pages) const;
+  // Before the kernel locks pages, and after it has unlocked them.
+  void set_locked(PageRange pages, bool locked);
   void set_flag(PageRange pages, bool Usage::* flag, bool value);
 
   long set_inherited(bool inherited);
@@ -93,9 +110,11 @@ class Arena {
   MaybeFailure take_place_of(Past parents);
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);
-  void wall_off(PageRange pages) const;
-  long enrol(PageRange pages);
-  void restore_writable(PageRange pages);
+  void take_back(PageRange pages, int protection);
+  long enrol(uintptr_t address, size_t bytes);
+  void prepare_for_no_writing(PageRange pages, int protection);
+  void write_back_as_read_only(const Region& region);
+  void mark_protection(PageRange pages);
   void mark_writable(PageRange pages, bool writable);
 
   uintptr_t base_ = 0;

@@ -15,10 +15,20 @@ PageRange pages_of(Extent extent) { return {first_page_of(extent), kExtentPages}
 
 farfence_error Commitment::back(PageRange pages) {
   const Extents extents = touched_by(pages);
-  if (count_committed(extents) == extents.end - extents.first) return FARFENCE_OK;
-  const farfence_error error = host_.call(Call::commit, pages);
-  if (error == FARFENCE_OK) set_committed(extents, true);
-  return error;
+  if (count_committed(extents) != extents.end - extents.first) {
+    if (const farfence_error error = host_.call(Call::commit, pages)) return error;
+    set_committed(extents, true);
+  }
+  // A fault that raced with the end of their last use may have left a page or poison.
+  regions_.for_each(pages, [&](const Region& region) {
+    const bool unused = !region.usage.backed && !region.usage.is_foreign();
+    if (unused && !host_.evictor.channel().used.all(false, region.pages)) clear(region.pages);
+  });
+  return FARFENCE_OK;
+}
+
+void Commitment::clear(PageRange pages) {
+  if (count_committed(touched_by(pages)) != 0) insist(Call::discard, pages);
 }
 
 void Commitment::empty(PageRange pages) {
@@ -35,11 +45,13 @@ void Commitment::empty(PageRange pages) {
     pages = {first, std::max(pages.end(), first_page_of(idle.end)) - first};
     set_committed(idle, false);
   }
-  const bool done = !release && discard_alone(host_.evictor.channel(), host_.evictor.arena_address(), pages);
-  if (const auto error = done ? FARFENCE_OK : host_.call(release ? Call::release : Call::discard, pages)) {
-    stop_program({"cannot discard far memory: ", farfence_error_message(error)});
-  }
+  if (release || !discard_alone(host_.evictor, pages)) insist(release ? Call::release : Call::discard, pages);
   if (!release && idle.first < idle.end) keep_spare(idle);
+}
+
+void Commitment::insist(Call call, PageRange pages) {
+  if (const farfence_error error = host_.call(call, pages))
+    stop_program({"cannot discard far memory: ", farfence_error_message(error)});
 }
 
 void Commitment::keep_spare(Extents extents) {

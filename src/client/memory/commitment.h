@@ -14,12 +14,14 @@ class Commitment {
  public:
   Commitment(HostLink& host, const RegionMap& regions) : host_(host), regions_(regions) {}
 
-  // Commits every extent that the pages touch, or none.
+  // Commits every extent that the pages touch, or none. Those that were not backed read as zeros.
   farfence_error back(PageRange pages);
 
   // Makes the pages read as zeros, and releases those of their extents that the regions no longer need.
   // The regions give all of these pages the same usage.
   void empty(PageRange pages);
+  // Has the daemon itself discard the pages, so that nothing that it had begun there is still under way.
+  void clear(PageRange pages);
 
  private:
   struct Extents {
@@ -33,6 +35,7 @@ class Commitment {
   [[nodiscard]] uint32_t count_committed(Extents extents) const;
   [[nodiscard]] bool needed(Extent extent) const;
   void set_committed(Extents extents, bool committed);
+  void insist(channel::Call call, PageRange pages);
   void keep_spare(Extents extents);
 
   HostLink& host_;

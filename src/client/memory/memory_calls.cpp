@@ -11,6 +11,11 @@ bool can_be_far(int protection, int flags) {
          !is_for_code(protection);
 }
 
+// To the processor a writable page is readable, but the kernel moves only one whose mapping says so.
+int with_implied_reading(int protection) {
+  return (protection & PROT_WRITE) != 0 ? protection | PROT_READ : protection;
+}
+
 }  // namespace
 
 MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
@@ -85,7 +90,7 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
 
 // MAP_POPULATE is a hint, and is not taken.
 long MemoryCalls::map_far(const Span& span, int protection, int flags) {
-  if (arena_.map(span.inside, protection & kAllAccess) != FARFENCE_OK) return -ENOMEM;
+  if (arena_.map(span.inside, with_implied_reading(protection & kAllAccess)) != FARFENCE_OK) return -ENOMEM;
   if ((flags & MAP_LOCKED) != 0 && protection != PROT_NONE && mlock(span.address, span.bytes, 0) < 0) {
     arena_.unmap(span.inside);
     return -EAGAIN;
@@ -94,6 +99,7 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
 }
 
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
+  const Hold hold = arena_.hold_access(to.inside);
   if (!to.outside()) arena_.cede(to.inside);
   const long result = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
   if (result < 0 && !to.outside()) arena_.unmap(to.inside);
@@ -118,7 +124,7 @@ long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {
 
 long MemoryCalls::protect_far(const Region& region, int protection) {
   constexpr int kForAtomics = 0x8;  // PROT_SEM, which glibc does not define and x86 ignores.
-  protection &= ~kForAtomics;
+  protection = with_implied_reading(protection & ~kForAtomics);
   if ((protection & ~kAllAccess) != 0) return -EINVAL;
   // Pages that were filled ahead as writable may still be closed.
   if (protection == region.usage.protection && protection != kReadWrite) return 0;
@@ -177,9 +183,9 @@ long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
   const auto lock = [&](const Span& part) { return sys(SYS_mlock2, part.address, part.bytes, flags); };
   const auto lock_far = [&](const Region& region) -> long {
     if (!region.usage.locked && !arena_.may_lock(region.pages)) return -ENOMEM;
+    arena_.set_locked(region.pages, true);
     const long result = lock(span_of(region.pages));
-    if (result == 0) arena_.set_flag(region.pages, &Usage::locked, true);
-    if (result < 0 && !region.usage.locked) arena_.on_pages(SYS_munlock, region.pages);
+    if (result < 0 && !region.usage.locked) unlock_far(region.pages);
     return result;
   };
   return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), lock_far, lock);
@@ -187,16 +193,20 @@ long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
 
 long MemoryCalls::munlock(uintptr_t address, size_t bytes) {
   const auto unlock = [](const Span& part) { return sys(SYS_munlock, part.address, part.bytes); };
-  const auto unlock_far = [&](const Region& region) {
-    arena_.set_flag(region.pages, &Usage::locked, false);
-    return unlock(span_of(region.pages));
-  };
-  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), unlock_far, unlock);
+  const auto serve = [&](const Region& region) { return unlock_far(region.pages); };
+  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), serve, unlock);
+}
+
+long MemoryCalls::unlock_far(PageRange pages) {
+  const long result = arena_.on_pages(SYS_munlock, pages);
+  if (result == 0) arena_.set_locked(pages, false);
+  return result;
 }
 
 long MemoryCalls::munlockall() {
-  arena_.set_flag({0, kArenaPages}, &Usage::locked, false);
-  return sys(SYS_munlockall);
+  const long result = sys(SYS_munlockall);
+  if (result == 0) arena_.set_locked({0, kArenaPages}, false);
+  return result;
 }
 
 // Programs use these two to ask whether an address is mapped.

@@ -16,8 +16,7 @@ class MemoryCalls {
 
   // From now on, private anonymous mappings that name no fixed address are far.
   void place_new_mappings_far() { new_mappings_far_ = true; }
-  // These two need no mutex.
-  void expect_pins() { may_pin_ = true; }
+  // Needs no mutex.
   [[nodiscard]] bool would_place_far(int protection, int flags) const;
 
   long mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, uint64_t offset);
@@ -55,16 +54,17 @@ class MemoryCalls {
   long move_local_mapping(const Span& from, const Span& to, int flags);
   long protect_far(const Region& region, int protection);
   long advise_far(const Region& region, int advice);
+  long unlock_far(PageRange pages);
 
   long remap_far(const Span& from, const Span& to, int flags, Usage usage);
   long remap_foreign(const Span& from, const Span& to, int flags);
+  void protect_and_lock(const Span& span, Usage usage);
   void take_on(const Span& span, Usage usage);
-  void move_contents(const Span& from, uintptr_t to, Usage usage);
-  void move_batch(PageRange batch, uintptr_t to);
+  long relocate(const Span& from, const Span& to, int flags, int protection);
+  [[nodiscard]] bool make_movable(PageRange pages, int protection);
 
   Arena& arena_;
   bool new_mappings_far_ = false;
-  std::atomic<bool> may_pin_ = false;
 };
 
 }  // namespace farfence::client

@@ -1,20 +1,22 @@
-// mremap. A far page's place on the donors follows from its address, so only a resident page can
-// move, and becomes dirty. The others are copied.
+// mremap.
 #include "client/memory/memory_calls.h"
-#include "client/os/kernel_files.h"
+#include "client/memory/mover.h"
 
 namespace farfence::client {
 namespace {
 
-void copy_unless_zero(uintptr_t from, uintptr_t to, uint32_t pages) {
-  for (size_t offset = 0; offset < bytes_of(pages); offset += kPageBytes) {
-    if (!holds_zeros(from + offset))
-      std::memcpy(reinterpret_cast<void*>(to + offset), reinterpret_cast<void*>(from + offset), kPageBytes);
-  }
+// Free pages that lie outside `avoided`.
+std::optional<PageRange> find_free_beside(const RegionMap& regions, uint32_t count, PageRange avoided) {
+  const auto is_beside = [&](PageRange pages) {
+    return pages.end() <= avoided.first || pages.first >= avoided.end();
+  };
+  std::optional<PageRange> room = regions.find_free(count);
+  if (!room || is_beside(*room)) return room;
+  room = regions.find_free((2 * count) + avoided.count);
+  if (!room) return std::nullopt;
+  const PageRange top{room->end() - count, count};
+  return is_beside(top) ? top : PageRange{room->first, count};
 }
-
-// The kernel counts lasting pins, as for RDMA, but not those of a privileged process's rings.
-bool kernel_counts_pins() { return own_status_number("\nVmPin:").value_or(0) != 0; }
 
 bool flags_are_valid(int flags, bool resizing) {
   if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;
@@ -87,54 +89,58 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
     destination = span_of(PageRange{room->first, count});
   }
 
-  // A copy would miss what a device writes later. realloc takes a refusal in its stride.
-  if ((may_pin_ || kernel_counts_pins()) && !arena_.write_back(from.inside)) return -EBUSY;
   const bool has_contents =
       arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });
-  const long result = mmap(destination.address, destination.bytes, has_contents ? kReadWrite : PROT_NONE,
-                           kAnonymous | MAP_FIXED, -1, 0);
-  if (result < 0) return result;
-  move_contents(from, destination.address, usage);
-  take_on(destination, usage);
-  return result;
+  const long result =
+      has_contents ? relocate(from, destination, flags, usage.protection)
+                   : mmap(destination.address, destination.bytes, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0);
+  if (result >= 0) take_on(destination, usage);
+  if (result < 0 || (flags & MREMAP_DONTUNMAP) != 0) protect_and_lock(from, usage);
+  if (result >= 0 && usage.protection == PROT_NONE) arena_.discard(from.inside);
+  return result < 0 ? result : static_cast<long>(destination.address);
 }
 
-// Gives new pages the attributes of the mapping that they continue.
-void MemoryCalls::take_on(const Span& span, Usage usage) {
+// If other threads may be using the destination, the contents stop elsewhere first. So those threads see
+// nothing of them until all have left the source, and a failure leaves both ranges as they were.
+long MemoryCalls::relocate(const Span& from, const Span& to, int flags, int protection) {
+  const bool direct = !to.outside() && arena_.regions().all_free(to.inside);
+  const auto stop = direct ? to.inside : find_free_beside(arena_.regions(), from.inside.count, to.inside);
+  if (!stop || !make_movable(from.inside, protection)) return -ENOMEM;
+  Mover mover(arena_, from.inside);
+  if (const long result = mover.take_to(*stop); result < 0) return result;
+  if (!direct) {
+    const long result = to.outside() ? mover.pass_out(to.address, to.bytes, protection)
+                                     : mover.pass_on(to.inside, protection | PROT_READ);
+    if (result < 0) mover.put_back();
+    arena_.unmap(*stop);
+    if (result < 0) return result;
+  }
+  if ((flags & MREMAP_DONTUNMAP) == 0) arena_.unmap(from.inside);
+  return 0;
+}
+
+// See Mover.
+bool MemoryCalls::make_movable(PageRange pages, int protection) {
+  const int movable = (protection & PROT_WRITE) != 0 ? kReadWrite : protection | PROT_READ;
+  return !arena_.regions().any_of(pages, [&](const Region& region) {
+    const bool needs_protecting = region.usage.backed && protection != movable;
+    return (needs_protecting && arena_.protect(region.pages, movable) != FARFENCE_OK) ||
+           (region.usage.locked && unlock_far(region.pages) < 0);
+  });
+}
+
+void MemoryCalls::protect_and_lock(const Span& span, Usage usage) {
   if (const long result = mprotect(span.address, span.bytes, usage.protection); result < 0) {
     stop_program({"cannot protect a moved mapping: ", cause_of(result)});
   }
   if (usage.locked) mlock(span.address, span.bytes, 0);
+}
+
+// Gives new pages the attributes of the mapping that they continue.
+void MemoryCalls::take_on(const Span& span, Usage usage) {
+  protect_and_lock(span, usage);
   if (usage.kept_from_child) madvise(span.address, span.bytes, MADV_DONTFORK);
   if (usage.wiped_in_child) madvise(span.address, span.bytes, MADV_WIPEONFORK);
-}
-
-// Discards as it goes, so that the old pages are neither kept in the cache nor written back.
-void MemoryCalls::move_contents(const Span& from, uintptr_t to, Usage usage) {
-  arena_.regions().for_each(from.inside, [&](const Region& region) {
-    if (!region.usage.backed) return;
-    const bool unreadable = (usage.protection & kReadWrite) == 0;
-    if (unreadable) arena_.on_pages(SYS_mprotect, region.pages, PROT_READ);
-    for (Page first = region.pages.first; first < region.pages.end(); first += kExtentPages) {
-      const PageRange batch{first, std::min(kExtentPages, region.pages.end() - first)};
-      move_batch(batch, to + (arena_.address_of(first) - from.address));
-      arena_.discard(batch);
-    }
-    if (unreadable) arena_.on_pages(SYS_mprotect, region.pages, usage.protection);
-  });
-}
-
-void MemoryCalls::move_batch(PageRange batch, uintptr_t to) {
-  constexpr uint32_t kCopiedBetweenTries = 64;
-  for (PageRange run = arena_.next_used(batch); run.count != 0;) {
-    const uintptr_t target = to + bytes_of(run.first - batch.first);
-    uint32_t done = arena_.holds(target) ? arena_.move(run, arena_.page_of(target)) : 0;
-    if (done == 0) {
-      done = std::min(run.count, kCopiedBetweenTries);
-      copy_unless_zero(arena_.address_of(run.first), target, done);
-    }
-    run = arena_.next_used({run.first + done, batch.end() - run.first - done});
-  }
 }
 
 }  // namespace farfence::client

@@ -21,16 +21,45 @@ bool all_used_runs(const channel::Channel& channel, PageRange pages, Test test) 
   return true;
 }
 
-// Lets `take` unmap the first of these resident pages, in the process's turn. Both return how many.
+// No page leaves during the process's turn, so a thread that then needed one for its stack could wait for
+// ever.
+bool is_on_far_stack(const Evictor& evictor) {
+  return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - evictor.arena_address() < kArenaBytes;
+}
+
+// Whether `condition` comes true in about as long as an order takes.
+template <typename Condition>
+bool comes_true(Condition condition) {
+  constexpr int kNaps = 100;
+  constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 20'000};
+  for (int naps = 0; !condition(); ++naps) {
+    if (naps == kNaps) return false;
+    sys(SYS_nanosleep, &kNap, nullptr);
+  }
+  return true;
+}
+
+enum class Wait : uint8_t { never, briefly };
+
+// Gives `take` the first of these pages that are resident, to unmap in the process's turn. Both return how
+// many have gone.
 template <typename Take>
-uint32_t drop(channel::Channel& channel, PageRange pages, Take take) {
+uint32_t drop(Evictor& evictor, PageRange pages, Wait wait, Take take) {
+  channel::Channel& channel = evictor.channel();
   channel::Drops& drops = channel.drops;
-  if (Turn turn = Turn::nobody; !drops.turn.compare_exchange_strong(turn, Turn::process)) return 0;
+  const auto is_so = [&](auto condition) {
+    return wait == Wait::briefly ? comes_true(condition) : condition();
+  };
+  const auto takes_turn = [&] {
+    Turn turn = Turn::nobody;
+    return drops.turn.compare_exchange_strong(turn, Turn::process);
+  };
+  if (pages.count > channel::kDropPages || is_on_far_stack(evictor) || !is_so(takes_turn)) return 0;
   const uint32_t listed = drops.listed;
-  const bool allowed = pages.count <= channel::kDropPages &&
-                       listed - drops.forgotten != channel::kDropSlots &&
-                       channel.order.settled == channel.order.issued && channel.resident.all(true, pages);
-  const uint32_t count = allowed ? take() : 0;
+  const bool allowed = listed - drops.forgotten != channel::kDropSlots &&
+                       is_so([&] { return channel.order.settled == channel.order.issued; });
+  const uint32_t count =
+      allowed ? take(channel.resident.find(false, pages.first, pages.end()) - pages.first) : 0;
   if (count != 0) {
     drops.ranges[listed % channel::kDropSlots] = {pages.first, count};
     drops.listed.store(listed + 1, std::memory_order_release);
@@ -39,36 +68,29 @@ uint32_t drop(channel::Channel& channel, PageRange pages, Take take) {
   return count;
 }
 
-// The daemon may have filled the destination, and move_pages would then take a source in swap for moved.
-// Only a page that is still there refuses to move onto itself.
-long move_unless_taken(Evictor& evictor, kernel::UffdioMove& request) {
-  const long result = evictor.control(kernel::kUffdioMove, request);
-  kernel::UffdioMove probe{.dst = request.src, .src = request.src, .len = kPageBytes};
-  return result == -EEXIST && evictor.control(kernel::kUffdioMove, probe) == -EEXIST ? -EBUSY : result;
-}
-
 }  // namespace
 
 // The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
-bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
-  return all_used_runs(channel, pages, [&](PageRange run) {
-    const auto unmap = [&] {
-      const uintptr_t address = arena_address + bytes_of(run.first);
-      return sys(SYS_madvise, address, bytes_of(run.count), MADV_DONTNEED_LOCKED) < 0 ? 0 : run.count;
+bool discard_alone(Evictor& evictor, PageRange pages) {
+  return all_used_runs(evictor.channel(), pages, [&](PageRange run) {
+    const auto unmap = [&](uint32_t resident) {
+      const uintptr_t address = evictor.arena_address() + bytes_of(run.first);
+      const bool gone =
+          resident == run.count && sys(SYS_madvise, address, bytes_of(run.count), MADV_DONTNEED_LOCKED) == 0;
+      return gone ? run.count : 0;
     };
-    return drop(channel, run, unmap) != 0;
+    return drop(evictor, run, Wait::never, unmap) != 0;
   });
 }
 
 uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
-  return drop(evictor.channel(), from, [&] {
-    const uintptr_t source = evictor.arena_address() + bytes_of(from.first);
-    // A page in swap would take its protection along, and pass for clean with the next daemon.
-    uffdio_writeprotect unprotect{.range = {source, bytes_of(from.count)}};
-    if (evictor.control(UFFDIO_WRITEPROTECT, unprotect) < 0) return 0U;
-    const auto control = [&](kernel::UffdioMove& request) { return move_unless_taken(evictor, request); };
+  const uintptr_t arena = evictor.arena_address();
+  const auto control = [&](kernel::UffdioMove& request) {
+    return evictor.control(kernel::kUffdioMove, request);
+  };
+  return drop(evictor, from, Wait::briefly, [&](uint32_t resident) {
     return static_cast<uint32_t>(
-        move_pages(evictor.arena_address() + bytes_of(to), source, from.count, control).pages);
+        move_pages(arena + bytes_of(to), arena + bytes_of(from.first), resident, control).pages);
   });
 }
 

@@ -188,7 +188,6 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       attachment.host.evictor.expect_unlisted_descriptors();
       return own_system_call(call.number, arguments);
     case SYS_io_uring_setup:
-      attachment.calls.expect_pins();
       attachment.host.evictor.expect_unlisted_descriptors();
       return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_pidfd_getfd:

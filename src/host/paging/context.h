@@ -40,6 +40,11 @@ struct Context : PartitionParts {
     return page < kArenaPages && map.committed(extent_of(page));
   }
 
+  // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
+  [[nodiscard]] bool may_dirty(Page page) const {
+    return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
+  }
+
   // For a page that was missed. Its thread has been woken already, so this costs it nothing.
   void count_wait(Duration time) {
     usage.total_stall += time;

@@ -10,6 +10,12 @@ namespace {
 // A fork that has used up its overdraft and still has not happened is called off. The process tries again.
 constexpr Duration kLongestFreeze = 1s;
 
+// Of a page that is mapped. A far one was put there by an earlier daemon, or by the process under a hold.
+bool is_far(const channel::Channel& channel, Page page) {
+  return !channel.foreign.test(page) &&
+         (channel.used.test(page) || channel.holds.stop(page, /*write=*/false));
+}
+
 }  // namespace
 
 Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
@@ -19,7 +25,9 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
   if (taking_over) eviction_.restore();
   restore_outbox(now);
   for (const auto& [pages, dirty] : resident) {
-    for (Page page = pages.first; page < pages.end(); ++page) adopt(page, dirty);
+    for (Page page = pages.first; page < pages.end(); ++page) {
+      if (!taking_over || is_far(context_.channel, page)) adopt(page, dirty);
+    }
   }
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
@@ -51,7 +59,9 @@ void Partition::adopt(Page page, bool dirty) {
   } else if (context_.table.state(page) != PageState::absent) {
     return;
   }
-  context_.admit(page, dirty || context_.table.version(page) == kLostVersion, Arrival::fresh);
+  // A page that the process has moved here may have brought its protection along.
+  const bool arriving = context_.channel.holds.stop(page, /*write=*/false);
+  context_.admit(page, dirty || arriving || context_.table.version(page) == kLostVersion, Arrival::fresh);
 }
 
 // docs/architecture.md, "Restart".
@@ -267,7 +277,8 @@ void Partition::lose(Page page, wire::Version version) {
   }
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
-    if (context_.frozen() || is_in_call(state) || !context_.space.unprotect({page, 1})) return;
+    const bool held = context_.channel.holds.stop(page, /*write=*/true);
+    if (held || context_.frozen() || is_in_call(state) || !context_.space.unprotect({page, 1})) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;
   }

@@ -33,10 +33,11 @@ Result<Fd> Userfault::open_device() {
   return fail_errno("a host must run as root on Linux 6.12 or later: cannot open /dev/userfaultfd");
 }
 
+// A report of mremap needs only to be read. Without that feature, a mapping that moves is no longer served.
 Result<> Userfault::enable(int fd) {
   uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_THREAD_ID | kernel::kUffdFeatureMove |
-                             kernel::kUffdFeaturePoison};
+                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_THREAD_ID |
+                             kernel::kUffdFeatureMove | kernel::kUffdFeaturePoison};
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.12 or later");
   }

@@ -52,7 +52,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;
   if (*verdict != Refusal::none) mailbox.reason = decltype(mailbox.reason)::from(reason);
-  mailbox.value = snapshot_ ? snapshot_->ticket() : 0;
+  mailbox.value = snapshot_ ? snapshot_->ticket() : call_->value;
   mailbox.answered.store(call_->number, std::memory_order_release);
   context_.answer_to_announce = true;
   call_.reset();
@@ -182,30 +182,26 @@ void Calls::release(PageRange pages) {
 
 Calls::Verdict Calls::flush(Call& call) {
   if (eviction_.busy()) return std::nullopt;
-  call.pages = eviction_.order_flush(call.pages);
-  return eviction_.busy() || call.pages.count != 0 ? Verdict() : Refusal::none;
+  if (!std::exchange(call.begun, true)) call.unflushed = call.pages;
+  call.unflushed = eviction_.order_flush(call.unflushed);
+  if (eviction_.busy() || call.unflushed.count != 0) return std::nullopt;
+  for (const PageRange part : parts_in_use(call.pages)) {
+    for (Page page = part.first; page < part.end(); ++page)
+      call.value += is_mapped_dirty(context_.table.state(page)) ? 1 : 0;
+  }
+  return Refusal::none;
 }
 
-// A page whose `used` bit is set may have been found already, by filling ahead or by a new daemon, and may
-// even have left again as zeros. Offering it zeros makes sure that it is mapped. One in the outbox is
-// waited for, since it may be zeros that were filled in and left before the move.
+// A page whose `used` bit is set has been found already by a new daemon, and may even have left again.
 Calls::Verdict Calls::take_in(PageRange pages) {
   if (pages.count > channel::kDropPages) return Refusal::invalid;
-  PageTable& table = context_.table;
-  bool finished = true;
+  // A page in swap brings its protection along, and would pass for clean with the next daemon.
+  if (!context_.space.unprotect(pages)) return std::nullopt;
   for (Page page = pages.first; page < pages.end(); ++page) {
-    if (!context_.committed(page) || table.version(page) != 0) continue;
-    if (table.state(page) == PageState::loading) loader_.cancel(page);
-    const PageState state = table.state(page);
-    if (is_mapped(state)) continue;
-    const bool mapped =
-        state == PageState::absent &&
-        (!context_.channel.used.test(page) ||
-         context_.space.install({page, 1}, kZeroPage.data(), true).stop != AddressSpace::Stop::refused);
-    if (mapped) context_.admit(page, true, Arrival::fresh);
-    finished &= mapped || state == PageState::moving || state == PageState::dropping;
+    const bool unknown = context_.table.state(page) == PageState::absent && !context_.channel.used.test(page);
+    if (unknown && context_.committed(page)) context_.admit(page, true, Arrival::fresh);
   }
-  return finished ? Verdict(Refusal::none) : std::nullopt;
+  return Refusal::none;
 }
 
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {

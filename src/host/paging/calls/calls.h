@@ -31,6 +31,8 @@ class Calls {
     channel::Call kind{};
     uint32_t number = 0;
     PageRange pages;
+    PageRange unflushed;
+    uint64_t value = 0;  // Of the answer.
     bool begun = false;
     bool deserves_retry = false;
     std::optional<Instant> refused_at;

@@ -81,14 +81,36 @@ void Faults::serve_hints(Instant now) {
 
 // For a hint or a nudge. If it makes no sense, the thread will fault in earnest.
 bool Faults::try_serve_guess(Fault guess, Instant now) {
-  if (!context_.committed(guess.page) || context_.table.version(guess.page) == kLostVersion) return true;
-  guess.write = guess.write && context_.channel.writable.test(guess.page);
-  guess.protection = is_mapped(context_.table.state(guess.page));
+  const Page page = guess.page;
+  if (!context_.committed(page) || context_.channel.holds.stop(page, /*write=*/false)) return true;
+  const wire::Version version = context_.table.version(page);
+  const PageState state = context_.table.state(page);
+  // Only the `writable` bit tells that an empty page is neither free nor foreign.
+  const bool empty = version == 0 && state == PageState::absent;
+  if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return true;
+  guess.write = guess.write && context_.may_dirty(page);
+  guess.protection = is_mapped(state);
   return (guess.protection && !guess.write) || try_serve(guess, now);
+}
+
+// Whether the process holds this fault. If so, it will also wake the thread.
+bool Faults::leave_to_process(const Fault& fault) const {
+  channel::Holds& holds = context_.channel.holds;
+  const bool write = fault.write || fault.protection;
+  if (!holds.stop(fault.page, write)) return false;
+  // This may be the evictor's own.
+  if (fault.protection && context_.table.state(fault.page) == PageState::moving) return false;
+  holds.awaited = true;
+  return holds.stop(fault.page, write);
 }
 
 bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
+  if (leave_to_process(fault)) return true;
+  if (context_.channel.foreign.test(page)) {  // The report is older than the mapping.
+    context_.space.wake({page, 1});
+    return true;
+  }
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
   if (dubious && !stale_faults_.came_back(page, context_.map.revision())) return true;
@@ -166,7 +188,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     guess_at_write(fault);
   } else {
     context_.table.mark_used(page);
-    const bool writable = fault.write || (context_.channel.writable.test(page) && !writes_must_wait());
+    const bool writable = fault.write || (context_.may_dirty(page) && !writes_must_wait());
     const Stop stop = install(page, kZeroPage.data(), writable);
     if (stop != Stop::refused) context_.admit(page, writable || stop == Stop::present, Arrival::fresh);
   }
@@ -178,7 +200,7 @@ bool Faults::serve_from_outbox(const Fault& fault) {
   const Page page = fault.page;
   if (!outbox_.shown(page)) {
     // A dirty page could never leave a mapping that is not writable, so there its write-back goes on.
-    const bool recall = fault.write || context_.channel.writable.test(page);
+    const bool recall = fault.write || context_.may_dirty(page);
     const Stop stop = install(page, outbox_.contents(page), recall);
     if (stop == Stop::refused) return true;
     if (!recall && stop == Stop::none) {

@@ -46,6 +46,7 @@ class Faults {
 
   void serve_hints(Instant now);
   bool try_serve_guess(Fault guess, Instant now);
+  [[nodiscard]] bool leave_to_process(const Fault& fault) const;
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);

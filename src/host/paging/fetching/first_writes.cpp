@@ -22,8 +22,7 @@ PageRange FirstWrites::run_from(Page first) const {
   while (behind < std::min(kLongestRun, first) && table.state(first - behind - 1) == PageState::dirty)
     ++behind;
   const auto may_join = [&](Page page) {
-    return context_.committed(page) && table.state(page) == PageState::clean &&
-           context_.channel.writable.test(page);
+    return context_.committed(page) && table.state(page) == PageState::clean && context_.may_dirty(page);
   };
   PageRange run{first, 1};
   while (behind >= kLeastEvidence && run.count < behind && may_join(run.end())) ++run.count;

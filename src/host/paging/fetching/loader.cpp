@@ -261,14 +261,12 @@ void Loader::claim_overtaken(Page first, Delivery& delivery) {
 
 void Loader::claim_page(Page page, const std::byte* contents, Delivery& delivery) {
   const Load* const load = load_of(page);
-  const bool certain = load != nullptr && load->write && !load->speculative;
   const bool likely = writes_expected().test(page) || (load != nullptr && (load->write || load->mend));
   context_.table.set_state(page, PageState::installing);
-  // A dirty page cannot leave a mapping that is not writable, so none is made dirty there on a guess.
   delivery.items.push_back({.page = page,
                             .version = context_.table.version(page),
                             .contents = contents,
-                            .writable = certain || (likely && context_.channel.writable.test(page))});
+                            .writable = likely && context_.may_dirty(page)});
 }
 
 void Loader::finish(const Delivery& delivery, Instant now) {

@@ -79,12 +79,12 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
     return true;
   }
   if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
-      context_.discarding.contains(page)) {
+      context_.discarding.contains(page) || context_.channel.holds.stop(page, /*write=*/false)) {
     return true;
   }
   const wire::Version version = context_.table.version(page);
   if (version == kLostVersion) return true;
-  if (version == 0 && (wish.stored_only || !context_.channel.writable.test(page))) return true;
+  if (version == 0 && (wish.stored_only || !context_.may_dirty(page))) return true;
   if (free_frames <= kFramesLeftForDemand) return false;
   loader_.read_ahead(page, may_dirty && (wish.write || version == 0));
   queued_ = true;

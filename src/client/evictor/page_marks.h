@@ -1,8 +1,4 @@
-// Pages that the daemon may fill with zeros while the program cannot yet reach them. To the daemon they are
-// dirty, but the kernel moves only writable pages, so the evictor drops them instead.
-//
-// A page is marked only while it holds zeros and lies beyond the end of its heap. It is inaccessible, except
-// within the call that moves that end past it.
+// Marks by which a program's threads tell the evictor that it may treat some pages specially.
 #pragma once
 
 #include "channel/channel.h"
@@ -15,7 +11,7 @@ channel::PageBits* make_page_bits();
 // Other threads may change other pages' bits meanwhile.
 void set_bits(channel::PageBits& bits, PageRange pages, bool value);
 
-class UnreachableZeros {
+class PageMarks {
  public:
   // Under the host link's mutex. False if there is no memory for the marks.
   bool mark(PageRange pages);
@@ -25,17 +21,27 @@ class UnreachableZeros {
   [[nodiscard]] bool any_marked(PageRange pages) const {
     return marks_ != nullptr && !marks_.load()->all(false, pages);
   }
-  // Once it returns, no drop of these pages is under way.
+  // Once it returns, the evictor no longer relies on these pages' marks.
   void unmark(PageRange pages);
 
-  // On the evictor thread. Drops as many of the first pages as are marked, and returns how many.
-  uint32_t drop(PageRange pages, uintptr_t address);
+  // On the evictor thread. Gives `work` the number of the first pages that are marked, unless there are none,
+  // and returns that number.
+  template <typename Work>
+  uint32_t while_marked(PageRange pages, Work work) {
+    if (!any_marked({pages.first, 1})) return 0;
+    in_use_ = 1;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    const uint32_t count = marks_.load()->find(false, pages.first, pages.end()) - pages.first;
+    if (count != 0) work(count);
+    publish(in_use_, 0);
+    return count;
+  }
   // In a child of fork, which has lost the thread.
-  void forget_drop() { dropping_ = 0; }
+  void forget_work() { in_use_ = 0; }
 
  private:
   std::atomic<channel::PageBits*> marks_ = nullptr;
-  Word dropping_ = 0;
+  Word in_use_ = 0;
 };
 
 }  // namespace farfence::client

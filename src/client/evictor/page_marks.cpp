@@ -1,4 +1,4 @@
-#include "client/evictor/unreachable_zeros.h"
+#include "client/evictor/page_marks.h"
 
 namespace farfence::client {
 
@@ -23,29 +23,19 @@ void set_bits(channel::PageBits& bits, PageRange pages, bool value) {
   }
 }
 
-bool UnreachableZeros::mark(PageRange pages) {
+bool PageMarks::mark(PageRange pages) {
   if (marks_ == nullptr) marks_ = make_page_bits();
   if (marks_ == nullptr) return false;
   set_bits(*marks_, pages, true);
   return true;
 }
 
-// Each side writes, fences and then reads: either the evictor sees the marks gone, or its drop is awaited.
-void UnreachableZeros::unmark(PageRange pages) {
+// Each side writes, fences and then reads: either the evictor sees the marks gone, or its work is awaited.
+void PageMarks::unmark(PageRange pages) {
+  if (!any_marked(pages)) return;
   set_bits(*marks_, pages, false);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  while (dropping_ != 0) sleep_while(dropping_, 1);
-}
-
-uint32_t UnreachableZeros::drop(PageRange pages, uintptr_t address) {
-  const channel::PageBits* marks = marks_;
-  if (marks == nullptr || !marks->test(pages.first)) return 0;
-  dropping_ = 1;
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  const uint32_t count = marks->find(false, pages.first, pages.end()) - pages.first;
-  const long result = sys(SYS_madvise, address, bytes_of(count), MADV_DONTNEED_LOCKED);
-  publish(dropping_, 0);
-  return result < 0 ? 0 : count;
+  while (in_use_ != 0) sleep_while(in_use_, 1);
 }
 
 }  // namespace farfence::client

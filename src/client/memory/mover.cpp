@@ -1,0 +1,148 @@
+#include "client/memory/mover.h"
+
+namespace farfence::client {
+namespace {
+
+constexpr uint32_t kBufferPages = 128;
+
+// Visits each run of pages that may hold anything but zeros, an extent at most. `visit` returns how many of
+// them it has dealt with, or a negative errno, which ends the walk.
+template <typename Visit>
+long for_each_used(const Arena& arena, PageRange pages, Visit visit) {
+  long done = 0;
+  arena.regions().any_of(pages, [&](const Region& region) {
+    const Page end = region.pages.end();
+    for (Page page = region.pages.first; region.usage.backed && done >= 0 && page < end;) {
+      const PageRange run = arena.next_used({page, std::min(kExtentPages, end - page)});
+      done = run.count != 0 ? visit(run) : 0;
+      page = run.first + done;
+    }
+    return done < 0;
+  });
+  return std::min(done, 0L);
+}
+
+// Returns false for a page of zeros, which it skips.
+bool copy_unless_zeros(uintptr_t from, uintptr_t to) {
+  if (holds_zeros(from)) return false;
+  std::memcpy(reinterpret_cast<void*>(to), reinterpret_cast<void*>(from), kPageBytes);
+  return true;
+}
+
+}  // namespace
+
+Mover::Mover(Arena& arena, PageRange source)
+    : arena_(arena),
+      source_(source),
+      buffer_(map_local(bytes_of(kBufferPages))),
+      writes_(arena.hold_writes(source)),
+      vacated_(arena.hold_access({})) {}
+
+Mover::~Mover() {
+  if (buffer_ >= 0) sys(SYS_munmap, buffer_, bytes_of(kBufferPages));
+}
+
+long Mover::take_to(PageRange vacant) {
+  if (buffer_ < 0) return buffer_;
+  long result = 0;
+  {
+    const Hold arriving = arena_.hold_access(vacant);
+    if (arena_.map(vacant, kReadWrite) != FARFENCE_OK) return -ENOMEM;
+    arena_.clear(vacant);
+    taken_ = {vacant.first, 0};
+    result = carry(source_, vacant.first, Users::any);
+  }
+  if (result == 0) {
+    vacate_until(source_.end(), Users::any);
+  } else {
+    put_back();
+    arena_.unmap(vacant);
+  }
+  return result;
+}
+
+long Mover::pass_on(PageRange to, int protection) {
+  const Hold arriving = arena_.hold_access(to);
+  if (arena_.map(to, protection) != FARFENCE_OK) return -ENOMEM;
+  arena_.clear(to);
+  carry_surely(taken_, to.first);
+  return 0;
+}
+
+// The kernel puts a finished copy in place.
+long Mover::pass_out(uintptr_t address, size_t bytes, int protection) {
+  const long local = map_local(bytes);
+  if (local < 0) return local;
+  for_each_used(arena_, taken_, [&](PageRange run) {
+    copy_unless_zeros(arena_.address_of(run.first), local + bytes_of(run.first - taken_.first));
+    return 1;
+  });
+  long result = sys(SYS_mprotect, local, bytes, protection);
+  if (result == 0) result = sys(SYS_mremap, local, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
+  if (result < 0) sys(SYS_munmap, local, bytes);
+  return std::min(result, 0L);
+}
+
+void Mover::put_back() {
+  if (taken_.count == 0) return;
+  arena_.clear({source_.first, taken_.count});
+  carry_surely(taken_, source_.first);
+}
+
+// `to` is held and empty.
+long Mover::carry(PageRange from, Page to, Users users) {
+  return for_each_used(arena_, from,
+                       [&](PageRange run) { return carry_first(run, to + (run.first - from.first), users); });
+}
+
+void Mover::carry_surely(PageRange from, Page to) {
+  if (carry(from, to, Users::caller) < 0) stop_program({"a far page was lost while mremap moved it"});
+}
+
+// Returns how many pages have gone. A dirty page that neither moves nor leaves is pinned, perhaps only for a
+// moment: a copy would miss what a device writes to it later.
+long Mover::carry_first(PageRange run, Page to, Users users) {
+  constexpr uint32_t kWorthMoving = 16;
+  constexpr int kTries = 20;
+  constexpr timespec kPause{.tv_sec = 0, .tv_nsec = 1'000'000};
+  if (arena_.is_resident({run.first, std::min(run.count, kWorthMoving)})) {
+    if (const uint32_t moved = move(run, to, users)) return moved;
+  }
+  run.count = std::min(run.count, kBufferPages);
+  for (int tries = 0; users == Users::any && !arena_.write_back(run); ++tries) {
+    if (const uint32_t moved = move(run, to, users)) return moved;
+    if (tries == kTries) return -EBUSY;
+    if (run.count == 1) sys(SYS_nanosleep, &kPause, nullptr);
+    run.count = std::max(run.count / 2, 1U);
+  }
+  return copy(run, to, users);
+}
+
+uint32_t Mover::move(PageRange run, Page to, Users users) {
+  vacate_until(run.end(), users);
+  const uint32_t moved = arena_.move(run, to);
+  vacate_until(run.first + moved, users);
+  return moved;
+}
+
+long Mover::copy(PageRange run, Page to, Users users) {
+  // Unlike a touch, this survives a lost page.
+  if (arena_.on_pages(SYS_madvise, run, MADV_POPULATE_READ) < 0) return -EFAULT;
+  for (uint32_t first = 0, end = 0; first < run.count; first = ++end) {
+    while (end < run.count &&
+           copy_unless_zeros(arena_.address_of(run.first + end), buffer_ + bytes_of(end - first)))
+      ++end;
+    if (end != first) arena_.fill({to + first, end - first}, buffer_);
+  }
+  vacate_until(run.end(), users);
+  arena_.discard(run);  // So that the old pages are neither kept in the cache nor written back.
+  return run.count;
+}
+
+void Mover::vacate_until(Page end, Users users) {
+  if (users != Users::any) return;
+  taken_.count = end - source_.first;
+  vacated_.cover({source_.first, taken_.count});
+}
+
+}  // namespace farfence::client

@@ -1,0 +1,45 @@
+// Carries far pages' contents to other addresses. A page's place on the donors follows from its address, so
+// only a resident page can move. The others are copied. Either way the new page is dirty.
+//
+// A page arrives whole, or its readers wait. It leaves once no thread or device can write to it.
+#pragma once
+
+#include "client/memory/arena.h"
+
+namespace farfence::client {
+
+// Used under the host link's mutex. Results are zero or a negative errno. A source is readable wherever it is
+// backed, is not locked, and is executable only if it is not writable.
+class Mover {
+ public:
+  // From now on, other threads can only read what is left of the source. They wait for the rest.
+  Mover(Arena& arena, PageRange source);
+  ~Mover();
+  Mover(const Mover&) = delete;
+
+  // Maps these free pages, and carries the source to their start. If it fails, nothing has changed.
+  long take_to(PageRange vacant);
+  // These three may follow it, and leave its pages mapped. If one fails, they still hold the contents.
+  long pass_on(PageRange to, int protection);
+  long pass_out(uintptr_t address, size_t bytes, int protection);
+  void put_back();
+
+ private:
+  enum class Users : uint8_t { caller, any };
+
+  long carry(PageRange from, Page to, Users users);
+  void carry_surely(PageRange from, Page to);
+  long carry_first(PageRange run, Page to, Users users);
+  uint32_t move(PageRange run, Page to, Users users);
+  long copy(PageRange run, Page to, Users users);
+  void vacate_until(Page end, Users users);
+
+  Arena& arena_;
+  const PageRange source_;
+  const long buffer_;
+  Hold writes_;
+  Hold vacated_;     // The start of the source, where pages may be gone.
+  PageRange taken_;  // Where those pages are.
+};
+
+}  // namespace farfence::client
