@@ -68,17 +68,42 @@ Result<int> watch_drain(Fleet& fleet, const Node& donor) {
   return 0;
 }
 
+Result<> check_room_to_drain(const Survey& survey, const Node& donor) {
+  const auto objections = objections_to_draining(survey, donor);
+  if (objections.empty()) return {};
+  return fail("cannot drain {}: {}; add a donor first", donor.name, fmt::join(objections, ", and "));
+}
+
+// Another drain may have begun since the survey. Each looks again after it has begun, so one sees the other.
+Result<> begin_drain(Fleet& fleet, Survey survey, size_t index) {
+  const Node& donor = survey.donors[index];
+  FARFENCE_TRY(check_room_to_drain(survey, donor));
+  if (donor.status->at("state") == "draining") return {};
+  FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}}));
+  std::vector<Node> latest = survey.donors;
+  fleet.refresh(latest);
+  // Only their states are taken, since the loads now include the copies that are on the move.
+  for (size_t other = 0; other < latest.size(); ++other) {
+    if (survey.donors[other].status && latest[other].status)
+      survey.donors[other].status->at("state") = latest[other].status->at("state");
+  }
+  Result<> room = check_room_to_drain(survey, donor);
+  if (!room) FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", true}}));
+  return room;
+}
+
 Result<int> drain(const Settings& settings, Fleet& fleet, const Survey& survey, const Node& donor) {
-  const bool cancel = settings.flag("cancel");
   if (!donor.status)
     return fail("{} is down ({}), so hosts are replacing its copies already", donor.name,
                 donor.status.error());
-  if (const auto objections = objections_to_draining(survey, donor); !cancel && !objections.empty()) {
-    return fail("cannot drain {}: {}; add a donor first", donor.name, fmt::join(objections, ", and "));
+  if (settings.flag("cancel")) {
+    FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", true}}));
+    say(donor.name + " takes new copies again.");
+    return 0;
   }
-  FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", cancel}}));
-  say(donor.name + (cancel ? " takes new copies again." : " is draining."));
-  return cancel || settings.flag("no-wait") ? 0 : watch_drain(fleet, donor);
+  FARFENCE_TRY(begin_drain(fleet, survey, &donor - survey.donors.data()));
+  say(donor.name + " is draining.");
+  return settings.flag("no-wait") ? 0 : watch_drain(fleet, donor);
 }
 
 Result<int> ok_to_stop(const Settings& settings, Fleet& /*fleet*/, const Survey& survey, const Node& donor) {

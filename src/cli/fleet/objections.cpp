@@ -1,7 +1,11 @@
 #include "cli/fleet/objections.h"
 
+#include <functional>
+#include <map>
+
 #include "base/geometry.h"
 #include "base/units.h"
+#include "net/address.h"
 
 namespace farfence::cli {
 namespace {
@@ -30,15 +34,51 @@ void object_to_ailing_partners(const Survey& survey, const Node& donor,
   }
 }
 
+// Why `donors` cannot hold two copies of `bytes`, if they cannot. A failure domain takes only one of the two.
+std::optional<std::string> shortage_among(const std::vector<Node>& donors, uint64_t bytes,
+                                          const std::function<uint64_t(const Node&)>& room_on) {
+  if (failure_domains_of(donors) < 2) return "are in fewer than two failure domains";
+  std::map<std::string, uint64_t> domains;
+  for (const Node& donor : donors) domains[donor.status->at("failure_domain")] += room_on(donor);
+  uint64_t room = 0;
+  for (const auto& [name, capacity] : domains) room += std::min(capacity, bytes);
+  if (room >= 2 * bytes) return std::nullopt;
+  return fmt::format("are {} short of room for its copies", format_size(2 * bytes - room));
+}
+
+// What `host` says of `donor`. Empty if it has never heard it.
+Json view_from(const Node& host, const Node& donor) {
+  const Json& views = list_of(host, "donors");
+  const auto view = std::ranges::find(views, Json(net::to_string(donor.address)),
+                                      [](const Json& entry) { return entry.at("address"); });
+  return view == views.end() ? Json::object() : *view;
+}
+
+std::optional<std::string> shortage_for(const Node& host, std::vector<Node> donors) {
+  const auto is_cut_off = [&](const Node& donor) {
+    return view_from(host, donor).value("state", "down") == "down";
+  };
+  if (std::erase_if(donors, is_cut_off) == 0) return std::nullopt;
+  return shortage_among(donors, count_of(host, "committed_bytes"), [&](const Node& donor) {
+    const uint64_t capacity = count_of(donor, "capacity_bytes");
+    return capacity - std::min(capacity, count_of(donor, "committed_bytes")) +
+           view_from(host, donor).value("copies", uint64_t{0}) * kExtentBytes;
+  });
+}
+
 void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
   auto others = accepting_donors(survey, &donor);
   std::erase_if(others, [&](const Node& other) { return ailment_of(survey, other).has_value(); });
-  if (failure_domains_of(others) < 2)
-    objections.emplace_back("the other donors that take pages are in fewer than two failure domains");
-  const uint64_t needed = count_of(donor, "committed_bytes") + total_of(others, "committed_bytes");
-  if (const uint64_t room = total_of(others, "capacity_bytes"); needed > room) {
-    objections.push_back(
-        fmt::format("the other donors are {} short of room for its copies", format_size(needed - room)));
+  // They must also take the copies of donors that are draining, and those that dead ones had.
+  const uint64_t bytes =
+      std::max(total_of(survey.donors, "committed_bytes") / 2, total_of(survey.hosts, "committed_bytes"));
+  const auto capacity_of = [](const Node& other) { return count_of(other, "capacity_bytes"); };
+  if (const auto shortage = shortage_among(others, bytes, capacity_of))
+    return objections.push_back("the other donors that take pages " + *shortage);
+  for (const Node& host : survey.hosts) {
+    if (view_from(host, donor).value("copies", 0) == 0) continue;
+    if (const auto shortage = shortage_for(host, others))
+      objections.push_back(fmt::format("the other donors that {} reaches {}", host.name, *shortage));
   }
 }
 

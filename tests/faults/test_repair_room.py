@@ -1,0 +1,154 @@
+"""The room that repair needs exists: hosts keep it back, and operators are told when a step would take it."""
+
+import subprocess
+
+import pytest
+
+from local_cluster import FARFENCE, MiB, execute, wait_until
+from record import PATIENCE
+from test_full_tmpfs import filled, start_writer
+
+
+@pytest.fixture
+def mount_tmpfs(tmp_path):
+    """Gives the directory of a new tmpfs of so many MiB."""
+    mounted = []
+
+    def mount(mib):
+        directory = tmp_path / f"tmpfs{len(mounted)}"
+        directory.mkdir()
+        execute(["mount", "-t", "tmpfs", "-o", f"size={mib}M", "none", directory])
+        mounted.append(directory)
+        return directory
+
+    yield mount
+    for directory in mounted:
+        execute(["umount", "--lazy", directory])
+
+
+def move_stores(rig, directories):
+    for donor, directory in zip(rig.donors, directories):
+        rig.configure(donor, store=directory / donor)
+    rig.restart(*rig.donors)
+    rig.await_health()
+
+
+def take_all(rig, name="recorder", host=0):
+    """A recorder that has been granted memory until it was refused."""
+    return rig.recorder(name, host, size=1024 * MiB, piece=4 * MiB, roles="w", run_class="latency")
+
+
+def await_repair(rig, host="host0"):
+    """Or the host's word that it has no room."""
+    def outcome():
+        node = rig.node(host)
+        return node if node.get("single_copy_bytes") == 0 or "room" in (node.get("blocked_reason") or "") else None
+
+    assert wait_until(outcome, PATIENCE)["single_copy_bytes"] == 0, "no room for repair"
+
+
+def await_down(rig, donor):
+    rig.wait_for(lambda status: all(view["state"] == "down" for view in rig.entry(status, "host0")["donors"]
+                                    if view["name"] == donor))
+
+
+def objection(rig, command, donor):
+    result = rig.cli(command, donor, *["--no-wait"] * (command == "drain"), check=False)
+    assert result.returncode == 1, f"{command} said yes"
+    return result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("command", ["ok-to-stop", "drain"])
+def test_room_in_one_rack_is_of_no_use_to_the_other(make_rig, command):
+    rig = make_rig(donors=6, donor_mib=64, domains="aaabbb")
+    rig.clean_recorder(size=88 * MiB)
+    rig.cli("drain", "donor5")
+    assert "short of room" in objection(rig, command, "donor4")
+    wait_until(lambda: rig.cli("ok-to-stop", "donor0", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("command", ["ok-to-stop", "drain"])
+def test_a_donor_that_a_host_cannot_reach_is_of_no_use_to_it(make_rig, command):
+    rig = make_rig(donors=3)
+    rig.clean_recorder()
+    rig.cut(["host0"], ["donor2"])
+    await_down(rig, "donor2")
+    rig.await_two_copies()
+    assert "that host0 reaches" in objection(rig, command, "donor0")
+
+
+def test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move(make_rig):
+    rig = make_rig(donors=4, donor_mib=128)
+    rig.clean_recorder(size=136 * MiB)
+    rig.pause("host0")
+    rig.cli("drain", "donor0", "--no-wait")
+    assert "short of room" in objection(rig, "drain", "donor1")
+
+
+def test_two_drains_that_begin_together_are_not_both_accepted(make_rig):
+    rig = make_rig(donors=3)
+    rig.kill("host0")  # Each command's survey waits for it, so neither sees the other's drain.
+    drains = [rig.spawn([FARFENCE, "drain", *rig._fleet_flags(), donor, "--no-wait"], stderr=subprocess.DEVNULL)
+              for donor in rig.donors[:2]]
+    accepted = [drain.wait(PATIENCE) for drain in drains].count(0)
+    assert accepted < 2, "both drains were accepted"
+    assert [donor["state"] for donor in rig.status()["donors"]].count("draining") == accepted
+
+
+@pytest.mark.known_bug("small-tmpfs-no-repair-room", shows="no room for repair")
+def test_a_donor_lends_no_more_than_its_tmpfs_holds(mount_tmpfs, make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    move_stores(rig, [mount_tmpfs(68) for _ in rig.donors])
+    take_all(rig)
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    await_repair(rig)
+
+
+@pytest.mark.known_bug("unheard-donor-keeps-no-room", shows="no room for repair")
+def test_room_is_kept_for_a_donor_that_the_host_has_not_heard(make_rig):
+    rig = make_rig(donors=3, donor_mib=[128, 128, 32])
+    rig.kill("donor2")
+    rig.restart("host0", empty=True)
+    wait_until(lambda: len(rig.node("host0").get("donors", [])) >= 2)
+    take_all(rig)
+    rig.start_node("donor2")
+    rig.await_health()
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    await_repair(rig)
+
+
+@pytest.mark.parametrize("loss", [
+    pytest.param("two reboots", marks=pytest.mark.known_bug("repair-room-taken-by-another-host", shows="no room for")),
+    pytest.param("forgotten", marks=pytest.mark.known_bug("forgotten-donor-keeps-no-room", shows="no room for")),
+])
+def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
+    rig = make_rig(donors=3, hosts=2, donor_mib=96)
+    take_all(rig)
+    rig.pause("host0")
+    if loss == "forgotten":
+        rig.kill("donor0")
+        rig.cli("forget", "donor0", "--force")
+    else:
+        rig.restart("donor0", "donor1", empty=True)
+        rig.restart("host1")  # So that it meets them at once.
+        rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])]
+                     == ["up"] * 3)
+    take_all(rig, "rival", host=1)
+    rig.resume("host0")
+    wait_until(lambda: any(f"donor0 is {state}" in rig.logs()["host0"] for state in ("down", "gone")))
+    await_repair(rig)
+
+
+@pytest.mark.known_bug("granted-memory-is-not-backed", shows="writes to granted memory wait")
+def test_granted_memory_can_be_written_after_another_program_has_filled_the_tmpfs(mount_tmpfs, make_rig):
+    rig = make_rig(donors=3, donor_mib=192)
+    tmpfs = mount_tmpfs(600)
+    move_stores(rig, [tmpfs] * 3)
+    writer = start_writer(rig)
+    with filled(tmpfs):
+        print(file=writer.stdin, flush=True)
+        wait_until(lambda: writer.poll() is not None or "HOST_BLOCKED" in rig.cli("status", check=False).stdout,
+                   PATIENCE)
+        assert writer.poll() == 0, "writes to granted memory wait"
