@@ -102,8 +102,6 @@ Status Donor::serve(Exchange& exchange) {
     case Kind::survey:
     case Kind::rescue:
       return serve_for_absentee(exchange);
-    case Kind::list_rescues:
-      return if_joined(&Donor::serve_list_rescues);
     case Kind::trial:
       return serve_trial(exchange);
     case Kind::grant:
@@ -149,7 +147,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .callers_copies = store_.count_copies(caller),
                              .draining = store_.draining() ? 1U : 0U,
                              .busy = busy_ ? 1U : 0U,
-                             .callers_rescues = store_.rescues_entered(caller)};
+                             .callers_rescues = store_.rescues_entered(caller),
+                             .clock = exchange.now};
   return exchange.send(
       exchange.begin_reply(listing.addresses.size()).put(info).put_all<Address>(listing.addresses));
 }
@@ -159,15 +158,15 @@ Status Donor::serve_grant(Exchange& exchange) {
   const auto asked = exchange.take_counted<wire::GrantItem>(wire::kMaxCopiesPerMessage);
   if (grant == nullptr || grant->ticket == 0 || !asked || !exchange.at_end()) return Status::malformed;
   std::vector<wire::GrantItem> items(asked->begin(), asked->end());
-  store_.grant(exchange.request.caller, *grant, items);
+  frees_.grant(exchange.request.caller, exchange.header, *grant, items);
   grants_refused_ += count_with(items, Status::no_room);
   return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
 }
 
 Status Donor::serve_free(Exchange& exchange) {
-  const auto copies = exchange.take_counted<wire::CopyId>(wire::kMaxCopiesPerMessage);
+  const auto copies = exchange.take_counted<wire::FreeItem>(wire::kMaxCopiesPerMessage);
   if (!copies || !exchange.at_end()) return Status::malformed;
-  for (const wire::CopyId copy : *copies) store_.free({exchange.request.caller, copy});
+  frees_.free(exchange.request.caller, exchange.header, *copies, exchange.now);
   exchange.wants_tick = true;
   return exchange.send(exchange.begin_reply(0));
 }
@@ -175,16 +174,9 @@ Status Donor::serve_free(Exchange& exchange) {
 Status Donor::serve_list(Exchange& exchange) {
   const auto* list = exchange.rest.take<wire::List>();
   if (list == nullptr || !exchange.at_end()) return Status::malformed;
-  const auto copies = store_.list(exchange.request.caller, list->after, wire::kMaxCopiesPerMessage);
-  return exchange.send(exchange.begin_reply(copies.size()).put_all<wire::CopyId>(copies));
-}
-
-Status Donor::serve_list_rescues(Exchange& exchange) {
-  const auto* list = exchange.rest.take<wire::List>();
-  if (list == nullptr || !exchange.at_end()) return Status::malformed;
-  const auto rescues =
-      store_.holdings_after({exchange.request.caller, std::max(list->after, wire::kFirstRescue - 1)});
-  return exchange.send(exchange.begin_reply(rescues.size()).put_all<wire::Holding>(rescues));
+  frees_.note_list(exchange.request.caller, exchange.header);
+  const auto copies = store_.holdings_after({exchange.request.caller, list->after});
+  return exchange.send(exchange.begin_reply(copies.size()).put_all<wire::Holding>(copies));
 }
 
 Status Donor::serve_for_absentee(Exchange& exchange) {
@@ -327,6 +319,7 @@ DonorReport Donor::report() const {
 void Donor::forget_host(const CallerId& id) {
   store_.forget(id);
   sightings_.forget(id);
+  frees_.forget(id);
 }
 
 }  // namespace farfence::donor

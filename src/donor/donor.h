@@ -1,6 +1,7 @@
 // Everything that a donor decides, without sockets, threads or a clock. It serves wire/messages.h.
 #pragma once
 
+#include "donor/frees.h"
 #include "donor/rescuer.h"
 
 namespace farfence::donor {
@@ -75,7 +76,6 @@ class Donor {
   wire::Status serve_grant(Exchange& exchange);
   wire::Status serve_free(Exchange& exchange);
   wire::Status serve_list(Exchange& exchange);
-  wire::Status serve_list_rescues(Exchange& exchange);
   wire::Status serve_for_absentee(Exchange& exchange);
   wire::Status serve_read(Exchange& exchange);
   wire::Status serve_write(Exchange& exchange);
@@ -91,6 +91,7 @@ class Donor {
   CreditPool outbound_;
   Directory directory_;
   Syncer syncer_;
+  Frees frees_{store_};
   Sightings sightings_;
   Rescuer rescuer_{config_.failure_domain, store_, directory_, sightings_, syncer_};
   Instant upkeep_due_{};

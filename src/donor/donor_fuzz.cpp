@@ -96,6 +96,8 @@ class Session : Sender, Responder {
     } else if (header.kind == Kind::survey || header.kind == Kind::rescue) {
       writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
       repeat([&] { return uint64_t{small()}; });
+    } else if (header.kind == Kind::free) {
+      repeat([&] { return wire::FreeItem{small(9)}; });
     } else {
       repeat([&] { return wire::CopyId{small(9)}; });
     }

@@ -175,7 +175,7 @@ TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {
   fill(0, 1, 0, 1);
   const CallerId owner = std::exchange(caller, {42});
   ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1});
-  ask(0, Kind::free, 1, CopyId{1});
+  ask(0, Kind::free, 1, wire::FreeItem{1});
   EXPECT_EQ(write(0, 1, 0, 9), Status::no_such_copy);
   EXPECT_EQ(read(0, 1, 0, {owner, 0}).status, Status::no_such_copy);
   EXPECT_EQ(read(0, 1, 0, {owner, kTicket + 1}).status, Status::no_such_copy);

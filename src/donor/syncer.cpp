@@ -276,20 +276,23 @@ void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader res
   if (found == pulls_.end() || found->second.job->source.address != from) return;
   const Pull pull = std::move(pulls_.extract(found).mapped());
   link->second.on_settled();
-  if (header.status == Status::ok && header.count == pull.offsets.size()) take_pages(pull, rest, lock);
+  if (header.status == Status::ok && header.count == pull.offsets.size())
+    take_pages(pull, header.stamp, rest, lock);
   --pull.job->in_flight;
 }
 
 // A page that is neither stored nor denied is not asked for again, and makes the sync inconclusive.
-void Syncer::take_pages(const Pull& pull, wire::Reader rest, std::unique_lock<std::mutex>& lock) {
+void Syncer::take_pages(const Pull& pull, uint64_t generation, wire::Reader rest,
+                        std::unique_lock<std::mutex>& lock) {
   Job& job = *pull.job;
+  const bool may_deny = job.source.generation == 0 || generation == job.source.generation;
   const auto items = rest.take<PageItem>(pull.offsets.size());
   const auto pages = rest.take<wire::SealedPage>(std::ranges::count(items, Status::ok, &PageItem::status));
   std::vector<PageItem> writes;
   for (size_t i = 0; i < items.size(); ++i) {
     const uint16_t offset = pull.offsets[i];
     if (items[i].offset != offset || items[i].copy != job.source.copy) return;
-    if (is_denial(items[i].status)) job.denied.set(offset);
+    if (may_deny && is_denial(items[i].status)) job.denied.set(offset);
     if (items[i].status != Status::ok) continue;
     if (items[i].version < job.sync.wanted[offset]) return;
     writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});

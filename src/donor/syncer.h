@@ -77,7 +77,8 @@ class Syncer {
   bool choose_source(Job& job);
   Instant send_pulls(Instant now, Sender& sender);
   void send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender);
-  void take_pages(const Pull& pull, wire::Reader rest, std::unique_lock<std::mutex>& lock);
+  void take_pages(const Pull& pull, uint64_t generation, wire::Reader rest,
+                  std::unique_lock<std::mutex>& lock);
 
   Store& store_;
   CreditPool& inbound_;

@@ -31,6 +31,7 @@ add_library(farfence_pager STATIC
   replicas/fleet.cpp
   replicas/fleet_watch.cpp
   replicas/grants.cpp
+  replicas/inquest.cpp
   replicas/placement.cpp
   replicas/repair.cpp
   replicas/trials.cpp

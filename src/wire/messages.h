@@ -40,15 +40,14 @@ constexpr bool names_one_extent(uint64_t ticket) { return ticket % kTicketStep =
 enum class Kind : uint8_t {
   heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count]
   grant,          // Grant, GrantItem[count]    -> GrantItem[count]
-  free,           // CopyId[count]              -> nothing
-  list,           // List                       -> CopyId[count], ascending
+  free,           // FreeItem[count]            -> nothing
+  list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.
   read,           // Read, PageItem[count]      -> PageItem[count], a SealedPage for each that is ok
   write,          // PageItem[count], SealedPage[count] -> PageItem[count]
   sync,           // Sync                       -> SyncResult
   admin,          // An operator's query or command; see src/admin.
   survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
   rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
-  list_rescues,   // List                       -> Holding[count], ascending
   trial,          // Any part of kTrialLoad     -> the same
   farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
 };
@@ -101,6 +100,7 @@ struct DonorInfo {
   uint32_t draining = 0;
   uint32_t busy = 0;             // Bulk requests have arrived, and wait to be read.
   uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
+  Instant clock;                 // The donor's own.
 };
 
 inline constexpr uint32_t kFullCeiling = 1'000'000;
@@ -121,11 +121,17 @@ struct GrantItem {
   std::array<uint8_t, 3> unused{};
 };
 
+// The host may be paused, or its machine suspended, between its decision and the sending.
+struct FreeItem {
+  CopyId copy = 0;
+  Instant deadline = kNever;  // By the donor's clock. After it the copy stays.
+};
+
 struct List {
   CopyId after = 0;  // A reply that is not full is the last.
 };
 
-inline constexpr size_t kMaxTicketsPerMessage = 256;  // Also the holdings in a full reply to list_rescues.
+inline constexpr size_t kMaxTicketsPerMessage = 256;  // Also the holdings in a full reply to list.
 
 struct Absentee {
   CallerId id{};
@@ -179,7 +185,8 @@ inline constexpr size_t kMaxSources = 3;
 
 struct SyncSource {
   Address address;
-  CopyId copy = 0;  // Zero: no source.
+  CopyId copy = 0;          // Zero: no source.
+  uint64_t generation = 0;  // Of its donor. Another may answer at that address, and cannot deny a page.
 };
 
 // A donor serves syncs in this order.

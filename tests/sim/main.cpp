@@ -22,8 +22,8 @@ void name_the_seed(int signal) {
 
 // Items read cCOPY+OFFSET@VERSION=STATUS, and cCOPY/eEXTENT<cORIGINAL=STATUS.
 std::string describe(Bytes message, bool is_reply) {
-  constexpr std::array kKinds{"",     "heartbeat", "grant",  "free",   "list",         "read",  "write",
-                              "sync", "admin",     "survey", "rescue", "list_rescues", "trial", "farewell"};
+  constexpr std::array kKinds{"",     "heartbeat", "grant",  "free",   "list",  "read",    "write",
+                              "sync", "admin",     "survey", "rescue", "trial", "farewell"};
   wire::Reader reader(message);
   const wire::Header header = *reader.take<wire::Header>();
   std::string text = fmt::format("{} {}", kKinds.at(static_cast<size_t>(header.kind)),
@@ -41,8 +41,8 @@ std::string describe(Bytes message, bool is_reply) {
                           static_cast<int>(item.status));
     }
   } else if (header.kind == wire::Kind::free) {
-    for (const wire::CopyId copy : reader.take<wire::CopyId>(header.count))
-      text += fmt::format(" c{:x}", copy);
+    for (const wire::FreeItem& item : reader.take<wire::FreeItem>(header.count))
+      text += fmt::format(" c{:x}", item.copy);
   } else if (header.kind == wire::Kind::sync) {
     text += fmt::format(" #{:x}", header.id);
     if (const auto* sync = reader.take<wire::Sync>()) {

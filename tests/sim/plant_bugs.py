@@ -56,11 +56,11 @@ BUGS = {
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
     "a returning host calls pages lost before it has looked for rescues": [
-        Edit("src/host/replicas/fleet.cpp", "if (now - in_touch_at_ > kLongestUnnoticedGap ||",
-             "if (now > Instant()) { return true; } if ("),
+        Edit("src/host/replicas/fleet.cpp", "return complete ? census : 0;", "return census;"),
     ],
-    "a host that was paused trusts its copies over a rescue": [
-        Edit("src/host/replicas/extent_map.cpp", "set_complete(extent, known.id(), false);", "std::ignore = known;"),
+    "a host that was paused frees a copy on old word of the others": [
+        Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.release_copy(copy);",
+             "if (committed(extent)) return fleet_.release_copy(copy);"),
     ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),

@@ -132,8 +132,8 @@ void Promises::after_request(const wire::Header& header, wire::Reader request) {
     }
   };
   if (header.kind == wire::Kind::free) {
-    for (const wire::CopyId copy : request.take<wire::CopyId>(header.count)) {
-      for_named(copy, [&](Process& process, Extent extent) { check_extent(process, extent); });
+    for (const wire::FreeItem& item : request.take<wire::FreeItem>(header.count)) {
+      for_named(item.copy, [&](Process& process, Extent extent) { check_extent(process, extent); });
     }
   } else if (header.kind == wire::Kind::write) {
     for (const wire::PageItem& item : request.take<wire::PageItem>(header.count)) {

@@ -1,5 +1,7 @@
 #include "host/daemon/commands.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "net/address.h"
@@ -28,8 +30,13 @@ Json describe(const PartitionReport& report) {
           {"pages_written", report.pages_written}};
 }
 
+// One that has never answered has only its address.
+std::string label_of(const DonorReport& donor) {
+  return donor.identity != 0 ? donor.name : net::to_string(donor.view.address);
+}
+
 Json describe(const DonorReport& donor, uint64_t sole_copies) {
-  return {{"name", donor.name},
+  return {{"name", label_of(donor)},
           {"address", fmt::format("{}", donor.view.address)},
           {"identity", fmt::format("{:016x}", donor.identity)},
           {"state", !donor.view.up()      ? "down"
@@ -76,6 +83,16 @@ auto survey(const Processes& processes, Cache& cache) {
 }
 
 Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors) {
+  std::vector<std::string> absent;
+  for (const DonorReport& donor : donors) {
+    if (!donor.view.up() && donor.view.health != Health::gone) absent.push_back(label_of(donor));
+  }
+  if (report.pages_in_doubt && !absent.empty()) {
+    return fmt::format(
+        "no donor that holds them can be reached, so reads of some pages wait until {} can be asked, or is "
+        "forgotten",
+        fmt::join(absent, ", "));
+  }
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
   if (report.donor_out_of_memory) {
     return fmt::format(
@@ -147,6 +164,8 @@ Json Commands::status() const {
 
     total.committed_extents += report.committed_extents;
     total.single_copy_extents += report.single_copy_extents;
+    total.sourceless_extents += report.sourceless_extents;
+    total.pages_in_doubt |= report.pages_in_doubt;
     total.reads_blocked |= report.reads_blocked;
     if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
     total.lost_pages += report.lost_pages;
@@ -164,9 +183,12 @@ Json Commands::status() const {
   status.update(describe(runs_.refusals(), clock_now()));
 
   for (size_t index = 0; index < donors.size(); ++index) {
-    if (donors[index].identity == 0 || donors[index].view.health == Health::gone) continue;
-    const uint64_t sole_copies =
+    if (donors[index].view.health == Health::gone) continue;
+    if (donors[index].identity == 0 && total.sourceless_extents == 0) continue;
+    uint64_t sole_copies =
         donors_heard ? total.sole_copies[static_cast<DonorIndex>(index)] : donors[index].copies;
+    // It may hold copies that this host does not know of.
+    if (!donors[index].view.up()) sole_copies = std::max(sole_copies, total.sourceless_extents);
     Json& entry = status["donors"].emplace_back(describe(donors[index], sole_copies));
     entry["drops_large_packets"] = caller_.drops_large_datagrams(donors[index].view.address);
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 namespace farfence::host {
+<<<<<<< ours
 namespace {
 
 // A fork that has used up its overdraft and still has not happened is called off. The process tries again.
@@ -17,6 +18,8 @@ bool is_far(const channel::Channel& channel, Page page) {
 }
 
 }  // namespace
+=======
+>>>>>>> theirs
 
 Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
                      Instant now)
@@ -112,9 +115,7 @@ void Partition::maintain(Lane& lane, Instant now) {
 
   context_.map.refresh();
   const bool settled = eviction_.settle(now);
-  if (!calls_.in_progress() && context_.frozen() && faults_.starved_since() < now - kLongestFreeze) {
-    calls_.abandon_fork();
-  }
+  const Instant review_fork_at = review_fork(now);
   if (faults_.starved_since() == kNever) prefetch_.resume();
   Instant due = turn_backoff_.next_look(now);
   context_.drops.while_still([&] {
@@ -125,7 +126,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   });
   Delivery zeros;
   loader_.claim_fresh(zeros);
-  due = std::min({due, loader_.expire_read_ahead(now), outbox_.review(now)});
+  due = std::min({due, review_fork_at, loader_.expire_read_ahead(now), outbox_.review(now)});
   Shipment shipment;
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
@@ -149,6 +150,17 @@ void Partition::maintain(Lane& lane, Instant now) {
   lock.lock();
   outbox_.finish(shipment);
   deliver(zeros, lock, now);
+}
+
+// A process can be stopped between its go-ahead and the fork. The fork is called off if that starves other
+// threads, or if the clones need attention, which nothing gives them. The process then tries again.
+Instant Partition::review_fork(Instant now) {
+  constexpr Duration kLongestFreeze = 1s;
+  if (calls_.in_progress() || !context_.frozen()) return kNever;
+  Snapshot& snapshot = *calls_.snapshot();
+  if (now < snapshot.frozen_at() + kLongestFreeze) return snapshot.frozen_at() + kLongestFreeze;
+  if (faults_.starved_since() < now - kLongestFreeze || !snapshot.clones_are_sound()) calls_.abandon_fork();
+  return kNever;
 }
 
 // One turn each way, if the link's pace allows. Returns when the next is due.
@@ -257,9 +269,11 @@ PartitionReport Partition::report() {
                                                   Wait{loader_.waiting_since(), "a page from a donor"}),
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
+                         .pages_in_doubt = repair_.in_doubt(),
                          .donor_out_of_memory = outbox_.donor_out_of_memory()};
   report.committed_extents = map.totals().committed;
   report.single_copy_extents = map.totals().single_copy;
+  report.sourceless_extents = map.totals().sourceless;
   report.sole_copies = map.totals().sole_copies;
   return report;
 }

@@ -16,6 +16,7 @@ struct PartitionReport {
   uint64_t reserved_pages = 0;
   uint64_t committed_extents = 0;
   uint64_t single_copy_extents = 0;
+  uint64_t sourceless_extents = 0;  // With no complete copy up.
   uint64_t lost_pages = 0;
   uint64_t misses = 0;
   uint64_t faults = 0;
@@ -28,6 +29,7 @@ struct PartitionReport {
   Wait longest_wait;
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;
+  bool pages_in_doubt = false;  // They are on no donor within reach, and are not proved lost.
   std::optional<DonorIndex> donor_out_of_memory;
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
@@ -69,6 +71,7 @@ class Partition final : private StoredPages {
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
   void take_over();
+  Instant review_fork(Instant now);
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
   void take_pages(Lane& lane, Instant now);
   void take_answer(const wire::Header& header, wire::Reader reader, Instant now);

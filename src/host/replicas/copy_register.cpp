@@ -1,70 +1,103 @@
 #include "host/replicas/copy_register.h"
 
+#include <algorithm>
+
 namespace farfence::host {
+namespace {
 
-void CopyRegister::remove(wire::CopyId copy) {
-  wanted_.erase(copy);
-  unwanted_.push_back(copy);
-  if (wire::is_rescue(copy)) dismissed_rescues_.insert(copy);
+// From the donor's last heartbeat before the keepers were asked. It is too short for a whole rescue.
+constexpr Duration kWordLasts = wire::kHostAwayAfter / 2;
+constexpr Duration kFreePatience = 500ms;
+constexpr Duration kListPatience = 200ms;
+constexpr Duration kTimeToJudgeStrays = 100ms;
+
+}  // namespace
+
+void CopyRegister::queue_free(const wire::FreeItem& item) {
+  known_.erase(item.copy);
+  frees_.push_back(item);
+  if (listing_) listing_->freed.insert(item.copy);
 }
 
-void CopyRegister::on_count(size_t held) {
-  if (held > wanted_.size() + unwanted_.size()) list_after_ = 0;
+void CopyRegister::part_with(wire::CopyId copy, const Keepers& keepers, uint64_t request) {
+  partings_.push_back({{.copy = copy, .deadline = clock_ + kWordLasts}, keepers, request});
 }
 
-void CopyRegister::on_list(std::span<const wire::CopyId> held) {
-  for (const wire::CopyId copy : held) {
-    if (wire::is_rescue(copy) ? dismissed_rescues_.contains(copy) : !wanted_.contains(copy))
-      unwanted_.push_back(copy);
+void CopyRegister::settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_t)> word_of) {
+  std::erase_if(partings_, [&](const Parting& parting) {
+    const Word one = word_of(parting.keepers[0], parting.request);
+    const Word other = word_of(parting.keepers[1], parting.request);
+    if (one == Word::failed || other == Word::failed) {
+      known_.erase(parting.item.copy);
+      return listing_wanted_ = true;
+    }
+    if (one == Word::awaited || other == Word::awaited) return false;
+    queue_free(parting.item);
+    return true;
+  });
+}
+
+void CopyRegister::on_heartbeat(const wire::DonorInfo& info, uint64_t generation) {
+  clock_ = info.clock;
+  if (std::exchange(generation_, generation) != generation) rescues_ = 0;
+  listing_wanted_ |= std::exchange(rescues_, info.callers_rescues) != info.callers_rescues;
+  listing_wanted_ |= !listing_ && info.callers_copies > known_.size() + frees_.size();
+}
+
+std::vector<wire::Holding> CopyRegister::on_list(uint64_t request, std::span<const wire::Holding> held,
+                                                 Instant now) {
+  std::vector<wire::Holding> strays;
+  if (!listing_ || listing_->request != request) return strays;
+  for (const wire::Holding& holding : held) {
+    if (!listing_->freed.contains(holding.copy) && known_.insert(holding.copy).second)
+      strays.push_back(holding);
   }
-  if (held.size() == wire::kMaxCopiesPerMessage) list_after_ = held.back();
-}
-
-void CopyRegister::on_rescues_taken(uint64_t generation, uint64_t count, Instant asked_at) {
-  if (listing_.generation != generation || listing_.count != count) {
-    listing_ = {.generation = generation, .count = count, .done = count == 0};
-    ++last_request_;
-  }
-  listing_.asked_at = asked_at;
-  listing_.due = !listing_.done;
-  if (listing_.done) rescues_known_at_ = asked_at;
-}
-
-std::vector<wire::Holding> CopyRegister::on_rescues(uint64_t request, std::span<const wire::Holding> held) {
-  std::vector<wire::Holding> found;
-  if (request != last_request_) return found;
-  ++last_request_;
-  for (const wire::Holding& rescue : held) {
-    if (rescue.copy / wire::kFirstRescue != 1 || dismissed_rescues_.contains(rescue.copy)) continue;
-    if (wanted_.insert(rescue.copy).second) found.push_back(rescue);
-  }
-  listing_.done = held.size() < wire::kMaxTicketsPerMessage;
-  listing_.due = !listing_.done;
-  if (listing_.done) {
-    rescues_known_at_ = listing_.asked_at;
+  if (!strays.empty()) freed_by_ = std::max(freed_by_, now + kTimeToJudgeStrays);
+  if (held.size() < wire::kMaxTicketsPerMessage) {
+    listed_since_ = std::exchange(listing_, std::nullopt)->since;
   } else {
-    listing_.after = held.back().copy;
+    listing_ = Listing{.since = listing_->since, .after = held.back().copy};
   }
-  return found;
+  return strays;
 }
 
-void CopyRegister::send(Address donor, Outgoing& outgoing, Instant now) {
-  constexpr Duration kPatience = 500ms;
-  for (std::span<const wire::CopyId> rest = unwanted_; !rest.empty();) {
+bool CopyRegister::has_listed_since(uint64_t request) {
+  if (listed_since_ > request) return true;
+  listing_wanted_ |= !listing_ || listing_->since <= request;
+  return false;
+}
+
+Instant CopyRegister::send(Address donor, Outgoing& outgoing, uint64_t& last_request, Instant now) {
+  send_frees(donor, outgoing, last_request, now);
+  if (!listing_ && std::exchange(listing_wanted_, false))
+    listing_ = Listing{.since = partings_.empty() ? ++last_request : partings_.front().request};
+  if (!listing_) return kNever;
+  if (listing_->request == 0) {
+    listing_->request = ++last_request;
+    listing_->freed.clear();
+  }
+  if (now >= listing_->due) {
+    outgoing.add(donor, Traffic::bulk, {.kind = wire::Kind::list, .id = listing_->request})
+        .put(wire::List{listing_->after});
+    listing_->due = now + kListPatience;
+  }
+  return listing_->due;
+}
+
+void CopyRegister::send_frees(Address donor, Outgoing& outgoing, uint64_t& last_request, Instant now) {
+  for (std::span<const wire::FreeItem> rest = frees_; !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
-    const wire::Header header{.kind = wire::Kind::free, .count = static_cast<uint16_t>(batch.size())};
+    const wire::Header header{
+        .kind = wire::Kind::free, .count = static_cast<uint16_t>(batch.size()), .id = ++last_request};
     outgoing.add(donor, Traffic::bulk, header).put_all(batch);
     rest = rest.subspan(batch.size());
-    freed_by_ = now + kPatience;
+    freed_by_ = now + kFreePatience;
   }
-  unwanted_.clear();
-  if (list_after_)
-    outgoing.add(donor, Traffic::bulk, {.kind = wire::Kind::list}).put(wire::List{*list_after_});
-  list_after_.reset();
-  if (std::exchange(listing_.due, false)) {
-    outgoing.add(donor, Traffic::bulk, {.kind = wire::Kind::list_rescues, .id = last_request_})
-        .put(wire::List{listing_.after});
-  }
+  frees_.clear();
+}
+
+Instant CopyRegister::freed_by() const {
+  return frees_.empty() && partings_.empty() && !listing_wanted_ && !listing_ ? freed_by_ : kNever;
 }
 
 }  // namespace farfence::host

@@ -1,64 +1,81 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
 #include "host/link/outgoing.h"
+#include "host/state/records.h"
 
 namespace farfence::host {
 
-// The copies that this host wants one donor to hold. Whatever else the donor holds for it is freed: after a
-// lost message, a crash in mid-grant, or a process that died while its daemon was down.
+// A donor that has one of an extent's other copies, in the generation in which it was known to.
+struct Keeper {
+  DonorIndex donor = 0;
+  uint64_t generation = 0;
+};
+using Keepers = std::array<Keeper, 2>;
+
+// The copies that this host knows one donor to hold. Any other that the donor lists is a *stray*: a rescue, a
+// copy that was given up while the donor was away, or rubbish after a lost message or a crash.
 //
-// A copy is added before its grant is asked for, and never again once removed. So a listed copy that is not
-// here can only be rubbish, however late the list arrives. Rescues are the exception: they are listed apart,
-// and each is added when it is first seen.
+// Requests are numbered in the order of their making. So "after" needs no clock, which a suspended machine
+// would stop.
 class CopyRegister {
  public:
-  void add(wire::CopyId copy) { wanted_.insert(copy); }
-  void remove(wire::CopyId copy);
-  [[nodiscard]] size_t size() const { return wanted_.size(); }
+  enum class Word : uint8_t { awaited, given, failed };
 
-  // The donor says that it holds this many.
-  void on_count(size_t held);
-  void on_list(std::span<const wire::CopyId> held);
+  void add(wire::CopyId copy) { known_.insert(copy); }
+  [[nodiscard]] size_t size() const { return known_.size(); }
+  // For a copy that nothing can rest on.
+  void free(wire::CopyId copy) { queue_free({.copy = copy}); }
+  // For any other. It is freed if both keepers answer a request after `request`. If not, it becomes a stray.
+  void part_with(wire::CopyId copy, const Keepers& keepers, uint64_t request);
+  void settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_t request)> word_of);
+
+  void on_heartbeat(const wire::DonorInfo& info, uint64_t generation);
   void on_freed(Instant now) { freed_by_ = now; }
+  // Adds the strays, and returns them.
+  std::vector<wire::Holding> on_list(uint64_t request, std::span<const wire::Holding> held, Instant now);
+  // Whether the donor has listed all its copies since that request. If not, it will be asked to.
+  [[nodiscard]] bool has_listed_since(uint64_t request);
 
-  // The donor's answer to a heartbeat that left at `asked_at`.
-  void on_rescues_taken(uint64_t generation, uint64_t count, Instant asked_at);
-  // Adds those that are new, and returns them.
-  std::vector<wire::Holding> on_rescues(uint64_t request, std::span<const wire::Holding> held);
-  // Every rescue that the donor held then has been listed.
-  [[nodiscard]] Instant rescues_known_at() const { return rescues_known_at_; }
-
-  // Nothing is sent twice: a loss shows in the next count.
-  void send(Address donor, Outgoing& outgoing, Instant now);
+  // Returns when to call again. No free is sent twice: a loss shows in the next count.
+  Instant send(Address donor, Outgoing& outgoing, uint64_t& last_request, Instant now);
   // When the last free was answered, or will be given up on.
-  [[nodiscard]] Instant freed_by() const { return unwanted_.empty() ? freed_by_ : kNever; }
+  [[nodiscard]] Instant freed_by() const;
 
  private:
-  struct RescueListing {
-    uint64_t generation = 0;
-    uint64_t count = 0;
-    Instant asked_at;
+  struct Parting {
+    wire::FreeItem item;
+    Keepers keepers;
+    uint64_t request = 0;
+  };
+  struct Listing {
+    uint64_t since = 0;  // It shows every copy that had left the register by this request.
     wire::CopyId after = 0;
-    bool due = false;
-    bool done = false;
+    uint64_t request = 0;  // For the next part. Zero until that is asked for.
+    Instant due{};
+    absl::btree_set<wire::CopyId> freed;  // Since that request, so perhaps after its answer.
   };
 
-  absl::btree_set<wire::CopyId> wanted_;
-  std::vector<wire::CopyId> unwanted_;
-  std::optional<wire::CopyId> list_after_;
+  void queue_free(const wire::FreeItem& item);
+  void send_frees(Address donor, Outgoing& outgoing, uint64_t& last_request, Instant now);
+
+  absl::btree_set<wire::CopyId> known_;
+  std::vector<Parting> partings_;  // Oldest first.
+  std::vector<wire::FreeItem> frees_;
   Instant freed_by_{};
 
-  absl::btree_set<wire::CopyId>
-      dismissed_rescues_;  // A free may be on its way, so they are never added again.
-  RescueListing listing_;
-  uint64_t last_request_ = 0;
-  Instant rescues_known_at_{};
+  uint64_t generation_ = 0;  // These three as last heard.
+  uint64_t rescues_ = 0;
+  Instant clock_{};
+
+  std::optional<Listing> listing_;
+  bool listing_wanted_ = false;
+  uint64_t listed_since_ = 0;
 };
 
 }  // namespace farfence::host

@@ -41,13 +41,15 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
   if (!open_.empty()) fleet.enrol(first_ticket());
 }
 
+ExtentMap::~ExtentMap() { fleet_.count_single(-static_cast<int64_t>(totals_.single_copy)); }
+
 bool ExtentMap::refresh() {
   const uint64_t fleet_revision = fleet_.revision();
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
-  const bool rescued = take_rescues();  // First, so that the view has their donors.
+  const bool found_strays = take_strays();  // First, so that the view has their donors.
   FleetView before = std::exchange(view_, fleet_.view());
   before.resize(view_.size());
-  if (std::ranges::equal(before, view_, same_but_for_load)) return rescued;
+  if (std::ranges::equal(before, view_, same_but_for_load)) return found_strays;
   for (const Extent extent : open_) {
     for (const Copy& copy : copies(extent)) {
       const DonorView& was = before[copy.donor()];
@@ -58,46 +60,53 @@ bool ExtentMap::refresh() {
         set_complete(extent, copy.id(), false);
       } else if (is.health != was.health || is.ailment != was.ailment || is.late != was.late ||
                  is.draining != was.draining || is.domain != was.domain) {
+        rely_on_all(extent);
         note_change(extent);
       }
     }
+  }
+  for (const auto& [extent, spare] : spares_) {
+    if (view_[spare.donor].health != before[spare.donor].health) note_change(extent);
   }
   ++revision_;
   return true;
 }
 
-bool ExtentMap::take_rescues() {
+bool ExtentMap::take_strays() {
   if (open_.empty()) return false;
-  const std::vector<Rescue> rescues = fleet_.take_rescues(first_ticket());
-  for (const auto& [extent, copy] : rescues) {
-    spares_.emplace(extent, copy);
-    note_change(extent);
-    if (!committed(extent)) {
-      release_spares(extent);
-      continue;
+  const std::vector<Stray> strays = fleet_.take_strays(first_ticket());
+  for (const auto& [extent, copy] : strays) {
+    if (committed(extent)) {
+      spares_.emplace(extent, copy);
+      note_change(extent);
+    } else {
+      fleet_.release_copy(copy);
     }
-    // A host that was paused may not have noticed yet what made donors take this rescue.
-    for (const Copy& known : copies(extent)) set_complete(extent, known.id(), false);
   }
-  return !rescues.empty();
+  return !strays.empty();
 }
 
+// A donor that answered at another's address may have been granted a copy of the same name.
 void ExtentMap::adopt_spares(Extent extent) {
-  for (auto [spare, end] = spares_.equal_range(extent); spare != end;) {
-    const CopyRef copy = spare->second;
+  const auto is_up = [&](const Copy& copy) { return view_[copy.donor()].up(); };
+  for (const Copy& spare : spares(extent)) {
     const Copies held = copies(extent);
-    if (view_[copy.donor].health == Health::gone) {
-      fleet_.release_copy(copy);
-    } else if (held.size() < kMaxCopies &&
-               std::ranges::count(held, static_cast<DonorIndex>(copy.donor), &Copy::donor) == 0) {
-      enter(extent, {.ref = copy, .granted = true, .complete = false});
+    const auto clashes = [&](const Copy& copy) {
+      return copy.donor() == spare.donor() || copy.id() == spare.id();
+    };
+    if (view_[spare.donor()].health == Health::gone) {
+      fleet_.release_copy(spare.ref);
+    } else if (is_up(spare) && std::ranges::none_of(held, clashes) &&
+               (held.size() < kMaxCopies || !std::ranges::all_of(held, is_up))) {
+      make_way(extent, nullptr);
+      enter(extent, spare);
       note_change(extent);
       ++revision_;
     } else {
-      ++spare;
       continue;
     }
-    spare = spares_.erase(spare);
+    const auto [first, last] = spares_.equal_range(extent);
+    spares_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == spare.ref; }));
   }
 }
 
@@ -108,9 +117,53 @@ Copies ExtentMap::spares(Extent extent) const {
   return found;
 }
 
-void ExtentMap::release_spares(Extent extent) {
-  for (const Copy& spare : spares(extent)) fleet_.release_copy(spare.ref);
+void ExtentMap::make_way(Extent extent, const Copy* keeper) {
+  const Copies held = copies(extent);
+  if (held.size() < kMaxCopies || give_up_stranded(extent)) return;
+  const Copy least_use = std::ranges::max(held, {}, [&](const Copy& copy) {
+    return std::tuple(keeper == nullptr || copy.id() != keeper->id(), !view_[copy.donor()].up(),
+                      !copy.complete, copy.granted, copy.failed_pulls);
+  });
+  if (!least_use.granted) return remove(extent, least_use.id());
+  spares_.emplace(extent, vacate(extent, least_use.id()));
+}
+
+// Spares take room. Without this, an extent whose source no donor can reach would leave one on every donor.
+bool ExtentMap::give_up_stranded(Extent extent) {
+  const Copies up = copies_up(extent);
+  const auto stranded =
+      std::ranges::find_if(up, [](const Copy& copy) { return copy.dispensable && copy.failed_pulls != 0; });
+  const auto source = std::ranges::find(up, true, &Copy::complete);
+  if (stranded == up.end() || source == up.end()) return false;
+  const auto second = std::ranges::find_if(
+      up, [&](const Copy& copy) { return copy.id() != stranded->id() && span_two_domains({*source, copy}); });
+  if (second == up.end()) return false;
+  give_up(extent, vacate(extent, stranded->id()), *source, *second);
+  return true;
+}
+
+void ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
+  for (const Copy& copy : copies(extent)) {
+    if (copy.id() == one.id() || copy.id() == other.id()) continue;
+    if (copy.granted) {
+      give_up(extent, vacate(extent, copy.id()), one, other);
+    } else {
+      remove(extent, copy.id());
+    }
+  }
+  for (const Copy& spare : spares(extent)) give_up(extent, spare.ref, one, other);
   spares_.erase(extent);
+}
+
+// This map's view may be of any age, so the fleet asks the keepers' donors first.
+void ExtentMap::give_up(Extent extent, CopyRef copy, const Copy& one, const Copy& other) {
+  if (!written(extent)) return fleet_.release_copy(copy);
+  const auto keeper = [&](const Copy& kept) { return Keeper{kept.donor(), view_[kept.donor()].generation}; };
+  fleet_.part_with(copy, {keeper(one), keeper(other)});
+}
+
+void ExtentMap::rely_on_all(Extent extent) {
+  for (Copy& copy : states()[extent].copies) copy.dispensable = false;
 }
 
 bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
@@ -138,7 +191,8 @@ void ExtentMap::close(Extent extent) {
   note_change(extent);
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());
   states()[extent] = {.changed = true};
-  release_spares(extent);
+  for (const Copy& spare : spares(extent)) fleet_.release_copy(spare.ref);
+  spares_.erase(extent);
   if (open_.erase(extent) != 0 && open_.empty()) fleet_.withdraw(first_ticket());
 }
 
@@ -220,24 +274,28 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
 }
 
 void ExtentMap::add(Extent extent, CopyRef copy) {
-  enter(extent, {.ref = copy, .granted = false, .complete = false});
+  enter(extent, {.ref = copy, .granted = false, .complete = false, .dispensable = true});
   refresh();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
-void ExtentMap::remove(Extent extent, wire::CopyId id) {
+CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const size_t slot = slot_of(extent, id);
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
   states()[extent].copies[slot] = {};
-  fleet_.release_copy(copy);
+  rely_on_all(extent);
   note_change(extent);
   ++revision_;
+  return copy;
 }
+
+void ExtentMap::remove(Extent extent, wire::CopyId id) { fleet_.release_copy(vacate(extent, id)); }
 
 void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));
   copy.granted = true;
   // A clone is as good as its original, unless the donor has had a setback since it was asked for.
   copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
+  copy.dispensable &= !copy.complete && !cloned;
   note_change(extent);
   ++revision_;
 }
@@ -247,6 +305,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   states()[extent].copies.at(slot).complete = complete;
   if (complete) states()[extent].copies[slot].failed_pulls = 0;
   if (!complete) ++states()[extent].setbacks[slot];
+  rely_on_all(extent);
   note_change(extent);
 }
 
@@ -258,7 +317,14 @@ void ExtentMap::note_write(Extent extent, const Copies& targets) {
   State& state = states()[extent];
   for (size_t slot = 0; slot < kMaxCopies; ++slot) {
     Copy& copy = state.copies[slot];
-    if (!copy.granted || std::ranges::count(targets, copy.id(), &Copy::id) != 0) continue;
+    if (!copy.granted) continue;
+    if (const auto* target = std::ranges::find(targets, copy.id(), &Copy::id); target != targets.end()) {
+      if (!copy.dispensable) continue;
+      Copies others = targets;
+      others.erase(others.begin() + (target - targets.begin()));
+      copy.dispensable = span_two_domains(others);
+      continue;
+    }
     ++state.setbacks[slot];
     if (std::exchange(copy.complete, false)) note_change(extent);
   }
@@ -299,6 +365,7 @@ std::optional<Extent> ExtentMap::take_changed() {
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
   if (!exposure.single) return exposure;
+  exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const auto& copies = states()[extent].copies;
   for (const Copy& copy : copies) {
     const auto stands_in = [&](const Copy& other) {
@@ -313,6 +380,8 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
 void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.committed += exposure.committed ? sign : 0;
   totals_.single_copy += exposure.single ? sign : 0;
+  totals_.sourceless += exposure.sourceless ? sign : 0;
+  if (exposure.single) fleet_.count_single(sign);
   for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
     if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
   }

@@ -15,6 +15,7 @@ struct Copy {
   bool granted;
   bool complete;          // It holds the latest version of every page whose frame may be reused.
   uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.
+  bool dispensable;       // It is new, and every write that it took went to two other failure domains too.
 
   [[nodiscard]] DonorIndex donor() const { return ref.donor; }
   [[nodiscard]] wire::CopyId id() const { return ref.id; }
@@ -24,8 +25,9 @@ using Copies = absl::InlinedVector<Copy, kMaxCopies>;
 
 struct ExtentTotals {
   uint64_t committed = 0;
-  uint64_t single_copy = 0;                    // Committed, and not safe.
-  std::map<DonorIndex, uint64_t> sole_copies;  // Those of them that depend on this donor.
+  uint64_t single_copy = 0;  // Committed, and not safe.
+  uint64_t sourceless = 0;   // Those of them with no complete copy up. Any absent donor may have a stray.
+  std::map<DonorIndex, uint64_t> sole_copies;  // Those that are known to depend on this donor.
 };
 
 // Where one partition's extents are, judged against its own snapshot of the fleet.
@@ -37,6 +39,8 @@ class ExtentMap {
  public:
   // Takes over the copies in the record. None is complete until it has been audited.
   ExtentMap(PartitionRecord& record, Fleet& fleet);
+  ExtentMap(const ExtentMap&) = delete;
+  ~ExtentMap();
 
   // Catches up with the fleet. Returns whether anything changed.
   bool refresh();
@@ -72,17 +76,17 @@ class ExtentMap {
   [[nodiscard]] bool span_two_domains(const Copies& copies) const;
   [[nodiscard]] bool any_avoided(const Copies& copies) const;
 
-  // A rescue becomes an incomplete copy, unless its donor has one already or the extent has all that it can.
-  // Then it is a *spare*: a source for syncs and no more.
+  // A *spare* has no slot: it is a source for syncs and no more. Only its donor keeps it on record, so the
+  // next daemon finds it as a stray. Strays start as spares, and become incomplete copies where they can.
   void adopt_spares(Extent extent);
   [[nodiscard]] Copies spares(Extent extent) const;
-  void release_spares(Extent extent);
-  // No donor can hold a page of this process, but in the copies and spares.
-  [[nodiscard]] bool knows_all_holders(Instant now) const {
-    return fleet_.knows_all_rescues(first_ticket(), now);
-  }
+  // Sees to it that a slot is free, and leaves `keeper` in its own. No page has fewer copies for that.
+  void make_way(Extent extent, const Copy* keeper);
+  // Gives up the other copies and the spares. These two must be complete.
+  void keep_only(Extent extent, const Copy& one, const Copy& other);
 
   void add(Extent extent, CopyRef copy);
+  // For a copy that has no page that is wanted, or that no longer exists.
   void remove(Extent extent, wire::CopyId id);
   void set_granted(Extent extent, wire::CopyId id, bool cloned);
   void set_complete(Extent extent, wire::CopyId id, bool complete);
@@ -112,6 +116,7 @@ class ExtentMap {
   struct Exposure {
     bool committed;
     bool single;
+    bool sourceless;
     uint8_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
   };
@@ -129,8 +134,12 @@ class ExtentMap {
   [[nodiscard]] Copies copies_up(Extent extent) const;
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
-  bool take_rescues();
+  bool take_strays();
   void enter(Extent extent, const Copy& copy);
+  CopyRef vacate(Extent extent, wire::CopyId id);
+  void give_up(Extent extent, CopyRef copy, const Copy& one, const Copy& other);
+  bool give_up_stranded(Extent extent);
+  void rely_on_all(Extent extent);
 
   PartitionRecord& record_;
   Fleet& fleet_;

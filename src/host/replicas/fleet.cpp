@@ -110,7 +110,8 @@ bool Fleet::forget(std::string_view name, Address address) {
   bool found = false;
   for (size_t donor = 0; donor < view_.size(); ++donor) {
     const Health health = view_[donor].health;
-    if (record_.donors[donor].name.view() != name || health == Health::up || health == Health::gone) continue;
+    if (health == Health::up || health == Health::gone) continue;
+    if (record_.donors[donor].identity != 0 && record_.donors[donor].name.view() != name) continue;
     if (view_[donor].address != address && view_[donor].address != Address{}) continue;
     give_up(static_cast<DonorIndex>(donor));
     found = true;
@@ -156,8 +157,18 @@ CopyRef Fleet::register_copy(DonorIndex donor, wire::CopyId id) {
 
 void Fleet::release_copy(CopyRef copy) {
   const std::lock_guard lock(mutex_);
-  donors_[copy.donor].copies.remove(copy.id);
-  uint32_t& committed = view_[copy.donor].committed_extents;
+  donors_[copy.donor].copies.free(copy.id);
+  count_release(copy.donor);
+}
+
+void Fleet::part_with(CopyRef copy, const Keepers& keepers) {
+  const std::lock_guard lock(mutex_);
+  donors_[copy.donor].copies.part_with(copy.id, keepers, ++last_request_);
+  count_release(copy.donor);
+}
+
+void Fleet::count_release(DonorIndex donor) {
+  uint32_t& committed = view_[donor].committed_extents;
   committed -= std::min(committed, 1U);
   options_.wake();
 }
@@ -199,31 +210,44 @@ bool Fleet::claim_move(DonorIndex from) {
 
 void Fleet::enrol(uint64_t first_ticket) {
   const std::lock_guard lock(mutex_);
-  rescues_.try_emplace(first_ticket);
+  strays_.try_emplace(first_ticket);
 }
 
 void Fleet::withdraw(uint64_t first_ticket) {
-  const std::vector<Rescue> unclaimed = [&] {
+  const std::vector<Stray> unclaimed = [&] {
     const std::lock_guard lock(mutex_);
-    return std::move(rescues_.extract(first_ticket).mapped());
+    return std::move(strays_.extract(first_ticket).mapped());
   }();
-  for (const Rescue& rescue : unclaimed) release_copy(rescue.copy);
+  for (const Stray& stray : unclaimed) release_copy(stray.copy);
 }
 
-std::vector<Rescue> Fleet::take_rescues(uint64_t first_ticket) {
+std::vector<Stray> Fleet::take_strays(uint64_t first_ticket) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(rescues_.at(first_ticket), {});
+  return std::exchange(strays_.at(first_ticket), {});
 }
 
-bool Fleet::knows_all_rescues(uint64_t first_ticket, Instant now) const {
+uint64_t Fleet::mark_request() {
   const std::lock_guard lock(mutex_);
-  if (now - in_touch_at_ > kLongestUnnoticedGap || !rescues_.at(first_ticket).empty()) return false;
+  return ++last_request_;
+}
+
+uint64_t Fleet::take_census(uint64_t first_ticket, uint64_t request) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t census = std::max(request, last_upheaval_);
+  bool complete = watching_ && strays_.at(first_ticket).empty();
   for (size_t donor = 0; donor < view_.size(); ++donor) {
-    const Health least_hopeless = record_.donors[donor].identity != 0 ? Health::gone : Health::down;
-    if (view_[donor].health < least_hopeless && donors_[donor].copies.rescues_known_at() < back_at_)
-      return false;
+    if (view_[donor].health != Health::gone) complete &= donors_[donor].copies.has_listed_since(census);
   }
-  return true;
+  if (!complete) options_.wake();
+  return complete ? census : 0;
+}
+
+uint32_t Fleet::unsafe_extents() const {
+  if (restoring_) return UINT32_MAX;
+  int64_t out_of_reach = 0;
+  for (size_t donor = 0; donor < view_.size(); ++donor)
+    out_of_reach += view_[donor].up() ? 0 : static_cast<int64_t>(donors_[donor].copies.size());
+  return static_cast<uint32_t>(std::max<int64_t>(single_extents_, out_of_reach));
 }
 
 bool Fleet::begin_asking(DonorIndex donor, Instant now, Instant overdue) {

@@ -31,8 +31,8 @@ struct DonorReport {
   Duration round_trip{};
 };
 
-// A copy that a donor made while this host was away. It is this host's until it is released.
-struct Rescue {
+// A copy that only its donor had on record. It is this host's until it is released.
+struct Stray {
   Extent extent = 0;
   CopyRef copy{};
 };
@@ -87,7 +87,10 @@ class Fleet final : private Trials::Surroundings {
   tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
   CopyRef new_copy_on(DonorIndex donor);
   void restore_copy(CopyRef copy);
+  // For a copy that nothing can rest on.
   void release_copy(CopyRef copy);
+  // For any other. It is freed only on fresh word of both keepers, and otherwise comes back as a stray.
+  void part_with(CopyRef copy, const Keepers& keepers);
   void note_full(DonorIndex donor, uint32_t ceiling);
 
   // Rises, with the revision, when there are new moves to claim. Those not claimed within the round lapse.
@@ -95,13 +98,18 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] std::vector<Move> moves() const;
   [[nodiscard]] bool claim_move(DonorIndex from);
 
-  // A process is enrolled while it has extents. The rescues of any other are freed as they are found.
+  // A process is enrolled while it has extents. The strays of any other are freed as they are found.
   void enrol(uint64_t first_ticket);
   void withdraw(uint64_t first_ticket);
   // The revision rises when there are some.
-  std::vector<Rescue> take_rescues(uint64_t first_ticket);
-  // Every donor has listed its rescues since this host was last away, and the process has taken its own.
-  [[nodiscard]] bool knows_all_rescues(uint64_t first_ticket, Instant now) const;
+  std::vector<Stray> take_strays(uint64_t first_ticket);
+  // A number that is above every earlier request's, and below every later one's.
+  uint64_t mark_request();
+  // Has every donor that is not forgotten list its copies, after `request` and after the last change in any
+  // donor's generation. Zero until they have, and the process has taken its strays. Then it names the census.
+  [[nodiscard]] uint64_t take_census(uint64_t first_ticket, uint64_t request);
+
+  void count_single(int64_t change) { single_extents_ += change; }
 
   // Bounds the repairs that the whole host has under way.
   [[nodiscard]] bool begin_repair();
@@ -117,13 +125,11 @@ class Fleet final : private Trials::Surroundings {
   uint64_t next_fork() { return ++record_.last_fork; }
 
  private:
-  // After a longer gap in this host's heartbeats, donors may have taken it for away. An idle one leaves 6 s.
-  static constexpr Duration kLongestUnnoticedGap = wire::kHostAwayAfter - 2s;
-
   struct Donor {
     Pulse pulse;
     CopyRegister copies;
     uint64_t directory_digest = 0;
+    uint64_t last_answered = 0;  // The number of a heartbeat.
   };
   struct Signals {
     std::atomic<bool> suspected = false;
@@ -142,8 +148,10 @@ class Fleet final : private Trials::Surroundings {
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   Instant watch(DonorIndex donor, Instant now);
-  void look_for_rescues(DonorIndex donor, uint64_t rescues_taken);
-  void on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader);
+  void on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now);
+  void settle_partings(DonorIndex donor);
+  void count_release(DonorIndex donor);
+  [[nodiscard]] uint32_t unsafe_extents() const;
   Instant balance(Instant now);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
 
@@ -161,6 +169,7 @@ class Fleet final : private Trials::Surroundings {
   std::atomic<uint64_t> revision_ = 1;
   std::atomic<uint64_t> balance_round_ = 0;
   std::atomic<unsigned> repairs_ = 0;
+  std::atomic<int64_t> single_extents_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
   Address own_address_;
   Outgoing outgoing_;
@@ -173,12 +182,11 @@ class Fleet final : private Trials::Surroundings {
   std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
   Trials trials_{*this, view_, outgoing_, random_};
-  std::map<uint64_t, std::vector<Rescue>> rescues_;  // By the first ticket of an enrolled process.
-  Instant in_touch_at_{};                            // When the latest heartbeat that was answered left.
-  Instant back_at_{};                                // The same, for the first after a long gap.
+  std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
+  uint64_t last_upheaval_ = 0;  // The last request before a donor was found to have lost something.
   std::vector<Move> moves_;
   Instant next_balance_{};
-  uint64_t last_request_ = 0;  // The id of a heartbeat or a lap.
+  uint64_t last_request_ = 0;  // Its id.
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
   Instant first_tick_ = kNever;

@@ -56,7 +56,7 @@ class FleetTest : public testing::Test, Sender {
     const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
     wire::Writer reply;
     reply.put(wire::Header{.kind = request.kind,
-                           .count = request.kind == wire::Kind::list_rescues ? rescues : request.count,
+                           .count = request.kind == wire::Kind::list ? rescues : request.count,
                            .id = request.id,
                            .stamp = 1});
     if (request.kind == wire::Kind::heartbeat) {
@@ -71,7 +71,7 @@ class FleetTest : public testing::Test, Sender {
                                 .callers_rescues = rescues});
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
-    if (request.kind == wire::Kind::list_rescues)
+    if (request.kind == wire::Kind::list)
       reply.put(wire::Holding{.copy = wire::kFirstRescue + to.port, .ticket = donor.rescued_ticket});
     if (request.kind == wire::Kind::sync) reply.put(wire::SyncResult{.lacking = {1}, .conclusive = 1});
     std::vector message(reply.bytes().begin(), reply.bytes().end());
@@ -302,6 +302,7 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
   replicas_.record.extents[0].written = true;
   for (FakeDonor& donor : donors_) donor.rescued_ticket = wire::ticket_of(replicas_.map.first_ticket(), 0);
+  for (const Copy& copy : replicas_.map.copies(0)) replicas_.map.set_complete(0, copy.id(), false);
   const auto holders = [&] { return replicas_.map.copies(0).size() + replicas_.map.spares(0).size(); };
   for (const DonorIndex donor : {0, 1, 2}) fleet_.suspect(donor);
   ASSERT_TRUE(run_until([&] { return holders() == 5; }, 1s));

@@ -25,6 +25,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     first_tick_ = std::min(first_tick_, now);
     watching_ = !restoring_;
     if (trials_.cut_off()) cut_off_at_ = now;
+    for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
         next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
@@ -62,8 +63,21 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     if (past_grace && donor.pulse.silent(now)) view.capacity_extents = record_.donors[index].capacity_extents;
     update(index, view);
   }
-  if (view.up()) donor.copies.send(view.address, outgoing_, now);
-  return std::min(donor.pulse.due(), next_trial);
+  // Until every partition is restored, their copies would pass for strays.
+  const Instant next_list =
+      view.up() && watching_ ? donor.copies.send(view.address, outgoing_, last_request_, now) : kNever;
+  return std::min({donor.pulse.due(), next_trial, next_list});
+}
+
+void Fleet::settle_partings(DonorIndex donor) {
+  using Word = CopyRegister::Word;
+  donors_[donor].copies.settle_partings([&](const Keeper& keeper, uint64_t request) {
+    const DonorView& view = view_[keeper.donor];
+    if (!view_[donor].up() || !view.up() || view.generation != keeper.generation) return Word::failed;
+    if (donors_[keeper.donor].last_answered > request) return Word::given;
+    donors_[keeper.donor].pulse.hurry({});
+    return Word::awaited;
+  });
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {
@@ -78,9 +92,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == wire::Kind::heartbeat) {
     on_heartbeat(*donor, *header, reader, now);
   } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
-    donors_[*donor].copies.on_list(reader.take<wire::CopyId>(header->count));
-  } else if (header->kind == wire::Kind::list_rescues && header->stamp == view_[*donor].generation) {
-    on_rescues(*donor, *header, reader);
+    on_list(*donor, *header, reader, now);
   } else if (header->kind == wire::Kind::free) {
     donors_[*donor].copies.on_freed(now);
   } else if (header->kind == wire::Kind::farewell && header->stamp == view_[*donor].generation) {
@@ -112,36 +124,29 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].round_trip = donors_[asked].pulse.round_trip();
   signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
-  if (watching_) {
-    donors_[asked].copies.on_count(info->callers_copies);
-    look_for_rescues(asked, info->callers_rescues);
-  }
+  donors_[asked].last_answered = header.id;
+  if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   for (const Address address : reader.take<Address>(header.count)) {
     if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);
   }
 }
 
-void Fleet::look_for_rescues(DonorIndex donor, uint64_t rescues_taken) {
-  const Instant asked_at = donors_[donor].pulse.confirmed_at();
-  if (asked_at - in_touch_at_ > kLongestUnnoticedGap) back_at_ = asked_at;
-  in_touch_at_ = std::max(in_touch_at_, asked_at);
-  donors_[donor].copies.on_rescues_taken(view_[donor].generation, rescues_taken, asked_at);
-}
-
-// Hands the copies that a donor made while this host was away to the processes whose extents they are.
-void Fleet::on_rescues(DonorIndex donor, const wire::Header& header, wire::Reader reader) {
+// Hands the strays to the processes whose extents they are.
+void Fleet::on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now) {
   CopyRegister& copies = donors_[donor].copies;
-  for (const wire::Holding& found : copies.on_rescues(header.id, reader.take<wire::Holding>(header.count))) {
+  for (const wire::Holding& found :
+       copies.on_list(header.id, reader.take<wire::Holding>(header.count), now)) {
     const uint64_t first_ticket = found.ticket / wire::kTicketsOfProcess * wire::kTicketsOfProcess;
-    if (const auto process = rescues_.find(first_ticket); process != rescues_.end()) {
-      process->second.push_back(
-          {.extent = static_cast<Extent>((found.ticket - first_ticket) / wire::kTicketStep),
-           .copy = {.id = found.copy, .donor = donor}});
-      ++revision_;
-    } else {
-      copies.remove(found.copy);
+    const auto process = strays_.find(first_ticket);
+    if (process == strays_.end() || found.copy == 0 || found.copy >= 2 * wire::kFirstRescue) {
+      copies.free(found.copy);
+      continue;
     }
+    process->second.push_back(
+        {.extent = static_cast<Extent>((found.ticket - first_ticket) / wire::kTicketStep),
+         .copy = {.id = found.copy, .donor = donor}});
+    ++revision_;
   }
 }
 
@@ -254,6 +259,8 @@ void Fleet::update(DonorIndex donor, const DonorView& view) {
     constexpr std::array kWords{"up", "silent", "down", "gone"};
     spdlog::info("donor {} is {}", name_of(donor), kWords[static_cast<size_t>(view.health)]);
   }
+  if (view.generation != view_[donor].generation || view.health == Health::gone)
+    last_upheaval_ = last_request_;
   // A donor that is out of reach may answer at one of its other addresses.
   if (view.health == Health::down) {
     aliases_.clear();

@@ -13,11 +13,11 @@ channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, uint
 channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequest request, Instant now) {
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
-  if (holders.size() == kMaxCopies) return channel::Refusal::replicas;
   request.holders = holders;
   if (partner != nullptr) request.other_domain = map_.view()[partner->donor()].domain;
   const auto placed = fleet_.place_copy(request, now);
   if (!placed) return placed.error();
+  map_.make_way(extent, partner);
   ask(extent, *placed, request.ceiling, 0);
   return channel::Refusal::none;
 }

@@ -18,12 +18,6 @@ constexpr Duration kTurnPoll = 500us;
 constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
 constexpr Duration kLongestSyncPatience = 500ms;
-// Donors bring their rescues up to date only once the host has been away for longer.
-constexpr Duration kGleaningLasts = wire::kHostAwayAfter / 2;
-
-bool names(const wire::Sync& request, const Copy& source) {
-  return std::ranges::count(request.sources, source.id(), &wire::SyncSource::copy) != 0;
-}
 
 }  // namespace
 
@@ -84,18 +78,15 @@ Copies Repair::to_complete(Extent extent) const {
 void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
   queued_unwritten_.erase(extent);
-  if (!map_.committed(extent)) return end_job(extent);
+  if (!map_.committed(extent)) return finish(extent);
   map_.adopt_spares(extent);
   relieve(extent, now);
   const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
   if (std::ranges::count(kept, true, &Copy::complete) == 2) {
-    for (const Copy& copy : copies) {
-      if (std::ranges::count(kept, copy.id(), &Copy::id) == 0) map_.remove(extent, copy.id());
-    }
-    map_.release_spares(extent);
+    map_.keep_only(extent, kept[0], kept[1]);
     map_.clear_waiters(extent);
-    return end_job(extent);
+    return finish(extent);
   }
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
@@ -120,24 +111,6 @@ void Repair::regrant(Extent extent, Instant now) {
   }
 }
 
-// Gives up a copy that is no page's second, if there is one. An incomplete copy that is out of reach may well
-// be: it has the writes that the others missed.
-void Repair::make_way(Extent extent, const Copy& keeper) {
-  if (!keeper.complete) return;
-  const Copies copies = map_.read_order(extent);
-  const auto pairs_with_keeper = [&](const Copy& copy) {
-    const bool domain_unknown =
-        map_.view()[copy.donor()].generation == 0;  // Not heard since the daemon started.
-    return domain_unknown || map_.span_two_domains({keeper, copy});
-  };
-  const auto partner = std::ranges::find_if(
-      copies, [&](const Copy& copy) { return copy.complete && pairs_with_keeper(copy); });
-  for (auto copy = copies.rbegin(); copy != copies.rend(); ++copy) {
-    const bool needed = partner != copies.end() ? copy->id() == partner->id() : pairs_with_keeper(*copy);
-    if (!needed && copy->id() != keeper.id()) return map_.remove(extent, copy->id());
-  }
-}
-
 // Adds a copy to take the place of one on an avoided donor, if that donor would otherwise have work to do.
 void Repair::relieve(Extent extent, Instant now) {
   if (!map_.any_avoided(map_.copies(extent))) return;
@@ -150,7 +123,6 @@ void Repair::relieve(Extent extent, Instant now) {
 
 void Repair::add_copies(Extent extent, Instant now) {
   for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
-    if (!kept.empty() && map_.copies(extent).size() == kMaxCopies) make_way(extent, kept[0]);
     const Refusal refusal =
         grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), wire::kFullCeiling, now);
     if (refusal != Refusal::none) {
@@ -189,7 +161,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
 
 void Repair::advance(Extent extent, Job& job, Instant now) {
   // A donor that has come back lacks only a few pages, so the filling of its replacement is not waited for.
-  if (job.sync && map_.view()[job.sync->donor].up() &&
+  if (job.sync && map_.view()[job.sync->donor()].up() &&
       std::ranges::count(to_complete(extent), job.sync->request.copy, &Copy::id) != 0) {
     return;
   }
@@ -212,48 +184,13 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.request.copy = target.id();
   sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
   pages_.relied_on(extent, sync.request.wanted);
-  std::vector<wire::SyncSource> sources;
-  for (const Copy& copy : worth_asking(extent, target.id(), now)) {
+  sync.question = inquest_.question_for(extent, target, turn_);
+  std::ranges::transform(sync.question.sources, sync.request.sources.begin(), [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
-    if (donor.up()) sources.push_back({.address = donor.address, .copy = copy.id()});
-  }
-  // Spares can make them more than one sync names. Then they take turns.
-  if (sources.size() > wire::kMaxSources) std::ranges::shuffle(sources, std::minstd_rand(turn_ + 1));
-  std::copy_n(sources.begin(), std::min(sources.size(), wire::kMaxSources), sync.request.sources.begin());
-  sync.donor = target.donor();
+    return wire::SyncSource{.address = donor.address, .copy = copy.id(), .generation = donor.generation};
+  });
   sync.id = own_part_of(fleet_.next_version());  // Never repeated, even by the next daemon.
-  sync.setbacks = map_.setbacks(extent, target.id());
   sync.started = sync.due = now;
-}
-
-// The holders that may have a page that the target lacks.
-Copies Repair::worth_asking(Extent extent, wire::CopyId target, Instant now) const {
-  Copies holders = map_.read_order(extent);
-  std::ranges::copy(map_.spares(extent), std::back_inserter(holders));
-  const auto [first, last] = gleanings_.equal_range(extent);
-  const auto has_nothing_new = [&](const Copy& copy) {
-    return copy.id() == target || std::any_of(first, last, [&](const auto& entry) {
-             const Gleaning& gleaning = entry.second;
-             return gleaning.spare == copy.id() && gleaning.by == target &&
-                    gleaning.setbacks == map_.setbacks(extent, target) && now - gleaning.at < kGleaningLasts;
-           });
-  };
-  holders.erase(std::ranges::remove_if(holders, has_nothing_new).begin(), holders.end());
-  return holders;
-}
-
-bool Repair::asked_everyone(Extent extent, const wire::Sync& request, Instant now) const {
-  const auto asked = [&](const Copy& copy) { return names(request, copy); };
-  return map_.knows_all_holders(now) && std::ranges::all_of(worth_asking(extent, request.copy, now), asked);
-}
-
-void Repair::note_gleanings(Extent extent, const Sync& sync) {
-  std::erase_if(gleanings_,
-                [&](const auto& entry) { return sync.started - entry.second.at >= kGleaningLasts; });
-  for (const Copy& spare : map_.spares(extent)) {
-    if (names(sync.request, spare))
-      gleanings_.emplace(extent, Gleaning{spare.id(), sync.request.copy, sync.setbacks, sync.started});
-  }
 }
 
 wire::SyncRank Repair::rank_of(Extent extent) const {
@@ -274,14 +211,14 @@ Instant Repair::send_syncs(Outgoing& outgoing, Instant now) {
 
 // Returns when to ask again.
 Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now) {
-  const Duration round_trip = fleet_.round_trip(sync.donor);
+  const Duration round_trip = fleet_.round_trip(sync.donor());
   sync.request.rank = rank_of(extent);
   if (sync.request.rank != wire::SyncRank::awaited &&
-      !fleet_.begin_asking(sync.donor, now, now + kSyncPatience + 4 * round_trip)) {
+      !fleet_.begin_asking(sync.donor(), now, now + kSyncPatience + 4 * round_trip)) {
     return now + std::max(round_trip, kTurnPoll);
   }
-  if (!std::exchange(sync.answered, false)) fleet_.note_overdue(sync.donor);
-  outgoing.add(map_.view()[sync.donor].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
+  if (!std::exchange(sync.answered, false)) fleet_.note_overdue(sync.donor());
+  outgoing.add(map_.view()[sync.donor()].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
       .put(sync.request);
   return now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) + 4 * round_trip;
 }
@@ -292,9 +229,9 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   if (found == jobs_.end()) return;
   const Extent extent = found->first;
   std::unique_ptr<Sync>& sync = found->second.sync;
-  if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor, header)) return;
+  if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
 
-  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor);
+  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor());
   if (header.status == wire::Status::no_such_copy) {
     map_.remove(extent, sync->request.copy);
   } else if (const auto* result = reader.take<wire::SyncResult>();
@@ -304,27 +241,30 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
 }
 
 void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now) {
-  const bool undisturbed = map_.setbacks(extent, sync.request.copy) == sync.setbacks;
-  const bool conclusive = undisturbed && result.conclusive != 0 && asked_everyone(extent, sync.request, now);
-  bool complete = undisturbed;
+  const wire::CopyId target = sync.request.copy;
+  const auto& wanted = sync.request.wanted;
+  std::vector<uint32_t> lacking;
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
-    const wire::Version wanted = sync.request.wanted[offset];
-    if (wanted == 0 || ((result.lacking[offset / 64] >> (offset % 64)) & 1) == 0) continue;
-    complete = false;
-    if (conclusive) pages_.lose(first_page_of(extent) + offset, wanted);
+    if (wanted[offset] != 0 && ((result.lacking[offset / 64] >> (offset % 64)) & 1) != 0)
+      lacking.push_back(offset);
   }
-  if (complete) {
-    if (sync.request.sources[0].copy != 0) fleet_.count_repair();
-    map_.set_complete(extent, sync.request.copy, true);
-  } else {
-    end_job(extent);
-    if (result.conclusive == 0) {
-      find_detour(extent, sync.request.copy, now);
-    } else {
-      note_gleanings(extent, sync);
-    }
-    retry_later(extent, now);
+  const bool undisturbed = map_.setbacks(extent, target) == sync.question.setbacks;
+  if (undisturbed && lacking.empty()) {
+    if (!sync.question.sources.empty()) fleet_.count_repair();
+    inquest_.close(extent);
+    return map_.set_complete(extent, target, true);
   }
+  end_job(extent);
+  retry_later(extent, now);
+  if (result.conclusive == 0) {
+    // One may have restarted, so that its denials no longer count.
+    for (const Copy& source : sync.question.sources) fleet_.suspect(source.donor());
+    return find_detour(extent, target, now);
+  }
+  if (!undisturbed) return;
+  inquest_.note_denial(extent, sync.question);
+  if (!inquest_.proves_loss(extent, target)) return;
+  for (const uint32_t offset : lacking) pages_.lose(first_page_of(extent) + offset, wanted[offset]);
 }
 
 // Two donors that this host reaches may be unable to reach each other. A further copy is then tried, and
@@ -339,12 +279,19 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
 }
 
 void Repair::lose_all(Extent extent, Instant now) {
-  if (!map_.spares(extent).empty() || !map_.knows_all_holders(now)) return retry_later(extent, now);
   ExtentVersions versions{};
   pages_.relied_on(extent, versions);
+  if (versions == ExtentVersions{}) return inquest_.close(extent);
+  inquest_.doubt(extent);
+  if (!inquest_.proves_loss(extent)) return retry_later(extent, now);
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     if (versions[offset] != 0) pages_.lose(first_page_of(extent) + offset, versions[offset]);
   }
+}
+
+void Repair::finish(Extent extent) {
+  inquest_.close(extent);
+  end_job(extent);
 }
 
 void Repair::end_job(Extent extent) {

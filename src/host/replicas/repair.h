@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "host/replicas/grants.h"
+#include "host/replicas/inquest.h"
 
 namespace farfence::host {
 
@@ -34,23 +35,19 @@ class Repair {
 
   // Why some extent cannot get the copy that it needs, if that is so.
   [[nodiscard]] channel::Refusal shortage() const { return shortage_; }
+  // Some pages are on no donor within reach, and are not proved lost.
+  [[nodiscard]] bool in_doubt() const { return inquest_.any_doubt(); }
 
  private:
   struct Sync {
     wire::Sync request;
-    DonorIndex donor = 0;
+    Inquest::Question question;
     uint64_t id = 0;
-    uint32_t setbacks = 0;  // Of the copy, when the wanted versions were noted.
     Instant started;
     Instant due;
     bool answered = true;
-  };
-  // A spare never changes. So once a copy has pulled all that it could from one, it need not ask there again.
-  struct Gleaning {
-    wire::CopyId spare = 0;
-    wire::CopyId by = 0;
-    uint32_t setbacks = 0;  // Of that copy.
-    Instant at;
+
+    [[nodiscard]] DonorIndex donor() const { return question.target.donor; }
   };
   struct Job {
     bool counted = false;  // Against the host's bound.
@@ -61,22 +58,19 @@ class Repair {
   void regrant(Extent extent, Instant now);
   [[nodiscard]] Copies keepers(Extent extent) const;
   [[nodiscard]] Copies to_complete(Extent extent) const;
-  void make_way(Extent extent, const Copy& keeper);
   void relieve(Extent extent, Instant now);
   void add_copies(Extent extent, Instant now);
   void start_moves(Instant now);
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
   void start_sync(Extent extent, const Copy& target, Job& job, Instant now);
-  [[nodiscard]] Copies worth_asking(Extent extent, wire::CopyId target, Instant now) const;
-  [[nodiscard]] bool asked_everyone(Extent extent, const wire::Sync& request, Instant now) const;
   [[nodiscard]] wire::SyncRank rank_of(Extent extent) const;
   Instant send_syncs(Outgoing& outgoing, Instant now);
   Instant ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant now);
   void finish_sync(Extent extent, const Sync& sync, const wire::SyncResult& result, Instant now);
-  void note_gleanings(Extent extent, const Sync& sync);
   void find_detour(Extent extent, wire::CopyId stranded, Instant now);
   void lose_all(Extent extent, Instant now);
+  void finish(Extent extent);
   void end_job(Extent extent);
   void retry_later(Extent extent, Instant now);
 
@@ -84,9 +78,9 @@ class Repair {
   Grants& grants_;
   Fleet& fleet_;
   StoredPages& pages_;
+  Inquest inquest_{map_, fleet_};
 
   std::map<Extent, Job> jobs_;
-  std::multimap<Extent, Gleaning> gleanings_;
   absl::btree_set<Extent> queued_;            // For a job.
   absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
   absl::btree_set<Extent> parked_;            // Until retry_at_.

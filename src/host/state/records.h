@@ -45,6 +45,8 @@ struct HostRecord {
 struct CopyRef {
   uint64_t id : 48;  // Zero: no copy.
   uint64_t donor : 16;
+
+  bool operator==(const CopyRef&) const = default;
 };
 
 inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;

@@ -85,7 +85,20 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     return std::nullopt;
   for (const Extent extent : clones.open_extents()) clones.commit(extent);
   stage_ = ForkStage::frozen;
+  frozen_at_ = now;
   return Refusal::none;
+}
+
+bool Snapshot::clones_are_sound() {
+  ExtentMap& clones = child_.replicas->map;
+  clones.refresh();
+  const auto is_leaving = [&](const Copy& clone) {
+    const DonorView& donor = clones.view()[clone.donor()];
+    return donor.draining || donor.ailing();
+  };
+  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) {
+    return clones.safe(extent) && std::ranges::none_of(clones.copies(extent), is_leaving);
+  });
 }
 
 bool Snapshot::all_safe() const {

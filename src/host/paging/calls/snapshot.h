@@ -40,6 +40,11 @@ class Snapshot {
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
 
+  // These two are for a fork that is frozen.
+  [[nodiscard]] Instant frozen_at() const { return frozen_at_; }
+  // Each extent has two complete clones, and none is on a donor that copies are to leave.
+  [[nodiscard]] bool clones_are_sound();
+
   // The kernel has reported a fork. Nothing, unless it is the one prepared for.
   std::optional<Inheritance> hand_over();
 
@@ -61,6 +66,7 @@ class Snapshot {
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
   Instant hopeful_at_;         // When repair last had somewhere to copy to.
   Instant drain_until_{};
+  Instant frozen_at_{};
   std::vector<UnwrittenPage> unwritten_;
   uint64_t revision_at_cloning_ = 0;
   unsigned refusals_ = 0;

@@ -83,14 +83,15 @@ class Store {
     filling_.erase(packed(key));
   }
 
-  [[nodiscard]] std::vector<wire::CopyId> list(const CallerId& owner, wire::CopyId after,
-                                               size_t limit) const {
-    const std::vector<bool>& held = owners_[node_of(owner)].held;
-    std::vector<wire::CopyId> ids;
-    for (wire::CopyId id = after + 1; id < held.size() && ids.size() < limit; ++id) {
-      if (held[id]) ids.push_back(id);
+  // Without tickets, so hosts take every stray for rubbish.
+  [[nodiscard]] std::vector<wire::Holding> holdings_after(const CopyKey& key) const {
+    const std::vector<bool>& held = owners_[node_of(key.owner)].held;
+    std::vector<wire::Holding> holdings;
+    for (wire::CopyId id = key.copy + 1; id < held.size() && holdings.size() < wire::kMaxTicketsPerMessage;
+         ++id) {
+      if (held[id]) holdings.push_back({.copy = id});
     }
-    return ids;
+    return holdings;
   }
 
   void read(const CallerId& owner, uint64_t /*ticket*/, wire::PageItem& item,
@@ -127,7 +128,6 @@ class Store {
     return false;
   }
   static uint64_t rescues_entered(const CallerId& /*owner*/) { return 0; }
-  static std::vector<wire::Holding> holdings_after(const CopyKey& /*key*/) { return {}; }
   static std::vector<wire::Holding> holdings_with(const CallerId& /*owner*/,
                                                   std::span<const uint64_t> /*tickets*/) {
     return {};

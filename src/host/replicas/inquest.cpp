@@ -1,0 +1,68 @@
+#include "host/replicas/inquest.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+
+void Inquest::doubt(Extent extent) {
+  if (!doubts_.contains(extent)) doubts_[extent].request = fleet_.mark_request();
+  census_for(extent);
+}
+
+// Zero unless there is a doubt, and its census is complete.
+uint64_t Inquest::census_for(Extent extent) {
+  const auto found = doubts_.find(extent);
+  if (found == doubts_.end()) return 0;
+  Doubt& doubt = found->second;
+  const uint64_t census = fleet_.take_census(map_.first_ticket(), doubt.request);
+  if (std::exchange(doubt.census, census) != census) doubt.denials.clear();
+  return census;
+}
+
+Copies Inquest::yet_to_deny(Extent extent, wire::CopyId target) const {
+  Copies holders = map_.read_order(extent);
+  std::ranges::copy(map_.spares(extent), std::back_inserter(holders));
+  const auto doubt = doubts_.find(extent);
+  if (doubt == doubts_.end()) return holders;
+  const auto has_denied = [&](const Copy& holder) {
+    return std::ranges::any_of(doubt->second.denials, [&](const Denial& denial) {
+      return denial.by == holder.ref && denial.target == target &&
+             denial.setbacks == map_.setbacks(extent, target);
+    });
+  };
+  holders.erase(std::ranges::remove_if(holders, has_denied).begin(), holders.end());
+  return holders;
+}
+
+Inquest::Question Inquest::question_for(Extent extent, const Copy& target, uint64_t turn) {
+  Question question{
+      .target = target.ref, .setbacks = map_.setbacks(extent, target.id()), .census = census_for(extent)};
+  Copies& sources = question.sources;
+  std::ranges::copy_if(yet_to_deny(extent, target.id()), std::back_inserter(sources), [&](const Copy& copy) {
+    return copy.ref != target.ref && map_.view()[copy.donor()].up();
+  });
+  if (sources.size() > wire::kMaxSources) {
+    std::ranges::shuffle(sources, std::minstd_rand(turn + 1));
+    sources.resize(wire::kMaxSources);
+  }
+  return question;
+}
+
+void Inquest::note_denial(Extent extent, const Question& question) {
+  doubt(extent);
+  Doubt& doubt = doubts_.at(extent);
+  if (question.census == 0 || question.census != doubt.census) return;
+  const auto note = [&](CopyRef by) {
+    std::erase_if(doubt.denials,
+                  [&](const Denial& old) { return old.by == by && old.target == question.target.id; });
+    doubt.denials.push_back({by, question.target.id, question.setbacks});
+  };
+  note(question.target);
+  for (const Copy& source : question.sources) note(source.ref);
+}
+
+bool Inquest::proves_loss(Extent extent, wire::CopyId target) {
+  return census_for(extent) != 0 && yet_to_deny(extent, target).empty();
+}
+
+}  // namespace farfence::host
