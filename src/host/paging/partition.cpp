@@ -5,11 +5,7 @@
 #include <algorithm>
 
 namespace farfence::host {
-<<<<<<< ours
 namespace {
-
-// A fork that has used up its overdraft and still has not happened is called off. The process tries again.
-constexpr Duration kLongestFreeze = 1s;
 
 // Of a page that is mapped. A far one was put there by an earlier daemon, or by the process under a hold.
 bool is_far(const channel::Channel& channel, Page page) {
@@ -18,8 +14,6 @@ bool is_far(const channel::Channel& channel, Page page) {
 }
 
 }  // namespace
-=======
->>>>>>> theirs
 
 Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
                      Instant now)
