@@ -88,6 +88,8 @@ def zeros(shape: SupportsIndex | Sequence[SupportsIndex], dtype: DTypeLike = flo
     element = numpy.dtype(dtype)
     if element.hasobject:
         raise TypeError("Python objects cannot be kept in far memory")
+    if element.itemsize == 0:
+        element = numpy.zeros(0, element).dtype  # It gives strings room for one character.
     size = max(1, _size("the array's size", math.prod(lengths) * element.itemsize))
 
     attach()

@@ -33,6 +33,16 @@ def test_memory_lasts_as_long_as_any_view(python):
     """)
 
 
+def test_a_string_type_without_a_length_gets_numpys(python):
+    python("""
+        for kind in str, bytes, "U", "S", "V", []:
+            assert farfence.zeros(3, kind).dtype == numpy.zeros(3, kind).dtype, kind
+        letters = farfence.zeros(3, str)
+        letters[1] = "x"
+        assert letters[1] == "x"
+    """)
+
+
 @pytest.mark.parametrize("view", [
     lambda table: table, lambda table: table[::-1, ::-3], lambda table: table.T, lambda table: table[:, 5],
     lambda table: table.reshape(10, 60, 700)[:, ::7, :9],
