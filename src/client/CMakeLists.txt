@@ -19,9 +19,10 @@ farfence_loaded_code(farfence_door)
 add_library(farfence_client OBJECT
   attachment.cpp hints.cpp interface.cpp standalone.cpp
   evictor/page_marks.cpp evictor/last_thread.cpp evictor/evictor.cpp evictor/staying_pages.cpp
-  evictor/memory_tie.cpp evictor/page_remover.cpp
+  evictor/identity.cpp evictor/memory_tie.cpp evictor/page_remover.cpp
   evictor/held/kernel_held_pages.cpp evictor/held/holders.cpp
-  memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp os/mutex.cpp)
+  memory/arena.cpp memory/commitment.cpp memory/region_map.cpp memory/shortcuts.cpp
+  os/message.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 
 farfence_loaded_library(farfence)
@@ -41,7 +42,7 @@ farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $
   memory/memory_calls.cpp memory/mover.cpp memory/remap.cpp
   preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
-  traps/go_runtime.cpp traps/trapped_calls.cpp)
+  preload/identity_calls.cpp traps/go_runtime.cpp traps/sigsys_mask.cpp traps/spare_stacks.cpp traps/trapped_calls.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 
 add_library(farfence_launch STATIC launcher/launch.cpp $<TARGET_OBJECTS:farfence_door>

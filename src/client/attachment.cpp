@@ -5,24 +5,23 @@
 
 namespace farfence::client {
 
-constinit ProcessState farfence_process_4;
+constinit ProcessState farfence_process_5;
 
 Attachment& make_attachment() {
   alignas(Attachment) static std::array<std::byte, sizeof(Attachment)> storage;
   return *new (&storage) Attachment;
 }
 
-MaybeFailure join(Attachment& attachment, const Invitation& invitation, Filter filter) {
+MaybeFailure join(Attachment& attachment, const Invitation& invitation) {
   const std::lock_guard lock(attachment.host.mutex);
   attachment.invitation = invitation;
   attachment.invitation.hello.purpose = channel::Purpose::attach;
   if (auto failure = attachment.arena.claim_addresses()) return failure;
-  if (auto failure =
-          attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0), filter))
+  if (auto failure = attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0)))
     return failure;
   // The thread is running now, so there can be no second attempt.
   if (auto failure = attachment.arena.serve_faults()) stop_program({failure->reason.view()});
-  farfence_process_4.attachment.store(&attachment, std::memory_order_release);
+  farfence_process_5.attachment.store(&attachment, std::memory_order_release);
   return std::nullopt;
 }
 

@@ -28,16 +28,16 @@ struct alignas(kPageBytes) ProcessState {
 
 // Both libraries export it, so that the dynamic linker gives a program that has both the preloaded one. The
 // suffix changes with the layout of anything in it, or in an Attachment.
-extern "C" [[gnu::visibility("default")]] ProcessState farfence_process_4;
+extern "C" [[gnu::visibility("default")]] ProcessState farfence_process_5;
 
 inline Attachment* current_attachment() {
-  return farfence_process_4.attachment.load(std::memory_order_acquire);
+  return farfence_process_5.attachment.load(std::memory_order_acquire);
 }
 
 // In place of any earlier one. It is never destroyed: far memory is in use until the last instruction.
 Attachment& make_attachment();
 
 // Joins the daemon, and makes this the current attachment. After a failure it may be called again.
-MaybeFailure join(Attachment& attachment, const Invitation& invitation, Filter filter);
+MaybeFailure join(Attachment& attachment, const Invitation& invitation);
 
 }  // namespace farfence::client

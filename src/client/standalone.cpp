@@ -7,10 +7,9 @@
 namespace farfence::client {
 namespace {
 
-// A child of fork inherits these. Its parent's threads may have been changing the attachment, so it reads
+// A child of fork inherits this. Its parent's threads may have been changing the attachment, so it reads
 // only where the arena was and how much of it was used.
 constinit Attachment* latest = nullptr;
-constinit Filter filter = Filter::to_install;
 
 // The child's arena lies where its parent's did, but never gives out an address that the parent may have.
 // So an inherited pointer cannot come to point at new memory.
@@ -27,7 +26,7 @@ MaybeFailure make_arena() {
 }  // namespace
 
 MaybeFailure have_children_start_unattached() {
-  const long result = sys(SYS_madvise, &farfence_process_4, sizeof farfence_process_4, MADV_WIPEONFORK);
+  const long result = sys(SYS_madvise, &farfence_process_5, sizeof farfence_process_5, MADV_WIPEONFORK);
   return failure_if_negative("keep the attachment from children", result);
 }
 
@@ -37,13 +36,11 @@ MaybeFailure attach_standalone(const Invitation& invitation) {
         FARFENCE_ERROR_INVALID,
         Message({"under `farfence run`, a program must link the libfarfence.so of the same release"})};
   }
-  if (!farfence_process_4.has_arena) {
+  if (!farfence_process_5.has_arena) {
     if (auto failure = make_arena()) return failure;
-    farfence_process_4.has_arena = true;
+    farfence_process_5.has_arena = true;
   }
-  if (auto failure = join(*latest, invitation, filter)) return failure;
-  filter = Filter::inherited;
-  return std::nullopt;
+  return join(*latest, invitation);
 }
 
 }  // namespace farfence::client

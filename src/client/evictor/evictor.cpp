@@ -14,8 +14,8 @@ namespace {
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
 constexpr uint64_t kSpinMicroseconds = 50;
 
-// libc changes the identity only of the threads that it made, so this one stays root if the program drops
-// its privileges. Hence it gives up every system call that it does not need.
+// The thread follows the program's ids and capabilities, but sometimes late, and not its chroot or filters.
+// So as root it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
   if (sys(SYS_getuid) != 0 && sys(SYS_geteuid) != 0) return std::nullopt;
   SeccompProgram filter(failing_with(EPERM));
@@ -26,6 +26,10 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int number : {SYS_getpid, SYS_capget, SYS_capset, SYS_setgroups, SYS_setresgid, SYS_setresuid})
+    filter.add(number, SECCOMP_RET_ALLOW, {});
+  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS})
+    filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -42,9 +46,8 @@ bool is_for_this_process(int userfaultfd) {
 
 }  // namespace
 
-MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address, Filter filter) {
+MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
   invitation_ = invitation;
-  filter_ = filter;
   ready_.arena_address = arena_address;
   channel_ = nullptr;
   phase_ = joining;
@@ -110,26 +113,37 @@ MaybeFailure Evictor::join_daemon() {
   sys(SYS_close, pidfd);
 
   LastThreadWatch::open();  // Before the descriptors that the thread can do without.
+  const uint32_t own_filters = (has_run_filter() ? 1 : 0) + (has_library_filter() ? 1 : 0);
   // This takes about as long as the daemon does to answer.
-  if (auto failure = map_memory()) return failure;
+  if (auto failure = map_memory(own_filters)) return failure;
+  follower_.open();
   if (auto failure = KernelHeldPages::check_test_is_allowed()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
-  if (auto failure = filter_ == Filter::inherited ? confine_this_thread() : std::nullopt) return failure;
+  if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;
   if (auto failure = remover_.register_staging()) return failure;
-  if (filter_ == Filter::inherited) return std::nullopt;
+  if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;
   return confine_this_thread();
 }
 
-MaybeFailure Evictor::map_memory() {
+MaybeFailure Evictor::map_memory(uint32_t own_filters) {
   const long address = sys_mmap(0, sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
   if (address < 0) return kernel_failure("map the channel", address);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  return remover_.open(ready_.arena_address, ready_.userfaultfd, filter_ == Filter::inherited ? 1 : 0);
+  return remover_.open(ready_.arena_address, ready_.userfaultfd, own_filters);
+}
+
+void Evictor::do_errand() {
+  if (errand_.request == kFollowRequest) {
+    follower_.follow(*reinterpret_cast<const Identity*>(&errand_.argument));
+  } else {
+    errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
+  }
+  publish(phase_, serving);
 }
 
 void Evictor::serve() {
@@ -151,10 +165,8 @@ void Evictor::serve() {
       channel.order.done = issued;
       ring_doorbell();
     }
-    if (phase_ == on_errand) {
-      errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
-      publish(phase_, serving);
-    }
+    if (phase_ == on_errand) do_errand();
+    follower_.look();
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);
   }

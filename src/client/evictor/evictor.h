@@ -8,20 +8,18 @@
 #include <new>
 
 #include "client/evictor/daemon_socket.h"
+#include "client/evictor/identity.h"
 #include "client/evictor/page_remover.h"
 #include "client/os/kernel.h"
 
 namespace farfence::client {
 
-// Whether the process has farfence's seccomp filter yet.
-enum class Filter : uint8_t { inherited, to_install };
-
 // Its caller blocks all signals, and makes one call at a time.
 class Evictor {
  public:
   // Starts the thread, and waits until it has attached or adopted. After a failure no thread is left.
-  // With Filter::to_install it filters the whole process, once the daemon has agreed.
-  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address, Filter filter);
+  // Outside a run it filters the whole process, once the daemon has agreed.
+  MaybeFailure start(const Invitation& invitation, uintptr_t arena_address);
 
   // An ioctl on the userfaultfd, which only the thread has. It gets a copy, as the caller's stack may be far.
   template <typename Argument>
@@ -32,6 +30,9 @@ class Evictor {
     argument = *copy;
     return result;
   }
+
+  // Returns once the thread has no privilege that this identity lacks.
+  void follow(Identity programs) { control(kFollowRequest, programs); }
 
   // Before the process gets a ring, or a child that shares its memory.
   void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
@@ -48,6 +49,8 @@ class Evictor {
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };
 
+  static constexpr unsigned long kFollowRequest = 0;  // No ioctl has this number.
+
   struct Errand {
     unsigned long request = 0;
     alignas(uint64_t) std::array<std::byte, 40> argument{};
@@ -59,16 +62,17 @@ class Evictor {
   // On the thread.
   int run();
   MaybeFailure join_daemon();
-  MaybeFailure map_memory();
+  MaybeFailure map_memory(uint32_t own_filters);
+  void do_errand();
   [[noreturn]] void serve();
 
   channel::Channel* channel_ = nullptr;
   Word phase_ = ended;  // The kernel sets it to `ended` when the thread has gone.
   Invitation invitation_;
-  Filter filter_ = Filter::inherited;
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;
+  IdentityFollower follower_;
   PageRemover remover_;
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };

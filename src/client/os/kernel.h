@@ -73,6 +73,8 @@ inline long sys_mmap(uintptr_t address, size_t bytes, int protection, int flags,
                                     static_cast<uint32_t>(flags), static_cast<uint32_t>(fd), offset});
 }
 
+constexpr uint64_t signal_bit(int signal) { return uint64_t{1} << (signal - 1); }
+
 // Returns the mask as it was.
 inline uint64_t change_signal_mask(int how, uint64_t signals) {
   uint64_t before = 0;
@@ -83,6 +85,12 @@ inline uint64_t change_signal_mask(int how, uint64_t signals) {
 // Whether the kernel can read 8 bytes there. It copies a signal mask before it checks what to do with it.
 inline bool is_readable(const void* address) {
   return address != nullptr && sys(SYS_rt_sigprocmask, -1, address, nullptr, sizeof(uint64_t)) != -EFAULT;
+}
+
+// For a struct of less than a page.
+template <typename Struct>
+bool is_readable_whole(const Struct* address) {
+  return is_readable(address) && is_readable(reinterpret_cast<const uint64_t*>(address + 1) - 1);
 }
 
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;

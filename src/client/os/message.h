@@ -43,17 +43,16 @@ inline std::string_view cause_of(long result) {
   return text != nullptr ? text : "unknown error";
 }
 
-inline void complain(Words words) {
-  Message line({"farfence: "});
-  line.append(words).append({"\n"});
-  sys(SYS_write, STDERR_FILENO, line.c_str(), line.view().size());
-}
+// How long a message waits for room in a pipe. None raises a signal.
+inline constexpr int kMessagePatienceMilliseconds = 1000;
+
+// To standard error, but only while that is the file which the process was given: descriptor 2 may have been
+// closed, and then reused for the program's data. Returns whether it wrote.
+bool complain(Words words, int milliseconds = kMessagePatienceMilliseconds);
+// In place of a program that was about to start, to the standard error which that would have been given.
+void complain_for_new_program(Words words);
 
 // For when going on could give a wrong answer. No handler of the program's can intervene.
-[[noreturn]] inline void stop_program(Words words) {
-  complain(words);
-  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
-  __builtin_trap();
-}
+[[noreturn]] void stop_program(Words words);
 
 }  // namespace farfence::client

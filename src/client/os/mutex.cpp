@@ -1,7 +1,5 @@
 #include "client/os/mutex.h"
 
-#include <csignal>
-
 namespace farfence::client {
 namespace {
 
@@ -14,7 +12,24 @@ bool has_handler(int signal) {
   return action.handler != SignalAction::kDefault;
 }
 
+// For a thread that blocks every signal, and whose own mask is `mask`.
+void admit_unhandled(uint64_t mask) {
+  uint64_t unhandled = 0;
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (!has_handler(signal)) unhandled |= signal_bit(signal);
+  }
+  change_signal_mask(SIG_SETMASK, change_signal_mask(SIG_UNBLOCK, unhandled & ~mask));
+}
+
 }  // namespace
+
+uint64_t unhandled_requests_to_end() {
+  uint64_t unhandled = 0;
+  for (const int signal : kRequestsToEnd) {
+    if (!has_handler(signal)) unhandled |= signal_bit(signal);
+  }
+  return unhandled;
+}
 
 void Mutex::lock() {
   const uint64_t mask = change_signal_mask(SIG_SETMASK, ~uint64_t{0});
@@ -26,7 +41,9 @@ void Mutex::lock() {
   if (!taken) {
     for (const SpinBudget spin(kSpinMicroseconds); !taken && spin.pause();) taken = take();
   }
-  while (!taken && state_.exchange(contended) != unheld) sleep_while(state_, contended);
+  while (!taken && state_.exchange(contended) != unheld) {
+    if (!sleep_while(state_, contended, &kPatience)) admit_unhandled(mask);
+  }
   holders_mask_ = mask;
 }
 
@@ -36,13 +53,10 @@ void Mutex::unlock() {
   change_signal_mask(SIG_SETMASK, mask);
 }
 
-void Mutex::admit_unhandled_signals() const {
-  uint64_t unhandled = 0;
-  for (int signal = 1; signal < NSIG; ++signal) {
-    if (!has_handler(signal)) unhandled |= uint64_t{1} << (signal - 1);
-  }
-  change_signal_mask(SIG_UNBLOCK, unhandled & ~holders_mask_);
-  change_signal_mask(SIG_SETMASK, ~uint64_t{0});
+void Mutex::admit_unhandled_signals() const { admit_unhandled(holders_mask_); }
+
+void Mutex::stay_killable() const {
+  change_signal_mask(SIG_UNBLOCK, unhandled_requests_to_end() & ~holders_mask_);
 }
 
 }  // namespace farfence::client

@@ -1,8 +1,14 @@
 #pragma once
 
+#include <csignal>
+
 #include "client/os/kernel.h"
 
 namespace farfence::client {
+
+// The signals by which people and service managers end a process.
+inline constexpr std::array kRequestsToEnd{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+uint64_t unhandled_requests_to_end();
 
 // Its holder runs no signal handler, so that what it guards is as atomic to the program as a system call:
 // a handler may call mmap or fork, or jump away.
@@ -13,6 +19,8 @@ class Mutex {
 
   // For a holder that may wait long: lets in the signals that have no handler, so that Ctrl-C still works.
   void admit_unhandled_signals() const;
+  // For a holder that may wait in a page fault: lets in unhandled_requests_to_end until it unlocks.
+  void stay_killable() const;
 
  private:
   enum State : uint32_t { unheld, held, contended };

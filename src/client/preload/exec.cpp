@@ -124,7 +124,7 @@ long handle_exec(const SystemCall& call) {
   const size_t path_at = path_index_of(call);
   const int directory = call.number == SYS_execveat ? static_cast<int>(arguments[0]) : AT_FDCWD;
   if (const auto reason = why_not_run(directory, reinterpret_cast<const char*>(arguments[path_at]))) {
-    complain({"refusing to run a program: ", reason->view()});
+    complain_for_new_program({"refusing to run a program: ", reason->view()});
     return -EPERM;
   }
 

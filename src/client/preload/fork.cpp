@@ -26,8 +26,8 @@ void close_far_memory(Arena& arena) {
 void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
   attachment.invitation.hello.purpose = channel::Purpose::adopt;
   attachment.invitation.hello.ticket = ticket;
-  if (const MaybeFailure failure = attachment.host.evictor.start(
-          attachment.invitation, attachment.arena.address_of(0), Filter::inherited)) {
+  if (const MaybeFailure failure =
+          attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0))) {
     birth.reason = failure->reason;
     birth.door_closed = failure->error == FARFENCE_ERROR_UNREACHABLE &&
                         sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
@@ -120,7 +120,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
   attachment.process_id = sys(SYS_getpid);
-  new (&farfence_process_4.attaching) Mutex;  // Another thread may have held it.
+  new (&farfence_process_5.attaching) Mutex;  // Another thread may have held it.
   if (childs_stack != 0) call.stack = childs_stack;
   return 0;
 }

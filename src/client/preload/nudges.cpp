@@ -1,17 +1,24 @@
 #include "client/preload/nudges.h"
 
+#include <utility>
+
+#include "client/traps/spare_stacks.h"
+
 namespace farfence::client {
 namespace {
 
 // A few misses long. Then the thread faults again, and the daemon lets it sleep.
 constexpr uint64_t kSpinMicroseconds = 150;
 constexpr timespec kUnansweredNap{.tv_sec = 0, .tv_nsec = 100'000};
-// The program's own handlers run here too, if they ask for an alternate stack and it has set none.
-constexpr size_t kStackBytes = 1 << 20;
-constexpr size_t kLeastStackBytes = 32 << 10;  // For a handler of the program's, with a nudge on top.
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local uint32_t own_slot = 0;
-[[gnu::tls_model("initial-exec")]] constinit thread_local uintptr_t own_stack = 0;
+// The program's own handlers run here too, if they ask for a signal stack and it has set none. It stays until
+// the thread ends, since the return of a handler can put it back.
+[[gnu::tls_model("initial-exec")]] constinit thread_local void* own_stack = nullptr;
+// A thread that clone starts may have its creator's variables.
+[[gnu::tls_model("initial-exec")]] constinit thread_local long stacks_owner = 0;
+// Through libc, and so without the program's learning of it.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool stack_is_replaced = false;
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<bool> was_nudged = false;
 
 // A child of vfork only borrows its thread's variables.
@@ -22,13 +29,20 @@ bool is_to_spin(const Attachment& attachment) {
   return spins && attachment.is_own_process();
 }
 
-bool is_roomy(const stack_t& stack) {
-  return (stack.ss_flags & SS_DISABLE) == 0 && stack.ss_size >= kLeastStackBytes;
+bool is_own(const stack_t& stack) { return own_stack != nullptr && stack.ss_sp == own_stack; }
+
+bool has_own_stack() { return own_stack != nullptr && stacks_owner == sys(SYS_gettid); }
+
+stack_t present_stack() {
+  stack_t present{};
+  sys(SYS_sigaltstack, nullptr, &present);
+  return present;
 }
 
-void give_up_slot(const Attachment& attachment) {
+// Returns whether the thread had one.
+bool give_up_slot(const Attachment& attachment) {
   auto tid = static_cast<int>(sys(SYS_gettid));
-  attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0);
+  return attachment.host.evictor.channel().nudges.threads[own_slot].compare_exchange_strong(tid, 0);
 }
 
 // The daemon switches a counter off at the first fault after its thread has given up its slot.
@@ -45,14 +59,14 @@ void fault_until_not_nudged() {
 
 // A fault can come while the thread is on a coroutine's stack, with no room for a signal's frame.
 bool give_thread_a_signal_stack() {
-  stack_t present{};
-  sys(SYS_sigaltstack, nullptr, &present);
-  if ((present.ss_flags & SS_DISABLE) == 0) return is_roomy(present);
-  const long address = sys_mmap(0, kStackBytes, kReadWrite, kAnonymous | MAP_STACK);
-  if (address < 0) return false;
-  own_stack = address;
-  sys(SYS_mprotect, address, kPageBytes, PROT_NONE);
-  const stack_t stack{.ss_sp = reinterpret_cast<void*>(address), .ss_size = kStackBytes};
+  if (const stack_t present = present_stack(); (present.ss_flags & SS_DISABLE) == 0) return is_own(present);
+  if (own_stack == nullptr) {
+    const long address = map_signal_stack();
+    if (address < 0) return false;
+    own_stack = reinterpret_cast<void*>(address);
+  }
+  stack_is_replaced = false;
+  const stack_t stack{.ss_sp = own_stack, .ss_size = kSignalStackBytes};
   return sys(SYS_sigaltstack, &stack, nullptr) == 0;
 }
 
@@ -68,7 +82,8 @@ void offer_thread_for_nudges(const Attachment& attachment) {
   if (!is_to_spin(attachment)) return;
   auto& threads = attachment.host.evictor.channel().nudges.threads;
   const auto tid = static_cast<int>(sys(SYS_gettid));
-  if (threads[own_slot] == tid || !give_thread_a_signal_stack()) return;
+  stacks_owner = tid;
+  if (!give_thread_a_signal_stack() || threads[own_slot] == tid) return;
   for (uint32_t slot = 0; slot < threads.size(); ++slot) {
     if (int free = 0; threads[slot] != 0 || !threads[slot].compare_exchange_strong(free, tid)) continue;
     own_slot = slot;
@@ -77,23 +92,39 @@ void offer_thread_for_nudges(const Attachment& attachment) {
 }
 
 void withdraw_thread_from_nudges(const Attachment& attachment) {
-  if (!is_to_spin(attachment)) return;
+  if (!has_own_stack()) return;
   give_up_slot(attachment);
-  // This fails if the thread is on that stack now, which then stays.
+  // Disabling fails if the thread is on that stack now. Whoever has replaced it by an inline call may have
+  // freed it.
   constexpr stack_t kNone{.ss_flags = SS_DISABLE};
-  if (own_stack != 0 && sys(SYS_sigaltstack, &kNone, nullptr) == 0) sys(SYS_munmap, own_stack, kStackBytes);
+  if (is_own(present_stack()) ? sys(SYS_sigaltstack, &kNone, nullptr) == 0 : stack_is_replaced)
+    sys(SYS_munmap, std::exchange(own_stack, nullptr), kSignalStackBytes);
 }
 
-void expect_signal_stack(const Attachment& attachment, const stack_t& stack) {
-  if (is_roomy(stack) || !is_to_spin(attachment)) return;
-  give_up_slot(attachment);
-  fault_until_not_nudged();
+long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, stack_t* previous) {
+  const bool replaces = wanted != nullptr && has_own_stack();
+  if (replaces && give_up_slot(attachment)) fault_until_not_nudged();
+  const long result = sys(SYS_sigaltstack, wanted, previous);
+  if (result == 0 && previous != nullptr && is_own(*previous) && (previous->ss_flags & SS_ONSTACK) == 0)
+    *previous = {.ss_flags = SS_DISABLE};
+  if (replaces) {
+    stack_is_replaced = true;
+    offer_thread_for_nudges(attachment);  // Ours comes back if the program now has none.
+  }
+  return result;
 }
 
-void await_nudged_page() {
+// While the user's queue of signals is full, the kernel delivers them without their origin.
+bool is_nudge(const siginfo_t& info) {
+  const bool is_bare = info.si_code == SI_USER && info.si_pid == 0 && info.si_uid == 0;
+  return info.si_code == SI_SIGIO || (is_bare && own_stack != nullptr);
+}
+
+void await_nudged_page(const stack_t& signal_stack) {
   was_nudged = true;
   const Attachment* attachment = current_attachment();
-  if (attachment == nullptr) return;  // It was pending at an exec.
+  if (attachment == nullptr) return;                     // It was pending at an exec.
+  if (!is_own(signal_stack)) give_up_slot(*attachment);  // An inline call has replaced it.
   channel::Channel& channel = attachment->host.evictor.channel();
   Word& answer = channel.nudges.answers[own_slot].word;
   for (const SpinBudget spin(kSpinMicroseconds); spin.pause();) {

@@ -1,4 +1,5 @@
-// The process's side of channel::Nudges.
+// The process's side of channel::Nudges. A nudge's frame goes on the signal stack, so a thread is nudged only
+// while that is ours: the program's may be small, shared with other threads, or given up.
 #pragma once
 
 #include <csignal>
@@ -11,10 +12,11 @@ namespace farfence::client {
 void offer_thread_for_nudges(const Attachment& attachment);
 // As the thread ends.
 void withdraw_thread_from_nudges(const Attachment& attachment);
-// Before the program replaces the thread's alternate signal stack.
-void expect_signal_stack(const Attachment& attachment, const stack_t& stack);
+// sigaltstack. It shows the program no stack in place of ours, which a runtime might otherwise free.
+long exchange_signal_stack(const Attachment& attachment, const stack_t* wanted, stack_t* previous);
 
+bool is_nudge(const siginfo_t& info);
 // What a nudged thread does, in the handler of SIGSYS and with every signal blocked.
-void await_nudged_page();
+void await_nudged_page(const stack_t& signal_stack);
 
 }  // namespace farfence::client

@@ -10,10 +10,13 @@
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/heaps.h"
+#include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/placement.h"
 #include "client/preload/served_calls.h"
 #include "client/preload/zeroed_purges.h"
+#include "client/traps/call_filter.h"
+#include "client/traps/rings.h"
 
 namespace farfence::client {
 namespace {
@@ -56,11 +59,19 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   __builtin_unreachable();
 }
 
+// A scheduler may start a job with a run's environment, and nothing else of the run.
+void ensure_filter() {
+  if (has_run_filter()) return;
+  MaybeFailure failure = check_no_ring_is_open();
+  if (!failure) failure = filter_run();
+  if (failure) give_up(failure->reason.view());
+}
+
 // The daemon answered when the run began, so if it is away now it is being restarted.
 void attach_patiently(Attachment& attachment) {
   constexpr int kSilentAttempts = 30;
   for (int attempt = 0;; ++attempt) {
-    const MaybeFailure failure = join(attachment, runs_invitation, Filter::inherited);
+    const MaybeFailure failure = join(attachment, runs_invitation);
     if (!failure) return;
     if (failure->error != FARFENCE_ERROR_UNREACHABLE) give_up(failure->reason.view());
     if (attempt == kSilentAttempts) complain({failure->reason.view(), "; waiting for it"});
@@ -92,7 +103,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   Invitation chosen = runs_invitation.hello.spec.name.view().empty() ? programs : runs_invitation;
   chosen.hello.spec.divide_reservation = runs_invitation.hello.spec.divide_reservation;
   chosen.hello.spec.wait = runs_invitation.hello.spec.wait;
-  const MaybeFailure failure = join(*own_attachment, chosen, Filter::inherited);
+  const MaybeFailure failure = join(*own_attachment, chosen);
   if (!failure) offer_thread_for_nudges(*own_attachment);
   return failure;
 }
@@ -111,9 +122,11 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
-  farfence_process_4.attach_in_run = attach_when_asked;
+  ensure_filter();
+  farfence_process_5.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
+  find_identity_functions();
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "client/evictor/last_thread.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
+#include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
 #include "client/preload/robust_mutexes.h"
 #include "client/preload/thread_exit.h"
@@ -20,17 +21,24 @@
 namespace farfence::client {
 namespace {
 
-constexpr std::array kDivertedCalls{SYS_mmap,       SYS_munmap,        SYS_mremap,
-                                    SYS_mprotect,   SYS_pkey_mprotect, SYS_madvise,
-                                    SYS_mlock,      SYS_mlock2,        SYS_munlock,
-                                    SYS_munlockall, SYS_mincore,       SYS_clone,
-                                    SYS_exit,       SYS_rt_sigaction,  SYS_rt_sigprocmask,
-                                    SYS_execve,     SYS_execveat,      SYS_set_robust_list,
-                                    SYS_unshare,    SYS_close_range,   SYS_brk};
+constexpr std::array kDivertedCalls{
+    SYS_mmap,          SYS_munmap,          SYS_mremap,         SYS_mprotect,
+    SYS_pkey_mprotect, SYS_madvise,         SYS_mlock,          SYS_mlock2,
+    SYS_munlock,       SYS_munlockall,      SYS_mincore,        SYS_clone,
+    SYS_exit,          SYS_rt_sigaction,    SYS_rt_sigprocmask, SYS_execve,
+    SYS_execveat,      SYS_set_robust_list, SYS_unshare,        SYS_close_range,
+    SYS_brk,           SYS_capset};
 
 bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
   return address < arena.address_of(kArenaPages) &&
          (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
+}
+
+// A thread that waits in a page fault cannot look for signals.
+bool may_wait_for_pages(const SystemCall& call) {
+  const uint64_t advice = call.arguments[2];
+  if (call.number == SYS_madvise) return advice == MADV_POPULATE_READ || advice == MADV_POPULATE_WRITE;
+  return call.number == SYS_mlock || call.number == SYS_mlock2 || call.number == SYS_mincore;
 }
 
 // These two leave the mutex alone for local memory, where a call may block for long on a file.
@@ -58,6 +66,7 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
       attachment.arena.is_plainly_empty(address, bytes))
     return 0;
   const std::lock_guard lock(attachment.host.mutex);
+  if (may_wait_for_pages(call)) attachment.host.mutex.stay_killable();
   MemoryCalls& calls = attachment.calls;
   const auto option = static_cast<int>(third);
   switch (call.number) {
@@ -126,16 +135,23 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       offer_thread_for_nudges(attachment);  // libc begins each new thread, and child of fork, with this call.
       return handle_set_robust_list(attachment.arena, call);
     case SYS_sigaltstack:
-      if (const auto* stack = reinterpret_cast<const stack_t*>(arguments[0]);
-          is_readable(stack) && is_readable(&stack->ss_size))
-        expect_signal_stack(attachment, *stack);
-      return std::nullopt;
+      return exchange_signal_stack(attachment, reinterpret_cast<const stack_t*>(arguments[0]),
+                                   reinterpret_cast<stack_t*>(arguments[1]));
+    case SYS_setuid:
+    case SYS_setreuid:
+    case SYS_setresuid:
+    case SYS_setgid:
+    case SYS_setregid:
+    case SYS_setresgid:
+    case SYS_capset:
+      return handle_identity_call(call);
     case SYS_futex:
       return handle_futex(attachment.arena, call);
     case SYS_mmap:
       return handle_mmap(attachment, call);
     case SYS_mremap: {
       const std::lock_guard lock(attachment.host.mutex);
+      attachment.host.mutex.stay_killable();
       return attachment.calls.mremap(arguments[0], arguments[1], arguments[2], static_cast<int>(arguments[3]),
                                      arguments[4]);
     }

@@ -25,6 +25,18 @@ constexpr Test in_window(int argument) {
 constexpr Test has_flag(int argument, uint32_t flag) { return equals(lower_half(argument), flag, flag); }
 constexpr Test unmarked(int argument = 5) { return differs(upper_half(argument), kOwnCallMark); }
 
+// A filter shows itself by failing a call that does nothing: to discard no bytes, at an impossible address.
+enum class Probe : uint32_t { run = 0xfa120001, library = 0xfa120002 };
+constexpr int kProbesAnswer = EALREADY;
+
+void answer(SeccompProgram& filter, Probe probe) {
+  filter.add(SYS_madvise, failing_with(kProbesAnswer), {equals(upper_half(0), static_cast<uint32_t>(probe))});
+}
+
+bool is_answered(Probe probe) {
+  return sys(SYS_madvise, static_cast<uint64_t>(probe) << 32, 0, MADV_DONTNEED) == -kProbesAnswer;
+}
+
 // A rule for each call on a range of addresses, its first two arguments, for which `first` and `second` hold.
 void guard_range_calls(SeccompProgram& filter, uint32_t action, Test first, Test second = {}) {
   for (const int number : {SYS_munmap, SYS_mprotect, SYS_pkey_mprotect, SYS_madvise, SYS_mremap, SYS_mlock,
@@ -90,9 +102,14 @@ MaybeFailure install_for_process(SeccompProgram& filter) {
 
 }  // namespace
 
+bool has_run_filter() { return is_answered(Probe::run); }
+bool has_library_filter() { return is_answered(Probe::library); }
+
 MaybeFailure filter_run() {
+  if (has_run_filter()) return std::nullopt;
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   guard_futexes(filter, kTrap);
+  answer(filter, Probe::run);
   guard_window(filter, kTrap);
   filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
   for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
@@ -130,6 +147,7 @@ MaybeFailure filter_library() {
   // glibc aborts on this error. After most others it would go on as if it held the mutex.
   guard_futexes(filter, failing_with(EFAULT));
   for (const int question : {SYS_mincore, SYS_msync}) filter.add(question, SECCOMP_RET_ALLOW, {});
+  answer(filter, Probe::library);
   guard_window(filter, failing_with(EPERM));
   return install_for_process(filter);
 }

@@ -11,10 +11,14 @@ namespace farfence::client {
 // In si_errno, to tell this filter's SIGSYS from that of a filter of the program's own.
 inline constexpr int kTrapTag = 0xfa12;
 
-// For the first process of a run, all of whose programs get the handler.
+// For a process of a run, all of whose programs get the handler. Does nothing if it has that filter.
 MaybeFailure filter_run();
 
 // For a program that attaches by itself. It traps nothing: the calls that a run would serve fail.
 MaybeFailure filter_library();
+
+// These ask the filters themselves, since the environment can come without them, and they without it.
+bool has_run_filter();
+bool has_library_filter();
 
 }  // namespace farfence::client

@@ -10,6 +10,7 @@
 #include "client/preload/nudges.h"
 #include "client/traps/call_filter.h"
 #include "client/traps/go_runtime.h"
+#include "client/traps/spare_stacks.h"
 
 // Unwinders know a signal's frame by these very instructions, if the byte before is in no function.
 asm(R"(
@@ -27,13 +28,10 @@ namespace farfence::client {
 namespace {
 
 constexpr int kFromSeccomp = 1;  // SYS_SECCOMP, which glibc does not define.
-constexpr uint64_t kSigsysBit = uint64_t{1} << (SIGSYS - 1);
 
 constinit const Attachment* own_attachment = nullptr;
 constinit CallHandler trap_handler = nullptr;
 constinit SignalAction programs_action;
-// Whether the program holds the signal to be blocked. Only the program's threads come here.
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
 // A child of vfork, which borrows this thread's variables, that is to be traced from its exec on.
 [[gnu::tls_model("initial-exec")]] constinit thread_local long traced_from_exec = 0;
 
@@ -51,6 +49,15 @@ bool put_off_tracing(uintptr_t caller) {
   return true;
 }
 
+// A handler of the program's that came during the call would run on a signal stack that it did not ask for.
+// So it waits, as for any system call, unless the call may block without end or pass the mask to a new
+// program.
+uint64_t mask_while_serving(int number, ucontext_t& context) {
+  const bool lets_handlers_in =
+      !is_on_signal_stack(context) || number == SYS_futex || number == SYS_execve || number == SYS_execveat;
+  return lets_handlers_in ? mask_of(context) : mask_of(context) | ~unhandled_requests_to_end();
+}
+
 void serve(int number, ucontext_t& context) {
   greg_t* registers = context.uc_mcontext.gregs;
   const auto value = [&](int name) { return static_cast<uint64_t>(registers[name]); };
@@ -62,7 +69,7 @@ void serve(int number, ucontext_t& context) {
                   .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
                                 value(REG_R9)},
                   .stack = value(REG_RSP)};
-  change_signal_mask(SIG_SETMASK, mask_of(context));  // A new program would inherit the handler's.
+  change_signal_mask(SIG_SETMASK, mask_while_serving(number, context));
   const std::optional<long> result = trap_handler(call);
   registers[REG_RAX] = result ? *result : own_system_call(number, call.arguments);
   registers[REG_RSP] = static_cast<greg_t>(call.stack);
@@ -80,17 +87,16 @@ void put_off(siginfo_t& info, ucontext_t& context) {
   }
 }
 
-void on_sigsys(int signal, siginfo_t* info, void* saved) {
-  auto& context = *static_cast<ucontext_t*>(saved);
-  if (info->si_code == SI_SIGIO) return await_nudged_page();
-  const bool trapped = info->si_code == kFromSeccomp;
-  if (trapped && info->si_errno == kTrapTag) return serve(info->si_syscall, context);
+// For a SIGSYS that is the program's own.
+void deliver(siginfo_t& info, ucontext_t& context) {
+  const bool trapped = info.si_code == kFromSeccomp;
+  const bool blocked = sigsys_seems_blocked();
   // If it is really blocked and came anyway, a call like sigsuspend has let it in.
-  if (!trapped && seems_blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(*info, context);
+  if (!trapped && blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(info, context);
 
   const SignalAction action = programs_action;
   if (action.handler == SignalAction::kIgnore && !trapped) return;
-  if (action.handler <= SignalAction::kIgnore || (trapped && seems_blocked)) {
+  if (action.handler <= SignalAction::kIgnore || (trapped && blocked)) {
     constexpr SignalAction kFatal;
     exchange_action(&kFatal);
     mask_of(context) &= ~kSigsysBit;
@@ -98,9 +104,21 @@ void on_sigsys(int signal, siginfo_t* info, void* saved) {
     return;
   }
   if ((action.flags & SA_RESETHAND) != 0) programs_action.handler = SignalAction::kDefault;
-  const uint64_t own_bit = (action.flags & SA_NODEFER) != 0 ? 0 : kSigsysBit;
-  change_signal_mask(SIG_SETMASK, mask_of(context) | action.mask | own_bit);
-  reinterpret_cast<decltype(&on_sigsys)>(action.handler)(signal, info, saved);
+  const auto run = [&] {
+    const uint64_t own_bit = (action.flags & SA_NODEFER) != 0 ? 0 : kSigsysBit;
+    change_signal_mask(SIG_SETMASK, mask_of(context) | action.mask | own_bit);
+    run_programs_handler(action.handler, SIGSYS, &info, &context);
+  };
+  if ((action.flags & SA_ONSTACK) != 0) return run();
+  run_with_room(context, run);
+}
+
+void on_sigsys(int /*signal*/, siginfo_t* info, void* saved) {
+  auto& context = *static_cast<ucontext_t*>(saved);
+  if (info->si_code == kFromSeccomp && info->si_errno == kTrapTag)
+    return run_with_room(context, [&] { serve(info->si_syscall, context); });
+  if (is_nudge(*info)) return await_nudged_page(context.uc_stack);
+  deliver(*info, context);
 }
 
 void stand_in_for(const SignalAction& action) {
@@ -116,11 +134,6 @@ void stand_in_for(const SignalAction& action) {
 }
 
 bool is_ours(const SignalAction& action) { return action.handler == reinterpret_cast<uintptr_t>(&on_sigsys); }
-
-void unblock_traps() {
-  seems_blocked = (change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) != 0;
-  change_signal_mask(SIG_UNBLOCK, kSigsysBit);
-}
 
 // A child of vfork shares `programs_action`, and may not change it. Without a handler a trap kills it, but
 // one of its own would hide the trap.
@@ -141,6 +154,7 @@ long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous
 void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
   own_attachment = &attachment;
   trap_handler = handler;
+  map_first_spare_stack();
   SignalAction inherited;
   exchange_action(nullptr, &inherited);
   stand_in_for(inherited);
@@ -152,7 +166,7 @@ SigsysForExec::SigsysForExec() {
     if (const long result = sys(SYS_ptrace, PTRACE_TRACEME); result < 0)
       stop_program({"cannot have the new program traced: ", cause_of(result)});
   }
-  if (seems_blocked) change_signal_mask(SIG_BLOCK, kSigsysBit);
+  if (sigsys_seems_blocked()) change_signal_mask(SIG_BLOCK, kSigsysBit);
   if (programs_action.handler != SignalAction::kIgnore) return;
   exchange_action(nullptr, &replaced_);
   if (is_ours(replaced_)) exchange_action(&programs_action);
@@ -164,12 +178,19 @@ SigsysForExec::~SigsysForExec() {
 }
 
 std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call) {
-  if (static_cast<int>(call.arguments[0]) != SIGSYS) return std::nullopt;
+  if (const auto signal = static_cast<int>(call.arguments[0]); signal != SIGSYS) {
+    // A holder of the mutex may have let this signal in, for having no handler.
+    std::unique_lock lock(attachment.host.mutex, std::defer_lock);
+    if (call.arguments[1] != 0 && std::ranges::count(kRequestsToEnd, signal) != 0 &&
+        attachment.is_own_process())
+      lock.lock();
+    return handle_other_sigaction(call);
+  }
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);
   SignalAction copy;  // The two may be one, and the kernel tries `previous` by writing there.
   if (wanted != nullptr) {
-    if (!is_readable(wanted) || !is_readable(&wanted->mask)) return -EFAULT;
+    if (!is_readable_whole(wanted)) return -EFAULT;
     wanted = &(copy = *wanted);
   }
   if (const long result = sys(SYS_rt_sigaction, SIGSYS, nullptr, previous, call.arguments[3]); result < 0)
@@ -181,28 +202,6 @@ std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& c
   if (wanted != nullptr) stand_in_for(*wanted);
   if (previous != nullptr) *previous = before;
   return 0;
-}
-
-std::optional<long> handle_sigprocmask(const SystemCall& call) {
-  const auto how = static_cast<int>(call.arguments[0]);
-  const auto* wanted = reinterpret_cast<const uint64_t*>(call.arguments[1]);
-  auto* previous = reinterpret_cast<uint64_t*>(call.arguments[2]);
-  // libc has read its own argument already.
-  if (call.instruction == 0 && wanted != nullptr && !is_readable(wanted)) return std::nullopt;
-  const bool was_blocked = seems_blocked;
-  const bool named = wanted != nullptr && (*wanted & kSigsysBit) != 0;
-  if (!was_blocked && !named) return std::nullopt;
-
-  uint64_t signals = 0;
-  if (wanted != nullptr) {
-    signals = how == SIG_UNBLOCK ? *wanted : *wanted & ~kSigsysBit;
-    if (how == SIG_SETMASK || named) seems_blocked = named && how != SIG_UNBLOCK;
-  }
-  const long result =
-      sys(SYS_rt_sigprocmask, how, wanted != nullptr ? &signals : nullptr, previous, call.arguments[3]);
-  if (result < 0) seems_blocked = was_blocked;
-  if (result == 0 && previous != nullptr && was_blocked) *previous |= kSigsysBit;
-  return result;
 }
 
 }  // namespace farfence::client

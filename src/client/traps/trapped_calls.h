@@ -4,7 +4,7 @@
 #pragma once
 
 #include "client/attachment.h"
-#include "client/os/libc_detours.h"
+#include "client/traps/sigsys_mask.h"
 
 namespace farfence::client {
 
@@ -24,6 +24,5 @@ class SigsysForExec {
 };
 
 std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call);
-std::optional<long> handle_sigprocmask(const SystemCall& call);
 
 }  // namespace farfence::client

@@ -1,5 +1,6 @@
 // Under `run --wait spin` a signal may interrupt any page fault of a thread that misses often.
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 #include <ucontext.h>
 
@@ -72,6 +73,67 @@ TEST_F(Nudged, TheProgramsOwnSignalStackMayHaveNoRoom) {
   miss(kMisses);
 }
 
+// It handles no signal, so Linux never touches that memory. Nor would it if threads shared the stack.
+TEST_F(Nudged, NothingIsWrittenToTheProgramsOwnSignalStack) {
+  const Bytes reused = map_filled(64 * kPage, 2);
+  const stack_t stack{.ss_sp = reused.data(), .ss_size = reused.size()};
+  miss(kMisses);
+  ASSERT_EQ(sigaltstack(&stack, nullptr), 0);
+  miss(kMisses);
+  EXPECT_HOLDS(reused, 2);
+}
+
+TEST_F(Nudged, ThreadsMayShareASignalStack) {
+  const Bytes shared = map_filled(64 * kPage, 2);
+  const Bytes table = map_filled(kBeyondQuota, 1);
+  in_threads(2, [&](unsigned index) {
+    const stack_t stack{.ss_sp = shared.data(), .ss_size = shared.size()};
+    ASSERT_EQ(sigaltstack(&stack, nullptr), 0);
+    std::minstd_rand random(index + 1);
+    for (int time = 0; time < kMisses; ++time) ASSERT_HOLDS(pages(table, random() % page_count(table)), 1);
+  });
+  EXPECT_HOLDS(shared, 2);
+}
+
+// As the address sanitizer does. Another thread may be given those addresses before this one has ended.
+TEST_F(Nudged, AThreadMayFreeTheSignalStackThatItFinds) {
+  Bytes successor;
+  in_threads(1, [&](unsigned) {
+    constexpr stack_t kNone{.ss_flags = SS_DISABLE};
+    stack_t found{};
+    ASSERT_EQ(sigaltstack(&kNone, &found), 0);
+    if (found.ss_sp != nullptr) must(munmap(found.ss_sp, found.ss_size));
+    successor = bytes_at(mmap(found.ss_sp, kPage, kReadWrite, kAnonymous | MAP_STACK, -1, 0), kPage);
+  });
+  EXPECT_FALSE(read_faults(successor));
+}
+
+TEST_F(Nudged, AHandlerThatBlocksEverySignalFindsNoneWaiting) {
+  static Bytes target;
+  static int found;
+  struct sigaction action{};
+  sigfillset(&action.sa_mask);
+  action.sa_handler = [](int) {
+    touch(target);
+    sigset_t waiting;
+    sigpending(&waiting);
+    found += sigismember(&waiting, SIGSYS);
+  };
+  must(sigaction(SIGUSR1, &action, nullptr));
+  for (int round = 0; round < kMisses; ++round) {
+    miss();
+    target = any_page();
+    raise(SIGUSR1);
+  }
+  EXPECT_EQ(found, 0);
+}
+
+TEST_F(Nudged, TheQueueOfSignalsMayBeFull) {
+  constexpr rlimit kNoRoom{};
+  must(setrlimit(RLIMIT_SIGPENDING, &kNoRoom));
+  miss(2 * kMisses);
+}
+
 TEST_F(Nudged, NoCallIsInterrupted) {
   for (int round = 0; round < kMisses; ++round) {
     miss();
@@ -103,7 +165,14 @@ TEST_F(Nudged, AForbiddenAccessStillRaisesItsSignal) {
 TEST_F(Nudged, ThreadsLeaveNoStackBehind) {
   in_threads(1, [&](unsigned) { miss(); });
   const size_t before = mapping_count();
-  for (int round = 0; round < 50; ++round) in_threads(1, [&](unsigned) { miss(100); });
+  for (int round = 0; round < 50; ++round) {
+    in_threads(1, [&](unsigned) {
+      static std::array<std::byte, 16 * kPage> programs_own;
+      const stack_t stack{.ss_sp = programs_own.data(), .ss_size = programs_own.size()};
+      miss(100);
+      if (round % 2 == 0) must(sigaltstack(&stack, nullptr));
+    });
+  }
   EXPECT_LE(mapping_count(), before + 4);
 }
 

@@ -1,0 +1,62 @@
+"""SIGTERM ends a program that waits for the host daemon, wherever it waits."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until, waits_for_a_page
+from test_library import python
+
+PRELUDE = """
+import signal, threading
+libc = ctypes.CDLL(None)
+start, stretch = ctypes.c_void_p(address.value + size // 2), ctypes.c_size_t(1 << 20)
+print("ready")
+input()
+"""
+
+
+def start_without_daemon(cluster, source, prefix=()):
+    program = cluster.spawn([*prefix, *python(PRELUDE + source)], env=cluster.env())
+    assert program.stdout.readline() == "ready\n"
+    cluster.kill("host0")
+    print(file=program.stdin, flush=True)
+    return program
+
+
+def is_in_a_call(pid):
+    """Such a thread blocks every signal that has a handler."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return "SigBlk:\tffff" in status and "State:\tS" in status
+
+
+def assert_sigterm_ends(program):
+    program.terminate()
+    assert program.wait(timeout=10) == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("call", ["mlock(start, stretch)", "madvise(start, stretch, 22)"], ids=["mlock", "populate"])
+def test_in_a_page_fault_inside_a_memory_call(cluster, call):
+    program = start_without_daemon(cluster, f"libc.{call}", cluster.prefix(limit="8M"))
+    wait_until(lambda: waits_for_a_page(program.pid))
+    assert_sigterm_ends(program)
+
+
+def test_behind_a_thread_that_blocks_signals(cluster):
+    program = start_without_daemon(cluster, """
+def allocate():
+    library.farfence_allocate(ctypes.c_size_t(size), ctypes.byref(ctypes.c_void_p()))
+def work():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    print(threading.get_native_id())
+    allocate()
+threading.Thread(target=work).start()
+input()
+allocate()
+""")
+    worker = int(program.stdout.readline())
+    wait_until(lambda: is_in_a_call(worker))
+    print(file=program.stdin, flush=True)
+    wait_until(lambda: is_in_a_call(program.pid))
+    assert_sigterm_ends(program)

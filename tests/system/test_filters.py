@@ -1,0 +1,52 @@
+"""Every paged process has farfence's seccomp filter, and has it once."""
+
+import re
+import sys
+from pathlib import Path
+
+from local_cluster import BUILD, MiB, execute
+from test_library import MAKE_RING, python
+
+
+def filters_in(status):
+    return [int(count) for count in re.findall(r"Seccomp_filters:\s*(\d+)", status)]
+
+
+def own_filters():
+    return filters_in(Path("/proc/self/status").read_text())[0]
+
+
+def saved_environment(cluster):
+    """As a scheduler gets it from a script. The script goes on, and so keeps its run open."""
+    script = cluster.start(["sh", "-c", r"env -0; printf '\0\n'; read line"], limit="8M")
+    text = ""
+    while not text.endswith("\0\0\n"):
+        text += script.stdout.readline()
+    return dict(entry.split("=", 1) for entry in text.split("\0")[:-2])
+
+
+def test_a_job_that_has_only_a_runs_environment_has_its_inline_calls_served(cluster):
+    environment = {**saved_environment(cluster), "QUOTA_BYTES": str(8 * MiB)}
+    job = [BUILD / "tests/programs/behaviour", "--gtest_filter=InlineCall.Discards/evicted"]
+    assert "PASSED  ] 1 test" in execute(job, env=environment).stdout
+
+
+def test_such_a_job_is_refused_a_ring_from_outside(cluster):
+    script = MAKE_RING + "import os; os.set_inheritable(3, True); os.execve('/bin/true', ['true'], "
+    result = execute([sys.executable, "-c", f"{script}{saved_environment(cluster)!r})"], check=False)
+    assert result.returncode == 126 and "io_uring" in result.stderr
+
+
+def test_a_run_inside_a_run_starts_and_adds_no_filter(cluster):
+    inner = [*cluster.prefix(name="service", reserve="8M"), "cat", "/proc/self/status"]
+    assert filters_in(cluster.run(inner, name="script").stdout) == [own_filters() + 1]
+
+
+def test_a_library_program_that_reloads_itself_adds_no_filter(cluster):
+    """Linux allows a thread only so many."""
+    reload = python("""
+print(open("/proc/self/status").read())
+if len(sys.argv) < 3:
+    os.execv(sys.executable, [*sys.orig_argv, "again"])
+""")
+    assert filters_in(execute(reload, env=cluster.env()).stdout) == [own_filters() + 1] * 3

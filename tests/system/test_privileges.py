@@ -1,0 +1,66 @@
+"""farfence's thread keeps no privilege that the program has given up."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+from test_library import python
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+START_A_THREAD = "import threading, time; threading.Thread(target=time.sleep, args=[99], daemon=True).start()\n"
+DROP_ROOT = "os.setgroups([]); os.setgid(4101); os.setuid(4101)"
+DROP_CAPABILITIES = "assert libc.capset((ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()) == 0"
+KEEP_CAPABILITIES = "libc.prctl(8, 1, 0, 0, 0); "
+CHANGES = {
+    "setuid": DROP_ROOT,
+    "beside a thread": START_A_THREAD + DROP_ROOT,
+    "in two steps": "os.setgroups([]); os.setresuid(4102, 4102, 0); os.seteuid(0); os.setregid(4101, 4101); "
+                    "os.setreuid(4101, 4101)",
+    "by syscall": "os.setgroups([]); libc.syscall(119, 4101, 4101, 4101); libc.syscall(117, 4101, 4101, 4101)",
+    "capset": "os.setgroups([]); " + DROP_CAPABILITIES,
+    "setuid, then capset": KEEP_CAPABILITIES + DROP_ROOT + "; " + DROP_CAPABILITIES,
+    "after chroot": "os.chroot('/usr'); " + DROP_ROOT,
+}
+
+
+def privileges(pid):
+    """Of each thread."""
+    fields = ("Uid:", "Gid:", "Groups:", "CapPrm:", "CapEff:", "CapAmb:")
+    return {tuple(line for line in status.read_text().splitlines() if line.startswith(fields))
+            for status in Path(f"/proc/{pid}/task").glob("*/status")}
+
+
+def start(cluster, prefix, change):
+    program = cluster.spawn(["setpriv", "--groups=4100", *prefix, *python(f"""
+libc = ctypes.CDLL(None)
+{change}
+libc.prctl(4, 1, 0, 0, 0)  # PR_SET_DUMPABLE
+print("changed")
+input()
+memory[::4096] = marks[::-1]
+print(memory[::4096] == marks[::-1], libc.prctl(3, 0, 0, 0, 0))
+""")], env=cluster.env())
+    assert program.stdout.readline() == "changed\n"
+    return program
+
+
+def assert_it_pages_and_may_still_dump_core(program):
+    assert program.communicate("\n", timeout=60)[0] == "True 1\n"
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+def test_in_a_run_it_has_followed_when_the_call_returns(cluster, change):
+    program = start(cluster, cluster.prefix(), change)
+    assert len(privileges(program.pid)) == 1, privileges(program.pid)
+    assert_it_pages_and_may_still_dump_core(program)
+
+
+@pytest.mark.parametrize("change", ["setuid", "capset", "after chroot"])
+def test_with_the_library_alone_it_follows_by_itself(cluster, change):
+    program = start(cluster, [], CHANGES[change])
+    wait_until(lambda: len(privileges(program.pid)) == 1, timeout=10, what="the evictor to follow")
+    cluster.restart("host0")
+    assert_it_pages_and_may_still_dump_core(program)
