@@ -1,7 +1,10 @@
 // Turns the command line into an Invocation. CLI11 is slow to compile, so it stays in this file.
+#include <fcntl.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "base/fd.h"
 #include "cli/commands/commands.h"
 #include "cli/settings/config_file.h"
 #include "cli/terminal.h"
@@ -104,7 +107,19 @@ int finish(const Result<int>& status) {
   return status.value_or(kExitFailure);
 }
 
+// Otherwise a file, such as a donor's store, could take the number of a closed one, and be logged into. A
+// program that replaces this one finds them closed again.
+Result<> occupy_standard_descriptors() {
+  while (true) {
+    Fd placeholder(open("/dev/null", O_RDWR | O_CLOEXEC));
+    if (!placeholder) return fail_errno("cannot open /dev/null");
+    if (placeholder.get() > STDERR_FILENO) return {};
+    placeholder.release();
+  }
+}
+
 int dispatch(std::vector<std::string> words) {
+  if (const Result<> occupied = occupy_standard_descriptors(); !occupied) return finish(fail("{}", occupied.error()));
   const std::vector<Command> commands = all_commands();
   const auto command = std::ranges::find(commands, words.empty() ? "" : words.front(), &Command::name);
   Invocation invocation;

@@ -6,7 +6,7 @@
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "donor/server.h"
-#include "donor/store/tmpfs_medium.h"
+#include "donor/store_watch.h"
 #include "net/address.h"
 #include "net/resolver.h"
 
@@ -43,16 +43,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   return server.run(**caller, stop_fd);
 }
 
-}  // namespace
-
-uint64_t memory_needed(const DonorOptions& options) {
-  return memory_for_store(layout::bytes_used(layout::bytes_for(extents_of(options)), extents_of(options)));
-}
-
-Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
-  const auto stop_fd = catch_stop_signals();
-  FARFENCE_TRY(stop_fd);
-
+Result<> open_and_serve(const DonorOptions& options, int signal_fd, const std::function<void(Address)>& on_ready) {
   const auto of_store = [&](const std::string& cause) {
     return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
   };
@@ -67,12 +58,29 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
           .map_error(of_store);
   FARFENCE_TRY(store);
 
-  const std::jthread mapper([&](const std::stop_token& stop) {
+  std::jthread mapper([&](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "donor-map");
     set_precedence(Precedence::ordinary);
     (*medium)->map_existing(stop);
   });
-  return serve(options, **store, stop_fd->get(), on_ready);
+  StoreWatch watch(options.store_path, **medium, **store, signal_fd);
+  FARFENCE_TRY(serve(options, **store, watch.halt_fd(), on_ready));
+  mapper = {};
+  return watch.save().map_error(of_store);
+}
+
+}  // namespace
+
+uint64_t memory_needed(const DonorOptions& options) {
+  return memory_for_store(layout::bytes_used(layout::bytes_for(extents_of(options)), extents_of(options)));
+}
+
+Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
+  const auto signals = catch_stop_signals();
+  FARFENCE_TRY(signals);
+  // It goes round again after a deleted store has been written back.
+  while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, signals->get(), on_ready));
+  return {};
 }
 
 }  // namespace farfence::donor

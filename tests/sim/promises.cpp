@@ -15,11 +15,12 @@ bool rests_on_donors(const Process& process, Page page) {
          !process.in_outbox.contains(page) && !process.beyond_saving[page];
 }
 
-bool holds(const donor::layout::Body& body, const PageSealer& sealer, const Process& process, Page page) {
+bool holds(const DonorNode& donor, const donor::layout::Body& body, const PageSealer& sealer,
+           const Process& process, Page page) {
   const donor::layout::PageLabel& label = body.labels[page % kExtentPages];
   if (label.version == 0 || label.version != process.record->versions[page]) return false;
   const wire::SealedPage sealed{body.pages[page % kExtentPages], label.seal,
-                                label.placed_checksum - page % kExtentPages};
+                                label.placed_checksum - page % kExtentPages - donor.salt_of(body)};
   std::array<std::byte, kPageBytes> plain;
   return page_checksum(sealed, label.version) == sealed.checksum &&
          sealer.open(page, label.version, sealed, plain.data()) &&
@@ -68,7 +69,7 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
             "two copies: page {} of {} is given up while a donor holds it", page, process.name);
     DonorSet holders;
     for (const auto [donor, body] : copies) {
-      if (body != nullptr && holds(*body, sealer, process, page)) holders.set(donor->plan().id);
+      if (body != nullptr && holds(*donor, *body, sealer, process, page)) holders.set(donor->plan().id);
     }
     if (damaged.count() > 1) {
       process.beyond_saving[page] = holders.none();

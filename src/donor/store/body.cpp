@@ -1,6 +1,7 @@
 #include "donor/store/body.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/dice.h"
 #include "crypto/page_seal.h"
@@ -10,9 +11,20 @@ namespace farfence::donor {
 using wire::SealedPage;
 using wire::Version;
 
-Body::Body(BodyPool& pool, uint32_t slot) : pool_(pool), data_(pool.view_.body(slot)), slot_(slot) {}
+Body::Body(BodyPool& pool, uint32_t slot, bool empty)
+    : pool_(pool),
+      data_(pool.view_.body(slot)),
+      slot_(slot),
+      salt_(layout::salt_of_body(pool.store_identity_, slot)) {
+  marks_.fill(empty ? kAbsent : kUnseen);
+}
 
 Body::~Body() { pool_.put(pool_.returned_, slot_); }
+
+Body::Mark Body::mark_of(const layout::PageLabel& label) {
+  if (label.version == 0) return kAbsent;
+  return std::max<Mark>(scramble(label.version + label.placed_checksum), kAbsent + 1);
+}
 
 std::mutex& Body::lock_of(uint32_t offset) const {
   return pool_.page_locks_[(size_t{slot_} * kExtentPages + offset) % pool_.page_locks_.size()];
@@ -27,19 +39,25 @@ void Body::mark_intact(uint32_t offset) {
 // The checksum is taken over the copy, so what is served is what was checked.
 Version Body::read_locked(uint32_t offset, SealedPage& page) {
   layout::PageLabel& label = data_.labels[offset];
-  const Version version = label.version;
-  if (version == 0 && !seen_intact(offset)) return 0;
-  if (version != 0) {
+  const layout::PageLabel found = label;
+  const Mark mark = std::exchange(marks_[offset], kAbsent);
+  if (found.version == 0 && mark <= kAbsent) return 0;
+  if (found.version != 0 && (mark == kUnseen || mark == mark_of(found))) {
     page.ciphertext = data_.pages[offset];
-    page.seal = label.seal;
-    page.checksum = label.placed_checksum - offset;
-    if (page_checksum(page, version) == page.checksum) {
+    page.seal = found.seal;
+    page.checksum = page_checksum(page, found.version);
+    const layout::PageLabel right{found.version, found.seal, page.checksum + offset + salt_};
+    const bool unsalted = found.placed_checksum + salt_ == right.placed_checksum;
+    if (unsalted) layout::store_in_order(label.placed_checksum, right.placed_checksum);
+    if (unsalted || found.placed_checksum == right.placed_checksum) {
+      marks_[offset] = mark_of(right);
       mark_intact(offset);
-      return version;
+      return found.version;
     }
   }
   label.version = 0;
   digest_is_stale_ = true;
+  if (mark == kAbsent) return 0;             // Nobody counts on a page here.
   for (auto& word : seen_intact_) word = 0;  // Damage seldom stops at one page.
   ++pool_.damaged_pages_;
   pool_.note_loss();
@@ -58,9 +76,14 @@ Version Body::verify(uint32_t offset) {
 
 Version Body::version(uint32_t offset) {
   const std::lock_guard lock(lock_of(offset));
-  const Version labelled = data_.labels[offset].version;
+  return version_locked(offset);
+}
+
+Version Body::version_locked(uint32_t offset) {
+  const layout::PageLabel label = data_.labels[offset];
+  if (seen_intact(offset) && mark_of(label) == marks_[offset]) return label.version;
   SealedPage page;
-  return labelled != 0 && seen_intact(offset) ? labelled : read_locked(offset, page);
+  return read_locked(offset, page);
 }
 
 uint64_t Body::digest() {
@@ -81,20 +104,28 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   const std::lock_guard lock(lock_of(offset));
   layout::PageLabel& label = data_.labels[offset];
   if (SealedPage held; label.version >= version && read_locked(offset, held) >= version) return;
+  const layout::PageLabel written{version, page.seal, page.checksum + offset + salt_};
   layout::store_in_order(label.version, 0);
   data_.pages[offset] = page.ciphertext;
-  label.seal = page.seal;
-  label.placed_checksum = page.checksum + offset;
+  label.seal = written.seal;
+  label.placed_checksum = written.placed_checksum;
   layout::store_in_order(label.version, version);
+  marks_[offset] = mark_of(written);
   digest_is_stale_.store(true, std::memory_order_release);
   mark_intact(offset);
 }
 
-// Nothing is checked: a damaged page is as easily found in the new body. So no page's lock is needed either.
-bool Body::fill_from(const Body& original) {
+// Damage to a page's contents is as easily found in the new body, so they are copied without a lock.
+bool Body::fill_from(Body& original) {
   constexpr uint32_t kPagesAtOnce = 64;
   bool polite = true;
-  data_.labels = original.data_.labels;
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const std::lock_guard lock(original.lock_of(offset));
+    const Version version = original.version_locked(offset);
+    const layout::PageLabel& old = original.data_.labels[offset];
+    data_.labels[offset] = {version, old.seal, old.placed_checksum - original.salt_ + salt_};
+    marks_[offset] = mark_of(data_.labels[offset]);
+  }
   for (uint32_t first = 0; first < kExtentPages;) {
     const uint32_t most = std::min(first + kPagesAtOnce, kExtentPages);
     uint32_t end = first;
@@ -109,15 +140,15 @@ bool Body::fill_from(const Body& original) {
   return true;
 }
 
-BodyPool::BodyPool(Medium& medium, uint64_t first_generation)
-    : medium_(medium), view_(medium), generation_(first_generation) {}
+BodyPool::BodyPool(Medium& medium, uint64_t store_identity, uint64_t first_generation)
+    : medium_(medium), view_(medium), store_identity_(store_identity), generation_(first_generation) {}
 
 std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_use) {
   std::vector<std::shared_ptr<Body>> bodies(view_.slots());
   uint32_t run = 0;  // Unused bodies that end at this slot, within its group.
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (in_use[slot]) {
-      bodies[slot] = std::make_shared<Body>(*this, slot);
+      bodies[slot] = std::make_shared<Body>(*this, slot, /*empty=*/false);
       continue;
     }
     empty_.push_back(slot);
@@ -136,7 +167,7 @@ std::shared_ptr<Body> BodyPool::allocate() {
   auto slot = take(empty_);
   while (!slot && reclaim_one()) slot = take(empty_);
   if (!slot) return nullptr;
-  auto body = std::make_shared<Body>(*this, *slot);
+  auto body = std::make_shared<Body>(*this, *slot, /*empty=*/true);
   return medium_.back(layout::bytes_of(view_.body(*slot).labels)) ? body : nullptr;
 }
 

@@ -17,7 +17,7 @@ class BodyPool;
 // Goes back to its pool when destroyed.
 class Body {
  public:
-  Body(BodyPool& pool, uint32_t slot);
+  Body(BodyPool& pool, uint32_t slot, bool empty);
   Body(const Body&) = delete;
   Body& operator=(const Body&) = delete;
   ~Body();
@@ -27,7 +27,7 @@ class Body {
   // Each returns the version of the intact page at `offset`, or zero, and forgets a damaged page.
   wire::Version read(uint32_t offset, wire::SealedPage& page);
   wire::Version verify(uint32_t offset);
-  // Skips the checksum of a page that this process has already seen intact.
+  // Skips the checksum of a page that this process has already seen intact under the same label.
   wire::Version version(uint32_t offset);
 
   // Equal for bodies whose labels have the same versions, and zero if those are all zero.
@@ -38,7 +38,7 @@ class Body {
   // Keeps an intact page of that version or a later one instead.
   void write(uint32_t offset, wire::Version version, const wire::SealedPage& page);
   // For a body that nobody else has yet, while nobody writes the original.
-  [[nodiscard]] bool fill_from(const Body& original);
+  [[nodiscard]] bool fill_from(Body& original);
 
   // The store's: held shared while writing pages, and exclusively while the body gains a clone.
   std::shared_mutex writers;
@@ -46,14 +46,24 @@ class Body {
   uint32_t copies = 0;  // One more meanwhile, so that it stays shared, and so unwritten.
 
  private:
+  // A hash of a page's label as this process last left it. It shows up a page that is sound in itself, but
+  // was put there by somebody else, such as one from a backup.
+  using Mark = uint16_t;
+  static constexpr Mark kUnseen = 0;
+  static constexpr Mark kAbsent = 1;
+  static Mark mark_of(const layout::PageLabel& label);
+
   [[nodiscard]] std::mutex& lock_of(uint32_t offset) const;
   [[nodiscard]] bool seen_intact(uint32_t offset) const;
   void mark_intact(uint32_t offset);
   wire::Version read_locked(uint32_t offset, wire::SealedPage& page);
+  wire::Version version_locked(uint32_t offset);
 
   BodyPool& pool_;
   layout::Body& data_;
   uint32_t slot_;
+  uint64_t salt_;
+  std::array<Mark, kExtentPages> marks_;  // Each under its page's lock.
   std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
   std::atomic<bool> digest_is_stale_ = true;
   uint64_t digest_ = 0;  // Under the first page's lock.
@@ -62,7 +72,7 @@ class Body {
 // Hands out empty bodies. Returning one is quick; its memory is given up later, by reclaim_one.
 class BodyPool {
  public:
-  BodyPool(Medium& medium, uint64_t first_generation);
+  BodyPool(Medium& medium, uint64_t store_identity, uint64_t first_generation);
 
   // Called once. Returns the bodies in use, by slot, and empties the rest.
   std::vector<std::shared_ptr<Body>> load(const std::vector<bool>& in_use);
@@ -85,6 +95,7 @@ class BodyPool {
 
   Medium& medium_;
   layout::View view_;
+  const uint64_t store_identity_;
   std::atomic<uint64_t> generation_;
   std::atomic<uint64_t> damaged_pages_ = 0;
   std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.

@@ -16,7 +16,7 @@ uint32_t pop(std::vector<uint32_t>& slots) {
 
 }  // namespace
 
-Catalog::Catalog(const Medium& medium, BodyPool& pool) : view_(medium) {
+Catalog::Catalog(const Medium& medium, Tables& tables, BodyPool& pool) : view_(medium), tables_(tables) {
   load_owners();
   load_copies(pool);
 }
@@ -34,7 +34,7 @@ void Catalog::load_owners() {
         continue;
       }
     }
-    record.check = 0;
+    if (record.check != 0) tables_.write(record.check, 0);
     free_owner_slots_.push_back(slot);
   }
 }
@@ -44,7 +44,7 @@ void Catalog::load_copies(BodyPool& pool) {
   for (uint32_t slot = view_.slots(); slot-- > 0;) {
     layout::CopyRecord& record = view_.copy(slot);
     if (!adopt(slot)) {
-      record.check = 0;
+      if (record.check != 0) tables_.write(record.check, 0);
       free_copy_slots_.push_back(slot);
     } else if (record.body() < view_.slots()) {
       in_use[record.body()] = true;
@@ -104,7 +104,7 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   // The last slot is kept for replacing a record.
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
   const uint32_t slot = pop(free_owner_slots_);
-  layout::write_record(view_.front().owners[slot], record, layout::check_of(record));
+  tables_.write(view_.front().owners[slot], record, layout::check_of(record));
   Owner& owner = owners_[record.id];
   erase_record(owner);
   if (record.boot > owner.record.boot) remove_copies(owner);
@@ -143,22 +143,22 @@ void Catalog::remove_copy(const CopyKey& key) {
 void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body) {
   const layout::CopyRecord record{
       .owner = key.owner, .boot = owners_.at(key.owner).record.boot, .copy = key.copy, .ticket = copy.ticket};
-  layout::write_record(view_.copy(copy.slot), record,
-                       layout::check_of(record, body ? body->slot() : layout::kNoBody));
+  tables_.write(view_.copy(copy.slot), record,
+                layout::check_of(record, body ? body->slot() : layout::kNoBody));
   if (copy.body) --copy.body->copies;
   if (body) ++body->copies;
   copy.body = std::move(body);
 }
 
 void Catalog::erase_record(const Copy& copy) {
-  layout::store_in_order(view_.copy(copy.slot).check, 0);
+  tables_.write(view_.copy(copy.slot).check, 0);
   free_copy_slots_.push_back(copy.slot);
   if (copy.body) --copy.body->copies;
 }
 
 void Catalog::erase_record(Owner& owner) {
   if (!owner.slot) return;
-  layout::store_in_order(view_.front().owners[*owner.slot].check, 0);
+  tables_.write(view_.front().owners[*owner.slot].check, 0);
   free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
 }
 

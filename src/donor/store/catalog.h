@@ -8,6 +8,7 @@
 #include <map>
 
 #include "donor/store/body.h"
+#include "donor/store/tables.h"
 
 namespace farfence::donor {
 
@@ -35,7 +36,7 @@ class Catalog {
   };
 
   // Keeps the intact records, and erases the rest.
-  Catalog(const Medium& medium, BodyPool& pool);
+  Catalog(const Medium& medium, Tables& tables, BodyPool& pool);
 
   [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] const Owner* find(const CallerId& id) const;
@@ -64,6 +65,7 @@ class Catalog {
   void remove_copies(Owner& owner);
 
   layout::View view_;
+  Tables& tables_;
   std::map<CallerId, Owner> owners_;
   std::vector<uint32_t> free_owner_slots_;
   std::vector<uint32_t> free_copy_slots_;

@@ -5,14 +5,17 @@
 
 #include <atomic>
 #include <cstring>
+#include <optional>
 
+#include "base/dice.h"
 #include "donor/store/medium.h"
 #include "wire/messages.h"
 
 namespace farfence::donor::layout {
 
 inline constexpr auto kMagic = std::to_array({'f', 'a', 'r', 'f', 'e', 'n', 'c', 'e'});
-inline constexpr uint64_t kFormatVersion = 1;
+inline constexpr uint64_t kFormatVersion = 2;
+inline constexpr uint64_t kOldestFormatVersion = 1;
 inline constexpr uint64_t kDraining = 0x676e696e69617264;  // "draining"
 
 // Every format version starts with the first four fields.
@@ -49,8 +52,14 @@ struct CopyRecord {
 struct PageLabel {
   wire::Version version;  // Zero while the page is absent or being written.
   std::array<std::byte, 16> seal;
-  uint64_t placed_checksum;  // Plus the offset, so that a page in the wrong place counts as damaged.
+  // Plus the offset and the body's salt, so that a page in the wrong place counts as damaged. A page that was
+  // written in format 1 lacks the salt until it is next checked.
+  uint64_t placed_checksum;
 };
+
+constexpr uint64_t salt_of_body(uint64_t store_identity, uint32_t slot) {
+  return scramble(store_identity + slot);
+}
 
 struct Body {
   std::array<PageLabel, kExtentPages> labels;
@@ -61,6 +70,7 @@ inline constexpr uint32_t kMaxOwners = 4096;
 
 struct Front {
   alignas(kPageBytes) Header header;
+  alignas(kPageBytes / 2) Header spare_header;
   alignas(kPageBytes) std::array<OwnerRecord, kMaxOwners> owners;
 };
 
@@ -89,6 +99,14 @@ constexpr uint64_t bytes_used(size_t medium_bytes, uint32_t extents) {
 uint64_t check_of(const Header& header);
 uint64_t check_of(const OwnerRecord& record);
 uint64_t check_of(const CopyRecord& record, uint32_t body);
+
+// The first of the two that is.
+inline std::optional<Header> intact_header(const Front& front) {
+  for (const Header& header : {front.header, front.spare_header}) {
+    if (header.magic == kMagic && header.check == check_of(header)) return header;
+  }
+  return std::nullopt;
+}
 
 // Stores a word after everything before it and before everything after it, as a killed process is seen.
 inline void store_in_order(uint64_t& word, uint64_t value) {

@@ -1,5 +1,7 @@
 #include "donor/store/store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "crypto/page_seal.h"
 
 namespace farfence::donor {
@@ -38,32 +40,42 @@ size_t leading_run(std::span<const PageItem> items) {
 Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& options) {
   FARFENCE_CHECK(medium.bytes().size() >= layout::bytes_for(options.capacity_extents));
   FARFENCE_TRY(back_tables(medium));
-  layout::Header& header = layout::View(medium).front().header;
-  if (header.magic != layout::kMagic || header.check != layout::check_of(header)) {
+  layout::Front& front = layout::View(medium).front();
+  const std::optional<layout::Header> found = layout::intact_header(front);
+  layout::Header header =
+      found.value_or(layout::Header{.magic = layout::kMagic, .identity = options.identity});
+  if (!found) {
+    if (std::ranges::any_of(layout::bytes_of(front), [](std::byte byte) { return byte != std::byte{}; }))
+      spdlog::error("both of the store's headers are damaged, so it starts empty, under a new identity");
     medium.release(medium.bytes());
     FARFENCE_TRY(back_tables(medium));
-    const layout::Header fresh{
-        .magic = layout::kMagic, .format_version = layout::kFormatVersion, .identity = options.identity};
-    layout::write_record(header, fresh, layout::check_of(fresh));
-  }
-  if (header.format_version != layout::kFormatVersion) {
+  } else if (header.format_version < layout::kOldestFormatVersion ||
+             header.format_version > layout::kFormatVersion) {
     return fail(
-        "it has format version {} and this program reads version {}; drain the donor with the program that "
+        "it has format version {} and this program reads versions {} to {}; drain the donor with the program "
+        "that "
         "wrote it, then remove the file",
-        header.format_version, layout::kFormatVersion);
+        header.format_version, layout::kOldestFormatVersion, layout::kFormatVersion);
+  }
+  header.format_version = layout::kFormatVersion;
+  // In turn, so that one is intact at every moment.
+  for (layout::Header* place : {&front.spare_header, &front.header}) {
+    place->draining = header.draining;
+    layout::write_record(*place, header, layout::check_of(header));
   }
   return std::unique_ptr<Store>(new Store(medium, options));
 }
 
 Store::Store(Medium& medium, const Options& options)
     : medium_(medium),
-      header_(layout::View(medium).front().header),
-      identity_(header_.identity),
+      front_(layout::View(medium).front()),
+      identity_(front_.header.identity),
       configured_capacity_(options.capacity_extents),
       capacity_(options.capacity_extents),
-      draining_(header_.draining == layout::kDraining),
-      pool_(medium, options.first_generation),
-      catalog_(medium, pool_) {
+      draining_(front_.header.draining == layout::kDraining),
+      pool_(medium, identity_, options.first_generation),
+      tables_(medium),
+      catalog_(medium, tables_, pool_) {
   renew_claim();
 }
 
@@ -74,7 +86,9 @@ uint32_t Store::committed_extents() const {
 
 void Store::set_draining(bool draining) {
   const std::lock_guard lock(granting_);
-  layout::store_in_order(header_.draining, draining ? layout::kDraining : 0);
+  const std::lock_guard no_mending(catalog_mutex_);
+  for (layout::Header* header : {&front_.spare_header, &front_.header})
+    tables_.write(header->draining, draining ? layout::kDraining : 0);
   draining_ = draining;
 }
 
@@ -344,11 +358,14 @@ std::optional<PageSet> Store::lacking(const CopyKey& key,
   while (true) {
     const Binding binding = binding_of(key);
     if (!binding.exists) return std::nullopt;
+    const uint64_t began_in = generation();
     PageSet lacking;
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
       if (wanted[offset] != 0)
         lacking[offset] = !binding.body || binding.body->version(offset) < wanted[offset];
     }
+    // Damage to the other pages would otherwise set off every host's audits again when the scrub came by.
+    if (generation() != began_in) static_cast<void>(versions(key));
     if (binding_of(key).body == binding.body) return lacking;
   }
 }
@@ -365,10 +382,17 @@ void Store::scrub_next() {
   {
     const std::shared_lock lock(catalog_mutex_);
     scrubbed_ = catalog_.next_after(scrubbed_).value_or(CopyKey{});
+    if (tables_.mend_next()) pool_.note_loss();  // Whatever changed them may have changed pages too.
   }
   if (const auto body = binding_of(scrubbed_).body) {
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) body->verify(offset);
   }
+  if (const uint64_t now = generation(); std::exchange(mended_in_, now) != now) mend_tables();
+}
+
+void Store::mend_tables() {
+  const std::shared_lock lock(catalog_mutex_);
+  if (tables_.mend_all()) pool_.note_loss();
 }
 
 }  // namespace farfence::donor

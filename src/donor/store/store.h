@@ -86,6 +86,8 @@ class Store {
 
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.
   void scrub_next();
+  // For the next start, which has only the medium to go by.
+  void mend_tables();
   bool reclaim_one() { return pool_.reclaim_one(); }
   // Brings the claim on the medium in line with what is committed.
   void renew_claim();
@@ -113,7 +115,7 @@ class Store {
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
 
   Medium& medium_;
-  layout::Header& header_;
+  layout::Front& front_;
   const uint64_t identity_;
   const uint32_t configured_capacity_;
   uint32_t lendable_ = 0;  // Less than was configured if the medium's limit is. Under granting_.
@@ -125,8 +127,10 @@ class Store {
   // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.
   std::mutex granting_;
   mutable ReadersFirstMutex catalog_mutex_;
+  Tables tables_;  // Locked with the catalog. Mending them takes only a reader's lock.
   Catalog catalog_;
   CopyKey scrubbed_;
+  uint64_t mended_in_ = generation();  // The generation in which all tables were last checked.
 };
 
 }  // namespace farfence::donor

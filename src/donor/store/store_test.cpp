@@ -205,15 +205,60 @@ TEST_F(StoreTest, TheScrubFindsDamageThatNobodyReads) {
   EXPECT_EQ(rig.store->damaged_pages(), 2);
 }
 
-TEST_F(StoreTest, AnUnusableHeaderStartsEmptyButAnotherFormatIsRefused) {
+TEST_F(StoreTest, OnlyTheLossOfBothHeadersEmptiesItAndAnotherFormatIsRefused) {
   rig.grant(1);
   layout::Header& header = view.front().header;
-  header.identity ^= 1 << 20;
+  layout::Header& spare = view.front().spare_header;
+  for (layout::Header* damaged : {&header, &spare, &header}) {
+    damaged->identity ^= 1 << 20;
+    rig.restart();
+    EXPECT_EQ(std::tuple(rig.store->identity(), rig.store->committed_extents()), std::tuple(1, 1));
+  }
+  header.identity = spare.identity = 0;
   rig.restart();
-  EXPECT_EQ(std::tuple(rig.store->identity(), rig.store->committed_extents()), std::tuple(2, 0));
-  header.format_version = 2;
+  EXPECT_EQ(std::tuple(rig.store->identity(), rig.store->committed_extents()), std::tuple(rig.starts, 0));
+  header.format_version = 3;
   header.check = layout::check_of(header);
-  EXPECT_NE(Store::open(medium, {kCapacity}).error().find("format version 2"), std::string::npos);
+  EXPECT_NE(Store::open(medium, {kCapacity}).error().find("format version 3"), std::string::npos);
+}
+
+TEST_F(StoreTest, TheScrubWritesDamagedRecordsAgain) {
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  view.front() = {};
+  view.copy(9) = std::exchange(view.copy(0), {});
+  view.copy(9).check = layout::check_of(view.copy(9), 3);
+  rig.store->scrub_next();
+  rig.restart();
+  EXPECT_TRUE(rig.store->joined(kHost, 1));
+  EXPECT_EQ(std::tuple(rig.store->identity(), rig.read(1, 0), view.copy(9).check), std::tuple(1, 5, 0));
+}
+
+TEST_F(StoreTest, APageThatWasPutBackIsDamageWhetherOlderOrNewer) {
+  rig.grant(1);
+  rig.write(1, 0, 20);
+  rig.write(1, 1, 21);
+  rig.write(1, 2, 22);
+  const auto backup = std::make_unique<layout::Body>(view.body(0));
+  rig.store->free({kHost, 1});
+  rig.grant(2);
+  rig.write(2, 0, 10);
+  rig.write(2, 1, 30);
+  view.body(0) = *backup;
+  const std::array<Version, kExtentPages> wanted{10, 30};
+  EXPECT_EQ(rig.store->lacking({kHost, 2}, wanted), PageSet(0b11));
+  EXPECT_EQ(std::tuple(rig.read(2, 2), rig.store->damaged_pages()), std::tuple(0, 2));
+}
+
+TEST_F(StoreTest, APageInAnotherBodyIsDamageAfterARestartToo) {
+  for (CopyId copy = 1; copy <= 2; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 0, copy);
+  }
+  view.body(0) = view.body(1);
+  rig.restart();
+  const std::array<Version, kExtentPages> wanted{1};
+  EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
 }
 
 TEST_F(StoreTest, CopiesOutliveTheirOwnersRecord) {

@@ -66,6 +66,15 @@ bool is_a_store(int file, size_t size) {
          header.check == layout::check_of(header);
 }
 
+Result<Fd> open_locked(const std::filesystem::path& path) {
+  FARFENCE_TRY(TmpfsMedium::check(path));
+  Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file) return fail_errno("cannot open it");
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  if (fchmod(file.get(), 0600) != 0) return fail_errno("cannot make it private");
+  return file;
+}
+
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path) {
@@ -87,12 +96,9 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path) {
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size,
                                                        const std::vector<MemoryBound>& bounds) {
-  FARFENCE_TRY(check(path));
-  Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!file) return fail_errno("cannot open it");
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
-  if (fchmod(file.get(), 0600) != 0) return fail_errno("cannot make it private");
-
+  auto locked = open_locked(path);
+  FARFENCE_TRY(locked);
+  Fd file = std::move(*locked);
   const struct stat status = stat_of(file.get());
   size = std::max<size_t>(size, status.st_size / kPageBytes * kPageBytes);
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) return fail_errno("cannot grow it");
@@ -158,6 +164,39 @@ uint64_t TmpfsMedium::claim_tmpfs(uint64_t wanted) const {
   if (file_system.f_blocks == 0) return wanted;  // Mounted without a limit.
   const uint64_t available = file_system.f_bavail * file_system.f_bsize;
   return std::min(wanted, used + available - std::min(available, promised));
+}
+
+bool TmpfsMedium::nameless() const { return stat_of(file_.get()).st_nlink == 0; }
+
+Result<Fd> TmpfsMedium::make_successor(const std::filesystem::path& path) const {
+  std::error_code reported_below;
+  std::filesystem::create_directories(path.parent_path(), reported_below);
+  auto file = open_locked(path);
+  FARFENCE_TRY(file);
+  if (stat_of(file->get()).st_dev != stat_of(file_.get()).st_dev) return fail("it is on another file system");
+  if (layout::Header other; pread(file->get(), &other, sizeof other, 0) != 0 &&
+                            other.identity != layout::View(*this).front().header.identity) {
+    return fail("another store has taken its place");
+  }
+  if (ftruncate(file->get(), 0) != 0 || ftruncate(file->get(), std::ssize(bytes())) != 0)
+    return fail_errno("cannot make it again");
+  return file;
+}
+
+// A piece leaves the old file first, which makes room for it on a full tmpfs.
+Result<> TmpfsMedium::move_to(const Fd& successor) {
+  std::vector<std::byte> piece(kExtentBytes);
+  for (off_t start = 0; (start = lseek(file_.get(), start, SEEK_DATA)) >= 0;) {
+    for (const off_t end = lseek(file_.get(), start, SEEK_HOLE); start < end;) {
+      const ssize_t size = pread(file_.get(), piece.data(), std::min(end - start, std::ssize(piece)), start);
+      if (size <= 0 || fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, size) != 0 ||
+          pwrite(successor.get(), piece.data(), size, start) != size) {
+        return fail_errno("cannot write it back");
+      }
+      start += size;
+    }
+  }
+  return {};
 }
 
 void TmpfsMedium::map_existing(const std::stop_token& stop) {

@@ -32,8 +32,15 @@ class TmpfsMedium : public Medium {
   uint64_t limit() override;
 
   // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
-  // is for one medium, kept until the process ends.
+  // is for one medium at a time.
   void survive_truncation() const;
+
+  // The file has been deleted, or replaced, so its contents would end with this process.
+  [[nodiscard]] bool nameless() const;
+  // A file to be its successor at `path`, which must name nothing, or an unused copy of the same store.
+  [[nodiscard]] Result<Fd> make_successor(const std::filesystem::path& path) const;
+  // Moves all contents there, a piece at a time, so that it takes no more memory. Nobody may be using them.
+  Result<> move_to(const Fd& successor);
 
   // Maps what an earlier process left in the file, which locks it in memory and spares reads a fault.
   void map_existing(const std::stop_token& stop);

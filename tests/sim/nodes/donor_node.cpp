@@ -104,7 +104,7 @@ void DonorNode::corrupt_anything() {
     std::memset(page + stage_.dice.below(kPageBytes / 2), stage_.dice.chance(0.5) ? 0 : 0xa5,
                 stage_.dice.below(kPageBytes / 2));
   }
-  if (stage_.dice.chance(0.1)) view_.front().header.identity ^= 1;
+  if (stage_.dice.chance(0.1)) view_.front().header.identity = view_.front().spare_header.identity = 0;
   snapshot_.clear();
 }
 
@@ -145,7 +145,7 @@ void DonorNode::roll_back() {
 
 template <typename Test>
 const layout::CopyRecord* DonorNode::find_record(NodeId host, Test test) const {
-  if (view_.front().header.check != layout::check_of(view_.front().header)) return nullptr;
+  if (!layout::intact_header(view_.front())) return nullptr;
   for (const layout::CopyRecord& record : view_.groups().front().copies) {
     if (test(record) && record.owner == caller_id_of(host) &&
         record.check == layout::check_of(record, record.body())) {
@@ -166,6 +166,10 @@ const layout::CopyRecord* DonorNode::find_rescue(NodeId host, uint64_t ticket) c
 
 const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {
   return copy.body() < view_.slots() ? &view_.body(copy.body()) : nullptr;
+}
+
+uint64_t DonorNode::salt_of(const layout::Body& body) const {
+  return layout::salt_of_body(layout::intact_header(view_.front())->identity, &body - &view_.body(0));
 }
 
 }  // namespace farfence::sim

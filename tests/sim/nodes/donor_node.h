@@ -50,6 +50,7 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] const donor::layout::CopyRecord* find_copy(NodeId host, wire::CopyId copy) const;
   [[nodiscard]] const donor::layout::CopyRecord* find_rescue(NodeId host, uint64_t ticket) const;
   [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
+  [[nodiscard]] uint64_t salt_of(const donor::layout::Body& body) const;
 
  private:
   struct Running {

@@ -1,0 +1,46 @@
+// A store's headers and records. Each is written twice: in the medium, and in this process's memory. Nothing
+// reads the medium's again until the next start, so damage there would otherwise stay hidden until then.
+#pragma once
+
+#include "base/mapping.h"
+#include "donor/store/layout.h"
+
+namespace farfence::donor {
+
+// Not safe for several threads: the store locks it.
+class Tables {
+ public:
+  // Takes what is in the medium for right.
+  explicit Tables(Medium& medium);
+
+  // Each takes a place in the medium.
+  template <typename Record>
+  void write(Record& place, const Record& record, uint64_t check) {
+    layout::write_record(place, record, check);
+    layout::write_record(twin_of(place), record, check);
+  }
+  void write(uint64_t& word, uint64_t value) {
+    layout::store_in_order(word, value);
+    twin_of(word) = value;
+  }
+
+  // Each writes again what has changed in the medium, and returns whether anything had.
+  bool mend_all() { return mend(0, pages()); }
+  bool mend_next();
+
+ private:
+  template <typename Part>
+  Part& twin_of(Part& place) {
+    return *reinterpret_cast<Part*>(twin_at(reinterpret_cast<std::byte*>(&place)));
+  }
+  [[nodiscard]] std::byte* twin_at(const std::byte* place) const;
+  [[nodiscard]] size_t pages() const { return twins_.bytes().size() / kPageBytes; }
+  [[nodiscard]] std::span<std::byte> page_in_medium(size_t page) const;
+  bool mend(size_t first_page, size_t end);
+
+  Medium& medium_;
+  Mapping twins_;  // The front, and then each group's records.
+  size_t next_page_ = 0;
+};
+
+}  // namespace farfence::donor

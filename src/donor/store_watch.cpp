@@ -1,0 +1,44 @@
+#include "donor/store_watch.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "net/waiter.h"
+
+namespace farfence::donor {
+
+StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd)
+    : path_(std::move(path)), medium_(medium), store_(store), halt_(eventfd(0, EFD_CLOEXEC)) {
+  FARFENCE_CHECK(halt_);
+  thread_ = std::jthread([this, signal_fd](const std::stop_token& stop) {
+    constexpr Duration kBetweenLooks = 250ms;
+    pthread_setname_np(pthread_self(), "donor-watch");
+    while (!stop.stop_requested() && !must_move() &&
+           net::wait_readable({signal_fd}, clock_now() + kBetweenLooks) == 0) {
+    }
+    eventfd_write(halt_.get(), 1);
+  });
+}
+
+bool StoreWatch::must_move() {
+  if (successor_) return true;
+  if (!medium_.nameless()) return false;
+  auto successor = medium_.make_successor(path_);
+  if (successor) {
+    spdlog::warn("the store {} was deleted or replaced while in use; writing it back", path_.string());
+    successor_ = std::move(*successor);
+  } else if (!std::exchange(gave_up_, true)) {
+    spdlog::error("the store {} was deleted while in use, and cannot be written back: {}; draining this donor",
+                  path_.string(), successor.error());
+    store_.set_draining(true);
+  }
+  return successor.has_value();
+}
+
+Result<> StoreWatch::save() {
+  thread_ = {};
+  store_.mend_tables();
+  return must_move() ? medium_.move_to(successor_) : Result<>();
+}
+
+}  // namespace farfence::donor

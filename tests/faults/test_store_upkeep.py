@@ -1,0 +1,109 @@
+"""Whatever befalls a store, the donor finds it, and leaves a file that its next start can rely on."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+import store
+from local_cluster import FARFENCE, execute, flags, wait_until
+
+
+@pytest.fixture
+def pair(make_rig):
+    return make_rig(donors=2, donor_mib=128)
+
+
+def survive_on_the_file_of_donor0(rig):
+    rig.await_health()
+    rig.restart("donor0")
+    rig.restart("donor1", empty=True)
+    rig.verify()
+
+
+def await_finding(rig):
+    wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_pulled"), what="donor0 to be repaired")
+
+
+def test_no_file_takes_the_place_of_a_closed_log(pair):
+    path = pair.memory / "lone.store"
+    options = flags(config="/dev/null", key_file=pair.dir / "key", listen="127.0.9.1:7400", size="16M", store=path)
+    donor = pair.spawn(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", FARFENCE, "donor", *options])
+    wait_until(path.exists)
+    assert [os.path.realpath(f"/proc/{donor.pid}/fd/{number}") for number in range(3)] == ["/dev/null"] * 3
+
+
+def test_a_program_finds_closed_what_was_closed(pair):
+    script = "test ! -e /proc/self/fd/0 && test ! -e /proc/self/fd/1"
+    execute(["sh", "-c", 'exec "$@" <&- >&-', "sh", *pair.prefix(), "sh", "-c", script])
+
+
+def test_a_store_that_was_cut_off_in_use_is_whole_at_the_next_start(pair):
+    pair.clean_recorder()
+    os.truncate(pair.store("donor0"), 0)
+    await_finding(pair)
+    survive_on_the_file_of_donor0(pair)
+
+
+def test_damaged_records_are_written_again_before_a_donor_stops(pair):
+    pair.clean_recorder()
+    pair.pause("donor0")
+    store.DAMAGE["records"](pair.store("donor0"))
+    os.kill(pair.pid("donor0"), signal.SIGTERM)
+    pair.resume("donor0")
+    pair.await_exit("donor0")
+    pair.restart("donor1", empty=True)
+    pair.start_node("donor0")
+    pair.verify()
+
+
+def test_a_backup_is_copied_over_a_store_in_use(pair):
+    recorder = pair.recorder().do("work")
+    backup = pair.copy_store("donor0")
+    recorder.await_progress(10000, roles="s")
+    recorder.do("rest")
+    pair.await_health()
+    pair.pause("donor0")
+    subprocess.run(["cp", backup, pair.store("donor0")], check=True)
+    pair.resume("donor0")
+    wait_until(lambda: pair.node("donor0").get("counters", {}).get("pages_damaged"), what="old pages to be found")
+    await_finding(pair)
+    survive_on_the_file_of_donor0(pair)
+
+
+def test_pages_in_another_copys_place_do_not_count(pair):
+    pair.clean_recorder()
+    pair.kill("donor0")
+    with open(pair.store("donor0"), "r+b") as file:
+        places = [store.BODIES + body * store.BODY_BYTES for body in range(8)]
+        places.sort(key=lambda place: int.from_bytes(os.pread(file.fileno(), 8, place), "little"))
+        os.pwrite(file.fileno(), os.pread(file.fileno(), store.BODY_BYTES, places[-1]), places[0])
+    pair.start_node("donor0")
+    pair.await_health()
+    assert pair.counter("pages_damaged") == 1024
+    survive_on_the_file_of_donor0(pair)
+
+
+@pytest.mark.parametrize("replaced", [False, True], ids=["deleted", "replaced by a backup"])
+def test_every_store_loses_its_file_in_use(pair, replaced):
+    backups = {donor: pair.copy_store(donor) for donor in pair.donors}
+    pair.load()
+    for donor, backup in backups.items():
+        backup.replace(pair.store(donor)) if replaced else pair.store(donor).unlink()
+    wait_until(lambda: all(pair.logs()[donor].count("listens on") == 2 for donor in pair.donors),
+               what="the stores to be written back")
+    pair.await_progress()
+    pair.restart(*pair.donors)
+    pair.verify()
+
+
+def test_a_donor_whose_store_cannot_be_written_back_is_drained(rig):
+    rig.recorder()
+    other = rig.copy_store("donor1")
+    other.replace(rig.store("donor0"))
+    rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == "draining"
+                 and rig.entry(status, "donor0")["committed_bytes"] == 0)
+    assert "another store has taken its place" in rig.logs()["donor0"]
+    rig.kill("donor0", "donor1")
+    rig.verify()
