@@ -119,7 +119,8 @@ Result<> occupy_standard_descriptors() {
 }
 
 int dispatch(std::vector<std::string> words) {
-  if (const Result<> occupied = occupy_standard_descriptors(); !occupied) return finish(fail("{}", occupied.error()));
+  if (const Result<> occupied = occupy_standard_descriptors(); !occupied)
+    return finish(fail("{}", occupied.error()));
   const std::vector<Command> commands = all_commands();
   const auto command = std::ranges::find(commands, words.empty() ? "" : words.front(), &Command::name);
   Invocation invocation;

@@ -28,6 +28,12 @@ Json status(const Donor& donor, Instant now) {
   }
   Json hosts = Json::array();
   for (const HostReport& host : report.hosts) hosts.push_back(describe(host, now));
+  Json refused = Json::array();
+  for (const auto& [name, address, cause] : donor.refused_hosts().list(now)) {
+    refused.push_back({{"name", name.view()},
+                       {"address", net::to_string(address)},
+                       {"reason", wire::why_host_is_refused(cause)}});
+  }
   return {{"name", donor.config().name.view()},
           {"pid", getpid()},
           {"identity", fmt::format("{:016x}", store.identity())},
@@ -37,6 +43,7 @@ Json status(const Donor& donor, Instant now) {
           {"committed_bytes", store.committed_extents() * kExtentBytes},
           {"donors", std::move(donors)},
           {"hosts", std::move(hosts)},
+          {"refused_hosts", std::move(refused)},
           {"syncs_pending", report.syncs_pending},
           {"counters",
            {{"pages_read", report.pages_read},
@@ -54,11 +61,11 @@ Json drain(const Donor& donor, const Json& request) {
 
 // A host is given by its identity and a donor by its address, since a successor may have taken the name.
 // An operator tells every donor, so one that does not know the node has nothing to complain of.
-Json forget(Donor& donor, const Json& request) {
+Json forget(Donor& donor, const Json& request, Instant now) {
   const DonorReport report = donor.report();
   for (const HostReport& host : report.hosts) {
     if (request.value("host", "") != net::identity_of(host.id)) continue;
-    donor.forget_host(host.id);
+    if (!donor.forget_host(host.id, now)) return admin::error("it still hears that host");
     return {{"forgotten", true}};
   }
   for (const Directory::Entry& other : report.donors) {
@@ -74,7 +81,7 @@ Json run_command(Donor& donor, const Json& request, Instant now) {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status(donor, now);
   if (command == "drain") return drain(donor, request);
-  if (command == "forget") return forget(donor, request);
+  if (command == "forget") return forget(donor, request, now);
   return admin::error(fmt::format("a donor has no command '{}'", command));
 }
 

@@ -30,7 +30,7 @@ struct DeafListener : net::Listener {
 
 class CopierTest : public testing::Test {
  protected:
-  CopierTest() { store->join(kHost, {}, 1, 1); }
+  CopierTest() { store->join(kHost, {.boot = 1}, 1); }
 
   // The id's tens are its process.
   void grant(CopyId copy, CopyId clone_of) {

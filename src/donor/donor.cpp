@@ -127,8 +127,15 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   if (address.ip == 0) address.ip = exchange.request.path.to.ip;  // It listens on all its interfaces.
 
   if (beat->role == wire::Role::host) {
-    const Status status = store_.join(caller, beat->name, beat->boot, exchange.header.stamp);
-    if (status != Status::ok) return status;
+    const bool same_boot = store_.boot_of(caller) == beat->boot;
+    const Status status = store_.join(caller, *beat, exchange.header.stamp, hears(caller, exchange.now));
+    if (status == Status::other_boot)
+      return exchange.send(exchange.begin_reply(0, status).put(store_.boot_of(caller).value_or(0)));
+    if (status != Status::ok) {
+      refused_hosts_.note({beat->name, address, status}, exchange.now);
+      return status;
+    }
+    if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
     sightings_.note(caller, {address, exchange.now, exchange.request.path});
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
@@ -316,10 +323,17 @@ DonorReport Donor::report() const {
   return report;
 }
 
-void Donor::forget_host(const CallerId& id) {
+bool Donor::hears(const CallerId& host, Instant now) const {
+  const auto last = sightings_.find(host);
+  return last && now - last->at < wire::kHostAwayAfter;
+}
+
+bool Donor::forget_host(const CallerId& id, Instant now) {
+  if (hears(id, now) && store_.count_copies(id) != 0) return false;
   store_.forget(id);
   sightings_.forget(id);
   frees_.forget(id);
+  return true;
 }
 
 }  // namespace farfence::donor

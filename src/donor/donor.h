@@ -2,6 +2,7 @@
 #pragma once
 
 #include "donor/frees.h"
+#include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
 
 namespace farfence::donor {
@@ -58,7 +59,9 @@ class Donor {
   [[nodiscard]] const DonorConfig& config() const { return config_; }
   [[nodiscard]] Store& store() const { return store_; }
   [[nodiscard]] DonorReport report() const;
-  void forget_host(const CallerId& id);
+  [[nodiscard]] const RefusedHosts& refused_hosts() const { return refused_hosts_; }
+  // False if it has copies here and is still heard.
+  bool forget_host(const CallerId& id, Instant now);
   // In bytes a second, each way.
   void set_link_rate(double rate) {
     inbound_.set_link_rate(rate);
@@ -82,6 +85,7 @@ class Donor {
   wire::Status serve_sync(Exchange& exchange);
   wire::Status serve_trial(Exchange& exchange);
 
+  [[nodiscard]] bool hears(const CallerId& host, Instant now) const;
   void send_heartbeats(Instant now, Sender& sender);
   void keep_up(Instant now);
 
@@ -93,6 +97,7 @@ class Donor {
   Syncer syncer_;
   Frees frees_{store_};
   Sightings sightings_;
+  RefusedHosts refused_hosts_;
   Rescuer rescuer_{config_.failure_domain, store_, directory_, sightings_, syncer_};
   Instant upkeep_due_{};
 

@@ -43,7 +43,8 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   return server.run(**caller, stop_fd);
 }
 
-Result<> open_and_serve(const DonorOptions& options, int signal_fd, const std::function<void(Address)>& on_ready) {
+Result<> open_and_serve(const DonorOptions& options, int signal_fd,
+                        const std::function<void(Address)>& on_ready) {
   const auto of_store = [&](const std::string& cause) {
     return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
   };

@@ -78,7 +78,11 @@ class Session : Sender, Responder {
       return wire::PageItem{.copy = small(9), .version = version, .offset = small()};
     };
     if (header.kind == Kind::heartbeat) {
-      writer_.put(wire::Heartbeat{.listens_at = {1, small()}, .role = wire::Role{small(1)}, .boot = small()});
+      writer_.put(wire::Heartbeat{.listens_at = {1, small()},
+                                  .role = wire::Role{small(1)},
+                                  .home = small(1),
+                                  .boot = small(),
+                                  .ended_boot = small()});
     } else if (header.kind == Kind::grant) {
       writer_.put(wire::Grant{small(), wire::kFullCeiling});
       repeat([&] { return wire::GrantItem{small(9), small(9)}; });

@@ -171,6 +171,14 @@ TEST_F(DonorTest, OnlyTheJoinedIncarnationIsServed) {
   EXPECT_EQ(header_of(ask(0, Kind::read, 0, wire::Read{})).status, Status::not_joined);
 }
 
+TEST_F(DonorTest, AHostThatIsHeardIsNotForgotten) {
+  fill(0, 1, 0, 1);
+  EXPECT_FALSE(nodes[0]->donor.forget_host(caller, now + wire::kHostAwayAfter - 1s));
+  EXPECT_EQ(read(0, 1, 0).version, 1);
+  EXPECT_TRUE(nodes[0]->donor.forget_host(caller, now + wire::kHostAwayAfter));
+  EXPECT_EQ(nodes[0]->store->committed_extents(), 0);
+}
+
 TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {
   fill(0, 1, 0, 1);
   const CallerId owner = std::exchange(caller, {42});
@@ -242,7 +250,7 @@ TEST_F(DonorTest, APullFromBeforeARebootStaysOutOfANewCopyOfTheSameName) {
   ask(0, Kind::sync, 0, sync_from(5, {1}, 1));
   run_for(delay);
   incarnation = 2;
-  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2});
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2, .ended_boot = 1});
   fill(0, 5, 0, 0);
   await_result();
   EXPECT_EQ(read(0, 5, 0).status, Status::no_such_page);
@@ -323,7 +331,8 @@ class RescueTest : public DonorTest {
   std::vector<std::pair<uint32_t, CopyId>> rescues() {
     std::vector<std::pair<uint32_t, CopyId>> found;
     for (uint32_t node = 0; node < kDonors; ++node) {
-      for (const CopyId copy : nodes[node]->store->list(caller, wire::kFirstRescue - 1, 9))
+      for (const auto& [copy, ticket, digest] :
+           nodes[node]->store->holdings_after({caller, wire::kFirstRescue - 1}))
         found.emplace_back(node, copy);
     }
     return found;
@@ -332,7 +341,7 @@ class RescueTest : public DonorTest {
   void fill_up(uint32_t node, uint32_t slots_left) {
     for (CopyId copy = 100; nodes[node]->store->committed_extents() + slots_left < 40; ++copy) {
       wire::GrantItem item{.copy = copy};
-      nodes[node]->store->join({1}, {}, 1, 1);
+      nodes[node]->store->join({1}, {.boot = 1}, 1);
       nodes[node]->store->grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});
     }
   }

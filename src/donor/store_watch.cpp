@@ -28,8 +28,9 @@ bool StoreWatch::must_move() {
     spdlog::warn("the store {} was deleted or replaced while in use; writing it back", path_.string());
     successor_ = std::move(*successor);
   } else if (!std::exchange(gave_up_, true)) {
-    spdlog::error("the store {} was deleted while in use, and cannot be written back: {}; draining this donor",
-                  path_.string(), successor.error());
+    spdlog::error(
+        "the store {} was deleted while in use, and cannot be written back: {}; draining this donor",
+        path_.string(), successor.error());
     store_.set_draining(true);
   }
   return successor.has_value();

@@ -66,7 +66,9 @@ add_library(farfence_host STATIC
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
-  state/state_dir.cpp)
+  state/living_programs.cpp
+  state/state_dir.cpp
+  state/succession.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)

@@ -61,16 +61,25 @@ enum class Status : uint8_t {
   no_such_page,  // read: the copy has no intact page of that version or later.
   bad_checksum,  // write
   working,       // sync: under way or queued. Ask again, with the same id.
+  other_boot,    // heartbeat: the donor knows the host by another boot, whose id follows the header.
+  other_home,    // heartbeat: a host on another machine, or at another address, is using this identity.
 };
+
+constexpr std::string_view why_host_is_refused(Status status) {
+  if (status == Status::other_home)
+    return "a host at another address, or on another machine, has its identity";
+  if (status == Status::no_room) return "the donor has too many hosts; forget those that are gone";
+  return "a later daemon has started from the same state";
+}
 
 struct Header {
   Kind kind{};
-  Status status = Status::ok;  // Replies only. Unless it is ok, nothing follows the header.
+  Status status = Status::ok;  // Replies only. As a rule, nothing follows unless it is ok.
   uint16_t count = 0;
   // Replies only: the rate, in KiB/s, at which this caller may move bulk pages in the request's direction.
   uint32_t credit_kib_per_s = 0;
   uint64_t id = 0;  // Chosen by the caller, and echoed.
-  // Requests: the host daemon's incarnation, which rises with every start.
+  // Requests: the host daemon's incarnation, which rises with every start of one boot.
   // Replies: the donor's generation, which changes whenever it may have lost a page that it acknowledged
   // (every start, and every damaged page found). It is read before the request is carried out.
   uint64_t stamp = 0;
@@ -83,8 +92,10 @@ struct Heartbeat {
   Name name;
   Address listens_at;
   Role role{};
-  uint32_t unused = 0;
-  uint64_t boot = 0;  // Hosts: the first incarnation since the machine started. A rise frees all its copies.
+  uint32_t home = 0;  // This and the next two are for hosts. See host/state/boot.h.
+  uint64_t boot = 0;
+  // As the donor named it in a refusal. Its copies are freed. No late heartbeat can name a later boot.
+  uint64_t ended_boot = 0;
   uint64_t directory_digest = 0;  // From the last reply. While it matches, the addresses are left out.
 };
 
@@ -137,6 +148,8 @@ struct Absentee {
   CallerId id{};
   Name name;
   uint64_t boot = 0;
+  uint32_t home = 0;
+  uint32_t unused = 0;
 };
 
 struct Surveyed {

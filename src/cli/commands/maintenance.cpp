@@ -8,6 +8,7 @@
 #include "cli/fleet/objections.h"
 #include "cli/terminal.h"
 #include "net/address.h"
+#include "wire/messages.h"
 
 namespace farfence::cli {
 namespace {
@@ -118,6 +119,27 @@ Result<int> ok_to_stop(const Settings& settings, Fleet& /*fleet*/, const Survey&
   return objections.empty() ? 0 : kExitFailure;
 }
 
+// A host that does not answer the operator may still be calling donors. Those would refuse to forget it, but
+// the others would free its pages.
+Result<> await_silence(Fleet& fleet, std::vector<Node> donors, const Node& host) {
+  const Instant began = clock_now();
+  for (bool silent = false; !silent;) {
+    const double waited = to_seconds(clock_now() - began);
+    fleet.refresh(donors);
+    silent = true;
+    for (const Node& donor : donors) {
+      for (const Json& owner : list_of(donor, "hosts")) {
+        const Json& seconds = owner.at("seconds_since_heard");
+        if (owner.at("identity") != host.identity || seconds.is_null()) continue;
+        if (seconds < waited) return fail("{} is not forgotten: {} still hears it", host.name, donor.name);
+        silent &= seconds >= to_seconds(wire::kHostAwayAfter);
+      }
+    }
+    if (!silent) std::this_thread::sleep_for(kDrainPoll);
+  }
+  return {};
+}
+
 Result<int> forget(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
@@ -135,6 +157,8 @@ Result<int> forget(const Invocation& call) {
     return fail("{} is not forgotten: {}. If it is gone for good, add --force", node.name,
                 fmt::join(objections, "; "));
   }
+
+  if (is_host && bytes_kept_for(survey, node) > 0) FARFENCE_TRY(await_silence(*fleet, survey.donors, node));
 
   // Donors first, or they would tell the hosts of it again.
   const std::string address = net::to_string(node.address);

@@ -49,7 +49,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
-  return host::StateDir::check(options.identity_dir, options.state_dir);
+  return host::StateDir::check({options.identity_dir, options.state_dir, options.listen});
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {

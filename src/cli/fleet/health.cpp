@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "net/address.h"
@@ -85,6 +86,21 @@ void check_hosts(const Survey& survey, Problems& problems) {
                         "Programs there wait, rather than lose or misread a page.",
                         "Bring the missing donors back, give them memory or room on tmpfs, or add donors."});
   }
+}
+
+// Only donors know of such a host, since none lists it among its own.
+void check_refused_hosts(const Survey& survey, Problems& problems) {
+  std::set<std::string> refused;
+  for (const Node& donor : survey.donors) {
+    for (const Json& host : list_of(donor, "refused_hosts"))
+      refused.insert(fmt::format("{} at {} ({})", host.value("name", ""), host.value("address", ""),
+                                 host.value("reason", "")));
+  }
+  if (refused.empty()) return;
+  problems.push_back(
+      {"HOST_REFUSED", "error", "donors refuse " + some_of({refused.begin(), refused.end()}),
+       "That host cannot use those donors. No page was lost by it.",
+       "End its programs, stop it, empty its identity-dir and state-dir, and start it as a new host."});
 }
 
 void check_waits(const Survey& survey, Problems& problems) {
@@ -207,6 +223,7 @@ Problems problems_in(const Survey& survey) {
   Problems problems;
   check_pages(survey, problems);
   check_hosts(survey, problems);
+  check_refused_hosts(survey, problems);
   check_donors(survey, problems);
   check_refusals(survey, problems);
   check_work(survey, problems);

@@ -1,7 +1,6 @@
 #include "donor/store/catalog.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace farfence::donor {
@@ -26,8 +25,7 @@ void Catalog::load_owners() {
     layout::OwnerRecord& record = view_.front().owners[slot];
     if (record.check != 0 && record.check == layout::check_of(record)) {
       Owner& owner = owners_[record.id];
-      if (std::tie(record.incarnation, record.boot) >=
-          std::tie(owner.record.incarnation, owner.record.boot)) {
+      if (record.incarnation >= owner.record.incarnation) {
         erase_record(owner);
         owner.record = record;
         owner.slot = slot;
@@ -64,8 +62,8 @@ bool Catalog::adopt(uint32_t slot) {
   const layout::CopyRecord& record = view_.copy(slot);
   if (record.check == 0 || record.check != layout::check_of(record, record.body())) return false;
   Owner& owner = owners_[record.owner];
-  if (!owner.slot) owner.record = {.id = record.owner, .boot = std::max(owner.record.boot, record.boot)};
-  if (record.boot < owner.record.boot || owner.copies.contains(record.copy)) return false;
+  if (!owner.slot && owner.copies.empty()) owner.record = {.id = record.owner, .boot = record.boot};
+  if (record.boot != owner.record.boot || owner.copies.contains(record.copy)) return false;
   enter(owner, record.copy, {.slot = slot, .ticket = record.ticket});
   return true;
 }
@@ -103,11 +101,14 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   const Owner* known = find(record.id);
   // The last slot is kept for replacing a record.
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
+  Owner& owner = owners_[record.id];
+  if (record.boot != owner.record.boot) {  // First, since the next start could not tell which is the later.
+    remove_copies(owner);
+    erase_record(owner);
+  }
   const uint32_t slot = pop(free_owner_slots_);
   tables_.write(view_.front().owners[slot], record, layout::check_of(record));
-  Owner& owner = owners_[record.id];
   erase_record(owner);
-  if (record.boot > owner.record.boot) remove_copies(owner);
   owner.record = record;
   owner.slot = slot;
   return true;

@@ -45,7 +45,7 @@ class Catalog {
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
-  // A rise in `boot` removes the owner's copies. False if the table of owners is full.
+  // A change of `boot` removes the owner's copies. False if the table of owners is full.
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
   void remove_owner(const CallerId& id);
 

@@ -32,7 +32,8 @@ struct OwnerRecord {
   CallerId id{};
   Name name;
   uint64_t boot = 0;
-  uint64_t incarnation = 0;
+  uint32_t incarnation = 0;
+  uint32_t home = 0;  // Zero if it is not known.
   uint64_t unused = 0;
   uint64_t check = 0;
 };

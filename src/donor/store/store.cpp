@@ -92,13 +92,22 @@ void Store::set_draining(bool draining) {
   draining_ = draining;
 }
 
-Status Store::join(const CallerId& owner, const Name& name, uint64_t boot, uint64_t incarnation) {
-  if (joined(owner, incarnation)) return Status::ok;
+Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation, bool heard) {
+  if (incarnation > UINT32_MAX) return Status::malformed;
+  if (joined(owner, incarnation) && boot_of(owner) == beat.boot) return Status::ok;
   const std::lock_guard lock(catalog_mutex_);
-  if (const auto* known = catalog_.find(owner)) {
-    if (incarnation < known->record.incarnation || boot < known->record.boot) return Status::not_joined;
+  if (const auto* known = catalog_.find(owner); known != nullptr && known->record.boot != beat.boot) {
+    const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
+    if (elsewhere && (heard || !known->copies.empty())) return Status::other_home;
+    if (beat.ended_boot != known->record.boot) return Status::other_boot;
+  } else if (known != nullptr && incarnation < known->record.incarnation) {
+    return Status::not_joined;
   }
-  const layout::OwnerRecord record{.id = owner, .name = name, .boot = boot, .incarnation = incarnation};
+  const layout::OwnerRecord record{.id = owner,
+                                   .name = beat.name,
+                                   .boot = beat.boot,
+                                   .incarnation = static_cast<uint32_t>(incarnation),
+                                   .home = beat.home};
   return catalog_.put_owner(record) ? Status::ok : Status::no_room;
 }
 
@@ -112,8 +121,8 @@ std::vector<OwnerSummary> Store::owners() const {
   const std::shared_lock lock(catalog_mutex_);
   std::vector<OwnerSummary> summaries;
   for (const auto& [id, owner] : catalog_.owners()) {
-    summaries.push_back(
-        {id, owner.record.name, owner.record.boot, static_cast<uint32_t>(owner.copies.size())});
+    summaries.push_back({id, owner.record.name, owner.record.boot, static_cast<uint32_t>(owner.copies.size()),
+                         owner.record.home});
   }
   return summaries;
 }
@@ -201,19 +210,8 @@ uint32_t Store::count_copies(const CallerId& owner) const {
   return known == nullptr ? 0 : known->copies.size();
 }
 
-std::vector<wire::CopyId> Store::list(const CallerId& owner, wire::CopyId after, size_t limit) const {
-  const std::shared_lock lock(catalog_mutex_);
-  std::vector<wire::CopyId> ids;
-  if (const auto* known = catalog_.find(owner)) {
-    for (auto it = known->copies.upper_bound(after); it != known->copies.end() && ids.size() < limit; ++it) {
-      ids.push_back(it->first);
-    }
-  }
-  return ids;
-}
-
 bool Store::add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket) {
-  if (!boot_of(host.id)) join(host.id, host.name, host.boot, 0);
+  if (!boot_of(host.id)) join(host.id, {.name = host.name, .home = host.home, .boot = host.boot}, 0);
   if (boot_of(host.id) != host.boot || !holdings_with(host.id, {&ticket, 1}).empty()) return false;
   wire::GrantItem item{.copy = copy};
   grant(host.id, {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});

@@ -19,6 +19,7 @@ struct OwnerSummary {
   Name name;
   uint64_t boot = 0;
   uint32_t copies = 0;
+  uint32_t home = 0;
 };
 
 class Store {
@@ -48,7 +49,10 @@ class Store {
   [[nodiscard]] bool draining() const { return draining_; }
   void set_draining(bool draining);
 
-  wire::Status join(const CallerId& owner, const Name& name, uint64_t boot, uint64_t incarnation);
+  // Another boot takes the place of the known one, whose copies are freed, only if it names it and has the
+  // same home. The home may differ if the known one has no copy, and is not `heard` either.
+  wire::Status join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation,
+                    bool heard = false);
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
   [[nodiscard]] std::vector<OwnerSummary> owners() const;
   [[nodiscard]] std::optional<uint64_t> boot_of(const CallerId& owner) const;
@@ -58,7 +62,6 @@ class Store {
   void grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items);
   void free(const CopyKey& key);
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
-  [[nodiscard]] std::vector<wire::CopyId> list(const CallerId& owner, wire::CopyId after, size_t limit) const;
 
   // Adds an empty copy, unless one has that ticket, there is no room, or the host is known by another boot.
   bool add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket);

@@ -27,7 +27,7 @@ constexpr uint32_t kCapacity = 8;
 struct Rig {
   explicit Rig(Medium& on) : medium(on) {
     restart();
-    store->join(kHost, Name::from("host"), 1, 1);
+    store->join(kHost, {.name = Name::from("host"), .home = 7, .boot = 1}, 1);
   }
 
   void restart() {
@@ -172,13 +172,25 @@ TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
 
 TEST_F(StoreTest, OlderIncarnationsStayOutAndARebootFreesCopies) {
   rig.grant(1);
-  EXPECT_EQ(rig.store->join(kHost, {}, 1, 2), Status::ok);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 1}, 2), Status::ok);
   rig.restart();
-  EXPECT_EQ(rig.store->join(kHost, {}, 1, 1), Status::not_joined);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 1}, 1), Status::not_joined);
   EXPECT_TRUE(rig.store->joined(kHost, 2));
   EXPECT_EQ(rig.store->committed_extents(), 1);
-  EXPECT_EQ(rig.store->join(kHost, {}, 3, 3), Status::ok);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 3, .ended_boot = 1}, 1), Status::ok);
   EXPECT_EQ(rig.store->committed_extents(), 0);
+}
+
+TEST_F(StoreTest, ABootEndsOnlyWhenItsSuccessorAtTheSameHomeNamesIt) {
+  rig.grant(1);
+  rig.restart();
+  EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 9}, 1), Status::other_boot);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9), Status::other_home);
+  EXPECT_EQ(rig.store->committed_extents(), 1);
+  rig.store->free({kHost, 1});
+  EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9, /*heard=*/true),
+            Status::other_home);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9), Status::ok);
 }
 
 TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
@@ -267,7 +279,7 @@ TEST_F(StoreTest, CopiesOutliveTheirOwnersRecord) {
   view.front().owners[0].name = {};
   rig.restart();
   EXPECT_FALSE(rig.store->joined(kHost, 0));
-  EXPECT_EQ(rig.store->join(kHost, {}, 1, 1), Status::ok);
+  EXPECT_EQ(rig.store->join(kHost, {.boot = 1}, 1), Status::ok);
   EXPECT_EQ(rig.read(1, 0), 5);
 }
 

@@ -130,7 +130,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   claim_resources();
   const auto cache = Cache::create(options.cache);
   FARFENCE_TRY(cache);
-  const auto state = StateDir::open(options.identity_dir, options.state_dir);
+  const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen});
   FARFENCE_TRY(state);
   const auto caller =
       net::Caller::create({.cluster_key = options.cluster_key,

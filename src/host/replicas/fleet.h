@@ -129,6 +129,8 @@ class Fleet final : private Trials::Surroundings {
     Pulse pulse;
     CopyRegister copies;
     uint64_t directory_digest = 0;
+    uint64_t ended_boot = 0;     // The one by which it knew this host.
+    bool warned = false;         // That it refuses this host.
     uint64_t last_answered = 0;  // The number of a heartbeat.
   };
   struct Signals {
@@ -147,6 +149,7 @@ class Fleet final : private Trials::Surroundings {
   uint32_t domain_named(const Name& name);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
+  void on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader);
   Instant watch(DonorIndex donor, Instant now);
   void on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now);
   void settle_partings(DonorIndex donor);

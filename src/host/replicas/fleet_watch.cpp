@@ -48,7 +48,9 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
           .put(wire::Heartbeat{.name = options_.host_name,
                                .listens_at = own_address_,
                                .role = wire::Role::host,
-                               .boot = record_.boot,
+                               .home = record_.boot.home,
+                               .boot = record_.boot.id,
+                               .ended_boot = donor.ended_boot,
                                .directory_digest = donor.directory_digest});
     }
   }
@@ -88,7 +90,10 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   if (header == nullptr || !donor) return;
   if (header->kind == wire::Kind::trial)
     trials_.on_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
-  if (header->status != wire::Status::ok) return;
+  if (header->status != wire::Status::ok) {
+    if (header->kind == wire::Kind::heartbeat) on_refusal(*donor, header->status, reader);
+    return;
+  }
   if (header->kind == wire::Kind::heartbeat) {
     on_heartbeat(*donor, *header, reader, now);
   } else if (header->kind == wire::Kind::list && header->stamp == view_[*donor].generation) {
@@ -98,6 +103,14 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   } else if (header->kind == wire::Kind::farewell && header->stamp == view_[*donor].generation) {
     spdlog::info("donor {} is stopping", name_of(*donor));
     donors_[*donor].pulse.on_farewell(now);
+  }
+}
+
+void Fleet::on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader) {
+  if (status == wire::Status::other_boot) {
+    if (const auto* boot = reader.take<uint64_t>()) donors_[donor].ended_boot = *boot;
+  } else if (!std::exchange(donors_[donor].warned, true)) {
+    spdlog::error("a donor refuses this host: {}; see `farfence status`", wire::why_host_is_refused(status));
   }
 }
 
@@ -125,6 +138,8 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
   donors_[asked].last_answered = header.id;
+  donors_[asked].ended_boot = 0;
+  donors_[asked].warned = false;
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   for (const Address address : reader.take<Address>(header.count)) {

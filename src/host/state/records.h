@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "channel/attach.h"
 #include "crypto/page_seal.h"
+#include "host/state/boot.h"
 #include "wire/messages.h"
 
 namespace farfence::host {
@@ -34,7 +35,7 @@ struct DonorRecord {
 
 struct HostRecord {
   std::atomic<uint64_t> format;
-  uint64_t boot;
+  Boot boot;
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;

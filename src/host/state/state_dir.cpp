@@ -1,9 +1,8 @@
 #include "host/state/state_dir.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 
 #include "crypto/key_file.h"
 
@@ -13,94 +12,91 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kRecordPrefix = "partition-";
-constexpr std::string_view kHostName = "host";
 constexpr std::string_view kKeyName = "identity.key";
 
-Result<Fd> open_directory(const fs::path& path) {
+Result<Fd> lock_directory(const fs::path& path) {
   std::error_code error;
   if (fs::create_directories(path, error)) fs::permissions(path, fs::perms::owner_all, error);
   Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory) return fail_errno("cannot open the directory {}", path.string());
+  if (flock(directory.get(), LOCK_EX | LOCK_NB) != 0)
+    return fail("another host daemon is using {}", path.string());
   return directory;
 }
 
-Result<Mapping> map_backed_file(const fs::path& path, size_t size) {
-  auto mapping = Mapping::file(path, size);
-  if (mapping && !back_memory(mapping->bytes())) return fail("no room for {}", path.string());
-  return mapping;
+bool is_record(const fs::directory_entry& entry) {
+  return entry.path().filename().string().starts_with(kRecordPrefix);
 }
 
-// On disk before any donor hears of it, so that no incarnation is ever used twice.
-Result<uint64_t> next_incarnation(const fs::path& path, int directory) {
-  return map_backed_file(path, sizeof(uint64_t)).and_then([&](const Mapping& counter) -> Result<uint64_t> {
-    const uint64_t incarnation = ++*counter.as<uint64_t>();
-    if (msync(counter.bytes().data(), sizeof incarnation, MS_SYNC) != 0 || fsync(directory) != 0) {
-      return fail_errno("cannot save {}", path.string());
-    }
-    return incarnation;
-  });
+// `first_key` supplies the key if identity-dir has none yet.
+Result<Succession> plan(const Places& places, Result<Key> (*first_key)(const fs::path&)) {
+  const auto state = StateDir::look_into(places.state_dir);
+  FARFENCE_TRY(state);
+  const fs::path key_path = places.identity_dir / kKeyName;
+  const bool known = access(key_path.c_str(), F_OK) == 0;
+  if (*state && !known) {
+    return fail(
+        "{} is missing, and donors hold this host's pages under it; restore it, or remove {} to give "
+        "those pages up",
+        key_path.string(), places.state_dir.string());
+  }
+  const auto key = known ? read_key_file(key_path) : first_key(key_path);
+  FARFENCE_TRY(key);
+  return plan_succession(places, *key, *state);
 }
 
 }  // namespace
 
-Result<> StateDir::check(const fs::path& identity_dir, const fs::path& state_dir) {
-  decltype(HostRecord::format)::value_type format = 0;
-  if (const Fd host(::open((state_dir / kHostName).c_str(), O_RDONLY | O_CLOEXEC));
-      host && pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0) {
+Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir) {
+  const Fd host(::open((state_dir / kHostRecordName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!host && errno == ENOENT) return std::nullopt;
+  uint64_t format = 0;
+  FoundState found;
+  if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
+      pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
-  const fs::path key_path = identity_dir / kKeyName;
-  const bool known = access(key_path.c_str(), F_OK) == 0;
-  if (format != 0 && format != kStateFormat) {
+  if (format == 0) return std::nullopt;
+  if (format != kStateFormat) {
     return fail(
         "{} has state format {}, but this daemon reads format {}; start the earlier daemon, or end its "
         "programs and remove that directory",
         state_dir.string(), format, kStateFormat);
   }
-  if (format != 0 && !known) {
-    return fail(
-        "{} is missing, and donors hold this host's pages under it; restore it, or remove {} to give "
-        "those pages up",
-        key_path.string(), state_dir.string());
-  }
-  if (known) FARFENCE_TRY(read_key_file(key_path));
+  found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_record);
+  return found;
+}
+
+Result<> StateDir::check(const Places& places) {
+  FARFENCE_TRY(plan(places, [](const fs::path&) -> Result<Key> { return random_value<Key>(); }));
   return {};
 }
 
-Result<StateDir> StateDir::open(const fs::path& identity_dir, const fs::path& state_dir) {
+Result<StateDir> StateDir::open(const Places& places) {
   StateDir state;
-  state.dir_ = state_dir;
-  auto identity = open_directory(identity_dir);
-  FARFENCE_TRY(identity);
-  state.lock_ = std::move(*identity);
-  if (flock(state.lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    return fail("another host daemon is using {}", identity_dir.string());
+  state.dir_ = places.state_dir;
+  auto identity_lock = lock_directory(places.identity_dir);
+  FARFENCE_TRY(identity_lock);
+  state.identity_lock_ = std::move(*identity_lock);
+  if (std::error_code absent; !fs::equivalent(places.identity_dir, places.state_dir, absent)) {
+    auto state_lock = lock_directory(places.state_dir);
+    FARFENCE_TRY(state_lock);
+    state.state_lock_ = std::move(*state_lock);
   }
-  FARFENCE_TRY(open_directory(state_dir));
-  FARFENCE_TRY(check(identity_dir, state_dir));
+  auto succession = plan(places, create_key_file);
+  FARFENCE_TRY(succession);
+  state.succession_ = std::move(*succession);
 
-  auto host = map_backed_file(state_dir / kHostName, sizeof(HostRecord));
+  const fs::path path = places.state_dir / kHostRecordName;
+  auto host = Mapping::file(path, sizeof(HostRecord));
   FARFENCE_TRY(host);
+  if (!back_memory(host->bytes())) return fail("no room for {}", path.string());
   state.host_ = std::move(*host);
-  HostRecord& record = state.host();
-  const fs::path key_path = identity_dir / kKeyName;
-  const auto key = access(key_path.c_str(), F_OK) == 0 ? read_key_file(key_path) : create_key_file(key_path);
-  FARFENCE_TRY(key);
-  state.identity_key_ = *key;
-  const auto incarnation = next_incarnation(identity_dir / "incarnation", state.lock_.get());
-  FARFENCE_TRY(incarnation);
-  state.incarnation_ = *incarnation;
-  if (record.format == 0) {
-    record.boot = state.incarnation_;
-    record.format = kStateFormat;
-  }
+  state.host().boot = state.succession_.boot;
+  state.host().format = kStateFormat;
+  FARFENCE_TRY(note_start(places, state.succession_.boot));
+  if (!state.succession_.warning.empty()) spdlog::warn(state.succession_.warning);
   return state;
-}
-
-std::string StateDir::channel_name() const {
-  struct stat identity{};
-  fstat(lock_.get(), &identity);
-  return fmt::format("farfence-channel-{}-{}", identity.st_dev, identity.st_ino);
 }
 
 Result<StateDir::Unnamed> StateDir::new_record() const {
@@ -131,7 +127,7 @@ void StateDir::remove_record(const ClientRecord& client) const { unlink(path_of(
 Result<std::vector<Mapping>> StateDir::existing_records() const {
   std::vector<Mapping> records;
   for (const auto& entry : fs::directory_iterator(dir_)) {
-    if (!entry.path().filename().string().starts_with(kRecordPrefix)) continue;
+    if (!is_record(entry)) continue;
     auto record = Mapping::file(entry.path(), sizeof(PartitionRecord));
     FARFENCE_TRY(record);
     records.push_back(std::move(*record));

@@ -7,23 +7,27 @@
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "host/state/records.h"
+#include "host/state/succession.h"
 
 namespace farfence::host {
+
+inline constexpr std::string_view kHostRecordName = "host";
 
 // The host's files: its identity on disk, and its records on tmpfs. Locked against a second daemon.
 class StateDir {
  public:
   // Whether this daemon can go on from the files that an earlier one left. Changes nothing.
-  static Result<> check(const std::filesystem::path& identity_dir, const std::filesystem::path& state_dir);
-  // Starts a new incarnation. `state_dir` must be on tmpfs.
-  static Result<StateDir> open(const std::filesystem::path& identity_dir,
-                               const std::filesystem::path& state_dir);
+  static Result<> check(const Places& places);
+  // Starts a new incarnation.
+  static Result<StateDir> open(const Places& places);
+  // Nothing if it holds no state.
+  static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
 
-  [[nodiscard]] const Key& identity_key() const { return identity_key_; }
-  [[nodiscard]] uint64_t incarnation() const { return incarnation_; }
+  [[nodiscard]] const Key& identity_key() const { return succession_.identity_key; }
+  [[nodiscard]] uint64_t incarnation() const { return succession_.boot.incarnation; }
   [[nodiscard]] HostRecord& host() const { return *host_.as<HostRecord>(); }
   // The same in every incarnation, and another for each host on the machine.
-  [[nodiscard]] std::string channel_name() const;
+  [[nodiscard]] std::string channel_name() const { return succession_.channel_name; }
 
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   struct Unnamed {
@@ -39,9 +43,9 @@ class StateDir {
   [[nodiscard]] std::filesystem::path path_of(const ClientRecord& client) const;
 
   std::filesystem::path dir_;
-  Fd lock_;
-  Key identity_key_{};
-  uint64_t incarnation_ = 0;
+  Fd identity_lock_;
+  Fd state_lock_;
+  Succession succession_;
   Mapping host_;
 };
 

@@ -24,7 +24,7 @@ void HostNode::reboot() {
   kill_daemon();
   state_.processes.clear();
   state_.record_file = Mapping::zeroed(sizeof(host::HostRecord));
-  state_.record_file.as<host::HostRecord>()->boot = state_.incarnation + 1;
+  state_.record_file.as<host::HostRecord>()->boot.id = state_.incarnation + 1;
   start_daemon();
 }
 

@@ -28,6 +28,7 @@ struct OwnerSummary {
   Name name;
   uint64_t boot = 0;
   uint32_t copies = 0;
+  uint32_t home = 0;
 };
 
 // In the model, a caller's id is its node's number.
@@ -55,8 +56,8 @@ class Store {
     return joined(owner, 0) ? owners_[node_of(owner)].copies : 0;
   }
 
-  wire::Status join(const CallerId& owner, const Name& /*name*/, uint64_t /*boot*/,
-                    uint64_t /*incarnation*/) {
+  wire::Status join(const CallerId& owner, const wire::Heartbeat& /*beat*/, uint64_t /*incarnation*/,
+                    bool /*heard*/) {
     owners_.resize(std::max<size_t>(owners_.size(), node_of(owner) + 1));
     return wire::Status::ok;
   }
@@ -123,7 +124,7 @@ class Store {
   }
 
   // No operator, no upkeep and no absent host are modelled.
-  static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return {}; }
+  static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return 0; }
   static bool add_rescue(const wire::Absentee& /*host*/, wire::CopyId /*copy*/, uint64_t /*ticket*/) {
     return false;
   }

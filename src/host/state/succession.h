@@ -1,0 +1,42 @@
+// Whether a daemon may start from a state, and as which host.
+//
+// Donors free a host's pages when a new boot of it calls, so none begins while a program of an earlier one
+// may be alive. Where that cannot be known, the daemon becomes another host, which frees nothing.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "host/state/boot.h"
+
+namespace farfence::host {
+
+struct Places {
+  std::filesystem::path identity_dir;  // Survives a reboot.
+  std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
+  Address listen;
+};
+
+// What a state directory holds.
+struct FoundState {
+  Boot boot;
+  bool has_records = false;
+};
+
+struct Succession {
+  Boot boot;
+  Key identity_key{};
+  std::string channel_name;  // The same throughout a boot, and in no other.
+  std::string warning;       // Why it is a new host, though identity-dir has been used before.
+};
+
+// Changes nothing. `key` is the one in identity-dir.
+Result<Succession> plan_succession(const Places& places, const Key& key,
+                                   const std::optional<FoundState>& state);
+
+// Tells the next start of this one, before any donor hears of it.
+Result<> note_start(const Places& places, const Boot& boot);
+
+}  // namespace farfence::host

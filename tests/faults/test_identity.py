@@ -1,0 +1,238 @@
+"""No start of a host daemon frees or takes over a living program's pages, and a reboot still returns its room."""
+
+import os
+import shutil
+import signal
+import uuid
+from pathlib import Path
+
+import pytest
+
+from local_cluster import MiB, wait_until
+from rig import Rig
+
+MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
+
+
+class Machines(Rig):
+    """Can start a host daemon under other commands, and from a copy of another's disk."""
+
+    _wrapper = ()
+
+    def spawn(self, argv, *words, **how):
+        return super().spawn([*self._wrapper, *argv], *words, **how)
+
+    def start_under(self, wrapper, name, **how):
+        self._wrapper = wrapper
+        self.start_node(name, **how)
+        self._wrapper = ()
+
+    def with_new(self, *paths):
+        """A wrapper under which each of these files holds a new id."""
+        mounts = ""
+        for path in paths:
+            stand_in = self.dir / uuid.uuid4().hex
+            stand_in.write_text(stand_in.name)
+            mounts += f"mount --bind {stand_in} {path} && "
+        return ["unshare", "--mount", "sh", "-c", mounts + 'exec "$@"', "sh"]
+
+    def disk(self, host):
+        return self._options[host]["identity_dir"]
+
+    def state(self, host):
+        return self._options[host]["state_dir"]
+
+    def image_of(self, host, only="*"):
+        image = self.dir / uuid.uuid4().hex
+        image.mkdir()
+        for file in self.disk(host).glob(only):
+            shutil.copy(file, image)
+        return image
+
+    def refusal(self, host):
+        """Of a daemon that was just started."""
+        wait_until(lambda: self._daemons[host].poll() is not None or self.node(host).get("state") == "up")
+        assert self._daemons[host].poll() == 1, "the daemon started"
+        self.await_exit(host)
+        return self.logs()[host].splitlines()[-1]
+
+    def await_up(self, host):
+        self.wait_for(lambda status: self.entry(status, host).get("state") == "up")
+        return self.node(host)["identity"]
+
+    def await_committed(self, committed):
+        self.wait_for(lambda status: status["committed_bytes"] == committed)
+
+
+@pytest.fixture
+def rig(own_network, make_cluster):
+    return make_cluster(Machines, donors=3)
+
+
+def test_a_state_is_for_one_daemon_and_one_identity(rig):
+    second = rig.add_host(cache="16M")
+    rig.await_up(second)
+    rig.kill(second)
+    rig.load()
+    own_disk = rig.disk(second)
+    rig.configure(second, state_dir=rig.state("host0"), identity_dir=rig.image_of("host0"))
+    rig.start_node(second)
+    assert "another host daemon is using" in rig.refusal(second)
+    rig.kill("host0")
+    rig.configure(second, identity_dir=own_disk)
+    rig.start_node(second)
+    assert "give each host its own state-dir" in rig.refusal(second)
+    rig.start_node("host0")
+    rig.verify()
+
+
+@pytest.mark.parametrize("disk_too", [False, True], ids=["alone", "and identity-dir is moved"])
+def test_state_dir_changes_only_once_its_programs_have_ended(rig, disk_too):
+    recorder, original = rig.recorder(), rig.state("host0")
+    rig.kill("host0")
+    if disk_too:
+        rig.configure("host0", identity_dir=rig.image_of("host0"))
+    rig.configure("host0", state_dir=rig.memory / "roomier")
+    rig.start_node("host0")
+    assert f"set state-dir back to {original}" in rig.refusal("host0")
+
+    rig.configure("host0", state_dir=original)
+    rig.start_node("host0")
+    recorder.do("sweep")
+    rig.kill("host0")
+    recorder.kill()
+    rig.configure("host0", state_dir=rig.memory / "roomier")
+    rig.start_node("host0")
+    rig.await_committed(0)
+    rig.recorder()
+    rig.verify()
+
+
+def test_a_state_may_be_moved_but_not_copied(rig):
+    rig.load()
+    original, copy = rig.state("host0"), rig.memory / "copy"
+    rig.kill("host0")
+    copy.mkdir()
+    shutil.copy(original / "host", copy)
+    rig.configure("host0", state_dir=copy)
+    rig.start_node("host0")
+    assert "is a copy of" in rig.refusal("host0")
+
+    rig.configure("host0", state_dir=original.rename(rig.memory / "moved"))
+    rig.start_node("host0")
+    rig.await_progress()
+    rig.verify()
+
+
+def test_a_host_with_a_new_address_and_state_can_go_back(rig):
+    rig.recorder()
+    original, identity = rig.state("host0"), rig.await_up("host0")
+    rig.kill("host0")
+    rig.configure("host0", state_dir=rig.memory / "roomier", listen="127.0.2.9:7400")
+    rig.start_node("host0")
+    rig.wait_for(lambda status: {host["state"] for host in status["hosts"]} == {"up", "down"})
+    rig.kill("host0")
+    rig.configure("host0", state_dir=original, listen=rig.address("host0"))
+    rig.start_node("host0")
+    assert rig.await_up("host0") == identity
+    rig.verify()
+
+
+@pytest.mark.parametrize("has_state", [True, False], ids=["with its state", "with an empty one"])
+def test_a_start_from_which_the_programs_cannot_be_seen(rig, has_state):
+    rig.recorder()
+    original = rig.state("host0")
+    rig.kill("host0")
+    rig.configure("host0", state_dir=original if has_state else rig.memory / "contained")
+    rig.start_under(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"], "host0")
+    if has_state:
+        assert "another pid namespace" in rig.refusal("host0")
+    else:
+        rig.wait_for(lambda status: {host["state"] for host in status["hosts"]} == {"up", "down"})
+        wrapper = rig.pid("host0")
+        os.kill(int(Path(f"/proc/{wrapper}/task/{wrapper}/children").read_text()), signal.SIGTERM)
+        rig.await_exit("host0")
+    rig.configure("host0", state_dir=original)
+    rig.start_node("host0")
+    rig.verify()
+
+
+@pytest.mark.parametrize("away", [False, True], ids=["beside the first", "while its daemon is away"])
+def test_clones_of_a_disk_are_hosts_of_their_own(rig, away):
+    """They start together, and have the first one's machine id."""
+    rig.recorder()
+    if away:
+        rig.kill("host0")
+    clones = [rig.add_host(cache="16M", identity_dir=rig.image_of("host0")) for _ in range(2)]
+    for number, clone in enumerate(clones, 1):
+        rig.await_up(clone)
+        rig.recorder(host=number, size=8 * MiB)
+    if away:
+        rig.start_node("host0")
+    rig.restart(*clones)
+    assert len({rig.await_up(host) for host in rig.hosts}) == 3
+    rig.verify()
+
+
+def test_another_machine_at_the_same_address_frees_nothing(rig):
+    rig.recorder()
+    disk, state = rig.disk("host0"), rig.state("host0")
+    rig.kill("host0")
+    rig.configure("host0", identity_dir=rig.image_of("host0"), state_dir=rig.memory / "elsewhere")
+    rig.start_under(rig.with_new(MACHINE_ID, KERNEL_BOOT), "host0")
+    rig.wait_for(lambda status: {host["state"] for host in status["hosts"]} == {"up", "down"})
+    rig.kill("host0")
+    rig.configure("host0", identity_dir=disk, state_dir=state)
+    rig.start_node("host0")
+    rig.verify()
+
+
+def test_donors_refuse_a_machine_that_was_given_only_the_key(rig):
+    rig.recorder(size=64 * MiB)
+    rig.kill("host0")
+    rig.restart(*rig.donors)
+    clone = rig.add_host(cache="16M", identity_dir=rig.image_of("host0", only="identity.key"))
+    rig.kill(clone)
+    rig.start_under(rig.with_new(KERNEL_BOOT), clone)
+    [problem] = [problem for problem in rig.await_problem("HOST_REFUSED")["problems"] if problem["code"] == "HOST_REFUSED"]
+    assert rig.address(clone) in problem["what"] and "identity" in rig.logs()[clone]
+    rig.kill(clone)
+    rig.start_node("host0")
+    rig.verify()
+
+
+@pytest.mark.parametrize("starts, only", [(1, "*"), (3, "*"), (3, "identity.key")])
+def test_a_machine_boots_from_a_backup(rig, starts, only):
+    backup, identity = rig.image_of("host0", only), rig.await_up("host0")
+    for _ in range(starts):
+        rig.restart("host0", empty=True)
+        rig.await_health()
+    doomed = rig.recorder()
+    rig.kill("host0")
+    doomed.kill()
+    rig.configure("host0", identity_dir=backup)
+    rig.start_under(rig.with_new(KERNEL_BOOT), "host0", empty=True)
+    rig.await_committed(0)
+    assert rig.await_up("host0") == identity
+    rig.recorder()
+    rig.verify()
+
+
+def test_a_backup_is_restored_while_programs_run(rig):
+    backup = rig.image_of("host0")
+    rig.load()
+    rig.restart("host0")
+    rig.await_progress()
+    rig.configure("host0", identity_dir=backup)
+    rig.restart("host0")
+    rig.await_progress()
+    rig.verify()
+
+
+def test_a_host_that_only_the_operator_cannot_reach_is_not_forgotten(rig):
+    rig.recorder()
+    rig._filter([f"ip daddr {rig.ip('host0')} udp dport 7400 drop;"])
+    result = rig.cli("forget", "host0", "--force", check=False)
+    assert result.returncode == 1 and "still hears" in result.stderr
+    rig.heal()
+    rig.verify()
