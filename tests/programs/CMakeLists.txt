@@ -22,6 +22,7 @@ add_executable(behaviour
   behaviour/model_test.cpp
   behaviour/mremap_test.cpp
   behaviour/nudge_test.cpp
+  behaviour/one_step_test.cpp
   behaviour/placement_test.cpp
   behaviour/process_test.cpp
   behaviour/protection_test.cpp
@@ -61,6 +62,9 @@ target_compile_definitions(loaded_behaviour PRIVATE FARFENCE_LIBRARY="$<TARGET_F
 target_link_libraries(loaded_behaviour PRIVATE behaviour_support GTest::gtest_main)
 target_link_options(loaded_behaviour PRIVATE LINKER:--wrap=mmap)
 add_dependencies(loaded_behaviour farfence)
+
+add_executable(staged_behaviour behaviour/staged_test.cpp behaviour/support/paged.cpp)
+target_link_libraries(staged_behaviour PRIVATE behaviour_support farfence GTest::gtest_main)
 
 add_executable(late_exec behaviour/late_exec.cpp behaviour/support/paged.cpp)
 target_link_libraries(late_exec PRIVATE behaviour_support GTest::gtest)

@@ -56,6 +56,44 @@ TEST_P(Mprotect, GeneratedCodeRuns) {
   EXPECT_HOLDS(block.subspan(kPage), 1);
 }
 
+TEST(WriteOnlyMapping, IsPaged) {
+  const Bytes mapped = map(kMiB, PROT_WRITE);
+  const Bytes changed = map(kMiB);
+  protect(changed, PROT_WRITE);
+  for (const Bytes block : {mapped, changed}) {
+    fill(block, 1);
+    expect_paged(block, 1);
+  }
+}
+
+TEST_P(Mprotect, CodeLeavesOnceItIsNotWritable) {
+  for (const int protection : {PROT_READ | PROT_EXEC, PROT_NONE}) {
+    const Bytes block = placed_block(1);
+    protect(block, kReadWrite | PROT_EXEC);
+    fill(block, 2);
+    protect(block, protection);
+    evict(block);
+    protect(block, kReadWrite);
+    expect_paged(block, 2);
+  }
+}
+
+TEST_P(Mlock, PagesLeaveOnceUnlockedThoughNotWritable) {
+  for (const int protection : {PROT_READ, PROT_NONE}) {
+    const Bytes block = placed_block(1);
+    must(mlock(block.data(), block.size()));
+    fill(block, 2);
+    protect(block, protection);
+    press();
+    EXPECT_EQ(resident_pages(block), kBlockPages);
+    must(munlock(block.data(), block.size()));
+    evict(block);
+    EXPECT_EQ(read_faults(block), protection == PROT_NONE);
+    protect(block, kReadWrite);
+    expect_paged(block, 2);
+  }
+}
+
 TEST(WritableCode, BeyondTheQuotaWorksOrStopsLoudly) {
   const Bytes block = map_filled(kBeyondQuota, 1);
   protect(block, kReadWrite | PROT_EXEC);

@@ -105,6 +105,34 @@ TEST_P(IoUring, RegisteredBufferIsMovedWithItsPinOrNotAtAll) {
   EXPECT_NE(move(source), MAP_FAILED);
 }
 
+TEST_P(IoUring, MremapThatMeetsAPinChangesNeitherRange) {
+  const Bytes target = placed_block(1);
+  const Bytes block = placed_block(2);
+  Ring ring;
+  ASSERT_TRUE(ring.pin(pages(block, 200)));
+  if (mremap(block.data(), kMiB, kMiB, MREMAP_MAYMOVE | MREMAP_FIXED, target.data()) != MAP_FAILED) {
+    EXPECT_HOLDS(target, 2, block.data());
+    return;
+  }
+  EXPECT_EQ(errno, EBUSY);
+  ring.unpin();
+  expect_paged(target, 1);
+  expect_paged(block, 2);
+}
+
+TEST_P(IoUring, ReadOnlyBufferLeavesOnlyOnceItIsUnpinned) {
+  const Bytes source = map_filled(kMiB, 1);
+  const Bytes buffer = placed_block(2);
+  Ring ring;
+  ASSERT_TRUE(ring.pin(buffer));
+  protect(buffer, PROT_READ);
+  press();
+  ASSERT_EQ(ring.read_pinned(file_holding(source), buffer), kMiB);
+  ring.unpin();
+  evict(buffer);
+  EXPECT_HOLDS(buffer, 1, source.data());
+}
+
 TEST(RegisteredBuffer, BeyondTheQuotaWorksOrFailsOrStopsLoudly) {
   const Bytes buffer = map_filled(kBeyondQuota, 2);
   const Bytes source = map_filled(kMiB, 1);

@@ -1,0 +1,122 @@
+// Cases that need the library's hints under `farfence run`, or something done from outside.
+// test_staged.py runs each.
+#include <sys/syscall.h>
+
+#include <array>
+#include <iostream>
+#include <random>
+
+#include "client/os/seccomp.h"
+#include "farfence.h"
+#include "support/paged.h"
+
+namespace behaviour {
+namespace {
+
+// It leaves the heap alone, which may be lost afterwards.
+void await_event() {
+  std::cout << "waiting" << std::endl;
+  char byte = 0;
+  must(read(STDIN_FILENO, &byte, 1));
+}
+
+TEST(Restart, LocalPagesAmongFarOnesKeepTheirContents) {
+  const Bytes stack = pages(map(4 * kMiB), kBlockPages, kBlockPages);
+  must(reinterpret_cast<long>(
+      mmap(stack.data(), stack.size(), kReadWrite, kAnonymous | MAP_FIXED | MAP_STACK, -1, 0)));
+  const Bytes code = pages(map(4 * kMiB), kBlockPages, kBlockPages);
+  map_over(code, PROT_NONE);
+  protect(code, kReadWrite | PROT_EXEC);
+  protect(code, kReadWrite);
+  fill(stack, 1);
+  fill(code, 2);
+  const Bytes far = map_filled(kMiB, 3);
+  const auto check = [&] {
+    evict(far);
+    press();
+    EXPECT_HOLDS(stack, 1);
+    EXPECT_HOLDS(code, 2);
+  };
+  std::array<int, 2> restarted{};
+  must(pipe(restarted.data()));
+  const pid_t child = start_child([&] {
+    char byte = 0;
+    must(read(restarted[0], &byte, 1));
+    check();
+  });
+  await_event();
+  must(write(restarted[1], "", 1));
+  check();
+  EXPECT_TRUE(succeeds(child));
+}
+
+TEST(Loss, MremapFailsAndKeepsTheOtherPages) {
+  const Bytes block = map_filled(kBeyondQuota + kPage, 1).first(kBeyondQuota);
+  evict(block);
+  const Bytes head = block.first(kMiB);
+  must(mlock(head.data(), head.size()));
+  fill(head, 2);
+  await_event();
+  must(munlock(head.data(), head.size()));
+  const bool failed = mremap(block.data(), block.size(), 2 * block.size(), MREMAP_MAYMOVE) == MAP_FAILED;
+  _exit(failed && errno == EFAULT && mismatch(head, 2).empty() ? 0 : 1);
+}
+
+TEST(Hints, ReadAFileAmongFarPages) {
+  const Bytes table = map_filled(kBeyondQuota / 2, 1);
+  const Bytes head = table.first(kMiB);
+  must(reinterpret_cast<long>(
+      mmap(head.data(), head.size(), kReadWrite, MAP_SHARED | MAP_FIXED, file_holding(head), 0)));
+  std::minstd_rand random;
+  for (int round = 0; round < 5'000; ++round) {
+    const Bytes part = round % 2 == 0 ? head : table;
+    const std::byte* address = pages(part, random() % page_count(part)).data();
+    std::array<uint64_t, 1> word{};
+    farfence_read(word.data(), address, sizeof word);
+    ASSERT_HOLDS(std::as_writable_bytes(std::span(word)), 1, address);
+  }
+  EXPECT_TRUE(farfence_is_resident(head.data()));
+}
+
+TEST(Hints, AtABlockThatIsBeingFreedLeaveNoPoison) {
+  const Bytes block = map_apart(16 * kMiB);
+  const std::jthread hinter([&](const std::stop_token& stop) {
+    for (size_t round = 0; !stop.stop_requested(); ++round) {
+      const void* address = pages(block, round % 4 * 64).data();
+      farfence_fetch(&address, 1);
+    }
+  });
+  for (int round = 0; round < 500; ++round) {
+    ASSERT_EQ(farfence_free(block.data(), block.size()), FARFENCE_OK);
+    map_over(block);
+    for (size_t page = 0; page < 256; page += 64) ASSERT_HOLDS(pages(block, page), kZeros);
+  }
+}
+
+// With so many holes, they get guard marks.
+TEST(Hints, AtFreedPagesTakeNoFrames) {
+  constexpr size_t kPages = 24'000;
+  const Bytes block = map_filled(kPages * kPage, 1);
+  for (size_t page = 0; page < kPages; page += 2) unmap(pages(block, page));
+  for (size_t page = 0; page < kPages; page += 2) {
+    const std::array<const void*, 2> addresses{pages(block, page).data(),
+                                               pages(block, page * 7919 % kPages | 1).data()};
+    farfence_fetch(addresses.data(), addresses.size());
+  }
+  expect_paged(pages(block, 1), 1);
+}
+
+TEST(Sandbox, AFilterThatForbidsMbindIsRefusedOrHarmless) {
+  using namespace farfence::client;
+  constexpr uid_t kNobody = 65534;
+  must(setuid(kNobody));  // Root's evictor has a filter that the other threads lack.
+  EXPECT_TRUE(succeeds(start_child([] {
+    SeccompProgram filter(SECCOMP_RET_ALLOW);
+    filter.add(SYS_mbind, failing_with(EPERM), {});
+    if (filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC) != 0) return;
+    EXPECT_HOLDS(map_filled(kBeyondQuota, 1), 1);
+  })));
+}
+
+}  // namespace
+}  // namespace behaviour

@@ -1,0 +1,69 @@
+"""Memory calls and hints, with something done to the cluster meanwhile."""
+
+import os
+import random
+import time
+
+import pytest
+
+from local_cluster import BUILD, MiB
+from machines import after
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+QUOTA = 8 * MiB
+
+
+def start(cluster, cases, directory, *options, program="staged_behaviour", machine=()):
+    argv = [*machine, *cluster.prefix(limit=QUOTA), BUILD / "tests/programs" / program, f"--gtest_filter={cases}"]
+    return cluster.spawn([*argv, *options], cwd=directory, env={**os.environ, "QUOTA_BYTES": str(QUOTA)})
+
+
+def await_waiting(program):
+    assert "waiting\n" in iter(program.stdout.readline, "")
+
+
+def assert_passes(program):
+    output = program.communicate("\n", timeout=120)[0]
+    assert program.returncode == 0 and "[       OK ]" in output, f"status {program.returncode}\n{output}"
+
+
+def test_a_new_daemon_leaves_local_pages_alone(cluster, tmp_path):
+    program = start(cluster, "Restart.*", tmp_path)
+    await_waiting(program)
+    cluster.restart("host0")
+    assert_passes(program)
+
+
+def test_calls_are_one_step_while_the_daemon_is_killed(cluster, tmp_path):
+    cases = "OneStep.Mremap*:OneStep.Files*:OneStep.Moved*"
+    programs = [start(cluster, f"{cases}-*/{state}", tmp_path, program="behaviour") for state in ("calm", "pressed")]
+    dice = random.Random(1)
+    while any(program.poll() is None for program in programs):
+        time.sleep(dice.uniform(0.05, 0.25))
+        cluster.restart("host0")
+    for program in programs:
+        assert_passes(program)
+
+
+def test_mremap_of_lost_pages_fails(make_cluster, tmp_path):
+    cluster = make_cluster(donors=2, cache="64M", donor_size="512M")
+    program = start(cluster, "Loss.*", tmp_path)
+    await_waiting(program)
+    cluster.kill("donor0")
+    cluster.restart("donor1", empty=True)
+    cluster.wait_for(lambda status: status["lost_bytes"] > 0)
+    program.communicate("\n", timeout=120)
+    assert program.returncode == 0
+
+
+@pytest.mark.parametrize("case", ["ReadAFileAmongFarPages", "AtABlockThatIsBeingFreedLeaveNoPoison",
+                                  "AtFreedPagesTakeNoFrames"])
+def test_hints(case, make_cluster, tmp_path):
+    cluster = make_cluster(cache="64M", donor_size="1G", host_option="polling-cores=1")
+    assert_passes(start(cluster, f"Hints.{case}", tmp_path))
+
+
+@pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")
+def test_a_program_that_forbids_itself_mbind_where_pages_may_be_held(cluster, tmp_path):
+    assert_passes(start(cluster, "Sandbox.*", tmp_path, machine=after("mount -t tmpfs none /sys")))
