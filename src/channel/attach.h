@@ -37,8 +37,9 @@ struct RunSpec {
   uint64_t limit_bytes = 0;         // Of cache. Zero is no limit.
   uint64_t commit_limit_bytes = 0;  // Of far memory. Zero is no limit but the host's.
   Class run_class = Class::unstated;
-  uint16_t divide_reservation = 0;  // Nonzero: among its processes, by need. Otherwise one of them owns it.
-  Heap heap = Heap::far;            // Only the run's processes read it, and the next.
+  uint8_t divide_reservation = 0;  // Nonzero: among its processes, by need. Otherwise one of them owns it.
+  uint8_t outlasts_exec = 0;       // Nonzero: a process's next program bears the token too.
+  Heap heap = Heap::far;           // Only the run's processes read it, and the next.
   Wait wait = Wait::by_class;
 
   [[nodiscard]] bool is_latency_class() const {

@@ -56,17 +56,21 @@ add_library(farfence_host STATIC
   daemon/log_writer.cpp
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
+  daemon/processes/admission.cpp
   daemon/processes/client.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp
   daemon/processes/processes_children.cpp
+  daemon/processes/processes_restore.cpp
+  daemon/processes/recorded_runs.cpp
   daemon/processes/runs.cpp
   daemon/processes/served_process.cpp
   daemon/processes/unserved_arenas.cpp
   daemon/processes/tender.cpp
   daemon/refusal_log.cpp
   state/living_programs.cpp
+  state/run_file.cpp
   state/state_dir.cpp
   state/succession.cpp)
 target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net)

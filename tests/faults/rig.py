@@ -29,7 +29,7 @@ class Rig(Cluster):
         self.record.mkdir()
         self.recorders = []
         self.donors, self.hosts = [], []
-        self._options, self._daemons = {}, {}
+        self._options, self._wrappers, self._daemons = {}, {}, {}
         self._seeds = itertools.count(1)
         self._sampler = self._room_sampler = None
         self._paused, self._cut_off = set(), set()
@@ -131,20 +131,31 @@ class Rig(Cluster):
         """For its next start."""
         self._options[name].update(options)
 
+    def wrap(self, name, words):
+        """Its next starts go through that command, which must exec the daemon."""
+        self._wrappers[name] = words
+
+    def command_of(self, name, **changes):
+        options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
+                   "inject_latency": self._latency, **self._options[name], **changes}
+        role = "donor" if name in self.donors else "host"
+        return [*self._wrappers.get(name, []), FARFENCE, role, *self._fleet_flags(), *flags(**options)]
+
+    def daemon(self, name):
+        return self._daemons[name]
+
     def start_node(self, name, empty=False, own_session=False):
         """Does not wait for it. With empty=True it starts as after a reboot.
 
         In the test's session it is loaded at nice 0 beside threads at -20, which can take seconds on full cores.
         """
-        options = {"name": name, "listen": self.address(name), "link": self._link, "inject_link": self._link,
-                   "inject_latency": self._latency, **self._options[name]}
         if empty and name in self.donors:
-            options["store"].unlink()
+            self._options[name]["store"].unlink()
         elif empty:
-            shutil.rmtree(options["state_dir"])
+            shutil.rmtree(self._options[name]["state_dir"])
         with open(self.dir / f"{name}.log", "a") as log:
-            argv = [FARFENCE, "donor" if name in self.donors else "host", *self._fleet_flags(), *flags(**options)]
-            self._daemons[name] = self.spawn(argv, own_session, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self._daemons[name] = self.spawn(self.command_of(name), own_session, stdin=subprocess.DEVNULL, stdout=log,
+                                             stderr=log)
 
     def revive(self, donor):
         """Starts it, and returns as soon as it listens. No host need have noticed."""

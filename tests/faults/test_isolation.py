@@ -2,23 +2,12 @@
 
 import os
 import select
-import shutil
 import socket
 import struct
 
-from local_cluster import BUILD, FARFENCE, MiB, execute, farfence, flags, wait_until
+from local_cluster import FARFENCE, MiB, execute, farfence, flags, wait_until
 from record import Recorder
-
-NOBODY = {"user": 65534, "group": 65534, "extra_groups": []}
-
-
-def as_nobody(rig, **options):
-    """The words of `farfence run` for a user who may be unable to enter the build directory."""
-    for part in "bin/farfence", "lib/libfarfence-preload.so":
-        (rig.dir / part).parent.mkdir(exist_ok=True)
-        if not (rig.dir / part).exists():
-            shutil.copy(BUILD / part, rig.dir / part)
-    return [rig.dir / "bin/farfence", *rig.prefix(**options)[1:]]
+from users import NOBODY, as_nobody
 
 
 def test_a_user_can_read_no_key_page_table_store_or_channel(rig):

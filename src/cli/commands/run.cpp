@@ -34,7 +34,8 @@ channel::RunSpec spec_from(const Invocation& call) {
       .reserve_bytes = settings.get_or<uint64_t>("reserve", 0),
       .limit_bytes = settings.get_or<uint64_t>("limit", 0),
       .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
-      .divide_reservation = static_cast<uint16_t>(settings.flag("divide-reservation")),
+      .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
+      .outlasts_exec = 1,
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;

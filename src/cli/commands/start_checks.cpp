@@ -4,6 +4,7 @@
 #include "cli/machine.h"
 #include "crypto/key_file.h"
 #include "donor/store/tmpfs_medium.h"
+#include "host/daemon/processes/recorded_runs.h"
 #include "host/state/state_dir.h"
 #include "net/udp_socket.h"
 
@@ -49,7 +50,10 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
-  return host::StateDir::check({options.identity_dir, options.state_dir, options.listen});
+  FARFENCE_TRY(host::StateDir::check({options.identity_dir, options.state_dir, options.listen}));
+  // A start goes on in spite of this, since programs wait for it.
+  return settings.flag("check-config") ? host::check_room_for_recorded_runs(options.state_dir, options.cache)
+                                       : Result<>();
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {

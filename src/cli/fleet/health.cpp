@@ -214,6 +214,22 @@ void check_refusals(const Survey& survey, Problems& problems) {
        "Add donors or end programs to make room, or raise the limit that is named."});
 }
 
+void check_reservations(const Survey& survey, Problems& problems) {
+  std::vector<std::string> shortfalls;
+  for (const Node& host : survey.hosts) {
+    for (const Json& one : list_of(host, "short_reservations")) {
+      shortfalls.push_back(fmt::format("{} on {} has {} of {}", one.value("name", ""), host.name,
+                                       format_size(one.at("reserved_bytes")),
+                                       format_size(one.at("promised_bytes"))));
+    }
+  }
+  if (shortfalls.empty()) return;
+  problems.push_back(
+      {"RESERVATION_SHORT", "warn", "reservations not met: " + some_of(shortfalls),
+       "The host was restarted with too little cache for all. Each gets the rest as soon as there is room.",
+       "End a reserved run, lower one with `farfence set`, or restart the host with more `cache`."});
+}
+
 Problems problems_in(const Survey& survey) {
   if (no_seed_answers(survey)) {
     return {{"NO_ANSWER", "error", "no seed answers: " + some_of(silences(survey.donors)),
@@ -226,6 +242,7 @@ Problems problems_in(const Survey& survey) {
   check_refused_hosts(survey, problems);
   check_donors(survey, problems);
   check_refusals(survey, problems);
+  check_reservations(survey, problems);
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);

@@ -43,11 +43,25 @@ class OpenRun final : public CacheRun {
     return parts_.books.ledger.change(run_, spec, now);
   }
 
+  void take_standing() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    parts_.books.ledger.take_standing(run_);
+  }
+
+  void give_up_standing() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    parts_.books.ledger.give_up_standing(run_);
+  }
+
   [[nodiscard]] Holding holding() const override {
     const std::scoped_lock lock(parts_.books.mutex);
-    Holding holding{.reserved = with_slack(run_.reservation), .processes = run_.members.size()};
+    Holding holding{.reserved = with_slack(run_.reservation),
+                    .promised = run_.promised(),
+                    .processes = run_.members.size(),
+                    .standing = run_.standing > 0};
     for (const Member& member : run_.members)
       holding.held += std::max(member.notice.held.load(), member.shared);
+    holding.in_use = holding.held >= enough_to_own(run_.reservation != 0 ? run_.reservation : kUnlimited);
     return holding;
   }
 
@@ -84,7 +98,7 @@ class OpenRun final : public CacheRun {
 
   Parts& parts_;
   SteeredRun& steered_;
-  Run& run_;
+  RunEntry& run_;
 };
 
 class HostCache final : public Cache {
@@ -102,6 +116,24 @@ class HostCache final : public Cache {
     const auto run = parts_.books.ledger.open(spec, applicant, now);
     FARFENCE_TRY(run);
     return std::make_unique<OpenRun>(parts_, parts_.steering.add(**run));
+  }
+
+  std::unique_ptr<CacheRun> reopen_run(const channel::RunSpec& spec, const Applicant& applicant,
+                                       Instant now) override {
+    const std::scoped_lock steering_lock(parts_.steering_mutex);
+    const std::scoped_lock lock(parts_.books.mutex);
+    return std::make_unique<OpenRun>(parts_,
+                                     parts_.steering.add(parts_.books.ledger.reopen(spec, applicant, now)));
+  }
+
+  std::vector<Shortfall> shortfalls() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    std::vector<Shortfall> found;
+    for (const RunEntry& run : parts_.books.ledger.runs()) {
+      if (run.granted < run.owed)
+        found.push_back({run.name, run.owed * kPageBytes, run.granted * kPageBytes});
+    }
+    return found;
   }
 
   Instant tick(Instant now) override {

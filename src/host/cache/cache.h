@@ -19,6 +19,8 @@ struct StandingReservation {
   std::string name;  // A run of this name gets it, whatever it asked for.
   uint64_t bytes = 0;
   uint32_t user = 0;  // Who may give a run that name, besides root.
+
+  [[nodiscard]] bool allows(uint32_t other) const { return other == 0 || other == user; }
 };
 
 struct CacheOptions {
@@ -32,6 +34,14 @@ struct CacheOptions {
 struct Applicant {
   uint32_t user = 0;
   uint64_t may_hold_bytes = UINT64_MAX;  // The most that may stay reserved for this user's ended runs.
+  bool may_take_standing = true;         // If there is one of its name that no run has.
+};
+
+// A reservation for which the settings of a restart have left too little room.
+struct Shortfall {
+  std::string name;
+  uint64_t promised_bytes = 0;
+  uint64_t granted_bytes = 0;
 };
 
 struct Membership {
@@ -50,11 +60,19 @@ class CacheRun {
   [[nodiscard]] virtual Result<bool> reservation_in_hand() const = 0;
   virtual Result<> change(const channel::RunSpec& spec, Instant now) = 0;
 
-  // The first two are in frames.
+  // The configured reservation of its name takes the place of its own, unless another run has that.
+  virtual void take_standing() = 0;
+  // Leaves it with no reservation.
+  virtual void give_up_standing() = 0;
+
+  // The first three are in frames.
   struct Holding {
     uint64_t held = 0;
     uint64_t reserved = 0;  // With eviction's slack.
+    uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
     uint64_t processes = 0;
+    bool standing = false;
+    bool in_use = false;  // It holds as much as would make a process the reservation's owner.
   };
   [[nodiscard]] virtual Holding holding() const = 0;
   // A second limit, beside the one in its spec. Like that one, it yields to the reservation.
@@ -79,6 +97,11 @@ class Cache {
   // When the run ends, its reservation is held for a while for the next run of that name and user.
   virtual Result<std::unique_ptr<CacheRun>> open_run(const channel::RunSpec& spec, const Applicant& applicant,
                                                      Instant now) = 0;
+  // For a run that an earlier daemon admitted. Its reservation goes before configured ones that no run has.
+  // What does not fit is owed to it, and granted as soon as there is room.
+  virtual std::unique_ptr<CacheRun> reopen_run(const channel::RunSpec& spec, const Applicant& applicant,
+                                               Instant now) = 0;
+  [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

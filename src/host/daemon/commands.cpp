@@ -63,6 +63,13 @@ Json describe(const RefusalLog& log, Instant now) {
   return refusals;
 }
 
+Json describe(const std::vector<Shortfall>& shortfalls) {
+  Json listed = Json::array();
+  for (const auto& [name, promised, granted] : shortfalls)
+    listed.push_back({{"name", name}, {"promised_bytes", promised}, {"reserved_bytes", granted}});
+  return listed;
+}
+
 Json describe(const WaitWatch::Attaching& attaching, Instant now) {
   return {{"attach_wait_seconds", to_seconds(now - std::min(attaching.since, now))},
           {"attaching", attaching.run.view().empty() ? Json() : Json(attaching.run.view())}};
@@ -181,6 +188,7 @@ Json Commands::status() const {
     status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
   status.update(describe(waits_.longest_attaching(), clock_now()));
   status.update(describe(runs_.refusals(), clock_now()));
+  status["short_reservations"] = describe(cache_.shortfalls());
 
   for (size_t index = 0; index < donors.size(); ++index) {
     if (donors[index].view.health == Health::gone) continue;
@@ -196,18 +204,15 @@ Json Commands::status() const {
 }
 
 Json Commands::set(Run& run, const Json& request) const {
-  channel::RunSpec spec = runs_.spec_of(run);
-  spec.reserve_bytes = request.value("reserve_bytes", spec.reserve_bytes);
-  spec.limit_bytes = request.value("limit_bytes", spec.limit_bytes);
+  Admission::Change change;
+  if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();
+  if (request.contains("limit_bytes")) change.limit_bytes = request["limit_bytes"].get<uint64_t>();
   if (request.contains("class")) {
     const Json& name = request["class"];
     if (name != "latency" && name != "batch") return admin::error("the class is latency or batch");
-    spec.run_class = name == "latency" ? channel::Class::latency : channel::Class::batch;
+    change.run_class = name == "latency" ? channel::Class::latency : channel::Class::batch;
   }
-  if (const Result<> changed = runs_.change(run, spec); !changed) return admin::error(changed.error());
-  for (const auto& process : processes_.list()) {
-    if (process->origin().run.get() == &run) process->origin().replicas->record.client.run_spec = spec;
-  }
+  if (const Result<> changed = admission_.change(run, change); !changed) return admin::error(changed.error());
   return run.cache->explain();
 }
 

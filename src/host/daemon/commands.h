@@ -2,7 +2,7 @@
 
 #include "admin/protocol.h"
 #include "host/daemon/host_daemon.h"
-#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/admission.h"
 #include "host/daemon/wait_watch.h"
 
 namespace farfence::host {
@@ -11,12 +11,13 @@ namespace farfence::host {
 class Commands {
  public:
   Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Cache& cache, Runs& runs,
-           Processes& processes, const net::Caller& caller, const WaitWatch& waits)
+           Admission& admission, Processes& processes, const net::Caller& caller, const WaitWatch& waits)
       : options_(options),
         id_(id),
         fleet_(fleet),
         cache_(cache),
         runs_(runs),
+        admission_(admission),
         processes_(processes),
         caller_(caller),
         waits_(waits) {}
@@ -33,6 +34,7 @@ class Commands {
   Fleet& fleet_;
   Cache& cache_;
   Runs& runs_;
+  Admission& admission_;
   Processes& processes_;
   const net::Caller& caller_;
   const WaitWatch& waits_;

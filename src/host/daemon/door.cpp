@@ -125,23 +125,16 @@ Result<Fd> Door::listen_at(const std::filesystem::path& path) {
   return listening;
 }
 
-Result<std::unique_ptr<Door>> Door::open(Fd listening, Runs& runs, Processes& processes,
-                                         MemoryCgroups& cgroups, WaitWatch& waits) {
+Result<std::unique_ptr<Door>> Door::open(Fd listening, const Parts& host) {
   auto device = Userfault::open_device();
   FARFENCE_TRY(device);
-  std::unique_ptr<Door> door(
-      new Door(std::move(listening), std::move(*device), runs, processes, cgroups, waits));
+  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), host));
   if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
   return door;
 }
 
-Door::Door(Fd socket, Fd device, Runs& runs, Processes& processes, MemoryCgroups& cgroups, WaitWatch& waits)
-    : socket_(std::move(socket)),
-      device_(std::move(device)),
-      runs_(runs),
-      processes_(processes),
-      cgroups_(cgroups),
-      waits_(waits) {}
+Door::Door(Fd socket, Fd device, const Parts& host)
+    : socket_(std::move(socket)), device_(std::move(device)), host_(host) {}
 
 // The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
 Door::~Door() {
@@ -171,14 +164,14 @@ void Door::attend() {
       std::this_thread::sleep_for(10ms);  // Out of descriptors, until some process ends.
       continue;
     }
-    waits_.on_accepted();
+    host_.waits.on_accepted();
     const Connection connection(std::move(accepted));
     if (const Outcome begun = begin_handshake(connection.user()); !begun) {
       connection.conclude(begun);
       continue;
     }
     connection.conclude(greet(connection));
-    processes_.premake();
+    host_.processes.premake();
     const std::lock_guard lock(mutex_);
     users_.erase(users_.find(connection.user()));
     if (idle_porters_ == kMostIdlePorters) return;
@@ -207,59 +200,46 @@ Door::Outcome Door::greet(const Connection& connection) {
   }
   if (!whole) return refuse(Refusal::invalid, "malformed greeting");
   if (hello.purpose == channel::Purpose::adopt) return adopt(connection, hello.ticket);
+  if (hello.purpose != channel::Purpose::attach && hello.purpose != channel::Purpose::open_run)
+    return refuse(Refusal::invalid, "malformed greeting");
 
-  const auto handshake = waits_.begin_handshake({hello.spec.name, connection.pid(), clock_now()});
+  const auto handshake = host_.waits.begin_handshake({hello.spec.name, connection.pid(), clock_now()});
   Outcome outcome = admit(connection, hello);
-  waits_.end_handshake(handshake);
+  host_.waits.end_handshake(handshake);
   if (!outcome && outcome.error().refusal != Refusal::invalid)
-    runs_.refusals().note(hello.spec.name.view(), outcome.error().refusal, outcome.error().reason,
-                          clock_now());
+    host_.refusals.note(hello.spec.name.view(), outcome.error().refusal, outcome.error().reason, clock_now());
   return outcome;
 }
 
 Door::Outcome Door::admit(const Connection& connection, const channel::Hello& hello) {
-  auto run = join_run(hello, connection.user());
+  auto run = host_.admission.join(hello, connection.user(), connection.pid());
   FARFENCE_TRY(run);
-  Result<> granted = cgroups_.admit({connection.pid(), cache_of(*run)});
-  if (granted) granted = Runs::await_reservation(**run);
-  if (!granted) return refuse(Refusal::reservation, granted.error());
-  if (hello.purpose == channel::Purpose::attach) return attach(connection, std::move(*run));
-  if (hello.purpose != channel::Purpose::open_run) return refuse(Refusal::invalid, "malformed greeting");
-  processes_.hold_run(connection.pid(), std::move(*run));
-  return {};
-}
-
-// A service that is restarted must not be refused what its last run is just giving back.
-tl::expected<std::shared_ptr<Run>, Refused> Door::join_run(const channel::Hello& hello, uint32_t user) {
-  for (const Instant deadline = clock_now() + 2s;; std::this_thread::sleep_for(1ms)) {
-    const bool settled = !processes_.has_ends_to_tend();
-    auto run = runs_.join(hello.token, hello.spec, user);
-    if (run || settled || clock_now() > deadline) return run;
-  }
+  host_.cgroups.take_in({connection.pid(), cache_of(*run)});
+  return hello.purpose == channel::Purpose::attach ? attach(connection, std::move(*run)) : Outcome();
 }
 
 Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> run) {
-  auto link = processes_.new_link().map_error(blame_host);
+  auto link = host_.processes.new_link().map_error(blame_host);
   FARFENCE_TRY(link);
   auto client = connection.exchange(device_.get(), *link).map_error(blame_client);
   FARFENCE_TRY(client);
   FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
-  return processes_
+  return host_.processes
       .start_new(std::move(run), std::move(client->userfaultfd), std::move(*link),
                  client->ready.arena_address, connection.pid())
       .and_then([&](const auto& process) {
-        return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready);
+        return host_.processes.enrol(process, connection.pid(), std::move(client->evictor), client->ready);
       })
       .map_error(blame_host);
 }
 
 Door::Outcome Door::adopt(const Connection& connection, uint64_t ticket) {
-  const auto process = processes_.claim_child(ticket);
+  const auto process = host_.processes.claim_child(ticket);
   if (!process) return refuse(Refusal::invalid, "this daemon did not see that fork");
   auto client =
       connection.exchange(process->origin().arena->fd(), process->origin().link).map_error(blame_client);
   FARFENCE_TRY(client);
-  return processes_.enrol(process, connection.pid(), std::move(client->evictor), client->ready)
+  return host_.processes.enrol(process, connection.pid(), std::move(client->evictor), client->ready)
       .map_error(blame_host);
 }
 

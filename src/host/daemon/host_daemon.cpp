@@ -61,14 +61,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
-  Runs runs(
-      cache, controller_bell,
-      {options.process_commit_limit_bytes, options.user_reserve_limit_bytes, options.user_commit_limit_bytes},
-      options.cache.standing);
+  Runs runs(cache, options.state_dir, {options.process_commit_limit_bytes, options.user_commit_limit_bytes},
+            options.cache.standing);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
                                           {.all = usable_cores(), .polling = options.polling_cores});
   FARFENCE_TRY(threads);
   Processes processes(state, runs, fleet, link, **threads);
+  Admission admission(runs, processes, controller_bell, options.user_reserve_limit_bytes);
   Bell cgroups_bell;
   MemoryCgroups cgroups([&] { cgroups_bell.ring(); });
   fleet.set_own_address(options.listen);
@@ -83,17 +82,23 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
         }
         return std::min(due, (*port)->next_due());
       });
-  const auto controller =
-      keep_ticking("controller", controller_bell, -1, [&] { return cache.tick(clock_now()); });
-  FARFENCE_TRY(processes.restore(
-      [&](int pid, const std::shared_ptr<Run>& run) { cgroups.take_in({pid, cache_of(run)}); }));
+  const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
+    runs.tend();
+    return cache.tick(clock_now());
+  });
+  auto recorded = recorded_runs(options.state_dir);
+  FARFENCE_TRY(recorded);
+  FARFENCE_TRY(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
+    cgroups.take_in({pid, cache_of(run)});
+  }));
   auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
   FARFENCE_TRY(socket);
 
   WaitWatch waits(processes, socket->get());
-  const auto operators = admin::Service::start(
-      {.cluster_key = options.cluster_key, .address = options.listen},
-      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, processes, caller, waits));
+  const auto operators =
+      admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
+                            Commands(options, public_key_of(state.identity_key()), fleet, cache, runs,
+                                     admission, processes, caller, waits));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
@@ -105,8 +110,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
-  const auto door = Door::open(std::move(*socket), runs, processes, cgroups, waits);
+  const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   FARFENCE_TRY(door);
+  runs.finish_restoring();
 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());

@@ -8,11 +8,11 @@
 namespace farfence::host {
 
 // One process, as one pool sees it. Several workers may visit it at once.
-class Member : public TurnQueue::Place {
+class PoolMember : public TurnQueue::Place {
  public:
   using Place::Place;
-  Member(const Member&) = delete;
-  virtual ~Member() = default;
+  PoolMember(const PoolMember&) = delete;
+  virtual ~PoolMember() = default;
 
   // A thread polls hint_mark, so the process need not fault to be served.
   [[nodiscard]] bool watched() const { return watched_; }

@@ -59,7 +59,7 @@ void Pool::report_for_work(Worker& worker, Instant now) {
 }
 
 bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
-  Member* member = nullptr;
+  PoolMember* member = nullptr;
   {
     Rings rings;
     const std::unique_lock socket(socket_owner.socket_mutex_, std::try_to_lock);
@@ -86,7 +86,7 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
 void Pool::look_for_work(Worker& worker, Instant now) {
   Numbers hinted;
   ++worker.scans_;
-  watched_.scan([&](const Member& member) { hinted.push_back(member.number_); });
+  watched_.scan([&](const PoolMember& member) { hinted.push_back(member.number_); });
   ++worker.scans_;
   make_ready(hinted, false);
   if (worker.polling_ && now - worker.listened_at_ < kListenEvery) return;
@@ -104,12 +104,12 @@ void Pool::make_ready(const Numbers& numbers, bool signalled) {
 }
 
 bool Pool::take_turn(Worker& worker, Instant now) {
-  Member* member = nullptr;
+  PoolMember* member = nullptr;
   bool signalled = false;
   {
     Rings rings;
     const std::lock_guard lock(mutex_);
-    while ((member = static_cast<Member*>(queue_.take_next(now))) != nullptr && !admits(*member))
+    while ((member = static_cast<PoolMember*>(queue_.take_next(now))) != nullptr && !admits(*member))
       member->turn_owed_ = true;
     publish();
     if (member == nullptr) return false;
@@ -122,11 +122,11 @@ bool Pool::take_turn(Worker& worker, Instant now) {
   return true;
 }
 
-bool Pool::admits(const Member& member) {
+bool Pool::admits(const PoolMember& member) {
   return member.visitors_ < member.most_visitors_ && member.held_up_visitors_ == 0;
 }
 
-void Pool::begin_visit(Worker& worker, Member& member, Instant now, Rings& rings) {
+void Pool::begin_visit(Worker& worker, PoolMember& member, Instant now, Rings& rings) {
   set_held_up(worker, false, now, rings);
   worker.visiting_ = &member;
   worker.lane_.outgoing.set_asker(member.number_);
@@ -135,7 +135,7 @@ void Pool::begin_visit(Worker& worker, Member& member, Instant now, Rings& rings
   if (roster_.any_asleep_on_duty() && queue_.next_due() <= now) roster_.wake_one(now, rings);
 }
 
-void Pool::end_visit(Worker& worker, Member& member, Instant began) {
+void Pool::end_visit(Worker& worker, PoolMember& member, Instant began) {
   const Instant now = system_.now();
   worker.worked_at_ = now;
   worker.seen_at_.store(now, std::memory_order_relaxed);
@@ -175,7 +175,7 @@ Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
     roster_.retire(worker);
     return {.retire = true};
   }
-  if (roster_.polling() == 0) stop_watching([](const Member&) { return true; });
+  if (roster_.polling() == 0) stop_watching([](const PoolMember&) { return true; });
   if (queue_.next_due() <= now) return {};
   roster_.set_asleep(worker, true);
   return {.sleep = true, .listen = true, .until = std::min(queue_.next_due(), next_look_at_sockets(now))};
@@ -199,7 +199,7 @@ void Pool::follow_load(Instant now, Rings& rings) {
   const auto [most, margin] = load_.includes_a_service() ? settings_.beside_services : settings_.staffing;
   roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
-  stop_watching([&](const Member& member) { return now - member.visited_at_ > kWatchIdleFor; });
+  stop_watching([&](const PoolMember& member) { return now - member.visited_at_ > kWatchIdleFor; });
 }
 
 // When the machine itself is slow, as under a busy hypervisor, relieving every worker only adds wake-ups.
@@ -217,7 +217,7 @@ void Pool::adjust_patience() {
 // Each member that is no longer watched gets a turn, in which it tells its process so.
 template <typename Predicate>
 void Pool::stop_watching(Predicate&& unwanted) {
-  watched_.remove_if([&](Member& member) {
+  watched_.remove_if([&](PoolMember& member) {
     if (!unwanted(member)) return false;
     make_ready(member, false);
     return true;
@@ -240,7 +240,7 @@ void Pool::supervise(Instant now) {
 
 void Pool::set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings) {
   if (worker.held_up_ == held_up) return;
-  if (Member* const member = worker.visiting_) member->held_up_visitors_ += held_up ? 1 : -1;
+  if (PoolMember* const member = worker.visiting_) member->held_up_visitors_ += held_up ? 1 : -1;
   roster_.set_held_up(worker, held_up, now, rings);
   if (held_up) roster_.wake_one(now, rings);
   reliefs_ += held_up ? 1 : 0;
@@ -267,26 +267,26 @@ void Pool::add(Worker& worker) {
   roster_.add(worker, system_.now(), rings);
 }
 
-void Pool::add(Member& member, uint32_t number) {
+void Pool::add(PoolMember& member, uint32_t number) {
   const std::lock_guard lock(mutex_);
   member.number_ = number;
   members_[number] = &member;
   queue_.add(member);
 }
 
-std::vector<Worker*> Pool::close(Member& member) {
+std::vector<Worker*> Pool::close(PoolMember& member) {
   std::vector<Worker*> users;
   const std::lock_guard lock(mutex_);
   members_.erase(member.number_);
   member.most_visitors_ = 0;
-  watched_.remove_if([&](const Member& one) { return &one == &member; });
+  watched_.remove_if([&](const PoolMember& one) { return &one == &member; });
   for (Worker* worker : roster_.workers()) {
     if (worker->visiting_ == &member) users.push_back(worker);
   }
   return users;
 }
 
-void Pool::remove(Member& member) {
+void Pool::remove(PoolMember& member) {
   for (const Worker* worker : roster_.workers()) {
     for (const uint32_t scans = worker->scans_; scans % 2 != 0 && worker->scans_ == scans;)
       std::this_thread::yield();
@@ -297,7 +297,7 @@ void Pool::remove(Member& member) {
   publish();
 }
 
-void Pool::wake(Member& member, bool signalled) {
+void Pool::wake(PoolMember& member, bool signalled) {
   Rings rings;
   const std::lock_guard lock(mutex_);
   if (member.number_ == 0) return;
@@ -305,26 +305,26 @@ void Pool::wake(Member& member, bool signalled) {
   if (roster_.all_asleep()) roster_.wake_one(system_.now(), rings);
 }
 
-void Pool::limit_visitors(Member& member, unsigned most) {
+void Pool::limit_visitors(PoolMember& member, unsigned most) {
   const std::lock_guard lock(mutex_);
   if (!members_.contains(member.number_)) return;
   member.most_visitors_ = most;
-  if (most == 0) watched_.remove_if([&](const Member& one) { return &one == &member; });
+  if (most == 0) watched_.remove_if([&](const PoolMember& one) { return &one == &member; });
   give_owed_turn(member);
 }
 
-unsigned Pool::visitors(const Member& member) {
+unsigned Pool::visitors(const PoolMember& member) {
   const std::lock_guard lock(mutex_);
   return member.visitors_;
 }
 
-void Pool::make_ready(Member& member, bool signalled) {
+void Pool::make_ready(PoolMember& member, bool signalled) {
   member.signalled_ |= signalled;
   queue_.make_ready(member);
   publish();
 }
 
-void Pool::give_owed_turn(Member& member) {
+void Pool::give_owed_turn(PoolMember& member) {
   if (member.turn_owed_ && admits(member)) {
     member.turn_owed_ = false;
     queue_.make_ready(member);

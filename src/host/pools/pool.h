@@ -67,15 +67,15 @@ class Pool {
   [[nodiscard]] unsigned polling() const { return roster_.polling(); }
 
   // `number` is that of the process in its requests and signals.
-  void add(Member& member, uint32_t number);
+  void add(PoolMember& member, uint32_t number);
   // Closes the member, and returns the workers that may still be using it. Repeat it until there are none.
-  std::vector<Worker*> close(Member& member);
-  void remove(Member& member);
+  std::vector<Worker*> close(PoolMember& member);
+  void remove(PoolMember& member);
 
   // Gives the member a turn soon.
-  void wake(Member& member, bool signalled = false);
-  void limit_visitors(Member& member, unsigned most);
-  [[nodiscard]] unsigned visitors(const Member& member);
+  void wake(PoolMember& member, bool signalled = false);
+  void limit_visitors(PoolMember& member, unsigned most);
+  [[nodiscard]] unsigned visitors(const PoolMember& member);
 
  private:
   using Rings = Roster::Rings;
@@ -86,14 +86,14 @@ class Pool {
   void look_for_work(Worker& worker, Instant now);
   void make_ready(const Numbers& numbers, bool signalled);
   bool take_turn(Worker& worker, Instant now);
-  void end_visit(Worker& worker, Member& member, Instant began);
+  void end_visit(Worker& worker, PoolMember& member, Instant began);
 
   // Under the lock.
-  [[nodiscard]] static bool admits(const Member& member);
-  void begin_visit(Worker& worker, Member& member, Instant now, Rings& rings);
+  [[nodiscard]] static bool admits(const PoolMember& member);
+  void begin_visit(Worker& worker, PoolMember& member, Instant now, Rings& rings);
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
-  void make_ready(Member& member, bool signalled);
-  void give_owed_turn(Member& member);
+  void make_ready(PoolMember& member, bool signalled);
+  void give_owed_turn(PoolMember& member);
   void follow_load(Instant now, Rings& rings);
   void adjust_patience();
   template <typename Predicate>
@@ -118,7 +118,7 @@ class Pool {
   unsigned reliefs_ = 0;  // In this window.
   TurnQueue queue_;
   Load load_{settings_.memory};
-  absl::flat_hash_map<uint32_t, Member*> members_;
+  absl::flat_hash_map<uint32_t, PoolMember*> members_;
 };
 
 }  // namespace farfence::host

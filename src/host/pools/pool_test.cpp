@@ -34,8 +34,8 @@ struct FakeWorker : Worker {
   int rings = 0;
 };
 
-struct FakeMember : Member {
-  FakeMember(const RunTerms& run, FakeSystem& clock) : Member(run), system(clock) {}
+struct FakeMember : PoolMember {
+  FakeMember(const RunTerms& run, FakeSystem& clock) : PoolMember(run), system(clock) {}
 
   void take_turn(Lane& /*lane*/, bool /*signalled*/, Instant /*now*/) override {
     ++turns;

@@ -48,9 +48,9 @@ class PooledPartition {
   [[nodiscard]] bool has_one_visitor();
 
  private:
-  class Side : public Member {
+  class Side : public PoolMember {
    public:
-    Side(PooledPartition& owner, const RunTerms& run) : Member(run), owner_(owner) {}
+    Side(PooledPartition& owner, const RunTerms& run) : PoolMember(run), owner_(owner) {}
 
    protected:
     PooledPartition& owner_;

@@ -10,8 +10,8 @@ namespace farfence::host {
 class WatchList {
  public:
   // Does nothing if the list is full.
-  void add(Member& member) {
-    auto* const free = std::ranges::find_if(slots_, [](const Member* one) { return one == nullptr; });
+  void add(PoolMember& member) {
+    auto* const free = std::ranges::find_if(slots_, [](const PoolMember* one) { return one == nullptr; });
     if (free == slots_.end()) return;
     *free = &member;
     member.watched_ = true;
@@ -20,8 +20,8 @@ class WatchList {
 
   template <typename Predicate>
   void remove_if(Predicate&& unwanted) {
-    for (std::atomic<Member*>& slot : std::span(slots_).first(used_)) {
-      if (Member* const member = slot; member != nullptr && unwanted(*member)) {
+    for (std::atomic<PoolMember*>& slot : std::span(slots_).first(used_)) {
+      if (PoolMember* const member = slot; member != nullptr && unwanted(*member)) {
         member->watched_ = false;
         slot = nullptr;
       }
@@ -32,8 +32,8 @@ class WatchList {
   // Calls `found` for each member with new hints. Only one of several callers is told.
   template <typename Found>
   void scan(Found&& found) {
-    for (const std::atomic<Member*>& slot : std::span(slots_).first(used_)) {
-      Member* const member = slot;
+    for (const std::atomic<PoolMember*>& slot : std::span(slots_).first(used_)) {
+      PoolMember* const member = slot;
       if (member == nullptr) continue;
       const uint64_t mark = member->hint_mark();
       if (member->seen_mark_ != mark && member->seen_mark_.exchange(mark) != mark) found(*member);
@@ -44,7 +44,7 @@ class WatchList {
   static constexpr size_t kMostMembers = 256;  // Each adds some 10 ns to a poller's round.
 
   std::atomic<size_t> used_ = 0;
-  std::array<std::atomic<Member*>, kMostMembers> slots_{};
+  std::array<std::atomic<PoolMember*>, kMostMembers> slots_{};
 };
 
 }  // namespace farfence::host

@@ -9,7 +9,7 @@
 
 namespace farfence::host {
 
-class Member;
+class PoolMember;
 
 // One thread of a pool, with a socket of its own. The daemon and the simulator each supply the socket and the
 // thread, which calls Pool::step and Pool::rest.
@@ -53,7 +53,7 @@ class Worker : private Sender {
   std::atomic<bool> polling_ = false;
   bool retired_ = true;
   Instant duty_changed_at_{};
-  std::atomic<Member*> visiting_ = nullptr;
+  std::atomic<PoolMember*> visiting_ = nullptr;
 };
 
 }  // namespace farfence::host

@@ -69,7 +69,6 @@ struct ClientRecord {
   int32_t pid;
   uint32_t run_owner;
   channel::RunToken run;
-  channel::RunSpec run_spec;
   channel::Ready ready;
 };
 

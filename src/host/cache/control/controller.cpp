@@ -97,7 +97,7 @@ void Controller::update_curves(Tenant& tenant) const {
 }
 
 void Controller::update_floors() {
-  std::vector<Claim> claims;
+  std::vector<FrameClaim> claims;
   for (const Tenant* tenant : tenants_) claims.push_back({tenant->least, tenant->limit});
   const std::vector<uint64_t> shares = split_evenly(frames_, claims);
   for (size_t i = 0; i < tenants_.size(); ++i) {
@@ -195,7 +195,7 @@ void Controller::move(Tenant& tenant, int direction, uint64_t frames, Reason rea
     tenant.last_move = now_;
   }
 
-  std::deque<Move>& moves = tenant.moves;
+  std::deque<QuotaMove>& moves = tenant.moves;
   const bool continues = !moves.empty() && moves.back().reason == reason && moves.back().to == from &&
                          (from > moves.back().from) == (direction > 0) &&
                          now_ - moves.back().time < 8 * epoch();

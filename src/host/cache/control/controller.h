@@ -18,7 +18,7 @@ enum class Reason : uint8_t {
 };
 
 // Consecutive moves in one direction for one reason.
-struct Move {
+struct QuotaMove {
   Instant time;
   uint64_t from;
   uint64_t to;
@@ -47,7 +47,7 @@ struct Tenant {
   int direction = 0;  // Of its last contested move.
   Instant last_move;
   Instant held_until;  // It has just changed direction, and may not turn again until then.
-  std::deque<Move> moves;
+  std::deque<QuotaMove> moves;
 };
 
 struct Damping {

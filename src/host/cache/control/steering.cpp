@@ -33,7 +33,7 @@ const char* describe(Behaviour behaviour) {
   return "idle";
 }
 
-const char* describe(const Move& move) {
+const char* describe(const QuotaMove& move) {
   const bool grew = move.to > move.from;
   switch (move.reason) {
     case Reason::spare:
@@ -134,7 +134,7 @@ uint64_t Steering::read_terms() {
   const std::scoped_lock lock(books_.mutex);
   const uint64_t window = window_frames(books_.ledger.frames(), books_.ledger.runs().size());
   for (SteeredRun& steered : runs_) {
-    const Run& run = *steered.run;
+    const RunEntry& run = *steered.run;
     uint64_t demand = 0;
     uint64_t valued = 0;
     for (const Member& member : run.members) {
@@ -145,10 +145,10 @@ uint64_t Steering::read_terms() {
     steered.tenant.limit = run.limit();
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
     steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued < 2 * window;
-    steered.tenant.latency = run.latency;
+    steered.tenant.latency = run.latency();
   }
   uint64_t frames = books_.ledger.frames();
-  for (const Run& run : books_.ledger.runs()) frames -= run.open ? 0 : with_slack(run.reservation);
+  for (const RunEntry& run : books_.ledger.runs()) frames -= run.open ? 0 : with_slack(run.reservation);
   return frames;
 }
 
@@ -188,7 +188,7 @@ nlohmann::json Steering::describe_curve(const SteeredRun& steered, uint64_t quot
 nlohmann::json Steering::explain(const SteeredRun& steered) const {
   const Tenant& tenant = steered.tenant;
   auto moves = nlohmann::json::array();
-  for (const Move& move : tenant.moves) {
+  for (const QuotaMove& move : tenant.moves) {
     moves.push_back({{"seconds_ago", to_seconds(now_ - move.time)},
                      {"from_bytes", move.from * kPageBytes},
                      {"to_bytes", move.to * kPageBytes},
@@ -199,9 +199,9 @@ nlohmann::json Steering::explain(const SteeredRun& steered) const {
   const nlohmann::json curve = describe_curve(steered, quota);
 
   const std::scoped_lock lock(books_.mutex);
-  const Run& run = *steered.run;
+  const RunEntry& run = *steered.run;
   return {{"name", run.name},
-          {"class", run.latency ? "latency" : "batch"},
+          {"class", run.latency() ? "latency" : "batch"},
           {"reserved_bytes", run.granted * kPageBytes},
           {"limit_bytes", run.limit() == kUnlimited ? 0 : run.limit() * kPageBytes},
           {"quota_bytes", quota * kPageBytes},

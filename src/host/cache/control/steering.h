@@ -11,7 +11,7 @@ namespace farfence::host {
 
 // An open run with its processes.
 struct SteeredRun {
-  Run* run;
+  RunEntry* run;
   std::vector<Account*> accounts;
   Tenant tenant;
   double unstalled = 1;  // The part of its time that it ran, smoothed.
@@ -24,7 +24,7 @@ class Steering {
  public:
   Steering(LockedLedger& books, const Damping& damping);
 
-  SteeredRun& add(Run& run) { return runs_.emplace_back(SteeredRun{.run = &run}); }
+  SteeredRun& add(RunEntry& run) { return runs_.emplace_back(SteeredRun{.run = &run}); }
   void remove(const SteeredRun& run);
 
   // True while frames are on the move.

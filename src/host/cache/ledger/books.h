@@ -7,6 +7,8 @@
 #include <list>
 #include <string>
 
+#include "base/geometry.h"
+#include "channel/attach.h"
 #include "host/cache/frame_account.h"
 
 namespace farfence::host {
@@ -16,6 +18,10 @@ inline constexpr uint64_t kWorkingMinimum = 64;
 inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
 
 constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
+
+constexpr uint64_t frames_in(uint64_t bytes) {
+  return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0);
+}
 
 // What a reservation costs the cache: eviction's slack comes on top of it.
 constexpr uint64_t with_slack(uint64_t reserved) {
@@ -29,6 +35,12 @@ constexpr uint64_t without_slack(uint64_t frames) {
   return reserved;
 }
 
+// A process with fewer pages has barely used the reservation, and may be a wrapper. A shell has under 1 MiB,
+// and a launcher in Python or Node 5 to 10.
+constexpr uint64_t enough_to_own(uint64_t reservation) {
+  return std::min(reservation / 2, std::clamp<uint64_t>(reservation / 4, 4096, 16384));
+}
+
 // What a partition and the ledger tell each other without the lock.
 struct Notice {
   std::atomic<uint64_t> allowance;
@@ -40,11 +52,11 @@ struct Notice {
   std::atomic<bool> gathering;  // Some reservation waits for frames.
 };
 
-struct Run;
+struct RunEntry;
 
 // One process.
 struct Member {
-  Run* run = nullptr;
+  RunEntry* run = nullptr;
   int pid = 0;
   std::function<void()> wake;
   Notice notice;
@@ -74,11 +86,11 @@ struct Member {
 
 // A run's reservation belongs to one member, its owner: the oldest that has made real use of it. Until there
 // is one, or if the run is `divided`, the members divide the reservation by need.
-struct Run {
+struct RunEntry {
   std::string name;
   uint32_t user = 0;
   bool divided = false;
-  bool latency = false;
+  channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
   uint64_t room = kUnlimited;  // What its memory cgroups leave it.
   uint64_t standing = 0;       // From the host's configuration. Such a record outlives its run.
@@ -87,6 +99,7 @@ struct Run {
 
   uint64_t granted = 0;      // The reservation that is in hand.
   uint64_t reservation = 0;  // Above `granted` while frames are being gathered.
+  uint64_t owed = 0;         // It needs no admission for this much, and gets it whenever there is room.
   uint64_t escrow = 0;       // Set aside for the reservation, in use or not.
   Instant last_gathered;
   std::string refusal;
@@ -97,6 +110,11 @@ struct Run {
   Member* owner = nullptr;
 
   [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room); }
+  [[nodiscard]] uint64_t promised() const { return std::max(reservation, owed); }
+  [[nodiscard]] bool latency() const {
+    return stated_class == channel::Class::unstated ? promised() > 0
+                                                    : stated_class == channel::Class::latency;
+  }
   [[nodiscard]] bool gathering() const { return granted < reservation; }
   [[nodiscard]] bool is_hold() const { return !open && standing == 0; }
   [[nodiscard]] bool may_use_escrow(const Member& member) const {

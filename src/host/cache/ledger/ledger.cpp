@@ -16,21 +16,27 @@ constexpr Duration kPatience = 500ms;
 constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
 constexpr Duration kHold = 10s;
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
+constexpr Duration kLongestTick = 250ms;
 constexpr uint64_t kLeastOverdraft = 2048;
 
-uint64_t frames_in(uint64_t bytes) { return bytes / kPageBytes + (bytes % kPageBytes != 0 ? 1 : 0); }
 double mebibytes(uint64_t frames) { return static_cast<double>(frames) * kPageBytes / (1 << 20); }
 
 // Never reserved, so that other programs can still run.
 uint64_t kept_back(uint64_t frames) { return std::max(frames / 64, 4 * kWorkingMinimum); }
 
-// A process with fewer pages has barely used the reservation, and may be a wrapper. A shell has under 1 MiB,
-// and a launcher in Python or Node 5 to 10.
-uint64_t enough_to_own(uint64_t reservation) {
-  return std::min(reservation / 2, std::clamp<uint64_t>(reservation / 4, 4096, 16384));
+uint64_t limit_in(const channel::RunSpec& spec) {
+  return spec.limit_bytes == 0 ? kUnlimited : frames_in(spec.limit_bytes);
 }
 
-Member* rightful_owner(Run& run) {
+void set_terms(RunEntry& run, const channel::RunSpec& spec) {
+  run.stated_limit = limit_in(spec);
+  run.divided = spec.divide_reservation != 0;
+  run.stated_class = spec.run_class;
+}
+
+bool is_vacant_standing(const RunEntry& run) { return !run.open && run.standing > 0; }
+
+Member* rightful_owner(RunEntry& run) {
   if (run.reservation == 0 || run.divided) return nullptr;
   if (run.owner != nullptr) return run.owner;
   const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
@@ -58,45 +64,59 @@ void publish(Member& member, bool gathering) {
 
 }  // namespace
 
-Ledger::Ledger(uint64_t frames, bool fence) : frames_(frames), free_(static_cast<int64_t>(frames)) {
+Ledger::Ledger(uint64_t frames, bool fence)
+    : frames_(frames), free_(static_cast<int64_t>(frames)), clock_(kLongestTick) {
   if (!fence) shared_queue_.emplace(frames);
 }
 
 Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
   if (shared_queue_) return {};
-  if (std::ranges::count(runs_, name, &Run::name) > 0) {
+  if (std::ranges::count(runs_, name, &RunEntry::name) > 0) {
     return fail("there are two standing reservations named {}", name);
   }
-  Run run{.name = name, .standing = frames_in(bytes), .open = false};
+  RunEntry run{.name = name, .standing = frames_in(bytes), .open = false, .owed = frames_in(bytes)};
   FARFENCE_TRY(check_room(run, run.standing));
-  Run& added = runs_.emplace_back(std::move(run));
+  RunEntry& added = runs_.emplace_back(std::move(run));
   set_reservation(added, added.standing);
   return {};
 }
 
-Result<Run*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
-  Run& run = find_or_add(spec, applicant.user);
-  run.open = true;
-  run.room = kUnlimited;
+Result<RunEntry*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
+  RunEntry& run = find_or_add(spec, applicant);
   if (auto changed = change(run, spec, now); !changed) {
     run.open = false;
-    if (run.reservation == 0) remove(run);
+    if (run.promised() == 0) remove(run);
     return tl::unexpected(changed.error());
   }
-  const auto is_users = [&](const Run& other) { return other.is_hold() && other.user == applicant.user; };
-  release_holds([&](const Run& hold) {
+  const auto is_users = [&](const RunEntry& other) {
+    return other.is_hold() && other.user == applicant.user;
+  };
+  release_holds([&](const RunEntry& hold) {
     uint64_t held = 0;
-    for (const Run& other : runs_) held += is_users(other) ? other.reservation : 0;
+    for (const RunEntry& other : runs_) held += is_users(other) ? other.reservation : 0;
     return is_users(hold) && held > frames_in(applicant.may_hold_bytes);
   });
   return &run;
 }
 
-Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
-  now_ = now;
+RunEntry& Ledger::reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
+  now_ = clock_.read(now);
+  RunEntry& run = find_or_add(spec, applicant);
+  set_terms(run, spec);
+  if (run.standing > 0 || shared_queue_) return run;
+  run.owed = std::min(frames_in(spec.reserve_bytes), run.stated_limit);
+  auto vacant = runs_ | std::views::filter(is_vacant_standing);
+  for (RunEntry& other : vacant) set_reservation(other, 0);
+  gather_what_is_owed(run);
+  for (RunEntry& other : vacant) gather_what_is_owed(other);
+  return run;
+}
+
+Result<> Ledger::change(RunEntry& run, const channel::RunSpec& spec, Instant now) {
+  now_ = clock_.read(now);
   const uint64_t asked = run.standing > 0 ? run.standing : frames_in(spec.reserve_bytes);
   const uint64_t reservation = shared_queue_ ? 0 : asked;
-  const uint64_t limit = spec.limit_bytes == 0 ? kUnlimited : frames_in(spec.limit_bytes);
+  const uint64_t limit = limit_in(spec);
   if (limit < kWorkingMinimum) {
     return fail("a limit must be at least {} KiB", kWorkingMinimum * kPageBytes / 1024);
   }
@@ -104,36 +124,57 @@ Result<> Ledger::change(Run& run, const channel::RunSpec& spec, Instant now) {
     return fail("the limit of {:.1f} MiB is below the reservation of {:.1f} MiB", mebibytes(limit),
                 mebibytes(reservation));
   }
-  FARFENCE_TRY(check_room(run, reservation));
-  release_holds([&](const Run&) {
-    return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
-  });
-
-  run.stated_limit = limit;
-  run.divided = spec.divide_reservation != 0;
-  run.latency =
-      spec.run_class == channel::Class::unstated ? asked > 0 : spec.run_class == channel::Class::latency;
+  const bool is_raised = reservation > run.promised();
+  if (is_raised) FARFENCE_TRY(check_room(run, reservation));
+  set_terms(run, spec);
   run.refusal.clear();
-  run.last_gathered = now;
-  set_reservation(run, reservation);
+  run.owed = std::min(run.owed, reservation);
+  gather(run, is_raised ? reservation : std::min(reservation, run.reservation));
   return {};
 }
 
-void Ledger::close(Run& run) {
+void Ledger::close(RunEntry& run) {
   FARFENCE_CHECK(run.members.empty());
   run.open = false;
   if (run.standing > 0) return;
-  const bool restarted_already = std::ranges::any_of(runs_, [&](const Run& other) {
+  const bool restarted_already = std::ranges::any_of(runs_, [&](const RunEntry& other) {
     return other.open && other.gathering() && other.name == run.name && other.user == run.user;
   });
   if (run.granted == 0 || restarted_already) return remove(run);
   run.held_until = now_ + kHold;
+  run.owed = 0;
   set_reservation(run, run.granted);
 }
 
-Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::atomic<bool>& title,
+void Ledger::take_standing(RunEntry& run) {
+  const auto vacant = std::ranges::find_if(
+      runs_, [&](const RunEntry& other) { return is_vacant_standing(other) && other.name == run.name; });
+  if (vacant == runs_.end()) return;
+  move_standing(*vacant, run);
+  remove(*vacant);
+}
+
+void Ledger::give_up_standing(RunEntry& run) {
+  if (run.standing > 0) move_standing(run, runs_.emplace_back(RunEntry{.name = run.name, .open = false}));
+}
+
+// The frames in escrow go with it, so it depends on no neighbour.
+void Ledger::move_standing(RunEntry& from, RunEntry& to) {
+  to.owed = to.standing = std::exchange(from.standing, 0);
+  from.owed = 0;
+  const uint64_t reservation = std::min(to.standing, to.reservation + std::exchange(from.reservation, 0));
+  to.granted += std::exchange(from.granted, 0);
+  to.refusal.clear();
+  to.last_gathered = now_;
+  set_escrow(to, to.escrow + from.escrow);
+  set_escrow(from, 0);
+  choose_owner(from);
+  set_reservation(to, reservation);
+}
+
+Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
                      std::function<void()> wake, Instant now) {
-  now_ = now;
+  now_ = clock_.read(now);
   Member& member = run.members.emplace_back();
   member.run = &run;
   member.pid = pid;
@@ -141,9 +182,9 @@ Member& Ledger::join(Run& run, int pid, uint64_t inherited, std::atomic<bool>& t
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
   if (inherited > 0) member.earned = kWorkingMinimum;
-  member.shared_until = now + kForkGrace;
+  member.shared_until = now_ + kForkGrace;
   member.demand = kWorkingMinimum;
-  member.last_complied = now;
+  member.last_complied = now_;
   set_allowance(member, kWorkingMinimum);
   if (shared_queue_) shared_queue_->admit(member, 0, 0, kWorkingMinimum);
   choose_owner(run);
@@ -167,7 +208,7 @@ void Ledger::ask(Member& member, uint64_t frames) {
     choose_owner(*member.run);
     replan();
   }
-  const Run& run = *member.run;
+  const RunEntry& run = *member.run;
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.allowance));
   const uint64_t given = std::min(due, available() + (run.may_use_escrow(member) ? run.unused_escrow() : 0));
   set_allowance(member, member.allowance + given);
@@ -193,7 +234,7 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   // These may go to an earlier reservation, or to make good an overdraft, but they show that frames can
   // leave.
   if (frames - unshared > member.overdraft && member.allowance > member.target) {
-    for (Run& run : runs_) run.last_gathered = now_;
+    for (RunEntry& run : runs_) run.last_gathered = now_;
   }
   member.overdraft = minus_or_zero(member.overdraft, frames);
   member.gave_back |= frames > 0;
@@ -208,20 +249,22 @@ void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uin
 }
 
 bool Ledger::tick(Instant now) {
-  now_ = now;
-  release_holds([&](const Run& hold) {
-    return now >= hold.held_until || std::ranges::any_of(runs_, [&](const Run& run) {
-             return run.gathering() && now - run.last_gathered > kHoldsYieldAfter;
+  now_ = clock_.read(now);
+  for (RunEntry& run : runs_) gather_what_is_owed(run);
+  release_holds([&](const RunEntry& hold) {
+    return now_ >= hold.held_until || std::ranges::any_of(runs_, [&](const RunEntry& run) {
+             return run.gathering() && now_ - run.last_gathered > kHoldsYieldAfter;
            });
   });
-  const Duration patience = std::ranges::any_of(runs_, &Run::gathering) ? kPatienceWhileGathering : kPatience;
+  const Duration patience =
+      std::ranges::any_of(runs_, &RunEntry::gathering) ? kPatienceWhileGathering : kPatience;
   bool moving = false;
-  for (Run& run : runs_) {
-    if (run.gathering() && now - run.last_gathered > kGatheringTimeout) give_up_gathering(run);
+  for (RunEntry& run : runs_) {
+    if (run.gathering() && now_ - run.last_gathered > kGatheringTimeout) give_up_gathering(run);
     moving |= run.gathering();
     choose_owner(run);
     for (Member& member : run.members) {
-      watch(member, patience, now);
+      watch(member, patience, now_);
       moving |= member.shared > 0 || (member.allowance > member.target && !member.stalled);
     }
   }
@@ -232,58 +275,83 @@ bool Ledger::tick(Instant now) {
 
 uint64_t Ledger::unreserved() const {
   uint64_t reserved = 0;
-  for (const Run& run : runs_) reserved += with_slack(run.reservation);
+  for (const RunEntry& run : runs_) reserved += with_slack(run.reservation);
   return frames_ - reserved;
 }
 
-Result<> Ledger::check_room(const Run& run, uint64_t reservation) const {
+uint64_t Ledger::room_for(const RunEntry& run,
+                          const std::function<uint64_t(const RunEntry&)>& claim_of) const {
   uint64_t room = frames_ - kept_back(frames_);
-  for (const Run& other : runs_)
-    room -= &other == &run || other.is_hold() ? 0 : with_slack(other.reservation);
-  if (with_slack(reservation) <= room) return {};
+  for (const RunEntry& other : runs_) {
+    if (&other != &run && !other.is_hold()) room = minus_or_zero(room, with_slack(claim_of(other)));
+  }
+  return without_slack(room);
+}
+
+Result<> Ledger::check_room(const RunEntry& run, uint64_t reservation) const {
+  const uint64_t room = room_for(run, &RunEntry::promised);
+  if (reservation <= room) return {};
   return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
-              mebibytes(reservation), mebibytes(without_slack(room)), mebibytes(frames_));
+              mebibytes(reservation), mebibytes(room), mebibytes(frames_));
 }
 
 // A standing reservation, or else the user's hold of that name, or else a new record.
-Run& Ledger::find_or_add(const channel::RunSpec& spec, uint32_t user) {
-  auto run = std::ranges::find_if(runs_, [&](const Run& closed) {
+RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& applicant) {
+  auto run = std::ranges::find_if(runs_, [&](const RunEntry& closed) {
     return !closed.open && closed.name == spec.name.view() &&
-           (closed.standing > 0 || (closed.user == user && spec.reserve_bytes > 0));
+           (closed.standing > 0 ? applicant.may_take_standing
+                                : closed.user == applicant.user && spec.reserve_bytes > 0);
   });
-  if (run == runs_.end()) run = runs_.insert(run, Run{.name = std::string(spec.name.view())});
-  run->user = user;
+  if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = std::string(spec.name.view())});
+  run->user = applicant.user;
+  run->open = true;
+  run->room = kUnlimited;
   return *run;
 }
 
-void Ledger::remove(Run& run) {
-  set_reservation(run, 0);
-  runs_.remove_if([&](const Run& other) { return &other == &run; });
+void Ledger::gather(RunEntry& run, uint64_t reservation) {
+  release_holds([&](const RunEntry&) {
+    return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
+  });
+  run.last_gathered = now_;
+  set_reservation(run, reservation);
 }
 
-void Ledger::release_holds(const std::function<bool(const Run&)>& wanted) {
+void Ledger::gather_what_is_owed(RunEntry& run) {
+  if (run.reservation >= run.owed) return;
+  const uint64_t fits = std::min(run.owed, room_for(run, &RunEntry::reservation));
+  if (fits > run.reservation) gather(run, fits);
+}
+
+void Ledger::remove(RunEntry& run) {
+  set_reservation(run, 0);
+  runs_.remove_if([&](const RunEntry& other) { return &other == &run; });
+}
+
+void Ledger::release_holds(const std::function<bool(const RunEntry&)>& wanted) {
   for (;;) {
-    auto holds = runs_ | std::views::filter([&](const Run& run) { return run.is_hold() && wanted(run); });
+    auto holds =
+        runs_ | std::views::filter([&](const RunEntry& run) { return run.is_hold() && wanted(run); });
     if (holds.empty()) return;
-    remove(*std::ranges::min_element(holds, {}, &Run::held_until));
+    remove(*std::ranges::min_element(holds, {}, &RunEntry::held_until));
   }
 }
 
 // Not when a member leaves, which all do in turn if the daemon gives up.
-void Ledger::choose_owner(Run& run) {
+void Ledger::choose_owner(RunEntry& run) {
   Member* const owner = rightful_owner(run);
   if (owner == run.owner) return;
   for (Member& member : run.members) *member.title = &member == owner;
   set_owner(run, owner);
 }
 
-void Ledger::set_owner(Run& run, Member* owner) {
+void Ledger::set_owner(RunEntry& run, Member* owner) {
   free_ += static_cast<int64_t>(run.charge());
   run.owner = owner;
   free_ -= static_cast<int64_t>(run.charge());
 }
 
-void Ledger::set_reservation(Run& run, uint64_t reservation) {
+void Ledger::set_reservation(RunEntry& run, uint64_t reservation) {
   run.reservation = reservation;
   run.granted = std::min(run.granted, reservation);
   choose_owner(run);
@@ -292,14 +360,14 @@ void Ledger::set_reservation(Run& run, uint64_t reservation) {
   replan();
 }
 
-void Ledger::set_escrow(Run& run, uint64_t escrow) {
+void Ledger::set_escrow(RunEntry& run, uint64_t escrow) {
   free_ += static_cast<int64_t>(run.charge());
   run.escrow = escrow;
   free_ -= static_cast<int64_t>(run.charge());
 }
 
 void Ledger::set_allowance(Member& member, uint64_t allowance) {
-  Run& run = *member.run;
+  RunEntry& run = *member.run;
   free_ += static_cast<int64_t>(run.charge());
   run.allowance += allowance - member.allowance;
   member.allowance = allowance;
@@ -327,9 +395,9 @@ void Ledger::watch(Member& member, Duration patience, Instant now) {
   member.stalled = now - member.last_complied > (member.stalled ? 0s : patience);
 }
 
-void Ledger::give_up_gathering(Run& run) {
+void Ledger::give_up_gathering(RunEntry& run) {
   std::string holders;
-  for (const Run& other : runs_) {
+  for (const RunEntry& other : runs_) {
     for (const Member& member : other.members) {
       if (member.stalled && holders.size() < 80)
         holders += fmt::format(", {} (pid {})", other.name, member.pid);
@@ -345,7 +413,7 @@ void Ledger::give_up_gathering(Run& run) {
 // Reservations come first.
 void Ledger::hand_out_free_frames() {
   bool granted = false;
-  for (Run& run : runs_) {
+  for (RunEntry& run : runs_) {
     if (!run.gathering()) continue;
     const uint64_t escrow =
         std::min(with_slack(run.reservation), std::max(run.covered(), run.escrow) + available());
@@ -357,7 +425,7 @@ void Ledger::hand_out_free_frames() {
   }
   if (granted) replan();
 
-  for (Run& run : runs_) {
+  for (RunEntry& run : runs_) {
     if (free_ <= 0 && run.unused_escrow() == 0) continue;
     for (Member& member : run.members) {
       if (member.notice.waiting && member.notice.waiting.exchange(false)) member.wake();
@@ -371,8 +439,8 @@ void Ledger::replan() {
   } else {
     plan_targets(frames_, runs_);
   }
-  const bool gathering = std::ranges::any_of(runs_, &Run::gathering);
-  for (Run& run : runs_) {
+  const bool gathering = std::ranges::any_of(runs_, &RunEntry::gathering);
+  for (RunEntry& run : runs_) {
     for (Member& member : run.members) publish(member, gathering);
   }
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "base/running_clock.h"
 #include "channel/attach.h"
 #include "host/cache/cache.h"
 #include "host/cache/ledger/books.h"
@@ -22,12 +23,15 @@ class Ledger {
   Ledger(uint64_t frames, bool fence);
 
   Result<> add_standing(const std::string& name, uint64_t bytes);
-  Result<Run*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
-  Result<> change(Run& run, const channel::RunSpec& spec, Instant now);
-  void close(Run& run);
+  Result<RunEntry*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
+  RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
+  Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
+  void close(RunEntry& run);
+  void take_standing(RunEntry& run);
+  void give_up_standing(RunEntry& run);
 
-  Member& join(Run& run, int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
-               Instant now);
+  Member& join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
+               std::function<void()> wake, Instant now);
   void leave(Member& member);
 
   void ask(Member& member, uint64_t frames);
@@ -42,30 +46,37 @@ class Ledger {
   [[nodiscard]] uint64_t frames() const { return frames_; }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
-  [[nodiscard]] std::list<Run>& runs() { return runs_; }
+  [[nodiscard]] std::list<RunEntry>& runs() { return runs_; }
 
  private:
   [[nodiscard]] uint64_t unreserved() const;
   [[nodiscard]] uint64_t available() const { return static_cast<uint64_t>(std::max<int64_t>(free_, 0)); }
-  [[nodiscard]] Result<> check_room(const Run& run, uint64_t reservation) const;
-  Run& find_or_add(const channel::RunSpec& spec, uint32_t user);
-  void remove(Run& run);
+  [[nodiscard]] Result<> check_room(const RunEntry& run, uint64_t reservation) const;
+  // The largest reservation that fits beside so much of each of the others'.
+  [[nodiscard]] uint64_t room_for(const RunEntry& run,
+                                  const std::function<uint64_t(const RunEntry&)>& claim_of) const;
+  RunEntry& find_or_add(const channel::RunSpec& spec, const Applicant& applicant);
+  void gather(RunEntry& run, uint64_t reservation);
+  void gather_what_is_owed(RunEntry& run);
+  void move_standing(RunEntry& from, RunEntry& to);
+  void remove(RunEntry& run);
   // Oldest first, for as long as `wanted` says so of one.
-  void release_holds(const std::function<bool(const Run&)>& wanted);
-  void choose_owner(Run& run);
-  void set_owner(Run& run, Member* owner);
-  void set_reservation(Run& run, uint64_t reservation);
-  void set_escrow(Run& run, uint64_t escrow);
+  void release_holds(const std::function<bool(const RunEntry&)>& wanted);
+  void choose_owner(RunEntry& run);
+  void set_owner(RunEntry& run, Member* owner);
+  void set_reservation(RunEntry& run, uint64_t reservation);
+  void set_escrow(RunEntry& run, uint64_t escrow);
   void set_allowance(Member& member, uint64_t allowance);
   void watch(Member& member, Duration patience, Instant now);
-  void give_up_gathering(Run& run);
+  void give_up_gathering(RunEntry& run);
   void hand_out_free_frames();
   void replan();
 
   uint64_t frames_;
   int64_t free_;
-  Instant now_;  // As last told.
-  std::list<Run> runs_;
+  RunningClock clock_;
+  Instant now_;  // As last told, less the daemon's own pauses.
+  std::list<RunEntry> runs_;
   std::optional<SharedQueue> shared_queue_;  // With the fence off.
 };
 

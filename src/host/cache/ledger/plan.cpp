@@ -19,16 +19,17 @@ uint64_t owned_by(const Member& member) {
 
 class Planner {
  public:
-  Planner(uint64_t frames, std::list<Run>& runs, Stalls stalls)
+  Planner(uint64_t frames, std::list<RunEntry>& runs, Stalls stalls)
       : frames_(frames), window_(window_frames(frames, runs.size())), runs_(runs), stalls_(stalls) {}
 
   void assign() const {
     uint64_t unreserved = frames_;
-    for (const Run& run : runs_) unreserved -= with_slack(run.reservation);
-    const auto parts = split_by_tier(
-        unreserved, runs_, [&](const Run& run, Tier tier) { return claim_beyond_reservation(run, tier); });
+    for (const RunEntry& run : runs_) unreserved -= with_slack(run.reservation);
+    const auto parts = split_by_tier(unreserved, runs_, [&](const RunEntry& run, Tier tier) {
+      return claim_beyond_reservation(run, tier);
+    });
     auto part = parts.begin();
-    for (Run& run : runs_) divide(run, with_slack(run.reservation) + *part++);
+    for (RunEntry& run : runs_) divide(run, with_slack(run.reservation) + *part++);
   }
 
  private:
@@ -36,11 +37,11 @@ class Planner {
   static std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants,
                                              ClaimOf&& claim_of) {
     std::vector<uint64_t> parts(claimants.size());
-    std::vector<Claim> claims;
+    std::vector<FrameClaim> claims;
     for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::unproven, Tier::rest}) {
       claims.clear();
       for (const auto& claimant : claimants) {
-        const Claim claim = claim_of(claimant, tier);
+        const FrameClaim claim = claim_of(claimant, tier);
         claims.push_back({std::max(claim.floor, parts[claims.size()]), claim.ceiling});
       }
       parts = split_evenly(frames, claims);
@@ -52,13 +53,13 @@ class Planner {
     return member.stalled && stalls_ == Stalls::honoured;
   }
 
-  [[nodiscard]] Claim claim_of(const Member& member, Tier tier) const {
-    const Claim need = need_of(member, tier);
+  [[nodiscard]] FrameClaim claim_of(const Member& member, Tier tier) const {
+    const FrameClaim need = need_of(member, tier);
     const uint64_t owned = owned_by(member);
     return {std::max(need.floor, owned), std::max(need.ceiling, owned)};
   }
 
-  [[nodiscard]] Claim need_of(const Member& member, Tier tier) const {
+  [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
     if (tier == Tier::rest) return {kWorkingMinimum, member.demand};
     uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
@@ -67,10 +68,10 @@ class Planner {
     return {kWorkingMinimum, std::min({member.demand, worth, earned})};
   }
 
-  [[nodiscard]] Claim claim_beyond_reservation(const Run& run, Tier tier) const {
-    Claim sum;
+  [[nodiscard]] FrameClaim claim_beyond_reservation(const RunEntry& run, Tier tier) const {
+    FrameClaim sum;
     for (const Member& member : run.members) {
-      const Claim claim = claim_of(member, tier);
+      const FrameClaim claim = claim_of(member, tier);
       sum.floor += claim.floor;
       sum.ceiling += claim.ceiling;
     }
@@ -88,7 +89,7 @@ class Planner {
   }
 
   // For the same reason, the relatives' window may also lie beyond the run's stated limit.
-  [[nodiscard]] uint64_t limit_of(const Run& run) const {
+  [[nodiscard]] uint64_t limit_of(const RunEntry& run) const {
     if (run.owner == nullptr) return run.limit();
     uint64_t wanted = 0;
     for (const Member& member : run.members)
@@ -96,7 +97,7 @@ class Planner {
     return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)), run.room);
   }
 
-  void divide(Run& run, uint64_t frames) const {
+  void divide(RunEntry& run, uint64_t frames) const {
     if (run.members.empty()) return;
     auto targets = split_by_tier(frames, run.members,
                                  [&](const Member& member, Tier tier) { return claim_of(member, tier); });
@@ -110,12 +111,12 @@ class Planner {
 
   uint64_t frames_;
   uint64_t window_;
-  std::list<Run>& runs_;
+  std::list<RunEntry>& runs_;
   Stalls stalls_;
 };
 
-void divide_reservation(Run& run) {
-  std::vector<Claim> claims;
+void divide_reservation(RunEntry& run) {
+  std::vector<FrameClaim> claims;
   for (const Member& member : run.members) {
     const bool shares = run.granted != 0 && run.may_use_escrow(member);
     claims.push_back({0, shares ? without_slack(member.target) : 0});
@@ -127,10 +128,10 @@ void divide_reservation(Run& run) {
 
 }  // namespace
 
-std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const Claim> claims) {
+std::vector<uint64_t> split_evenly(uint64_t frames, std::span<const FrameClaim> claims) {
   std::vector<uint64_t> parts(claims.size());
   const auto fill_to = [&](uint64_t level) {
-    std::ranges::transform(claims, parts.begin(), [&](const Claim& claim) {
+    std::ranges::transform(claims, parts.begin(), [&](const FrameClaim& claim) {
       return std::max(claim.floor, std::min(level, claim.ceiling));
     });
     return std::reduce(parts.begin(), parts.end());
@@ -148,12 +149,14 @@ uint64_t window_frames(uint64_t frames, size_t runs) {
   return std::clamp<uint64_t>(frames / 8 / std::max<size_t>(runs, 8), 384, 6144);
 }
 
-void plan_targets(uint64_t frames, std::list<Run>& runs) {
+void plan_targets(uint64_t frames, std::list<RunEntry>& runs) {
   // A stalled member keeps the target that it ought to meet, while the others make up for it.
   Planner(frames, runs, Stalls::ignored).assign();
-  const auto has_stall = [](const Run& run) { return std::ranges::any_of(run.members, &Member::stalled); };
+  const auto has_stall = [](const RunEntry& run) {
+    return std::ranges::any_of(run.members, &Member::stalled);
+  };
   if (std::ranges::any_of(runs, has_stall)) Planner(frames, runs, Stalls::honoured).assign();
-  for (Run& run : runs) divide_reservation(run);
+  for (RunEntry& run : runs) divide_reservation(run);
 }
 
 }  // namespace farfence::host

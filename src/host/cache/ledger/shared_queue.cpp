@@ -26,8 +26,8 @@ void SharedQueue::remove(const Member& member) {
   parts_.erase(&member);
 }
 
-void SharedQueue::plan_targets(std::list<Run>& runs) const {
-  for (Run& run : runs) {
+void SharedQueue::plan_targets(std::list<RunEntry>& runs) const {
+  for (RunEntry& run : runs) {
     for (Member& member : run.members) {
       const Part& part = parts_.at(&member);
       member.target = std::max(kWorkingMinimum, std::min(part.queued + part.spare, run.limit()));

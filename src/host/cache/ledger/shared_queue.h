@@ -16,7 +16,7 @@ class SharedQueue {
   // `spare` frames stay free for the member's next admissions.
   void admit(const Member& member, uint64_t pages, uint64_t held, uint64_t spare);
   void remove(const Member& member);
-  void plan_targets(std::list<Run>& runs) const;
+  void plan_targets(std::list<RunEntry>& runs) const;
 
  private:
   struct Part {

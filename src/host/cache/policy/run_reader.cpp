@@ -21,8 +21,8 @@ constexpr uint64_t kMostHeadroom = 2048;
 RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64_t budget, ReadAhead& ahead) {
   share_in_runs_ -= share_in_runs_ / kMissesJudged;
   const bool marker = awaits(page, now);
-  const std::optional<Runs::Step> step =
-      marker ? Runs::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
+  const std::optional<PageRuns::Step> step =
+      marker ? PageRuns::Step{.scan = true} : fetch_own_run(page, write, now, budget, ahead);
   const Page first = step && step->run.count != 0 ? step->run.first : page;
   const PageRange wanted{first, page + 1 + (step ? step->fetch.count : 0) - first};
   if (now < reading_until_) note_wanted(wanted, now);
@@ -50,12 +50,12 @@ RunReader::Outcome RunReader::on_miss(Page page, bool write, Instant now, uint64
   return {Finding::scan, pages};
 }
 
-std::optional<Runs::Step> RunReader::fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
-                                                   ReadAhead& ahead) {
+std::optional<PageRuns::Step> RunReader::fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
+                                                       ReadAhead& ahead) {
   if (const auto run = trail_.fetched_run(page)) {
     if (!queues_.is_resident(page + run->count / 2)) ahead.batch_end = run->end() - 1;
     note_wanted(*run, now);
-    return Runs::Step{.run = *run, .scan = true, .write = runs_.usual().rewritten};
+    return PageRuns::Step{.run = *run, .scan = true, .write = runs_.usual().rewritten};
   }
   const auto step = runs_.on_miss(page, write, now, budget);
   if (step && step->fetch.count != 0) {

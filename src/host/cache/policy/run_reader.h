@@ -45,8 +45,8 @@ class RunReader {
   [[nodiscard]] uint64_t headroom(Instant now) const;
 
  private:
-  std::optional<Runs::Step> fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
-                                          ReadAhead& ahead);
+  std::optional<PageRuns::Step> fetch_own_run(Page page, bool write, Instant now, uint64_t budget,
+                                              ReadAhead& ahead);
   uint64_t fetch_next_runs(PageRange run, uint64_t budget, ReadAhead& ahead);
   uint64_t fetch_regions(PageRange wanted, Instant now, uint64_t budget, ReadAhead& ahead);
   void note_wanted(PageRange pages, Instant now);
@@ -55,7 +55,7 @@ class RunReader {
 
   const PageQueues& queues_;
   Replacement& replacement_;
-  Runs runs_;
+  PageRuns runs_;
   Trail trail_;
   Ascent ascent_;
   LastPass last_pass_;

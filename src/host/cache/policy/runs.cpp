@@ -21,14 +21,14 @@ constexpr size_t kRunsSearchedForWrite = 32;
 }  // namespace
 
 // Pages to fetch after the one missed. The first few come singly, to tell how many misses make a run.
-uint32_t Runs::Run::next_step() const {
+uint32_t PageRuns::Run::next_step() const {
   if (reached < kEarlyMisses) return 0;
   if (reached > expected) return (reached - expected) / 2;
   const uint32_t left = expected - reached;
   return left > expected / 8 ? left / 2 : left * 3 / 4;
 }
 
-std::optional<Runs::Step> Runs::on_miss(Page page, bool write, Instant now, uint64_t budget) {
+std::optional<PageRuns::Step> PageRuns::on_miss(Page page, bool write, Instant now, uint64_t budget) {
   Run& run = run_for(page);
   if (run.reached == kEarlyMisses && !runs_are_common(run, now)) {
     run.closed = true;
@@ -61,14 +61,14 @@ std::optional<Runs::Step> Runs::on_miss(Page page, bool write, Instant now, uint
 
 // Where most runs are short, one thread may still write far, as a JVM's allocator does while its collector
 // marks. Fetched by their plan, it would miss every few pages.
-bool Runs::has_outgrown(const Run& run) const {
+bool PageRuns::has_outgrown(const Run& run) const {
   const uint32_t planned = usual().pages;
   const bool among_short_runs = planned != 0 && planned < kShortestScannedRun;
   return run.reached > kLongestRun || run.behind > 2 * kLongestRun ||
          (among_short_runs && run.chained > std::max(2 * kRunsHead, 2 * planned));
 }
 
-void Runs::apply_plan(Run& run, uint32_t most, Step& step) {
+void PageRuns::apply_plan(Run& run, uint32_t most, Step& step) {
   const RunLengths::Plan& plan = run.behind != 0 ? usual() : lengths_.plan(run.reached);
   if (plan.pages == 0 || most == 0) return;
   const uint32_t pages =
@@ -87,14 +87,14 @@ void Runs::apply_plan(Run& run, uint32_t most, Step& step) {
   tally_.count_wasted(plan.waste * (run.expected - run.reached));
 }
 
-bool Runs::leave_for_measuring() {
+bool PageRuns::leave_for_measuring() {
   if (++fetched_early_ <= std::max(lengths_.between_measurements(), kFewestFetchedEarly)) return false;
   fetched_early_ = 0;
   lengths_.measure_next();
   return true;
 }
 
-void Runs::note_write(Page page) {
+void PageRuns::note_write(Page page) {
   if (third_misses_.size() < kCommonRuns) return;
   for (size_t back = 1; back <= std::min(runs_.size(), kRunsSearchedForWrite); ++back) {
     Run& run = runs_[runs_.size() - back];
@@ -103,14 +103,14 @@ void Runs::note_write(Page page) {
 }
 
 // A process that begins only a few is better served by streams, which keep ahead of their readers.
-bool Runs::runs_are_common(const Run& run, Instant now) {
+bool PageRuns::runs_are_common(const Run& run, Instant now) {
   if (run.after_jump) third_misses_.push_back(now);  // A loop's misses begin where its resident part ends.
   if (third_misses_.size() > kCommonRuns) third_misses_.pop_front();
   if (third_misses_.size() < kCommonRuns) return false;
   return usual().pages != 0 || now - third_misses_.front() < kCommonWithin;
 }
 
-Runs::Run& Runs::run_for(Page page) {
+PageRuns::Run& PageRuns::run_for(Page page) {
   const auto awaited = awaited_.extract(page);
   if (!awaited) return begin(page, 0, 0);
   Run& run = runs_[awaited.mapped() - forgotten_];
@@ -127,7 +127,7 @@ Runs::Run& Runs::run_for(Page page) {
 }
 
 // Follows a high quantile, since a miss can continue an old run by chance.
-void Runs::note_pause(uint64_t pause) {
+void PageRuns::note_pause(uint64_t pause) {
   if (pause > side_by_side_) {
     side_by_side_ = std::min(pause, side_by_side_ + 2 + side_by_side_ / 8);
   } else if (pause < side_by_side_) {
@@ -135,7 +135,7 @@ void Runs::note_pause(uint64_t pause) {
   }
 }
 
-Runs::Run& Runs::begin(Page page, uint32_t behind, uint32_t chained) {
+PageRuns::Run& PageRuns::begin(Page page, uint32_t behind, uint32_t chained) {
   close_idle_runs();
   if (runs_.size() == kRunsRemembered) {
     const auto awaited = awaited_.find(runs_.front().next());
@@ -151,7 +151,7 @@ Runs::Run& Runs::begin(Page page, uint32_t behind, uint32_t chained) {
                                 .after_jump = behind == 0 && (page == 0 || !queues_.is_resident(page - 1))});
 }
 
-void Runs::close_idle_runs() {
+void PageRuns::close_idle_runs() {
   const uint64_t patience = std::clamp<uint64_t>(2 * side_by_side_, kLeastPatience, kRunsRemembered / 2);
   for (; first_open_ < begun(); ++first_open_) {
     Run& run = runs_[first_open_ - forgotten_];
@@ -161,7 +161,7 @@ void Runs::close_idle_runs() {
 }
 
 // A length is rounded up, because a plan that falls short costs a second fetch.
-void Runs::learn_from(const Run& run) {
+void PageRuns::learn_from(const Run& run) {
   if (!run.trusted) tally_.count_wasted((run.asked - run.reached) / 2.0);
   if (!run.after_jump && usual().pages != 0) return;
   if (run.hidden && run.asked > 1 && run.asked < run.expected) return;

@@ -20,7 +20,7 @@ namespace farfence::host {
 // many misses begin no run. A run that is fetched whole shows nothing of its length, so now and then one is
 // *measured* instead: it is fetched in steps that shrink towards its expected end, until its reader stops
 // asking. Those lengths make the plan, and unmake it.
-class Runs {
+class PageRuns {
  public:
   // What to do about a miss.
   struct Step {
@@ -31,7 +31,7 @@ class Runs {
     uint32_t outgrown = 0;  // If it is too long for a run, and so is for Streams: its pages so far.
   };
 
-  Runs(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {}
+  PageRuns(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {}
 
   // Nothing if the miss is not known to be in a run. Runs that are read side by side share `budget`.
   std::optional<Step> on_miss(Page page, bool write, Instant now, uint64_t budget);

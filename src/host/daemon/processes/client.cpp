@@ -31,12 +31,15 @@ struct stat status_of(int fd) {
   return status;
 }
 
+bool is_channel(int fd) {
+  return (fcntl(fd, F_GET_SEALS) & (kChannelSeals | INT32_MIN)) == kChannelSeals &&
+         status_of(fd).st_size == sizeof(channel::Channel);
+}
+
+// Linux 6.12 says EINVAL, and later ones ENOENT, if the number lives on as a group's, or names a thread.
+bool says_no_such_task(int error) { return error == ESRCH || error == EINVAL || error == ENOENT; }
+
 Result<ClientLink> map_link(Fd memory, Fd doorbell) {
-  FARFENCE_TRY(check_kind(doorbell.get(), "eventfd"));
-  if ((fcntl(memory.get(), F_GET_SEALS) & (kChannelSeals | INT32_MIN)) != kChannelSeals ||
-      status_of(memory.get()).st_size != sizeof(channel::Channel)) {
-    return fail("a descriptor is not the channel expected");
-  }
   return Mapping::shared(memory.get(), sizeof(channel::Channel)).map([&](Mapping&& mapping) {
     return ClientLink{std::move(memory), std::move(doorbell), std::move(mapping)};
   });
@@ -69,25 +72,43 @@ Result<Task> Task::thread_of(int pid, Fd pidfd) {
   return Task{.pidfd = std::move(pidfd), .tid = tid, .inode = inode};
 }
 
-Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
-  Task task{.pidfd = open_pidfd(record.evictor_tid, kernel::kPidfdThread),
-            .tid = record.evictor_tid,
-            .inode = record.evictor_inode};
-  if (!task.pidfd && errno != ESRCH) return fail_errno("cannot look for its evictor");
+Result<Task> Task::process(int pid) {
+  Fd pidfd = open_pidfd(pid);
+  if (!pidfd) return fail_errno("cannot watch process {}", pid);
+  const uint64_t inode = status_of(pidfd.get()).st_ino;
+  return Task{.pidfd = std::move(pidfd), .tid = pid, .inode = inode};
+}
+
+Result<std::optional<Task>> Task::find(ProcessId id, unsigned pidfd_flags) {
+  Task task{.pidfd = open_pidfd(id.pid, pidfd_flags), .tid = id.pid, .inode = id.inode};
+  if (!task.pidfd && !says_no_such_task(errno)) return fail_errno("cannot look for task {}", id.pid);
   if (!task.pidfd || status_of(task.pidfd.get()).st_ino != task.inode || task.ended()) return std::nullopt;
   return task;
 }
 
+Result<std::optional<Task>> Task::find_evictor(const ClientRecord& record) {
+  return find({.inode = record.evictor_inode, .pid = record.evictor_tid}, kernel::kPidfdThread);
+}
+
 bool Task::ended() const { return pidfd.readable(); }
 
-Result<RetakenClient> retake(const Task& evictor, const channel::Ready& numbers) {
-  const auto take = [&](int number) { return take_descriptor(evictor.pidfd, number); };
-  Fd userfaultfd = take(numbers.userfaultfd);
-  if (!userfaultfd) return fail_errno("cannot take its descriptors");
-  FARFENCE_TRY(check_userfaultfd(userfaultfd.get()));
-  return map_link(take(numbers.channel), take(numbers.doorbell)).map([&](ClientLink&& link) {
-    return RetakenClient{std::move(userfaultfd), std::move(link)};
-  });
+bool Task::is_ending() const { return !take_descriptor(pidfd, -1) && errno == ESRCH; }
+
+Result<std::optional<RetakenClient>> retake(const Task& evictor, const channel::Ready& numbers) {
+  std::vector<Fd> taken;
+  for (const int number : {numbers.userfaultfd, numbers.channel, numbers.doorbell}) {
+    Fd descriptor = take_descriptor(evictor.pidfd, number);
+    if (!descriptor && (errno == EBADF || errno == ESRCH)) return std::nullopt;
+    if (!descriptor) return fail_errno("cannot take its descriptors");
+    taken.push_back(std::move(descriptor));
+  }
+  if (!check_userfaultfd(taken[0].get()) || !is_channel(taken[1].get()) ||
+      !check_kind(taken[2].get(), "eventfd")) {
+    return std::nullopt;
+  }
+  auto link = map_link(std::move(taken[1]), std::move(taken[2]));
+  FARFENCE_TRY(link);
+  return RetakenClient{std::move(taken[0]), std::move(*link)};
 }
 
 }  // namespace farfence::host

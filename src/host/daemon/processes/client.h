@@ -6,6 +6,7 @@
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "host/state/records.h"
+#include "host/state/run_file.h"
 
 namespace farfence::host {
 
@@ -25,10 +26,15 @@ struct ClientLink {
 struct Task {
   // `pidfd` came from `pid`, and must name one of its own threads.
   static Result<Task> thread_of(int pid, Fd pidfd);
-  // Empty if it has ended.
+  static Result<Task> process(int pid);
+  // These two are empty if it has ended.
+  static Result<std::optional<Task>> find(ProcessId id, unsigned pidfd_flags = 0);
   static Result<std::optional<Task>> find_evictor(const ClientRecord& record);
 
+  [[nodiscard]] ProcessId id() const { return {.inode = inode, .pid = tid}; }
   [[nodiscard]] bool ended() const;
+  // True from before it lets go of its memory and descriptors.
+  [[nodiscard]] bool is_ending() const;
 
   Fd pidfd;
   int tid = 0;
@@ -42,7 +48,8 @@ struct RetakenClient {
   ClientLink link;
 };
 
-// Takes the evictor's descriptors again, after a restart. The process need not be running.
-Result<RetakenClient> retake(const Task& evictor, const channel::Ready& numbers);
+// Takes the evictor's descriptors again, after a restart. The process need not be running. Empty if that
+// proves that it has closed or replaced one, or is ending. An error proves nothing about it.
+Result<std::optional<RetakenClient>> retake(const Task& evictor, const channel::Ready& numbers);
 
 }  // namespace farfence::host

@@ -19,6 +19,14 @@ uint64_t usable_frames(uint64_t limit_bytes) {
 
 uint64_t in_hand(const CacheRun::Holding& holding) { return std::max(holding.held, holding.reserved); }
 
+std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
+  std::vector<MemoryBound> bounds = cgroup_memory_bounds(membership);
+  std::erase_if(bounds, [](const MemoryBound& bound) { return bound.bytes() == UINT64_MAX; });
+  return bounds;
+}
+
+std::string membership_of(int pid) { return cgroup_membership(std::to_string(pid)); }
+
 }  // namespace
 
 std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings) {
@@ -27,7 +35,7 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
   const uint64_t spare = minus_or_zero(room, taken) / holdings.size();
   // Each claims a little more than it holds, so a run that keeps growing comes to an even share.
   const uint64_t step = std::max(room / 16 / holdings.size(), kWorkingMinimum);
-  std::vector<Claim> claims;
+  std::vector<FrameClaim> claims;
   for (const auto& holding : holdings) claims.push_back({holding.reserved, in_hand(holding) + step});
   std::vector<uint64_t> parts = split_evenly(room, claims);
   for (size_t i = 0; i < parts.size(); ++i) {
@@ -37,18 +45,23 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
   return parts;
 }
 
-Result<> MemoryCgroups::admit(const Tenant& tenant) {
-  std::unique_lock lock(mutex_);
-  for (const MemoryBound& bound : limits_of(tenant.pid)) {
-    const uint64_t reserved = tenant.run->holding().reserved;
-    if (reserved == 0 || reserved <= usable_frames(bound.bytes())) continue;
-    return fail(
-        "the reservation does not fit the program's cgroup {}, which allows {}; lower it, or raise that "
-        "limit",
-        bound.path.string(), format_size(bound.bytes()));
+Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others) {
+  const std::vector<MemoryBound> bounds = limited_cgroups(membership_of(reservation.pid));
+  if (bounds.empty()) return {};
+  std::map<std::filesystem::path, uint64_t> taken;
+  for (const PlacedReservation& other : others) {
+    for (const MemoryBound& bound : limited_cgroups(membership_of(other.pid)))
+      taken[bound.path] += other.frames;
   }
-  lock.unlock();
-  take_in(tenant);
+  for (const MemoryBound& bound : bounds) {
+    const uint64_t beside = taken[bound.path];
+    if (beside + reservation.frames <= usable_frames(bound.bytes())) continue;
+    return fail(
+        "the reservation does not fit the program's cgroup {}, which allows {}{}; lower it, or raise that "
+        "limit",
+        bound.path.string(), format_size(bound.bytes()),
+        beside == 0 ? "" : fmt::format(" and has {} reserved", format_size(beside * kPageBytes)));
+  }
   return {};
 }
 
@@ -70,11 +83,8 @@ Instant MemoryCgroups::tick(const std::function<std::vector<Tenant>()>& list_ten
 }
 
 const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
-  const auto [entry, is_new] = limits_.try_emplace(cgroup_membership(std::to_string(pid)));
-  if (is_new) {
-    entry->second = cgroup_memory_bounds(entry->first);
-    std::erase_if(entry->second, [](const MemoryBound& bound) { return bound.bytes() == UINT64_MAX; });
-  }
+  const auto [entry, is_new] = limits_.try_emplace(membership_of(pid));
+  if (is_new) entry->second = limited_cgroups(entry->first);
   return entry->second;
 }
 

@@ -23,9 +23,7 @@ class MemoryCgroups {
   // `wake` asks for an early tick.
   explicit MemoryCgroups(std::function<void()> wake) : wake_(std::move(wake)) {}
 
-  // Before a process touches far memory. Fails if its cgroup could not hold its run's reservation.
-  Result<> admit(const Tenant& tenant);
-  // For one that is running already, after a restart.
+  // Before a process touches far memory, or is served again after a restart.
   void take_in(const Tenant& tenant);
   // Follows limits, memberships and local memory as they change. Returns when to call again.
   Instant tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now);
@@ -54,6 +52,15 @@ class MemoryCgroups {
   Rooms confined_;
   Instant next_survey_;
 };
+
+// A reservation, with eviction's slack, and the process whose cgroups are charged for it.
+struct PlacedReservation {
+  int pid = 0;
+  uint64_t frames = 0;
+};
+
+// Fails if one of its cgroups could not hold it beside the others that are there.
+Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others);
 
 // How runs divide `room`. One that grows gets only frames that none of the others still holds.
 std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings);

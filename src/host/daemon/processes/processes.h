@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/daemon/premade.h"
+#include "host/daemon/processes/recorded_runs.h"
 #include "host/daemon/processes/served_process.h"
 #include "host/daemon/processes/tender.h"
 #include "host/state/state_dir.h"
@@ -18,11 +19,13 @@ class Processes final : private Nursery {
   Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
   ~Processes() override;
 
-  // Takes over the processes that the last daemon served, and tells of each as soon as it runs again.
-  Result<> restore(const std::function<void(int pid, const std::shared_ptr<Run>&)>& on_taken_over);
+  // Takes over the runs and processes that the last daemon served, and tells of each process as soon as it
+  // runs again. It fails only for what would keep it from serving any.
+  Result<> restore(std::vector<RecordedRun> recorded,
+                   const std::function<void(int pid, const std::shared_ptr<Run>&)>& on_taken_over);
 
-  // Keeps the run open for as long as the process lives, through any exec.
-  void hold_run(int pid, std::shared_ptr<Run> run);
+  // Keeps a run that outlasts exec open for as long as the process lives.
+  Result<> hold_run(int pid, std::shared_ptr<Run> run);
   Result<std::shared_ptr<ServedProcess>> start_new(std::shared_ptr<Run> run, Fd userfaultfd, ClientLink link,
                                                    uint64_t arena_address, int pid);
   // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
@@ -53,8 +56,16 @@ class Processes final : private Nursery {
   // What ends when a pidfd becomes readable.
   struct Watched {
     Fd pidfd;
-    std::shared_ptr<Run> run;
+    std::shared_ptr<Run> run;  // Which `holder` holds.
+    ProcessId holder;
     std::shared_ptr<ServedProcess> process;
+  };
+  struct Survivor {
+    Mapping record;
+    Task evictor;
+    std::shared_ptr<Run> run;
+
+    [[nodiscard]] const PartitionRecord& partition() const { return *record.as<PartitionRecord>(); }
   };
 
   Result<ChildRecord> expect_child() override;
@@ -62,9 +73,14 @@ class Processes final : private Nursery {
   void on_birth(Birth birth) override;
 
   Result<std::unique_ptr<Replicas>> new_replicas() const;
-  Result<> take_over(Mapping record, Task evictor, std::shared_ptr<Run> run);
-  void watch(Watched watched);
+  Result<std::vector<Survivor>> find_survivors();
+  Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
+  Result<> take_over(Survivor survivor);
+  void bury(Replicas& replicas) const;
+  Result<> hold_run(Task process, std::shared_ptr<Run> run);
+  Result<> watch(Watched watched);
   void on_ended(int pidfd);
+  void end(ServedProcess& process) const;
   Tender& tender_of(const Run& run) { return run.terms.latency_class ? services_tender_ : batch_tender_; }
   void tend_birth(uint64_t ticket);
   void drop_child(uint64_t ticket);
@@ -79,6 +95,7 @@ class Processes final : private Nursery {
   // One chore can take long, and batch work makes most of them.
   Tender services_tender_;
   Tender batch_tender_;
+  std::atomic<bool> restoring_ = true;
 
   mutable std::mutex mutex_;
   std::condition_variable child_started_;

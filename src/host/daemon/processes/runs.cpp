@@ -1,56 +1,74 @@
 #include "host/daemon/processes/runs.h"
 
 #include <algorithm>
-#include <thread>
-
-#include "base/units.h"
 
 namespace farfence::host {
+namespace {
 
-using channel::Refusal;
+bool has_standing(const std::shared_ptr<Run>& run) { return run->cache->holding().standing; }
 
-tl::expected<std::shared_ptr<Run>, Refused> Runs::join(const channel::RunToken& token,
-                                                       const channel::RunSpec& spec, uint32_t user) {
+// Only a run that outlasts exec has holders. Any other ends with its founder.
+bool is_spent(const Run& run) {
+  return run.admitted && run.record.spec.outlasts_exec != 0 && !run.holders.contains(run.record.founder) &&
+         !run.cache->holding().in_use;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Run>> Runs::open(const RunRecord& record, uint64_t may_hold_bytes) {
   const std::lock_guard lock(mutex_);
-  if (auto run = runs_[token].lock()) return run;
-  std::erase_if(runs_, [](const auto& entry) { return entry.second.expired(); });
+  forget_ended();
+  channel::RunSpec spec = record.spec;
+  if (record.has_standing) spec.reserve_bytes = 0;
+  auto cache = cache_.open_run(spec, {record.owner, may_hold_bytes}, clock_now());
+  FARFENCE_TRY(cache);
+  std::shared_ptr<Run> run = enter(record, std::move(*cache), std::nullopt);
+  if (const StandingReservation* standing = standing_for(spec.name.view())) pass_on(*standing);
+  return run;
+}
 
-  if (spec.run_class > channel::Class::batch)
-    return tl::unexpected(Refused{Refusal::invalid, "unknown class"});
-  const auto standing = std::ranges::find(standing_, spec.name.view(), &StandingReservation::name);
-  if (standing != standing_.end() && user != 0 && user != standing->user) {
-    return tl::unexpected(
-        Refused{Refusal::limit,
-                fmt::format("that name has a standing reservation, which is for user {}", standing->user)});
+Result<> Runs::grant(Run& run, const channel::RunSpec& spec) {
+  const std::lock_guard lock(mutex_);
+  apply(run, spec);
+  if (Entry& entry = runs_.at(run.record.token); !entry.file) {
+    auto file = RunFile::create(state_dir_, entry.number, run.record);
+    FARFENCE_TRY(file);
+    entry.file = std::move(*file);
   }
-  const uint64_t left = limits_.user_reserve_bytes - std::min(limits_.user_reserve_bytes, reserved_by(user));
-  if (user != 0 && spec.reserve_bytes > left) {
-    return tl::unexpected(
-        Refused{Refusal::limit, fmt::format("this host lets a user reserve {}, and you have {} of that left",
-                                            format_size(limits_.user_reserve_bytes), format_size(left))});
-  }
-  const uint64_t may_hold_bytes = user == 0 ? UINT64_MAX : left - spec.reserve_bytes;
-  auto cache = cache_.open_run(spec, {user, may_hold_bytes}, clock_now());
-  if (!cache) return tl::unexpected(Refused{Refusal::reservation, cache.error()});
-  controller_.ring();
+  rewrite(run);
+  return {};
+}
 
+std::shared_ptr<Run> Runs::reopen(const RunRecord& record, std::optional<RunFile> file) {
+  const std::lock_guard lock(mutex_);
+  const StandingReservation* standing = standing_for(record.spec.name.view());
+  const Applicant applicant{
+      .user = record.owner,
+      .may_take_standing = record.has_standing && standing != nullptr && standing->allows(record.owner)};
+  auto run = enter(record, cache_.reopen_run(record.spec, applicant, clock_now()), std::move(file));
+  run->admitted = true;
+  return run;
+}
+
+std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheRun> cache,
+                                 std::optional<RunFile> file) {
   auto run = std::make_shared<Run>();
-  run->token = token;
-  run->owner = user;
-  run->cache = std::move(*cache);
-  run->terms.user = terms_of(user);
-  run->terms.on_refusal = [this, name = spec.name](Refusal cause, std::string_view reason) {
+  run->record = record;
+  run->cache = std::move(cache);
+  run->terms.user = terms_of(record.owner);
+  run->terms.on_refusal = [this, name = record.spec.name](channel::Refusal cause, std::string_view reason) {
     refusals_.note(name.view(), cause, reason, clock_now());
   };
-  apply(*run, spec);
-  runs_[token] = run;
+  apply(*run, record.spec);
+  const uint64_t number = file ? file->number() : last_number_ + 1;
+  last_number_ = std::max(last_number_, number);
+  runs_[record.token] = {.run = run, .number = number, .file = std::move(file)};
   return run;
 }
 
 void Runs::apply(Run& run, const channel::RunSpec& spec) const {
-  const bool reserved = spec.reserve_bytes != 0 ||
-                        std::ranges::count(standing_, spec.name.view(), &StandingReservation::name) != 0;
-  run.spec = spec;
+  const bool reserved = spec.reserve_bytes != 0 || standing_for(spec.name.view()) != nullptr;
+  run.record.spec = spec;
   run.terms.latency_class =
       spec.run_class == channel::Class::unstated ? reserved : spec.run_class == channel::Class::latency;
   run.terms.process_limit_extents = limits_.process_commit_bytes / kExtentBytes;
@@ -58,57 +76,112 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
       spec.commit_limit_bytes == 0 ? UINT64_MAX : spec.commit_limit_bytes / kExtentBytes;
 }
 
-uint64_t Runs::reserved_by(uint32_t user) const {
-  uint64_t bytes = 0;
-  for (const auto& [token, weak] : runs_) {
-    if (const auto run = weak.lock(); run && run->owner == user) bytes += run->spec.reserve_bytes;
+void Runs::rewrite(Run& run) const {
+  run.record.has_standing = run.cache->holding().standing;
+  if (const auto& file = runs_.at(run.record.token).file) file->rewrite(run.record);
+}
+
+Result<bool> Runs::add_holder(Run& run, ProcessId holder) {
+  const std::lock_guard lock(mutex_);
+  if (run.holders.contains(holder)) return false;
+  if (const auto& file = runs_.at(run.record.token).file) FARFENCE_TRY(file->add_holder(holder));
+  run.holders.insert(holder);
+  return true;
+}
+
+void Runs::remove_holder(Run& run, ProcessId holder) {
+  const std::lock_guard lock(mutex_);
+  run.holders.erase(holder);
+  if (const auto& file = runs_.at(run.record.token).file) file->remove_holder(holder);
+}
+
+void Runs::tend() {
+  if (restoring_) return;
+  const std::lock_guard lock(mutex_);
+  forget_ended();
+  for (const StandingReservation& standing : standing_) pass_on(standing);
+}
+
+void Runs::forget_ended() {
+  std::erase_if(runs_, [](const auto& by_token) {
+    const Entry& entry = by_token.second;
+    if (!entry.run.expired()) return false;
+    if (entry.file) entry.file->remove();
+    return true;
+  });
+}
+
+void Runs::pass_on(const StandingReservation& standing) {
+  const std::vector<std::shared_ptr<Run>> namesakes = oldest_first(standing.name);
+  const auto holder = std::ranges::find_if(namesakes, has_standing);
+  if (holder != namesakes.end() && !is_spent(**holder)) return;
+  const auto heir = std::ranges::find_if(
+      namesakes, [&](const auto& run) { return standing.allows(run->record.owner) && !is_spent(*run); });
+  if (heir == namesakes.end()) return;
+  if (holder != namesakes.end()) {
+    (*holder)->cache->give_up_standing();
+    (*holder)->record.spec.reserve_bytes = 0;
+    rewrite(**holder);
   }
-  return bytes;
+  (*heir)->cache->take_standing();
+  rewrite(**heir);
+}
+
+const StandingReservation* Runs::standing_for(std::string_view name) const {
+  const auto standing = std::ranges::find(standing_, name, &StandingReservation::name);
+  return standing == standing_.end() ? nullptr : &*standing;
+}
+
+bool Runs::is_standing_free(std::string_view name) const {
+  const StandingReservation* standing = standing_for(name);
+  const std::lock_guard lock(mutex_);
+  return standing != nullptr && std::ranges::all_of(oldest_first(name), [&](const auto& run) {
+           return is_spent(*run) || !standing->allows(run->record.owner);
+         });
 }
 
 std::shared_ptr<UserTerms> Runs::terms_of(uint32_t user) const {
-  for (const auto& [token, weak] : runs_) {
-    if (const auto run = weak.lock(); run && run->owner == user) return run->terms.user;
+  for (const auto& [token, entry] : runs_) {
+    if (const auto run = entry.run.lock(); run && run->record.owner == user) return run->terms.user;
   }
   auto terms = std::make_shared<UserTerms>();
   if (user != 0) terms->limit_extents = limits_.user_commit_bytes / kExtentBytes;
   return terms;
 }
 
-Result<> Runs::await_reservation(const Run& run) {
-  for (;;) {
-    const Result<bool> in_hand = run.cache->reservation_in_hand();
-    FARFENCE_TRY(in_hand);
-    if (*in_hand) return {};
-    std::this_thread::sleep_for(500us);
-  }
-}
-
-Result<> Runs::change(Run& run, const channel::RunSpec& spec) {
-  FARFENCE_TRY(run.cache->change(spec, clock_now()));
-  controller_.ring();
-  Result<> granted = await_reservation(run);
+std::shared_ptr<Run> Runs::find(const channel::RunToken& token) const {
   const std::lock_guard lock(mutex_);
-  if (granted) {
-    apply(run, spec);
-  } else {
-    FARFENCE_TRY(run.cache->change(run.spec, clock_now()));
-  }
-  return granted;
+  const auto entry = runs_.find(token);
+  return entry == runs_.end() ? nullptr : entry->second.run.lock();
 }
 
-std::vector<std::shared_ptr<Run>> Runs::named(std::string_view name) const {
+std::vector<std::shared_ptr<Run>> Runs::all() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::shared_ptr<Run>> found;
-  for (const auto& [token, weak] : runs_) {
-    if (auto run = weak.lock(); run && run->spec.name.view() == name) found.push_back(std::move(run));
+  for (const auto& [token, entry] : runs_) {
+    if (auto run = entry.run.lock()) found.push_back(std::move(run));
   }
   return found;
 }
 
+std::vector<std::shared_ptr<Run>> Runs::oldest_first(std::string_view name) const {
+  std::vector<std::shared_ptr<Run>> found;
+  for (const auto& [token, entry] : runs_) {
+    if (auto run = entry.run.lock(); run && run->record.spec.name.view() == name)
+      found.push_back(std::move(run));
+  }
+  std::ranges::sort(found, {}, [&](const auto& run) { return runs_.at(run->record.token).number; });
+  return found;
+}
+
+std::vector<std::shared_ptr<Run>> Runs::named(std::string_view name) const {
+  const std::lock_guard lock(mutex_);
+  return oldest_first(name);
+}
+
 channel::RunSpec Runs::spec_of(const Run& run) const {
   const std::lock_guard lock(mutex_);
-  return run.spec;
+  return run.record.spec;
 }
 
 }  // namespace farfence::host

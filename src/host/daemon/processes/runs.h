@@ -3,20 +3,24 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
-#include "host/daemon/bell.h"
 #include "host/daemon/refusal_log.h"
 #include "host/paging/context.h"
+#include "host/state/run_file.h"
 
 namespace farfence::host {
 
 // One `farfence run`, or one library user's attachment. It ends with the last reference to it.
 struct Run {
-  channel::RunToken token{};
-  uint32_t owner = 0;
-  channel::RunSpec spec;  // Under the lock of Runs.
+  // These two are under the lock of Runs, but the record's token, owner and founder never change.
+  RunRecord record;
+  std::set<ProcessId> holders;
+
   std::unique_ptr<CacheRun> cache;
   RunTerms terms;
+  std::mutex turn;                     // Held from asking for terms until they are recorded or refused.
+  std::atomic<bool> admitted = false;  // From then on a process that bears its token just joins.
 };
 
 // It keeps the whole run open.
@@ -24,46 +28,73 @@ inline std::shared_ptr<CacheRun> cache_of(const std::shared_ptr<Run>& run) { ret
 
 struct RunLimits {
   uint64_t process_commit_bytes = 0;
-  uint64_t user_reserve_bytes = 0;
   uint64_t user_commit_bytes = 0;
 };
 
-struct Refused {
-  channel::Refusal refusal;
-  std::string reason;
-};
-
-// The runs on this host. Safe for any thread.
+// The runs on this host, and their records. It judges nobody: Admission does. Safe for any thread.
+//
+// A configured reservation belongs to the oldest run of its name, until that ends or is *spent*: its founder
+// has ended, and what lingers makes no real use of the cache.
 class Runs {
  public:
-  // `controller` is rung when the cache needs a tick.
-  Runs(Cache& cache, Bell& controller, RunLimits limits, std::vector<StandingReservation> standing)
-      : cache_(cache), controller_(controller), limits_(limits), standing_(std::move(standing)) {}
+  Runs(Cache& cache, std::filesystem::path state_dir, RunLimits limits,
+       std::vector<StandingReservation> standing)
+      : cache_(cache), state_dir_(std::move(state_dir)), limits_(limits), standing_(std::move(standing)) {}
 
-  // The run with this token, which is opened if there is none.
-  tl::expected<std::shared_ptr<Run>, Refused> join(const channel::RunToken& token,
-                                                   const channel::RunSpec& spec, uint32_t user);
-  // Blocks until the frames are in hand.
-  static Result<> await_reservation(const Run& run);
-  // Blocks likewise. On failure the run stays as it was.
-  Result<> change(Run& run, const channel::RunSpec& spec);
+  // A run that is not yet admitted. Its reservation is being gathered.
+  Result<std::shared_ptr<Run>> open(const RunRecord& record, uint64_t may_hold_bytes);
+  // Puts terms in force that the cache has granted, and records them. That admits a new run.
+  Result<> grant(Run& run, const channel::RunSpec& spec);
 
+  // A run that an earlier daemon admitted. It gets as much of its reservation as the cache has room for, so
+  // those with a configured one go first, and then the oldest. Without a file, nothing is written.
+  std::shared_ptr<Run> reopen(const RunRecord& record, std::optional<RunFile> file);
+  // Until then no record is removed, so a daemon that fails to start leaves them all.
+  void finish_restoring() { restoring_ = false; }
+
+  // False if the process holds the run already.
+  Result<bool> add_holder(Run& run, ProcessId holder);
+  void remove_holder(Run& run, ProcessId holder);
+
+  // Removes the records of ended runs, and passes configured reservations on.
+  void tend();
+
+  [[nodiscard]] const StandingReservation* standing_for(std::string_view name) const;
+  // Whether a new run of that name would get a configured reservation.
+  [[nodiscard]] bool is_standing_free(std::string_view name) const;
+
+  [[nodiscard]] std::shared_ptr<Run> find(const channel::RunToken& token) const;
+  [[nodiscard]] std::vector<std::shared_ptr<Run>> all() const;
   [[nodiscard]] std::vector<std::shared_ptr<Run>> named(std::string_view name) const;
   [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
 
  private:
+  struct Entry {
+    std::weak_ptr<Run> run;
+    uint64_t number = 0;
+    std::optional<RunFile> file;
+  };
+
+  // These need the lock.
+  std::shared_ptr<Run> enter(const RunRecord& record, std::unique_ptr<CacheRun> cache,
+                             std::optional<RunFile> file);
   void apply(Run& run, const channel::RunSpec& spec) const;
-  [[nodiscard]] uint64_t reserved_by(uint32_t user) const;
+  void rewrite(Run& run) const;
+  void forget_ended();
+  void pass_on(const StandingReservation& standing);
+  [[nodiscard]] std::vector<std::shared_ptr<Run>> oldest_first(std::string_view name) const;
   [[nodiscard]] std::shared_ptr<UserTerms> terms_of(uint32_t user) const;
 
   Cache& cache_;
-  Bell& controller_;
+  const std::filesystem::path state_dir_;
   const RunLimits limits_;
   const std::vector<StandingReservation> standing_;
   RefusalLog refusals_;
+  std::atomic<bool> restoring_ = true;
   mutable std::mutex mutex_;
-  std::map<channel::RunToken, std::weak_ptr<Run>> runs_;
+  std::map<channel::RunToken, Entry> runs_;
+  uint64_t last_number_ = 0;
 };
 
 }  // namespace farfence::host

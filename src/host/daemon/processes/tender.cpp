@@ -10,11 +10,13 @@ namespace farfence::host {
 
 Tender::Tender() : pidfds_(epoll_create1(EPOLL_CLOEXEC)) {}
 
-void Tender::watch(const Run* run, int pidfd, Chore end) {
+Result<> Tender::watch(const Run* run, int pidfd, Chore end) {
   const std::lock_guard lock(mutex_);
-  watched_[pidfd] = {run, std::move(end)};
   epoll_event event{.events = EPOLLIN, .data = {.fd = pidfd}};
-  epoll_ctl(pidfds_.get(), EPOLL_CTL_ADD, pidfd, &event);
+  if (epoll_ctl(pidfds_.get(), EPOLL_CTL_ADD, pidfd, &event) != 0)
+    return fail_errno("cannot watch a process");
+  watched_[pidfd] = {run, std::move(end)};
+  return {};
 }
 
 void Tender::add(const Run* run, Chore chore) {

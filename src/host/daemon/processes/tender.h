@@ -7,6 +7,7 @@
 #include <mutex>
 #include <stop_token>
 
+#include "base/result.h"
 #include "host/daemon/bell.h"
 
 namespace farfence::host {
@@ -24,7 +25,7 @@ class Tender {
   Tender();
 
   // `end` is due once `pidfd` is readable. That must stay open until then.
-  void watch(const Run* run, int pidfd, Chore end);
+  Result<> watch(const Run* run, int pidfd, Chore end);
   // These keep their order within a run.
   void add(const Run* run, Chore chore);
 

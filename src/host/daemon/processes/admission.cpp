@@ -1,0 +1,154 @@
+#include "host/daemon/processes/admission.h"
+
+#include <thread>
+
+#include "base/units.h"
+#include "host/cache/ledger/books.h"
+#include "host/daemon/processes/memory_cgroups.h"
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+auto as(Refusal refusal) {
+  return [refusal](const std::string& reason) { return Refused{refusal, reason}; };
+}
+
+tl::unexpected<Refused> refuse(Refusal refusal, std::string reason) {
+  return tl::unexpected(Refused{refusal, std::move(reason)});
+}
+
+}  // namespace
+
+tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello& hello, uint32_t user,
+                                                            int pid) {
+  std::shared_ptr<Run> run = runs_.find(hello.token);
+  if (!run) {
+    auto founded = found(hello, user, pid);
+    FARFENCE_TRY(founded);
+    run = std::move(*founded);
+  }
+  if (!run->admitted) FARFENCE_TRY(complete(run));
+  return run;
+}
+
+// A service that is restarted must not be refused what its last run is just giving back.
+tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hello& hello, uint32_t user,
+                                                             int pid) {
+  if (hello.spec.run_class > channel::Class::batch) return refuse(Refusal::invalid, "unknown class");
+  const auto founder = Task::process(pid).map_error(as(Refusal::host));
+  FARFENCE_TRY(founder);
+  constexpr int kTries = 2000;
+  for (int tries = 1;; ++tries, std::this_thread::sleep_for(1ms)) {
+    const bool settled = !processes_.has_ends_to_tend();
+    auto run = open({.token = hello.token, .owner = user, .founder = founder->id(), .spec = hello.spec});
+    if (run || settled || tries == kTries) return run;
+  }
+}
+
+tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
+  const std::lock_guard lock(judging_);
+  if (auto run = runs_.find(record.token)) return run;
+  const StandingReservation* standing = runs_.standing_for(record.spec.name.view());
+  if (standing != nullptr && !standing->allows(record.owner)) {
+    return refuse(Refusal::limit,
+                  fmt::format("that name has a standing reservation, which is for user {}", standing->user));
+  }
+  record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
+  const uint64_t own_bytes = record.has_standing ? 0 : record.spec.reserve_bytes;
+  FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));
+  return check_cgroups(record.founder.pid, record.has_standing ? standing->bytes : own_bytes, nullptr)
+      .and_then([&] { return runs_.open(record, left_to(record.owner, nullptr) - own_bytes); })
+      .map_error(as(Refusal::reservation));
+}
+
+Admission::Verdict Admission::complete(const std::shared_ptr<Run>& run) {
+  const std::lock_guard turn(run->turn);
+  if (run->admitted) return {};
+  FARFENCE_TRY(await_reservation(*run).map_error(as(Refusal::reservation)));
+  FARFENCE_TRY(runs_.grant(*run, runs_.spec_of(*run)).map_error(as(Refusal::host)));
+  FARFENCE_TRY(processes_.hold_run(run->record.founder.pid, run).map_error(as(Refusal::host)));
+  run->admitted = true;
+  return {};
+}
+
+Result<> Admission::change(Run& run, const Change& change) {
+  const std::lock_guard turn(run.turn);
+  const channel::RunSpec before = runs_.spec_of(run);
+  if (!run.admitted) return fail("'{}' has not started", before.name.view());
+  if (change.reserve_bytes && run.cache->holding().standing) {
+    return fail(
+        "'{}' has its reservation from the host's `reservations`; change it there, and restart the "
+        "host daemon",
+        before.name.view());
+  }
+  channel::RunSpec spec = before;
+  spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
+  spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
+  spec.run_class = change.run_class.value_or(spec.run_class);
+
+  FARFENCE_TRY(ask_for(run, spec));
+  if (const Result<> in_hand = await_reservation(run); !in_hand) {
+    FARFENCE_TRY(run.cache->change(before, clock_now()));
+    return in_hand;
+  }
+  return runs_.grant(run, spec);
+}
+
+Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
+  const std::lock_guard lock(judging_);
+  if (spec.reserve_bytes > runs_.spec_of(run).reserve_bytes) {
+    FARFENCE_TRY(check_user(run.record.owner, spec.reserve_bytes, &run));
+    FARFENCE_TRY(check_cgroups(chief_process(run), spec.reserve_bytes, &run));
+  }
+  return run.cache->change(spec, clock_now());
+}
+
+Result<> Admission::await_reservation(const Run& run) {
+  for (controller_.ring();; std::this_thread::sleep_for(500us)) {
+    const Result<bool> in_hand = run.cache->reservation_in_hand();
+    FARFENCE_TRY(in_hand);
+    if (*in_hand) return {};
+  }
+}
+
+uint64_t Admission::left_to(uint32_t user, const Run* self) const {
+  if (user == 0) return UINT64_MAX;
+  uint64_t left = user_reserve_bytes_;
+  for (const auto& run : runs_.all()) {
+    if (run.get() == self || run->record.owner != user) continue;
+    if (const CacheRun::Holding holding = run->cache->holding(); !holding.standing)
+      left = minus_or_zero(left, holding.promised * kPageBytes);
+  }
+  return left;
+}
+
+Result<> Admission::check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const {
+  const uint64_t left = left_to(user, self);
+  if (reserve_bytes <= left) return {};
+  return fail("this host lets a user reserve {}, and {} {} of that left", format_size(user_reserve_bytes_),
+              self == nullptr ? "you have" : "the run's user has", format_size(left));
+}
+
+Result<> Admission::check_cgroups(int pid, uint64_t reserve_bytes, const Run* self) const {
+  if (reserve_bytes == 0) return {};
+  std::vector<PlacedReservation> others;
+  for (const auto& run : runs_.all()) {
+    const uint64_t frames = run->cache->holding().reserved;
+    if (run.get() != self && frames != 0) others.push_back({chief_process(*run), frames});
+  }
+  return check_fits_cgroups({pid, with_slack(frames_in(reserve_bytes))}, others);
+}
+
+// The one whose cgroups must hold the reservation: its owner, if it has one.
+int Admission::chief_process(const Run& run) const {
+  std::pair<uint64_t, int> chief{0, run.record.founder.pid};
+  for (const auto& process : processes_.list()) {
+    if (process->origin().run.get() == &run)
+      chief = std::max(chief, {1 + process->frames().reserved() + process->frames().held(), process->pid()});
+  }
+  return chief.second;
+}
+
+}  // namespace farfence::host

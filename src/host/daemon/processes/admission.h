@@ -1,0 +1,58 @@
+// A run's terms are judged when it opens, and again only when an operator changes them. An exec, a fork and a
+// restart judge nothing. docs/architecture.md, "Runs", has the rules.
+#pragma once
+
+#include "host/daemon/bell.h"
+#include "host/daemon/processes/processes.h"
+
+namespace farfence::host {
+
+struct Refused {
+  channel::Refusal refusal;
+  std::string reason;
+};
+
+// Safe for any thread. Calls block while a reservation is gathered.
+class Admission {
+ public:
+  // `controller` is rung when the cache needs a tick.
+  Admission(Runs& runs, Processes& processes, Bell& controller, uint64_t user_reserve_bytes)
+      : runs_(runs),
+        processes_(processes),
+        controller_(controller),
+        user_reserve_bytes_(user_reserve_bytes) {}
+
+  // The admitted run with the greeting's token. If there is none, the process founds it.
+  tl::expected<std::shared_ptr<Run>, Refused> join(const channel::Hello& hello, uint32_t user, int pid);
+
+  struct Change {
+    std::optional<uint64_t> reserve_bytes;
+    std::optional<uint64_t> limit_bytes;
+    std::optional<channel::Class> run_class;
+  };
+  // On failure the run stays as it was.
+  Result<> change(Run& run, const Change& change);
+
+ private:
+  using Verdict = tl::expected<void, Refused>;
+
+  tl::expected<std::shared_ptr<Run>, Refused> found(const channel::Hello& hello, uint32_t user, int pid);
+  tl::expected<std::shared_ptr<Run>, Refused> open(RunRecord record);
+  Verdict complete(const std::shared_ptr<Run>& run);
+  Result<> ask_for(Run& run, const channel::RunSpec& spec);
+  Result<> await_reservation(const Run& run);
+
+  // `self` is null for a newcomer.
+  [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
+  [[nodiscard]] Result<> check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const;
+  [[nodiscard]] Result<> check_cgroups(int pid, uint64_t reserve_bytes, const Run* self) const;
+  [[nodiscard]] int chief_process(const Run& run) const;
+
+  Runs& runs_;
+  Processes& processes_;
+  Bell& controller_;
+  const uint64_t user_reserve_bytes_;
+  std::mutex judging_;  // From a judgement until the cache counts what it allowed.
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,137 @@
+// A new daemon takes over what the last one left. It judges no run again, and kills only on proof.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/process.h"
+#include "host/daemon/processes/processes.h"
+#include "host/daemon/processes/without_evictor.h"
+
+namespace farfence::host {
+
+Result<> Processes::restore(std::vector<RecordedRun> recorded,
+                            const std::function<void(int, const std::shared_ptr<Run>&)>& on_taken_over) {
+  auto survivors = find_survivors();
+  FARFENCE_TRY(survivors);
+  // Every reservation is opened before any partition starts to take free frames.
+  FARFENCE_TRY(reopen_runs(std::move(recorded), *survivors));
+  // Each is served as soon as it is taken over, so services go first, and the quickest of them. An owner
+  // must join before its relatives.
+  std::ranges::sort(*survivors, {}, [](const Survivor& survivor) {
+    const PartitionRecord& record = survivor.partition();
+    return std::tuple(!survivor.run->terms.latency_class, !record.owns_reservation,
+                      std::count(record.groups_used.begin(), record.groups_used.end(), true));
+  });
+  for (Survivor& survivor : *survivors) {
+    const int pid = survivor.partition().client.pid;
+    const std::shared_ptr<Run> run = survivor.run;
+    if (const Result<> taken = take_over(std::move(survivor)); !taken)
+      return fail("cannot take over process {}: {}", pid, taken.error());
+    on_taken_over(pid, run);
+  }
+  restoring_ = false;
+  evictor_search_ =
+      std::jthread(kill_processes_without_evictor, state_.channel_name(), [this](uint64_t inode) {
+        return std::ranges::any_of(list(),
+                                   [&](const auto& one) { return one->origin().link.inode() == inode; });
+      });
+  return {};
+}
+
+Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
+  auto records = state_.existing_records();
+  FARFENCE_TRY(records);
+  std::vector<Survivor> survivors;
+  for (Mapping& record : *records) {
+    const ClientRecord& client = record.as<PartitionRecord>()->client;
+    auto evictor = Task::find_evictor(client);
+    if (!evictor) return fail("cannot take over process {}: {}", client.pid, evictor.error());
+    if (!*evictor) {
+      Replicas replicas(std::move(record), Fd(), services_.fleet);
+      bury(replicas);
+      continue;
+    }
+    if (client.channel_version != channel::kProtocolVersion) {
+      return fail(
+          "cannot take over process {}: its library speaks protocol {}, but this daemon speaks {}; start the "
+          "earlier daemon, or end the process",
+          client.pid, client.channel_version, channel::kProtocolVersion);
+    }
+    survivors.push_back({std::move(record), std::move(**evictor)});
+  }
+  return survivors;
+}
+
+Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors) {
+  std::multimap<channel::RunToken, Survivor*> by_run;
+  for (Survivor& survivor : survivors) by_run.emplace(survivor.partition().client.run, &survivor);
+  std::vector<std::shared_ptr<Run>> reopened;
+  for (auto& [file, record, holders] : recorded) {
+    if (!record || (holders.empty() && !by_run.contains(record->token))) {
+      file.remove();
+      continue;
+    }
+    reopened.push_back(runs_.reopen(*record, std::move(file)));
+    for (const ProcessId holder : holders) {
+      auto task = Task::find(holder);
+      FARFENCE_TRY(task);
+      if (*task) FARFENCE_TRY(hold_run(std::move(**task), reopened.back()));
+    }
+  }
+  for (Survivor& survivor : survivors) {
+    const ClientRecord& client = survivor.partition().client;
+    survivor.run = runs_.find(client.run);
+    if (survivor.run) continue;
+    spdlog::warn("the record of the run of process {} is gone, and its terms with it", client.pid);
+    const channel::RunSpec spec{.name = Name::from(fmt::format("process-{}", client.pid))};
+    survivor.run = runs_.reopen({.token = client.run, .owner = client.run_owner, .spec = spec}, std::nullopt);
+  }
+  return {};
+}
+
+Result<> Processes::take_over(Survivor survivor) {
+  auto& [record, evictor, run] = survivor;
+  const ClientRecord client = survivor.partition().client;
+  auto retaken = retake(evictor, client.ready);
+  FARFENCE_TRY(retaken);
+  auto replicas = std::make_unique<Replicas>(std::move(record), Fd(), services_.fleet);
+  if (!*retaken) {
+    if (!evictor.is_ending()) {
+      spdlog::warn("giving up process {}: it has closed or replaced its evictor's descriptors", client.pid);
+      send_signal(evictor.pidfd, SIGKILL);
+    }
+    bury(*replicas);
+    return {};
+  }
+
+  auto arena = std::make_shared<Userfault>(std::move((*retaken)->userfaultfd), client.ready.arena_address);
+  auto resident = arena->resident(evictor.tid, replicas->map.open_extents());
+  auto task = Task::process(client.pid);
+  if (evictor.is_ending()) {
+    bury(*replicas);
+    return {};
+  }
+  FARFENCE_TRY(resident);
+  FARFENCE_TRY(task);
+  auto process = ServedProcess::start(services_, {.run = std::move(run),
+                                                  .replicas = std::move(replicas),
+                                                  .arena = std::move(arena),
+                                                  .link = std::move((*retaken)->link),
+                                                  .resident = std::move(*resident),
+                                                  .pid = client.pid,
+                                                  .taking_over = true});
+  FARFENCE_TRY(process);
+  (*process)->set_process(client.pid, std::move(task->pidfd));
+  FARFENCE_TRY(watch({.pidfd = std::move(evictor.pidfd), .process = *process}));
+  (*process)->on_fleet_change();
+  return {};
+}
+
+// Its room is given back now, since programs that are served meanwhile may need it.
+void Processes::bury(Replicas& replicas) const {
+  replicas.release_all();
+  state_.remove_record(replicas.record.client);
+}
+
+}  // namespace farfence::host

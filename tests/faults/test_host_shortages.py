@@ -1,0 +1,110 @@
+"""What the host daemon lacks is not its programs' fault, and what they give back is free again."""
+
+import os
+import resource
+import select
+import sys
+import time
+
+import pytest
+
+from local_cluster import MiB, wait_until
+from runs import ask, next_line, shell, start_host, tell
+
+# For each line, asks for that many MiB in place of what it has.
+ALLOCATOR = [sys.executable, "-u", "-c", """
+import mmap, sys
+print("ready")
+for line in sys.stdin:
+    held = None
+    try:
+        held = int(line) and mmap.mmap(-1, int(line) << 20, mmap.MAP_PRIVATE)
+        print("granted")
+    except OSError:
+        print("refused")
+"""]
+
+
+def allocator(rig, **terms):
+    process = rig.start(ALLOCATOR, **terms)
+    assert next_line(process) == "ready"
+    return process
+
+
+def descriptors_of(pid):
+    return [int(name) for name in os.listdir(f"/proc/{pid}/fd")]
+
+
+def test_a_restart_short_of_descriptors_kills_nobody(rig):
+    programs = [shell(rig, f"program{index}") for index in range(12)]
+    most = len(descriptors_of(rig.pid("host0")))
+    rig.kill("host0")
+    for limit in range(most - 50, most - 35):
+        rig.wrap("host0", ["prlimit", f"--nofile={limit}"])
+        if start_host(rig) is None:
+            rig.kill("host0")
+    assert "cannot take over" in rig.logs()["host0"]
+    rig.wrap("host0", [])
+    assert start_host(rig) is None
+    assert [program.poll() for program in programs] == [None] * 12
+    assert [ask(program, "/bin/echo served") for program in programs] == ["served"] * 12
+
+
+@pytest.mark.known_bug("fork-hangs-after-descriptor-shortage", shows="no answer in")
+def test_a_fork_returns_once_the_daemon_has_descriptors_again(rig):
+    forker = rig.start([sys.executable, "-u", "-c", """
+import os, sys
+print("ready")
+for line in sys.stdin:
+    try:
+        os.waitpid(os.fork() or os._exit(0), 0)
+    except OSError:
+        pass
+    print("returned")
+"""])
+    assert next_line(forker) == "ready"
+    daemon = rig.pid("host0")
+    limits = resource.prlimit(daemon, resource.RLIMIT_NOFILE)
+    for _ in range(3):
+        rig.run(["true"])  # After it the daemon has a record ready, so the next fork gets as far as the kernel.
+        resource.prlimit(daemon, resource.RLIMIT_NOFILE, (3, limits[1]))
+        tell(forker, "")
+        wait_until(lambda: "event_wait" in open(f"/proc/{forker.pid}/wchan").read() or has_output(forker))
+        time.sleep(0.2)
+        resource.prlimit(daemon, resource.RLIMIT_NOFILE, limits)
+        assert next_line(forker, 10) == "returned"
+
+
+def has_output(process):
+    return select.select([process.stdout], [], [], 0)[0]
+
+
+def test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile(make_rig):
+    rig = make_rig(donor_mib=1024)
+    for index in range(46):
+        shell(rig, f"neighbour{index}")
+    service = allocator(rig, **{"class": "latency"})
+    for _ in range(4):
+        job = allocator(rig)
+        assert ask(job, 400) == "granted"
+        rig.kill("host0")
+        job.kill()
+        job.wait()
+        tell(service, 400)
+        assert start_host(rig) is None
+        assert next_line(service) == "granted"
+        assert ask(service, 0) == "granted"
+
+
+@pytest.mark.known_bug("refused-allocation-fills-state-dir", shows="the page tables to shrink")
+@pytest.mark.parametrize("mib, answer", [(8192, "refused"), (2048, "granted")], ids=["refused", "freed"])
+def test_memory_that_a_program_does_not_have_keeps_no_page_table(make_rig, mib, answer):
+    def state_bytes():
+        return sum(file.stat().st_blocks * 512 for file in (rig.memory / "host0.state").glob("partition-*"))
+
+    rig = make_rig(donor_mib=3072, unbacked=True)
+    program = allocator(rig)
+    before = state_bytes()
+    assert ask(program, mib) == answer
+    assert ask(program, 0) == "granted"
+    wait_until(lambda: state_bytes() < before + MiB, 3, what="the page tables to shrink")
