@@ -59,9 +59,9 @@ def test_damaged_records_are_written_again_before_a_donor_stops(pair):
 
 
 def test_a_backup_is_copied_over_a_store_in_use(pair):
-    recorder = pair.recorder().do("work")
+    recorder = pair.clean_recorder()
     backup = pair.copy_store("donor0")
-    recorder.await_progress(10000, roles="s")
+    recorder.do("work").await_progress(10000, roles="s")
     recorder.do("rest")
     pair.await_health()
     pair.pause("donor0")
