@@ -14,6 +14,7 @@ Attachment& make_attachment() {
 
 MaybeFailure join(Attachment& attachment, const Invitation& invitation) {
   const std::lock_guard lock(attachment.host.mutex);
+  attachment.host.mutex.stay_killable();  // The daemon may be paused.
   attachment.invitation = invitation;
   attachment.invitation.hello.purpose = channel::Purpose::attach;
   if (auto failure = attachment.arena.claim_addresses()) return failure;

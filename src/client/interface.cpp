@@ -103,6 +103,7 @@ farfence_error farfence_attach(const farfence_options* options) {
   if (farfence_process_5.attach_in_run == nullptr) failure = have_children_start_unattached();
   const std::lock_guard lock(farfence_process_5.attaching);
   if (current_attachment() != nullptr) return FARFENCE_OK;
+  farfence_process_5.attaching.stay_killable();
   if (!failure) failure = attach_with(options != nullptr ? *options : farfence_options{});
   attach_failure = failure ? failure->reason : Message();
   return failure ? failure->error : FARFENCE_OK;

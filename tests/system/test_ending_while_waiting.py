@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until, waits_for_a_page
+from local_cluster import wait_until
 from test_library import python
 
 PRELUDE = """
@@ -28,7 +28,7 @@ def start_without_daemon(cluster, source, prefix=()):
 def is_in_a_call(pid):
     """Such a thread blocks every signal that has a handler."""
     status = Path(f"/proc/{pid}/status").read_text()
-    return "SigBlk:\tffff" in status and "State:\tS" in status
+    return "SigBlk:\tffff" in status and "State:\tR" not in status
 
 
 def assert_sigterm_ends(program):
@@ -37,9 +37,9 @@ def assert_sigterm_ends(program):
 
 
 @pytest.mark.parametrize("call", ["mlock(start, stretch)", "madvise(start, stretch, 22)"], ids=["mlock", "populate"])
-def test_in_a_page_fault_inside_a_memory_call(cluster, call):
-    program = start_without_daemon(cluster, f"libc.{call}", cluster.prefix(limit="8M"))
-    wait_until(lambda: waits_for_a_page(program.pid))
+def test_inside_a_memory_call_that_needs_pages(cluster, call):
+    program = start_without_daemon(cluster, f"libc.{call}", cluster.prefix(limit="8M", heap="local"))
+    wait_until(lambda: is_in_a_call(program.pid))
     assert_sigterm_ends(program)
 
 
@@ -60,3 +60,13 @@ allocate()
     print(file=program.stdin, flush=True)
     wait_until(lambda: is_in_a_call(program.pid))
     assert_sigterm_ends(program)
+
+
+def test_while_it_attaches_to_a_paused_daemon(cluster):
+    cluster.pause("host0")
+    try:
+        program = cluster.spawn(python(""), env=cluster.env())
+        wait_until(lambda: is_in_a_call(program.pid))
+        assert_sigterm_ends(program)
+    finally:
+        cluster.resume("host0")

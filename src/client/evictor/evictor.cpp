@@ -74,6 +74,7 @@ void Evictor::ring() {
 }
 
 int Evictor::run() {
+  change_signal_mask(SIG_SETMASK, ~uint64_t{0});
   sys(SYS_prctl, PR_SET_NAME, "farfence-evict");
   failure_ = join_daemon();
   if (!failure_) {

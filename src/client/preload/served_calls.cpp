@@ -34,7 +34,12 @@ bool may_touch_arena(const Arena& arena, uintptr_t address, size_t bytes) {
          (address >= arena.address_of(0) || bytes > arena.address_of(0) - address);
 }
 
-// A thread that waits in a page fault cannot look for signals.
+// A thread that waits in a page fault cannot look for signals. A child that shares the memory must not die
+// with the mutex, though.
+void stay_killable(const Attachment& attachment) {
+  if (attachment.is_own_process()) attachment.host.mutex.stay_killable();
+}
+
 bool may_wait_for_pages(const SystemCall& call) {
   const uint64_t advice = call.arguments[2];
   if (call.number == SYS_madvise) return advice == MADV_POPULATE_READ || advice == MADV_POPULATE_WRITE;
@@ -66,7 +71,7 @@ long handle_range_call(Attachment& attachment, const SystemCall& call) {
       attachment.arena.is_plainly_empty(address, bytes))
     return 0;
   const std::lock_guard lock(attachment.host.mutex);
-  if (may_wait_for_pages(call)) attachment.host.mutex.stay_killable();
+  if (may_wait_for_pages(call)) stay_killable(attachment);
   MemoryCalls& calls = attachment.calls;
   const auto option = static_cast<int>(third);
   switch (call.number) {
@@ -151,7 +156,7 @@ std::optional<long> handle_call_on_memory(Attachment& attachment, const SystemCa
       return handle_mmap(attachment, call);
     case SYS_mremap: {
       const std::lock_guard lock(attachment.host.mutex);
-      attachment.host.mutex.stay_killable();
+      stay_killable(attachment);
       return attachment.calls.mremap(arguments[0], arguments[1], arguments[2], static_cast<int>(arguments[3]),
                                      arguments[4]);
     }
