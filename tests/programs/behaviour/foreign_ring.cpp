@@ -1,5 +1,5 @@
 // Discards far memory through a ring that farfence did not set up, and prints what came of it.
-// The argument is its descriptor in the parent.
+// The argument is its descriptor in the parent. Without one it makes its own.
 #include <liburing.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -31,15 +31,17 @@ long discard(io_uring& ring, Bytes bytes) {
   return completion->res;
 }
 
-const char* outcome(int descriptor) {
-  if (farfence_attach(nullptr) != FARFENCE_OK) return farfence_attach_failure();
+const char* outcome(const char* descriptor) {
+  constexpr farfence_options kOptions{.limit_bytes = 8 * kMiB};
+  if (farfence_attach(&kOptions) != FARFENCE_OK) return farfence_attach_failure();
   void* address = nullptr;
   must(-static_cast<long>(farfence_allocate(32 * kMiB, &address)));
   const Bytes bytes = bytes_at(address, 32 * kMiB);
   fill(bytes, 1);
 
   io_uring ring{};
-  long result = take_parents_ring(ring, descriptor);
+  long result = descriptor != nullptr ? take_parents_ring(ring, std::stoi(descriptor))
+                                      : io_uring_queue_init(4, &ring, 0);
   if (result == 0) result = discard(ring, bytes);
   if (!mismatch(bytes, result == 0 ? kZeros : 1).empty()) return "wrong bytes";
   return strerror(static_cast<int>(-result));
@@ -48,4 +50,4 @@ const char* outcome(int descriptor) {
 }  // namespace
 }  // namespace behaviour
 
-int main(int /*argc*/, char** argv) { puts(behaviour::outcome(std::stoi(argv[1]))); }
+int main(int /*argc*/, char** argv) { puts(behaviour::outcome(argv[1])); }

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import BUILD
+from local_cluster import BUILD, execute
 
 PROGRAM = BUILD / "tests/programs/foreign_ring"
 SYS_IO_URING_SETUP = 425
@@ -35,3 +35,9 @@ def test_the_kernel_sends_no_ring_over_a_socket(ring):
 def test_a_ring_taken_from_another_process_is_refused(cluster, ring, heap):
     argv = [*cluster.prefix(limit="8M", heap=heap), PROGRAM, str(ring[0])]
     assert subprocess.check_output(argv, input=ring[1], timeout=60) == b"Permission denied\n"
+
+
+@pytest.mark.known_bug("ring-madvise", shows="wrong bytes|gave -7")
+def test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all(cluster):
+    """Absent pages keep their contents, and resident ones raise SIGBUS."""
+    assert execute([PROGRAM], env=cluster.env()).stdout != "wrong bytes\n", "wrong bytes"
