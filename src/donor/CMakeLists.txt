@@ -1,13 +1,14 @@
 add_library(farfence_donor STATIC
   commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp rescuer.cpp server.cpp
-  store_watch.cpp syncer.cpp
+  store_watch.cpp syncer.cpp taker.cpp
   store/body.cpp store/catalog.cpp store/layout.cpp store/ledger.cpp store/memory_budget.cpp
-  store/store.cpp store/tables.cpp store/tmpfs_medium.cpp)
+  store/rescues.cpp store/store.cpp store/tables.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
   PUBLIC farfence_admin absl::btree
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})
 
 farfence_unit_test(donor_test
-  SOURCES copier_test.cpp credit_test.cpp donor_test.cpp store/earlier_stores_test.cpp store/store_test.cpp
+  SOURCES copier_test.cpp credit_test.cpp donor_test.cpp rescue_test.cpp
+    store/earlier_stores_test.cpp store/store_test.cpp
   LIBRARIES farfence_donor)
 farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

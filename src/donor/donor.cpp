@@ -46,6 +46,12 @@ class Donor::Exchange {
     return parts;
   }
 
+  // The caller's, given where it says that it listens. That may be on all its interfaces.
+  [[nodiscard]] Address address_of(Address listens_at) const {
+    if (listens_at.ip == 0) listens_at.ip = request.path.to.ip;
+    return listens_at;
+  }
+
   [[nodiscard]] bool at_end() const { return rest.rest().empty(); }
 
   // The reply's head is good until this thread begins another.
@@ -100,8 +106,9 @@ Status Donor::serve(Exchange& exchange) {
     case Kind::read:
       return serve_read(exchange);
     case Kind::survey:
-    case Kind::rescue:
-      return serve_for_absentee(exchange);
+      return serve_survey(exchange);
+    case Kind::offer:
+      return serve_offer(exchange);
     case Kind::trial:
       return serve_trial(exchange);
     case Kind::grant:
@@ -123,8 +130,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   const auto* beat = exchange.rest.take<wire::Heartbeat>();
   if (beat == nullptr || !exchange.at_end()) return Status::malformed;
   const CallerId& caller = exchange.request.caller;
-  Address address = beat->listens_at;
-  if (address.ip == 0) address.ip = exchange.request.path.to.ip;  // It listens on all its interfaces.
+  const Address address = exchange.address_of(beat->listens_at);
 
   if (beat->role == wire::Role::host) {
     const bool same_boot = store_.boot_of(caller) == beat->boot;
@@ -137,6 +143,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     }
     if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
     sightings_.note(caller, {address, exchange.now, exchange.request.path});
+    progress_.note(caller, beat->unsafe_extents, exchange.now);
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
   } else {
@@ -183,21 +190,28 @@ Status Donor::serve_list(Exchange& exchange) {
   if (list == nullptr || !exchange.at_end()) return Status::malformed;
   frees_.note_list(exchange.request.caller, exchange.header);
   const auto copies = store_.holdings_after({exchange.request.caller, list->after});
+  store_.note_rescues_listed(exchange.request.caller);
   return exchange.send(exchange.begin_reply(copies.size()).put_all<wire::Holding>(copies));
 }
 
-Status Donor::serve_for_absentee(Exchange& exchange) {
+Status Donor::serve_survey(Exchange& exchange) {
   const auto* host = exchange.rest.take<wire::Absentee>();
   const auto tickets = exchange.take_counted<uint64_t>(wire::kMaxTicketsPerMessage);
   if (host == nullptr || !tickets || !exchange.at_end()) return Status::malformed;
-  if (exchange.header.kind == Kind::rescue) {
-    rescuer_.take(*host, *tickets, exchange.now);
-    return exchange.send(exchange.begin_reply(0));
-  }
-  const wire::Surveyed surveyed = rescuer_.describe(*host, exchange.now);
+  const wire::Surveyed surveyed = taker_.describe(*host, exchange.now);
   std::vector<wire::Holding> holdings;
-  if (surveyed.hears_host == 0) holdings = store_.holdings_with(host->id, *tickets);
+  if (surveyed.host != wire::HostState::coping) holdings = store_.holdings_with(host->id, *tickets);
   return exchange.send(exchange.begin_reply(holdings.size()).put(surveyed).put_all<wire::Holding>(holdings));
+}
+
+Status Donor::serve_offer(Exchange& exchange) {
+  const auto* host = exchange.rest.take<wire::Absentee>();
+  const auto* offer = exchange.rest.take<wire::Offer>();
+  if (host == nullptr || offer == nullptr || !exchange.at_end()) return Status::malformed;
+  const wire::OfferAnswer answer =
+      taker_.take(*host, *offer, exchange.address_of(offer->listens_at), exchange.now);
+  exchange.wants_tick = true;
+  return exchange.send(exchange.begin_reply(0).put(answer));
 }
 
 Status Donor::serve_read(Exchange& exchange) {
@@ -265,7 +279,8 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   const auto* header = reader.take<wire::Header>();
   if (header == nullptr) return;
   if (header->kind == Kind::read) syncer_.on_reply(from, *header, reader, now);
-  if (header->kind == Kind::survey) rescuer_.on_reply(from, *header, reader);
+  if (header->kind == Kind::survey) rescuer_.on_surveyed(from, *header, reader, now);
+  if (header->kind == Kind::offer) rescuer_.on_offer_answered(from, reader, now);
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
       directory_.on_reply({from, info->name}, info->directory_digest, reader.take<Address>(header->count),
@@ -276,7 +291,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
 
 Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
   send_heartbeats(now, sender);
-  sightings_.listen_from(now);
+  progress_.listen_from(now);
   const Instant rescue_due = rescuer_.tick(now, sender);
   const Instant sync_due = pull(now, sender, responder);
   if (now >= upkeep_due_) keep_up(now);
@@ -332,6 +347,7 @@ bool Donor::forget_host(const CallerId& id, Instant now) {
   if (hears(id, now) && store_.count_copies(id) != 0) return false;
   store_.forget(id);
   sightings_.forget(id);
+  progress_.forget(id);
   frees_.forget(id);
   return true;
 }

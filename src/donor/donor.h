@@ -4,6 +4,7 @@
 #include "donor/frees.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
+#include "donor/sightings.h"
 
 namespace farfence::donor {
 
@@ -79,7 +80,8 @@ class Donor {
   wire::Status serve_grant(Exchange& exchange);
   wire::Status serve_free(Exchange& exchange);
   wire::Status serve_list(Exchange& exchange);
-  wire::Status serve_for_absentee(Exchange& exchange);
+  wire::Status serve_survey(Exchange& exchange);
+  wire::Status serve_offer(Exchange& exchange);
   wire::Status serve_read(Exchange& exchange);
   wire::Status serve_write(Exchange& exchange);
   wire::Status serve_sync(Exchange& exchange);
@@ -98,7 +100,9 @@ class Donor {
   Frees frees_{store_};
   Sightings sightings_;
   RefusedHosts refused_hosts_;
-  Rescuer rescuer_{config_.failure_domain, store_, directory_, sightings_, syncer_};
+  HostProgress progress_;
+  Taker taker_{config_.failure_domain, store_, progress_, syncer_};
+  Rescuer rescuer_{config_.failure_domain, config_.address, store_, directory_, progress_, syncer_};
   Instant upkeep_due_{};
 
   std::atomic<bool> busy_ = false;

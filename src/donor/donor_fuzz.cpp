@@ -97,7 +97,10 @@ class Session : Sender, Responder {
                              .rank = static_cast<wire::SyncRank>(small(4)),
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
-    } else if (header.kind == Kind::survey || header.kind == Kind::rescue) {
+    } else if (header.kind == Kind::offer) {
+      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
+      writer_.put(wire::Offer{{1, 2}, small(), small(), small(1), {small(), small(), small()}});
+    } else if (header.kind == Kind::survey) {
       writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
       repeat([&] { return uint64_t{small()}; });
     } else if (header.kind == Kind::free) {

@@ -7,61 +7,52 @@
 namespace farfence::donor {
 
 using wire::Holding;
+using wire::HostState;
 
 namespace {
 
-// At this pace a round of 2 TiB takes 41 s, if all its hosts are away.
+// At this pace a round of 2 TiB takes 41 s, if all its hosts are away and nothing is to be offered.
 constexpr Duration kSurveyInterval = 20ms;
-constexpr Duration kRest = 1s;  // Between rounds.
-// Rescues leave this part of a donor free, for the repairs that hosts order.
-constexpr uint32_t kKeptFreeOneIn = 256;
+constexpr Duration kOfferInterval = 1ms;  // An offer is as large as two pages.
+constexpr Duration kRest = 1s;            // Between rounds.
+constexpr Duration kPatience = 4s;        // With takers that show no progress.
+constexpr Duration kAnswersLast = 1s;     // As grounds for freeing a rescue.
 
 }  // namespace
 
-// Negative if hosts' repairs have begun to use what is kept for them.
-int64_t Rescuer::room() const {
-  const int64_t capacity = store_.capacity_extents();
-  return capacity - std::max<int64_t>(capacity / kKeptFreeOneIn, 1) - store_.committed_extents();
-}
-
-wire::Surveyed Rescuer::describe(const wire::Absentee& host, Instant now) const {
-  const bool takes = !store_.draining() && store_.boot_of(host.id).value_or(host.boot) == host.boot;
-  return {.failure_domain = failure_domain_,
-          .room_extents = takes ? static_cast<uint32_t>(std::max<int64_t>(room(), 0)) : 0,
-          .hears_host = sightings_.heard_lately(host.id, now) ? 1U : 0U};
-}
-
-void Rescuer::take(const wire::Absentee& host, std::span<const uint64_t> tickets, Instant now) {
-  const std::lock_guard lock(taken_mutex_);
-  for (const uint64_t ticket : tickets) {
-    if (room() <= 0) return;
-    const CopyKey key{
-        host.id, wire::kFirstRescue | Dice(store_.generation(), ++last_serial_).next() % wire::kFirstRescue};
-    sightings_.unless_heard_since(host.id, now - wire::kHostAwayAfter, [&] {
-      if (store_.add_rescue(host, key.copy, ticket)) taken_[key] = now;
-    });
-  }
-}
+// The first round begins anywhere, so that a donor that keeps restarting comes to every host.
+Rescuer::Rescuer(const Name& failure_domain, Address address, Store& store, const Directory& directory,
+                 const HostProgress& progress, const Syncer& syncer)
+    : failure_domain_(failure_domain),
+      address_(address),
+      store_(store),
+      directory_(directory),
+      progress_(progress),
+      syncer_(syncer),
+      surveyed_{.owner = {static_cast<uint8_t>(store.generation())}} {}
 
 Instant Rescuer::tick(Instant now, Sender& sender) {
   if (now < due_) return due_;
-  if (survey_ && !ask_peers(now, sender)) {
-    conclude(sender);
-    survey_.reset();
+  if (survey_ && !survey_->own.empty() && !ask_peers(now, sender)) conclude(now);
+  if (!offers_.empty()) {
+    send_offer(offers_.front(), sender);
+    offers_.pop_front();
+    return due_ = now + kOfferInterval;
   }
-  if (!survey_ && begin_survey(now)) ask_peers(now, sender);
-  return due_ = now + (survey_ ? kSurveyInterval : kRest);
+  if (!survey_ || survey_->own.empty()) {
+    if (!begin_survey(now)) {
+      end_round(now);
+      return due_ = now + kRest;
+    }
+    if (!survey_->own.empty()) ask_peers(now, sender);
+  }
+  return due_ = now + kSurveyInterval;
 }
 
 // False at the end of a round.
 bool Rescuer::begin_survey(Instant now) {
   for (const OwnerSummary& owner : store_.owners()) {
-    if (owner.id < surveyed_.owner) continue;
-    if (!sightings_.away(owner.id, now)) {
-      const std::lock_guard lock(taken_mutex_);
-      taken_.erase(taken_.lower_bound({owner.id, 0}), taken_.upper_bound({owner.id, UINT64_MAX}));
-      continue;
-    }
+    if (owner.id < surveyed_.owner || progress_.state_of(owner.id, now) == HostState::coping) continue;
     auto own = store_.holdings_after({owner.id, owner.id == surveyed_.owner ? surveyed_.copy : 0});
     if (own.empty()) continue;
     surveyed_ = {owner.id, own.back().copy};
@@ -69,116 +60,171 @@ bool Rescuer::begin_survey(Instant now) {
     std::erase_if(own, [](const Holding& held) {
       return !wire::names_one_extent(held.ticket) || (held.digest == 0 && !wire::is_rescue(held.copy));
     });
-    survey_ = Survey{.host = {.id = owner.id, .name = owner.name, .boot = owner.boot}, .own = std::move(own)};
-    survey_id_ = now.time_since_epoch().count();
+    survey_ = Survey{.host = {.id = owner.id, .name = owner.name, .boot = owner.boot, .home = owner.home},
+                     .began = now,
+                     .own = std::move(own)};
     std::map<Address, Peer> peers;
-    for (const Directory::Entry& entry : directory_.entries())
-      peers[entry.address].unanswered_since = peers_[entry.address].unanswered_since;
+    for (const Directory::Entry& entry : directory_.entries()) {
+      peers[entry.address] = peers_[entry.address];
+      peers[entry.address].answer.reset();
+    }
     peers_ = std::move(peers);
     return true;
   }
-  surveyed_ = {};
-  peers_.clear();
   return false;
+}
+
+void Rescuer::end_round(Instant now) {
+  std::erase_if(doubts_, [&](const auto& entry) { return entry.second.offered < round_began_; });
+  round_began_ = now;
+  surveyed_ = {};
+  survey_.reset();
 }
 
 // Returns whether an answer is still to be waited for.
 bool Rescuer::ask_peers(Instant now, Sender& sender) {
-  std::vector<uint64_t> tickets;
-  for (const Holding& own : survey_->own) tickets.push_back(own.ticket);
-  if (tickets.empty()) return false;
+  const wire::Header header{
+      .kind = wire::Kind::survey, .count = static_cast<uint16_t>(survey_->own.size()), .id = survey_id()};
+  writer_.clear().put(header).put(survey_->host);
+  for (const Holding& own : survey_->own) writer_.put(own.ticket);
+  // A peer's silence counts only while it is being asked.
+  const bool was_asking = now - std::exchange(asked_at_, now) < wire::kDonorDownAfter;
   bool waiting = false;
   for (auto& [address, peer] : peers_) {
+    if (peer.answer && peer.answer->host == HostState::coping) return false;
     if (peer.answer) continue;
-    peer.unanswered_since = std::min(peer.unanswered_since, now);
+    peer.unanswered_since = was_asking ? std::min(peer.unanswered_since, now) : now;
     waiting |= now - peer.unanswered_since < wire::kDonorDownAfter;
-    send(sender, address, wire::Kind::survey, tickets);
+    sender.send(address, Traffic::bulk, writer_.bytes(), {});
   }
   return waiting;
 }
 
-void Rescuer::send(Sender& sender, Address to, wire::Kind kind, std::span<const uint64_t> tickets) {
-  writer_.clear().put(
-      wire::Header{.kind = kind, .count = static_cast<uint16_t>(tickets.size()), .id = survey_id_});
-  sender.send(to, Traffic::bulk, writer_.put(survey_->host).put_all(tickets).bytes(), {});
-}
-
-void Rescuer::on_reply(Address from, const wire::Header& header, wire::Reader rest) {
-  const auto peer = peers_.find(from);
+void Rescuer::on_surveyed(Address from, const wire::Header& header, wire::Reader rest, Instant now) {
+  const auto found = peers_.find(from);
   const auto* answer = rest.take<wire::Surveyed>();
-  if (peer == peers_.end() || answer == nullptr) return;
-  peer->second.unanswered_since = kNever;
-  if (!survey_ || header.id != survey_id_ || peer->second.answer) return;
-  peer->second.answer = *answer;
+  if (found == peers_.end() || answer == nullptr) return;
+  Peer& peer = found->second;
+  peer.unanswered_since = kNever;
+  if (!survey_ || header.id != survey_id() || peer.answer) return;
+  peer.answer = *answer;
+  if (std::exchange(peer.pages_pulled, answer->pages_pulled) != answer->pages_pulled) peer.pulled_at = now;
   for (const Holding& holding : rest.take<Holding>(header.count))
     survey_->others.insert({holding.ticket, {holding, from, answer->failure_domain}});
 }
 
-void Rescuer::conclude(Sender& sender) {
-  const auto hears_host = [](const auto& peer) {
-    return peer.second.answer && peer.second.answer->hears_host != 0;
-  };
-  if (std::ranges::any_of(peers_, hears_host)) return;  // The host does its own repairs.
-  std::map<Address, std::vector<uint64_t>> asked;
-  for (const Holding& own : survey_->own) {
+// A donor that has just started takes the word of one that has waited.
+bool Rescuer::host_has_stalled(Instant now) const {
+  HostState state = progress_.state_of(survey_->host.id, now);
+  for (const auto& [address, peer] : peers_) {
+    if (peer.answer) state = std::max(state, peer.answer->host);
+  }
+  return state == HostState::stalled;
+}
+
+void Rescuer::conclude(Instant now) {
+  const std::vector<Holding> batch = std::exchange(survey_->own, {});
+  if (!host_has_stalled(now)) {
+    surveyed_.copy = UINT64_MAX;  // On to the next host.
+    return;
+  }
+  const bool fresh = now - survey_->began < kAnswersLast;
+  for (const Holding& own : batch) {
     std::vector<Holder> others;
     for (auto [other, end] = survey_->others.equal_range(own.ticket); other != end; ++other)
       others.push_back(other->second);
-    const CopyKey key{survey_->host.id, own.copy};
-    if (wire::is_rescue(own.copy) && (yield_room(key, own, others) || !fill(key, own, others))) continue;
-    if (own.digest == 0 || has_second(own, others)) continue;
-    if (const auto taker = choose_taker(own.ticket, others)) asked[*taker].push_back(own.ticket);
+    if (fresh && wire::is_rescue(own.copy) && is_dispensable(own, others) &&
+        store_.free_unlisted_rescue({survey_->host.id, own.copy})) {
+      continue;
+    }
+    if (own.digest != 0) plan_offers(own, others, now);
   }
-  for (const auto& [taker, tickets] : asked) send(sender, taker, wire::Kind::rescue, tickets);
 }
 
-// Pulls every page of which another holder has a later version. Returns whether there is none left.
-bool Rescuer::fill(const CopyKey& rescue, const Holding& own, std::span<const Holder> others) {
-  std::vector<wire::SyncSource> sources;
-  uint64_t state = own.digest;
+// It is empty, or a third copy, or a second one whose room is needed by the hosts that are running.
+bool Rescuer::is_dispensable(const Holding& rescue, std::span<const Holder> others) const {
+  const CallerId& host = survey_->host.id;
+  if (syncer_.is_filling({host, rescue.copy})) return false;
+  const auto held = store_.holdings_with(host, {&rescue.ticket, 1});
+  if (held.empty() || held.back().digest != rescue.digest) return false;  // It has grown since the survey.
+  if (rescue.digest == 0) return true;
+  std::set<std::string_view> domains;
+  bool in_hosts_own = false;
   for (const Holder& other : others) {
-    if (other.holding.digest == 0 || other.holding.digest == own.digest) continue;
-    sources.push_back({other.address, other.holding.copy});
-    state += scramble(other.holding.digest);
+    // Of two rescues only one may count on the other. A host's own copies have lower ids than any.
+    if (other.holding.digest != rescue.digest || other.holding.copy >= rescue.copy) continue;
+    domains.insert(other.failure_domain.view());
+    in_hosts_own |= !wire::is_rescue(other.holding.copy);
   }
-  return sources.empty() || syncer_.catch_up(rescue, state, own.ticket, sources);
+  return domains.size() >= 2 || (in_hosts_own && room_for_rescues(store_) < 0);
 }
 
-// Only while the host's own copy has every page of the rescue, and the host cannot be counting on it.
-bool Rescuer::yield_room(const CopyKey& rescue, const Holding& own, std::span<const Holder> others) {
-  const auto has_it_all = [&](const Holder& other) {
-    return !wire::is_rescue(other.holding.copy) && (own.digest == 0 || other.holding.digest == own.digest);
-  };
-  if (room() >= 0 || std::ranges::none_of(others, has_it_all)) return false;
-  const std::lock_guard lock(taken_mutex_);
-  const auto taken = taken_.extract(rescue);
-  if (taken) sightings_.unless_heard_since(rescue.owner, taken.mapped(), [&] { store_.free(rescue); });
-  return !taken.empty();
+void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, Instant now) {
+  std::set<Address> partners;
+  const auto is_elsewhere = [&](const Holder& other) { return other.failure_domain != failure_domain_; };
+  const bool has_equal = std::ranges::any_of(
+      others, [&](const Holder& other) { return is_elsewhere(other) && other.holding.digest == own.digest; });
+  for (const Holder& other : others) {
+    // A rescue that is no longer needed is still filled, since only its digest can show that it may go.
+    const bool wanted = has_equal ? wire::is_rescue(other.holding.copy) : is_elsewhere(other);
+    if (wanted && other.holding.digest != own.digest) partners.insert(other.address);
+  }
+
+  std::optional<Address> taker;
+  if (!has_equal) {
+    Doubt& doubt =
+        doubts_.try_emplace({survey_->host.id, own.copy}, Doubt{.hope = now, .offered = now}).first->second;
+    // The last offer has been answered by now, however long a round takes.
+    const bool in_vain = std::exchange(doubt.offered, now) - doubt.hope >= kPatience;
+    if (in_vain) doubt.hope = now;
+    if (in_vain && partners.empty()) ++doubt.takers_tried;
+    if (in_vain || partners.empty()) taker = choose_taker(own.ticket + doubt.takers_tried, others);
+    if (taker) partners.insert(*taker);
+  }
+  for (const Address to : partners) offers_.push_back({own, to, to == taker});
 }
 
-// Whether another failure domain has the same pages, or a rescue that will fetch them.
-bool Rescuer::has_second(const Holding& own, std::span<const Holder> others) const {
-  return std::ranges::any_of(others, [&](const Holder& other) {
-    return other.failure_domain != failure_domain_ &&
-           (other.holding.digest == own.digest || wire::is_rescue(other.holding.copy));
-  });
-}
-
-// The ticket decides, so two holders whose copies differ choose the same donor if it will do for both.
-std::optional<Address> Rescuer::choose_taker(uint64_t ticket, std::span<const Holder> others) {
+// The seed decides, so two holders whose copies differ choose the same donor if it will do for both.
+// One that has an outdated copy is the last resort.
+std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Holder> others) {
   const auto merit = [&](const auto& entry) {
     const auto& [address, peer] = entry;
+    const auto is_its_rescue = [&](const Holder& other) {
+      return other.address == address && wire::is_rescue(other.holding.copy);
+    };
     const bool able = peer.answer && peer.answer->room_extents != 0 &&
                       peer.answer->failure_domain != failure_domain_ &&
-                      std::ranges::count(others, address, &Holder::address) == 0;
+                      std::ranges::none_of(others, is_its_rescue);
     return std::tuple(
-        able, able && std::ranges::count(others, peer.answer->failure_domain, &Holder::failure_domain) == 0,
-        scramble(ticket ^ scramble(std::bit_cast<uint64_t>(address))));
+        able, std::ranges::count(others, address, &Holder::address) == 0,
+        able && std::ranges::count(others, peer.answer->failure_domain, &Holder::failure_domain) == 0,
+        scramble(seed ^ scramble(std::bit_cast<uint64_t>(address))));
   };
   const auto best = std::ranges::max_element(peers_, {}, merit);
   if (best == peers_.end() || !std::get<0>(merit(*best))) return std::nullopt;
   --best->second.answer->room_extents;
   return best->first;
+}
+
+void Rescuer::send_offer(const PlannedOffer& planned, Sender& sender) {
+  writer_.clear().put(wire::Header{.kind = wire::Kind::offer}).put(survey_->host);
+  writer_.put(wire::Offer{.listens_at = address_,
+                          .copy = planned.own.copy,
+                          .ticket = planned.own.ticket,
+                          .wants_rescue = planned.wants_rescue ? 1U : 0U,
+                          .versions = store_.versions({survey_->host.id, planned.own.copy})});
+  sender.send(planned.to, Traffic::bulk, writer_.bytes(), {});
+}
+
+void Rescuer::on_offer_answered(Address from, wire::Reader rest, Instant now) {
+  const auto* answer = rest.take<wire::OfferAnswer>();
+  if (answer == nullptr) return;
+  const auto doubt = doubts_.find({answer->owner, answer->copy});
+  const auto peer = peers_.find(from);
+  if (doubt == doubts_.end() || peer == peers_.end()) return;
+  // These pages may be far back in its queue.
+  if (answer->pulling != 0 && now - peer->second.pulled_at < kPatience) doubt->second.hope = now;
+  if ((doubt->second.exposed &= pages_in(answer->lacking)).none()) doubts_.erase(doubt);
 }
 
 }  // namespace farfence::donor

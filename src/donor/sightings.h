@@ -19,12 +19,6 @@ class Sightings {
     net::ReturnPath path;
   };
 
-  // Silence counts from the first call.
-  void listen_from(Instant now) {
-    const std::lock_guard lock(mutex_);
-    started_ = std::min(started_, now);
-  }
-
   void note(const CallerId& host, const Sighting& sighting) {
     const std::lock_guard lock(mutex_);
     hosts_[host] = sighting;
@@ -46,31 +40,8 @@ class Sightings {
     return hosts_;
   }
 
-  [[nodiscard]] bool heard_lately(const CallerId& host, Instant now) const {
-    const auto last = find(host);
-    return last && now - last->at < wire::kHostAwayAfter;
-  }
-
-  [[nodiscard]] bool away(const CallerId& host, Instant now) const {
-    const std::lock_guard lock(mutex_);
-    return started_ <= now - wire::kHostAwayAfter && !heard_since(host, now - wire::kHostAwayAfter);
-  }
-
-  // No heartbeat is answered meanwhile, so the host learns only of the state after `act`.
-  template <typename Act>
-  void unless_heard_since(const CallerId& host, Instant since, Act act) const {
-    const std::lock_guard lock(mutex_);
-    if (!heard_since(host, since)) act();
-  }
-
  private:
-  [[nodiscard]] bool heard_since(const CallerId& host, Instant since) const {
-    const auto found = hosts_.find(host);
-    return found != hosts_.end() && found->second.at >= since;
-  }
-
   mutable std::mutex mutex_;
-  Instant started_ = kNever;
   std::map<CallerId, Sighting> hosts_;
 };
 

@@ -37,6 +37,19 @@ bool has_source(const wire::Sync& sync) {
 
 }  // namespace
 
+wire::PageBits bits_of(const PageSet& pages) {
+  wire::PageBits bits{};
+  for (const uint16_t offset : offsets_in(pages)) bits[offset / 64] |= uint64_t{1} << offset % 64;
+  return bits;
+}
+
+PageSet pages_in(const wire::PageBits& bits) {
+  PageSet pages;
+  for (size_t offset = 0; offset < kExtentPages; ++offset)
+    pages[offset] = (bits[offset / 64] >> offset % 64 & 1) != 0;
+  return pages;
+}
+
 void Syncer::Outcome::send(const net::ReturnPath& path, Responder& responder) const {
   responder.reply(path, std::as_bytes(std::span(&header, 1)),
                   std::as_bytes(std::span(&result, header.status == Status::ok ? 1 : 0)));
@@ -49,9 +62,7 @@ Syncer::Outcome Syncer::outcome_of(const CopyKey& key, uint64_t id, const wire::
   const auto lacking = store_.lacking(key, sync.wanted);
   outcome.header.status = lacking ? Status::ok : Status::no_such_copy;
   if (!lacking) return outcome;
-  for (const uint16_t offset : offsets_in(*lacking)) {
-    outcome.result.lacking[offset / 64] |= uint64_t{1} << offset % 64;
-  }
+  outcome.result.lacking = bits_of(*lacking);
   outcome.result.conclusive = (*lacking & ~denied).none() ? 1 : 0;
   return outcome;
 }
@@ -88,23 +99,16 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
   return add_job({.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
 }
 
-bool Syncer::catch_up(const CopyKey& rescue, uint64_t state, uint64_t ticket,
-                      std::span<const wire::SyncSource> sources) {
-  std::unique_lock lock(mutex_);
-  if (jobs_.contains(rescue)) return false;
-  const auto known = outcomes_.find(rescue);
-  if (known != outcomes_.end() && known->second.header.id == state && known->second.result.conclusive != 0)
-    return true;
-  lock.unlock();
-  wire::Sync sync{.copy = rescue.copy,
-                  .ticket = ticket,
-                  .rank = wire::SyncRank::rescue,
-                  .wanted = store_.versions(rescue)};
-  for (wire::Version& version : sync.wanted) ++version;
-  std::copy_n(sources.begin(), std::min(sources.size(), wire::kMaxSources), sync.sources.begin());
-  lock.lock();
-  if (!jobs_.contains(rescue)) add_job({.key = rescue, .id = state, .sync = sync});
-  return false;
+bool Syncer::top_up(const CallerId& owner, const wire::Sync& sync) {
+  const CopyKey key{owner, sync.copy};
+  const std::lock_guard lock(mutex_);
+  if (!jobs_.contains(key)) add_job({.key = key, .sync = sync});
+  return !failed_top_ups_.contains(sync.sources[0].address);
+}
+
+bool Syncer::is_filling(const CopyKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return jobs_.contains(key);
 }
 
 bool Syncer::add_job(Job job) {
@@ -125,9 +129,14 @@ void Syncer::drop_job(const CopyKey& key) {
 }
 
 void Syncer::finish(const Job& job, Outcome outcome, Responder& responder) {
-  outcome.incarnation = job.incarnation;
-  if (job.path) outcome.send(*job.path, responder);
   jobs_.erase(job.key);
+  if (!job.path) {
+    failed_top_ups_.erase(job.sync.sources[0].address);
+    if (outcome.result.conclusive == 0) failed_top_ups_.insert(job.sync.sources[0].address);
+    return;
+  }
+  outcome.incarnation = job.incarnation;
+  outcome.send(*job.path, responder);
   if (outcomes_.insert_or_assign(job.key, outcome).second) outcome_order_.push_back(job.key);
   if (outcome_order_.size() > kMaxOutcomes) {
     outcomes_.erase(outcome_order_.front());
@@ -285,7 +294,7 @@ void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader res
 void Syncer::take_pages(const Pull& pull, uint64_t generation, wire::Reader rest,
                         std::unique_lock<std::mutex>& lock) {
   Job& job = *pull.job;
-  const bool may_deny = job.source.generation == 0 || generation == job.source.generation;
+  const bool may_deny = generation == job.source.generation;
   const auto items = rest.take<PageItem>(pull.offsets.size());
   const auto pages = rest.take<wire::SealedPage>(std::ranges::count(items, Status::ok, &PageItem::status));
   std::vector<PageItem> writes;

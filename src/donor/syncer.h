@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "donor/credit.h"
 #include "donor/responder.h"
@@ -13,6 +14,9 @@
 
 namespace farfence::donor {
 
+wire::PageBits bits_of(const PageSet& pages);
+PageSet pages_in(const wire::PageBits& bits);
+
 class Syncer {
  public:
   Syncer(Store& store, CreditPool& inbound) : store_(store), inbound_(inbound) {}
@@ -20,10 +24,10 @@ class Syncer {
   // Always answers. True if there is new work for `tick`.
   bool on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
                   Responder& responder);
-  // Has a rescue pull every page of which a source holds a later version. `state` stands for what they all
-  // hold. Returns whether that has been done, for this state.
-  bool catch_up(const CopyKey& rescue, uint64_t state, uint64_t ticket,
-                std::span<const wire::SyncSource> sources);
+  // A sync that no host has asked for, from one source, unless the copy has one under way. False if the last
+  // such sync from that source failed.
+  bool top_up(const CallerId& owner, const wire::Sync& sync);
+  [[nodiscard]] bool is_filling(const CopyKey& key) const;
   // `rest` follows the header of a reply to a read.
   void on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now);
   // Returns when to call it again, short of a request or a reply.
@@ -92,6 +96,7 @@ class Syncer {
   std::map<uint64_t, Pull> pulls_;  // By id, which is the time of sending: a late reply still times the link.
   uint64_t last_pull_id_ = 0;
   std::map<Address, SyncSourceLink> links_;
+  std::set<Address> failed_top_ups_;
   Pacer receive_pacer_;
   std::map<CopyKey, Outcome> outcomes_;
   std::deque<CopyKey> outcome_order_;

@@ -4,7 +4,7 @@
 // request cannot hit a newer copy. A donor keeps the copies of each host apart, by CallerId.
 //
 // All copies of one extent bear the same *ticket*. It lets donors find each other's, and read them.
-// A *rescue* is a copy that a donor made, and named, while the host was away.
+// A *rescue* is a copy that a donor made, and named, because the host did not.
 #pragma once
 
 #include <array>
@@ -22,7 +22,7 @@ using Version = uint64_t;  // Unique on its host, and rising. Zero means "no pag
 
 // A donor that is silent for this long has its copies made again elsewhere. An upgrade takes less.
 inline constexpr Duration kDonorDownAfter = 3s;
-// Donors look after the copies of a host that none of them has heard for this long.
+// Donors look after the copies of a host that has shown none of them progress for this long.
 inline constexpr Duration kHostAwayAfter = 10s;
 
 inline constexpr CopyId kFirstRescue = CopyId{1} << 47;  // Rescues' ids are below twice this.
@@ -47,7 +47,7 @@ enum class Kind : uint8_t {
   sync,           // Sync                       -> SyncResult
   admin,          // An operator's query or command; see src/admin.
   survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
-  rescue,         // Absentee, ticket[count]    -> nothing. Takes an empty rescue for each, if it can.
+  offer,          // Absentee, Offer            -> OfferAnswer
   trial,          // Any part of kTrialLoad     -> the same
   farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
 };
@@ -87,6 +87,8 @@ struct Header {
 
 enum class Role : uint32_t { host, donor };
 
+inline constexpr uint64_t kNotCounted = UINT32_MAX;
+
 // Joins the caller to the donor, and proves the donor alive.
 struct Heartbeat {
   Name name;
@@ -96,6 +98,8 @@ struct Heartbeat {
   uint64_t boot = 0;
   // As the donor named it in a refusal. Its copies are freed. No late heartbeat can name a later boot.
   uint64_t ended_boot = 0;
+  // Hosts: the extents that lack two complete copies, or kNotCounted while the daemon is starting.
+  uint64_t unsafe_extents = kNotCounted;
   uint64_t directory_digest = 0;  // From the last reply. While it matches, the addresses are left out.
 };
 
@@ -152,16 +156,38 @@ struct Absentee {
   uint32_t unused = 0;
 };
 
+// As one donor sees it. Where donors differ, the later of these counts.
+enum class HostState : uint32_t { unknown, stalled, coping };
+
 struct Surveyed {
   Name failure_domain;
   uint32_t room_extents = 0;  // For rescues.
-  uint32_t hears_host = 0;
+  HostState host{};
+  uint64_t pages_pulled = 0;  // From anyone, since the donor started.
 };
 
 struct Holding {
   CopyId copy = 0;
   uint64_t ticket = 0;
   uint64_t digest = 0;  // Of its pages' versions. Zero if it has no page.
+};
+
+using PageBits = std::array<uint64_t, kExtentPages / 64>;  // One for each offset.
+
+// A donor shows another the pages of one of its copies.
+struct Offer {
+  Address listens_at;
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  uint64_t wants_rescue = 0;  // Otherwise they are only for the copies that the other has.
+  std::array<Version, kExtentPages> versions{};
+};
+
+struct OfferAnswer {
+  CallerId owner{};
+  CopyId copy = 0;       // That was offered.
+  PageBits lacking{};    // No copy here has that version, or a later one.
+  uint64_t pulling = 0;  // One if it has a place for some of those, and no reason to expect failure.
 };
 
 inline constexpr size_t kMaxPagesPerMessage = 15;
@@ -224,7 +250,7 @@ struct Sync {
 };
 
 struct SyncResult {
-  std::array<uint64_t, kExtentPages / 64> lacking{};  // One bit for each offset.
+  PageBits lacking{};
   // One if every source said of every lacking page that it does not have it. Silence is no such answer.
   uint64_t conclusive = 0;
 };

@@ -22,14 +22,15 @@ def records(file):
 
 
 def extents(path):
-    """By ticket, the versions in each copy that has been written."""
+    """By ticket, the latest version of each page, if any has been written. A rescue may lie beside a host's copy."""
     found = {}
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         for ticket, check in records(file):
             group, body = divmod(check & 0xffffffff, 64)
             labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, BODIES + group * GROUP_BYTES + body * BODY_BYTES)
             if any(labels):
-                found[ticket] = memoryview(labels).cast("Q")[::LABEL_BYTES // 8].tolist()
+                versions = memoryview(labels).cast("Q")[::LABEL_BYTES // 8].tolist()
+                found[ticket] = list(map(max, versions, found.get(ticket, versions)))
     return found
 
 

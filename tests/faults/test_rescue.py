@@ -1,7 +1,13 @@
-"""Donors keep two copies among themselves while a host's daemon is away."""
+"""Donors keep two copies among themselves while a host's daemon is away, or cannot repair."""
 
+import contextlib
 import os
+import signal
+import socket
+import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -9,9 +15,22 @@ import pytest
 import store
 from local_cluster import MiB, wait_until
 from record import PATIENCE
+from test_ailing import rules
 
 # The least time between two losses. It is otherwise what the rescue takes, which is about 15 s.
 APART = float(os.environ.get("FARFENCE_LOSSES_APART", 0))
+
+# Writes 96 MiB, and discards a page of each.
+DISCARDER = """
+import mmap
+memory = mmap.mmap(-1, 96 << 20, flags=mmap.MAP_PRIVATE)
+for page in range(0, len(memory), 1 << 16):
+    memory[page] = 1
+for page in range(0, len(memory), 1 << 20):
+    memory.madvise(mmap.MADV_DONTNEED, page, mmap.PAGESIZE)
+print("ready", flush=True)
+input()
+"""
 
 
 def await_rescue(rig):
@@ -68,5 +87,119 @@ def test_a_returning_host_needs_no_room_beyond_the_rescues(make_rig):
     rig.kill("host0")
     destroy(rig, "donor0")
     await_rescue(rig)
+    rig.start_node("host0")
+    rig.verify()
+
+
+def count_copies(rig):
+    return sum(store.holdings(rig.store(donor))["copies"].total() for donor in rig.donors)
+
+
+@contextlib.contextmanager
+def repeating(step, interval):
+    ended = threading.Event()
+
+    def repeat():
+        while not ended.wait(interval):
+            step()
+
+    with ThreadPoolExecutor() as pool:
+        repeats = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            ended.set()
+            repeats.result()
+
+
+@contextlib.contextmanager
+def failing_to_start(rig):
+    def try_to_start():
+        rig.start_node("host0")
+        assert rig.await_exit("host0") == 1
+
+    rig.kill("host0")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as squatter:
+        squatter.bind((rig.ip("host0"), 7400))
+        with repeating(try_to_start, 0.1):
+            yield
+    rig.start_node("host0")
+
+
+@contextlib.contextmanager
+def cut_off(rig, donors, both_ways):
+    rig.cut(donors, ["host0"], both_ways)
+    yield
+    rig.heal()
+
+
+HANDICAPS = {
+    "fails to start": failing_to_start,
+    "crashes": lambda rig: repeating(lambda: rig.restart("host0"), 2),
+    "firewalled": lambda rig: rules("input", "ip saddr 127.0.2.1 ip daddr 127.0.1.0/24 udp dport != 7400 drop"),
+    "deaf": lambda rig: cut_off(rig, rig.donors, both_ways=False),
+    "half cut off": lambda rig: cut_off(rig, rig.donors[:3], both_ways=True),
+}
+
+
+@pytest.mark.parametrize("handicap", HANDICAPS)
+def test_a_host_that_is_heard_but_cannot_repair(rig, handicap):
+    rig.clean_recorder(size=96 * MiB)
+    with HANDICAPS[handicap](rig):
+        destroy(rig, "donor0")
+        await_rescue(rig)
+        destroy(rig, "donor1")
+    rig.verify()
+
+
+@pytest.mark.parametrize("new_copy", ["unfilled", "outdated"])
+def test_the_only_other_donor_has_a_copy_that_lacks_pages(make_rig, new_copy):
+    rig = make_rig(donors=3)
+    recorder = rig.clean_recorder(size=48 * MiB, roles="w")
+    if new_copy == "outdated":
+        old_store = rig.copy_store("donor1")
+        recorder.do("work").await_progress()
+        recorder.do("clean")
+        rig.kill("host0", "donor1")
+        old_store.replace(rig.store("donor1"))
+        rig.start_node("donor1")
+        destroy(rig, "donor0")
+    else:
+        rig.cut(["donor1"], ["donor2"])  # So the host cannot have its new copies filled.
+        destroy(rig, "donor0")
+        recorder.do("work").await_progress()
+        rig.kill("host0")
+        rig.heal()
+    await_rescue(rig)
+
+
+def test_a_donor_that_keeps_restarting_holds_up_no_rescue(rig):
+    rig.clean_recorder(size=96 * MiB)
+    rig.kill("host0")
+    with repeating(lambda: rig.restart("donor3"), 4):
+        destroy(rig, "donor0")
+        await_rescue(rig)
+
+
+def test_copies_that_differ_in_discarded_pages_take_no_more_room(rig):
+    program = rig.start([sys.executable, "-c", DISCARDER], limit="1M")
+    assert program.stdout.readline() == "ready\n"
+    rig.restart("donor0", empty=True)
+    rig.await_health()
+    rig.kill("host0")
+    before = count_copies(rig)
+    await_rescue(rig)
+    assert count_copies(rig) <= before, "donors made needless rescues"
+
+
+def test_rescues_give_their_room_back_when_the_missing_donor_returns(rig):
+    rig.clean_recorder(size=96 * MiB)
+    rig.kill("host0")
+    before = count_copies(rig)
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    await_rescue(rig)
+    rig.restart(*rig.donors[1:])
+    rig.start_node("donor0")
+    wait_until(lambda: count_copies(rig) <= before, PATIENCE, what="third copies to be freed")
     rig.start_node("host0")
     rig.verify()

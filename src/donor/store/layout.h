@@ -33,8 +33,8 @@ struct OwnerRecord {
   Name name;
   uint64_t boot = 0;
   uint32_t incarnation = 0;
-  uint32_t home = 0;  // Zero if it is not known.
-  uint64_t unused = 0;
+  uint32_t home = 0;         // Zero if it is not known.
+  uint64_t rescue_salt = 0;  // Zero if every rescue may have been listed. See rescues.cpp.
   uint64_t check = 0;
 };
 

@@ -96,7 +96,8 @@ Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t 
   if (incarnation > UINT32_MAX) return Status::malformed;
   if (joined(owner, incarnation) && boot_of(owner) == beat.boot) return Status::ok;
   const std::lock_guard lock(catalog_mutex_);
-  if (const auto* known = catalog_.find(owner); known != nullptr && known->record.boot != beat.boot) {
+  const auto* known = catalog_.find(owner);
+  if (known != nullptr && known->record.boot != beat.boot) {
     const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
     if (elsewhere && (heard || !known->copies.empty())) return Status::other_home;
     if (beat.ended_boot != known->record.boot) return Status::other_boot;
@@ -107,7 +108,8 @@ Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t 
                                    .name = beat.name,
                                    .boot = beat.boot,
                                    .incarnation = static_cast<uint32_t>(incarnation),
-                                   .home = beat.home};
+                                   .home = beat.home,
+                                   .rescue_salt = known == nullptr ? 0 : known->record.rescue_salt};
   return catalog_.put_owner(record) ? Status::ok : Status::no_room;
 }
 
@@ -208,20 +210,6 @@ uint32_t Store::count_copies(const CallerId& owner) const {
   const std::shared_lock lock(catalog_mutex_);
   const auto* known = catalog_.find(owner);
   return known == nullptr ? 0 : known->copies.size();
-}
-
-bool Store::add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket) {
-  if (!boot_of(host.id)) join(host.id, {.name = host.name, .home = host.home, .boot = host.boot}, 0);
-  if (boot_of(host.id) != host.boot || !holdings_with(host.id, {&ticket, 1}).empty()) return false;
-  wire::GrantItem item{.copy = copy};
-  grant(host.id, {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});
-  return item.status == Status::ok;
-}
-
-uint64_t Store::rescues_entered(const CallerId& owner) const {
-  const std::shared_lock lock(catalog_mutex_);
-  const auto* known = catalog_.find(owner);
-  return known == nullptr ? 0 : known->rescues_entered;
 }
 
 std::vector<wire::Holding> Store::holdings_after(const CopyKey& key) const {

@@ -63,12 +63,17 @@ class Store {
   void free(const CopyKey& key);
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
 
-  // Adds an empty copy, unless one has that ticket, there is no room, or the host is known by another boot.
-  bool add_rescue(const wire::Absentee& host, wire::CopyId copy, uint64_t ticket);
+  // Adds an empty one, unless a rescue has that ticket, there is no room, or the host is known by another
+  // boot.
+  void add_rescue(const wire::Absentee& host, uint64_t ticket);
+  // Call it after listing, and before the owner can have the list.
+  void note_rescues_listed(const CallerId& owner);
+  // False if it is not one, or its owner may have heard of it.
+  bool free_unlisted_rescue(const CopyKey& key);
   [[nodiscard]] uint64_t rescues_entered(const CallerId& owner) const;
   // The owner's next copies, up to wire::kMaxTicketsPerMessage.
   [[nodiscard]] std::vector<wire::Holding> holdings_after(const CopyKey& key) const;
-  // Up to wire::kMaxCopiesPerMessage.
+  // Up to wire::kMaxCopiesPerMessage. Of each ticket, a rescue comes last.
   [[nodiscard]] std::vector<wire::Holding> holdings_with(const CallerId& owner,
                                                          std::span<const uint64_t> tickets) const;
 
@@ -132,6 +137,7 @@ class Store {
   mutable ReadersFirstMutex catalog_mutex_;
   Tables tables_;  // Locked with the catalog. Mending them takes only a reader's lock.
   Catalog catalog_;
+  uint64_t salts_drawn_ = 0;  // Locked with the catalog.
   CopyKey scrubbed_;
   uint64_t mended_in_ = generation();  // The generation in which all tables were last checked.
 };

@@ -51,6 +51,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
                                .home = record_.boot.home,
                                .boot = record_.boot.id,
                                .ended_boot = donor.ended_boot,
+                               .unsafe_extents = unsafe_extents(),
                                .directory_digest = donor.directory_digest});
     }
   }

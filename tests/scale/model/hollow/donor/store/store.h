@@ -125,9 +125,9 @@ class Store {
 
   // No operator, no upkeep and no absent host are modelled.
   static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return 0; }
-  static bool add_rescue(const wire::Absentee& /*host*/, wire::CopyId /*copy*/, uint64_t /*ticket*/) {
-    return false;
-  }
+  static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
+  static void note_rescues_listed(const CallerId& /*owner*/) {}
+  static bool free_unlisted_rescue(const CopyKey& /*key*/) { return false; }
   static uint64_t rescues_entered(const CallerId& /*owner*/) { return 0; }
   static std::vector<wire::Holding> holdings_with(const CallerId& /*owner*/,
                                                   std::span<const uint64_t> /*tickets*/) {

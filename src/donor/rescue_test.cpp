@@ -1,0 +1,197 @@
+#include "donor/test_donors.h"
+
+namespace farfence::donor {
+namespace {
+
+using wire::HostState;
+
+constexpr uint64_t kExtent = wire::kTicketsOfProcess;  // A ticket.
+
+// The host has fallen silent, unless a test speaks for it.
+class RescueTest : public DonorTest {
+ protected:
+  using DonorTest::DonorTest;
+
+  // Gives a donor copy 1, with these versions at the first offsets.
+  void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent) {
+    ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = 1});
+    for (uint16_t offset = 0; offset < versions.size(); ++offset) {
+      if (versions[offset] != 0) write(node, 1, offset, versions[offset]);
+    }
+  }
+
+  // The donors that hold one, and its id.
+  std::vector<std::pair<uint32_t, CopyId>> rescues() {
+    std::vector<std::pair<uint32_t, CopyId>> found;
+    for (uint32_t node = 0; node < nodes.size(); ++node) {
+      for (const wire::Holding& held : nodes[node]->store->holdings_after({caller, wire::kFirstRescue - 1}))
+        found.emplace_back(node, held.copy);
+    }
+    return found;
+  }
+
+  size_t count_holders(uint16_t offset, Version version) {
+    return std::ranges::count_if(nodes, [&](const auto& node) {
+      return std::ranges::any_of(node->store->holdings_after({caller, 0}), [&](const wire::Holding& held) {
+        return node->store->versions({caller, held.copy})[offset] == version;
+      });
+    });
+  }
+
+  void fill_up(uint32_t node, uint32_t slots_left) {
+    Store& store = *nodes[node]->store;
+    store.join({1}, {.boot = 1}, 1);
+    for (CopyId copy = 100; store.committed_extents() + slots_left < 40; ++copy) {
+      wire::GrantItem item{.copy = copy};
+      store.grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});
+    }
+  }
+
+  void beat_for(Duration duration, uint64_t unsafe_extents) {
+    for (const Instant end = now + duration; now < end; run_for(2s))
+      ask(2, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1, .unsafe_extents = unsafe_extents});
+  }
+};
+
+class WideRescueTest : public RescueTest {
+ protected:
+  WideRescueTest() : RescueTest(7) {}
+};
+
+TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
+  hold(0, {9});
+  run_for(60s);
+  ASSERT_EQ(rescues().size(), 1);
+  EXPECT_EQ(read(rescues()[0].first, rescues()[0].second, 0).version, 9);
+}
+
+TEST_F(RescueTest, AHostIsLeftToItselfWhileAnyDonorSeesItCope) {
+  hold(0, {9});
+  beat_for(60s, 0);
+  for (uint64_t unsafe = 20; unsafe != 0; --unsafe) beat_for(4s, unsafe);
+  EXPECT_TRUE(rescues().empty());
+  beat_for(12s, 1);
+  EXPECT_EQ(count_holders(0, 9), 2);
+}
+
+TEST_F(RescueTest, CopiesFromBeforeTicketsNamedExtentsAreLeftAlone) {
+  hold(0, {9}, kTicket);
+  run_for(60s);
+  EXPECT_TRUE(rescues().empty());
+  EXPECT_EQ(read(0, 1, 0).version, 9);
+}
+
+TEST_F(RescueTest, YieldsItsRoomToHostsUnlessItIsTheLastCopy) {
+  hold(0, {9});
+  for (const uint32_t node : {1, 2}) fill_up(node, 2);
+  run_for(20s);
+  const uint32_t first = rescues().at(0).first;
+  fill_up(first, 0);
+  run_for(20s);
+  ASSERT_EQ(rescues().size(), 1);
+  EXPECT_EQ(rescues()[0].first, 3 - first);
+
+  nodes[0]->dead = true;
+  fill_up(3 - first, 0);
+  run_for(60s);
+  EXPECT_EQ(read(3 - first, rescues().at(0).second, 0).version, 9);
+}
+
+TEST_F(RescueTest, EmptyPlacesAreFilledWithoutARescue) {
+  hold(0, {1, 2, 0});
+  hold(1, {0, 2, 3});
+  run_for(60s);
+  EXPECT_EQ(count_holders(0, 1), 2);
+  EXPECT_EQ(count_holders(2, 3), 2);
+  EXPECT_TRUE(rescues().empty());
+}
+
+TEST_F(RescueTest, NoPageOfAHostsOwnCopyIsOverwritten) {
+  nodes[2]->dead = true;
+  hold(0, {5});
+  hold(1, {4});
+  run_for(60s);
+  EXPECT_EQ(read(1, 1, 0).version, 4);
+  EXPECT_EQ(count_holders(0, 5), 2);
+  EXPECT_EQ(rescues().size(), 1);
+}
+
+TEST_F(RescueTest, AnOutdatedThirdCopyCallsForNoRescue) {
+  for (const uint32_t node : {0, 1, 2}) hold(node, {node == 2 ? 4U : 5U});
+  run_for(60s);
+  EXPECT_TRUE(rescues().empty());
+}
+
+TEST_F(RescueTest, AThirdCopyGoesUnlessItsHostHasListedIt) {
+  for (const uint32_t node : {0, 1}) hold(node, {9});
+  for (const bool listed : {false, true}) {
+    nodes[1]->dead = true;
+    run_for(20s);
+    ASSERT_EQ(rescues().size(), 1);
+    if (listed) ask(2, Kind::list, 0, wire::List{});
+    nodes[1]->dead = false;
+    run_for(20s);
+    EXPECT_EQ(rescues().size(), listed ? 1 : 0);
+  }
+}
+
+TEST_F(WideRescueTest, ATakerThatCannotPullIsReplaced) {
+  hold(0, {9});
+  for (uint32_t node = 1; node < 6; ++node) nodes[node]->cannot_pull = true;
+  run_for(300s);
+  EXPECT_EQ(count_holders(0, 9), 2);
+  EXPECT_EQ(rescues().size(), 1);
+}
+
+TEST_F(WideRescueTest, CopiesThatAllDifferConverge) {
+  constexpr uint16_t kHolders = 5;
+  constexpr Version kLater = 10;
+  for (uint32_t node = 0; node < kHolders; ++node) {
+    std::vector<Version> versions{1, 2, 3, 4, 5};
+    versions[node] = kLater + node;
+    hold(node, versions);
+  }
+  for (const uint32_t node : {5, 6}) {
+    nodes[node]->store->add_rescue({.id = caller, .boot = 1}, kExtent);
+    write(node, rescues().back().second, node, kLater + node);
+  }
+  loss = 0.05;
+  run_for(60s);
+  for (uint16_t offset = 0; offset < nodes.size(); ++offset)
+    EXPECT_GE(count_holders(offset, kLater + offset), 2) << offset;
+}
+
+class HostProgressTest : public testing::Test {
+ protected:
+  HostProgressTest() { progress.listen_from(now); }
+
+  // One heartbeat a second.
+  HostState after(std::vector<uint64_t> counts, int times = 1) {
+    for (; times != 0; --times) {
+      for (const uint64_t count : counts) progress.note({}, count, now += 1s);
+    }
+    return progress.state_of({}, now);
+  }
+
+  Instant now = Instant() + 1h;
+  HostProgress progress;
+};
+
+TEST_F(HostProgressTest, DoingTheSameWorkAgainIsNoProgress) {
+  EXPECT_EQ(after({0}, 20), HostState::coping);
+  EXPECT_EQ(after({wire::kNotCounted, 90, 40}, 6), HostState::stalled);
+  EXPECT_EQ(after({39}), HostState::coping);
+}
+
+TEST_F(HostProgressTest, TheCountMayRiseWhileAFailureIsBeingNoticed) {
+  after({0}, 20);
+  EXPECT_EQ(after({1, 90, 90, 89, 88, 87, 86, 85, 84, 83, 82, 81, 80, 79}), HostState::coping);
+}
+
+TEST_F(HostProgressTest, ADonorThatHasJustStartedVouchesOnlyForASafeHost) {
+  EXPECT_EQ(after({90, 80, 70, 60}), HostState::unknown);
+  EXPECT_EQ(after({0}), HostState::coping);
+}
+
+}  // namespace
+}  // namespace farfence::donor

@@ -1,0 +1,59 @@
+#include "donor/taker.h"
+
+#include <algorithm>
+
+namespace farfence::donor {
+
+namespace {
+
+// Rescues leave this part of a donor free, for the repairs that hosts order.
+constexpr uint32_t kKeptFreeOneIn = 256;
+
+}  // namespace
+
+int64_t room_for_rescues(const Store& store) {
+  const int64_t capacity = store.capacity_extents();
+  return capacity - std::max<int64_t>(capacity / kKeptFreeOneIn, 1) - store.committed_extents();
+}
+
+uint32_t Taker::room_for(const wire::Absentee& host) const {
+  const bool takes = !store_.draining() && store_.boot_of(host.id).value_or(host.boot) == host.boot;
+  return takes ? static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0)) : 0;
+}
+
+wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
+  return {.failure_domain = failure_domain_,
+          .room_extents = room_for(host),
+          .host = progress_.state_of(host.id, now),
+          .pages_pulled = syncer_.pages_pulled()};
+}
+
+wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& offer, Address source,
+                              Instant now) {
+  wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
+  const bool welcome = progress_.state_of(host.id, now) != wire::HostState::coping;
+  if (welcome && offer.wants_rescue != 0 && room_for(host) != 0) store_.add_rescue(host, offer.ticket);
+
+  wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};
+  sync.sources[0] = {.address = source, .copy = offer.copy};
+  PageSet lacking = PageSet().set();
+  // A rescue comes last, and so gets the pages if there is one.
+  for (const wire::Holding& held : store_.holdings_with(host.id, {&offer.ticket, 1})) {
+    const auto versions = store_.versions({host.id, held.copy});
+    sync.copy = held.copy;
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+      const bool is_news = offer.versions[offset] > versions[offset];
+      if (!is_news) lacking.reset(offset);
+      // Only its host can tell that a page with a later version is the right one. So in a host's own copy
+      // nothing is overwritten.
+      const bool has_place = wire::is_rescue(held.copy) || versions[offset] == 0;
+      sync.wanted[offset] = is_news && has_place ? offer.versions[offset] : 0;
+    }
+  }
+  answer.lacking = bits_of(lacking);
+  if (welcome && store_.boot_of(host.id) == host.boot && std::ranges::max(sync.wanted) != 0)
+    answer.pulling = syncer_.top_up(host.id, sync) ? 1 : 0;
+  return answer;
+}
+
+}  // namespace farfence::donor

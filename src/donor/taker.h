@@ -1,0 +1,31 @@
+// A donor's answers to the Rescuers of the others: what room it has, and which offered pages it takes.
+// Safe for any thread.
+#pragma once
+
+#include "donor/host_progress.h"
+#include "donor/syncer.h"
+
+namespace farfence::donor {
+
+// In extents. Negative if hosts' repairs have begun to use what is kept for them.
+int64_t room_for_rescues(const Store& store);
+
+class Taker {
+ public:
+  Taker(const Name& failure_domain, Store& store, const HostProgress& progress, Syncer& syncer)
+      : failure_domain_(failure_domain), store_(store), progress_(progress), syncer_(syncer) {}
+
+  [[nodiscard]] wire::Surveyed describe(const wire::Absentee& host, Instant now) const;
+  // Starts to pull, from `source`, those of the offered pages that it lacks and has a place for.
+  wire::OfferAnswer take(const wire::Absentee& host, const wire::Offer& offer, Address source, Instant now);
+
+ private:
+  [[nodiscard]] uint32_t room_for(const wire::Absentee& host) const;
+
+  const Name failure_domain_;
+  Store& store_;
+  const HostProgress& progress_;
+  Syncer& syncer_;
+};
+
+}  // namespace farfence::donor
