@@ -1,7 +1,7 @@
 # Repair while a host is away
 
 Only hosts ordered repairs. With a daemon down, a second donor's death destroyed pages however long after the first it came.
-[The manual](../docs/architecture.md#rescue) describes the result. The options below were reasoned about, not built.
+[The manual](../docs/architecture.md#rescue) describes the result, which [was later reworked](rescue-by-progress.md). The options below were reasoned about, not built.
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|

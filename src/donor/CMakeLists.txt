@@ -9,6 +9,6 @@ target_link_libraries(farfence_donor
 
 farfence_unit_test(donor_test
   SOURCES copier_test.cpp credit_test.cpp donor_test.cpp rescue_test.cpp
-    store/earlier_stores_test.cpp store/store_test.cpp
+    store/earlier_stores_test.cpp store/store_test.cpp store/tmpfs_medium_test.cpp
   LIBRARIES farfence_donor)
 farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

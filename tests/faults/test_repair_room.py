@@ -95,7 +95,6 @@ def test_two_drains_that_begin_together_are_not_both_accepted(make_rig):
     assert [donor["state"] for donor in rig.status()["donors"]].count("draining") == accepted
 
 
-@pytest.mark.known_bug("small-tmpfs-no-repair-room", shows="no room for repair")
 def test_a_donor_lends_no_more_than_its_tmpfs_holds(mount_tmpfs, make_rig):
     rig = make_rig(donors=3, donor_mib=128)
     move_stores(rig, [mount_tmpfs(68) for _ in rig.donors])

@@ -24,6 +24,12 @@ struct stat stat_of(int fd) {
   return status;
 }
 
+struct statfs file_system_of(int fd) {
+  struct statfs file_system{};
+  FARFENCE_CHECK(fstatfs(fd, &file_system) == 0);
+  return file_system;
+}
+
 std::filesystem::path file_system_root(const std::filesystem::path& path, dev_t device) {
   std::error_code error;
   std::filesystem::path root = std::filesystem::canonical(path, error);
@@ -149,7 +155,10 @@ bool TmpfsMedium::offer_core() {
 uint64_t TmpfsMedium::limit() {
   const MemoryBudget::Allowance allowance = memory_.refresh();
   most_used_bytes_ = allowance.usable_bytes;
-  return allowance.alone_bytes;
+  const struct statfs file_system = file_system_of(file_.get());
+  // A tmpfs can be mounted without a limit, and an unbacked donor knows none.
+  if (file_system.f_blocks == 0 || allowance.alone_bytes == UINT64_MAX) return allowance.alone_bytes;
+  return std::min<uint64_t>(allowance.alone_bytes, file_system.f_blocks * file_system.f_bsize);
 }
 
 uint64_t TmpfsMedium::claim(uint64_t wanted) { return std::min(claim_tmpfs(wanted), memory_.claim(wanted)); }
@@ -159,9 +168,8 @@ uint64_t TmpfsMedium::claim_tmpfs(uint64_t wanted) const {
   const uint64_t used = used_bytes();
   ledger_.post(wanted - std::min(wanted, used));
   const uint64_t promised = ledger_.others_bytes();
-  struct statfs file_system{};
-  FARFENCE_CHECK(fstatfs(file_.get(), &file_system) == 0);
-  if (file_system.f_blocks == 0) return wanted;  // Mounted without a limit.
+  const struct statfs file_system = file_system_of(file_.get());
+  if (file_system.f_blocks == 0) return wanted;
   const uint64_t available = file_system.f_bavail * file_system.f_bsize;
   return std::min(wanted, used + available - std::min(available, promised));
 }
@@ -199,12 +207,19 @@ Result<> TmpfsMedium::move_to(const Fd& successor) {
   return {};
 }
 
+// SEEK_HOLE would walk a whole stretch of pages with the file locked, and freeing a body would wait for it.
 void TmpfsMedium::map_existing(const std::stop_token& stop) {
-  constexpr off_t kStep = kExtentBytes;
-  for (off_t start = 0; !stop.stop_requested() && (start = lseek(file_.get(), start, SEEK_DATA)) >= 0;) {
-    const off_t end = std::min(lseek(file_.get(), start, SEEK_HOLE), start + kStep);
-    if (end > start) madvise(bytes().data() + start, end - start, MADV_POPULATE_READ);
-    start = std::max(end, start + static_cast<off_t>(kPageBytes));
+  std::array<unsigned char, kExtentPages> exists{};
+  for (off_t start = 0; !stop.stop_requested() && (start = lseek(file_.get(), start, SEEK_DATA)) >= 0 &&
+                        start < std::ssize(bytes());) {
+    const auto step = bytes().subspan(start, std::min<size_t>(kExtentBytes, bytes().size() - start));
+    if (mincore(step.data(), step.size(), exists.data()) != 0) return;
+    for (size_t page = 0, pages = step.size() / kPageBytes; page < pages; ++page) {
+      const size_t first = page;
+      while (page < pages && (exists[page] & 1) != 0) ++page;
+      if (page > first) madvise(&step[first * kPageBytes], (page - first) * kPageBytes, MADV_POPULATE_READ);
+    }
+    start += std::ssize(step);
   }
 }
 
