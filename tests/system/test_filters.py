@@ -4,7 +4,7 @@ import re
 import sys
 from pathlib import Path
 
-from local_cluster import BUILD, MiB, execute
+from local_cluster import BUILD, FARFENCE, MiB, execute
 from test_library import MAKE_RING, python
 
 
@@ -40,6 +40,11 @@ def test_such_a_job_is_refused_a_ring_from_outside(cluster):
 def test_a_run_inside_a_run_starts_and_adds_no_filter(cluster):
     inner = [*cluster.prefix(name="service", reserve="8M"), "cat", "/proc/self/status"]
     assert filters_in(cluster.run(inner, name="script").stdout) == [own_filters() + 1]
+
+
+def test_the_doctor_blames_no_host_for_a_run_around_it(cluster):
+    report = cluster.run([FARFENCE, "doctor", "--dir", cluster.dir], check=False).stdout
+    assert "start it outside `farfence run`" in report
 
 
 def test_a_library_program_that_reloads_itself_adds_no_filter(cluster):

@@ -59,6 +59,8 @@ Result<std::string> write_and_read_back(const std::filesystem::path& socket) {
 
 // In a child, since paging without donors waits for ever.
 Result<std::string> check_paging(const Settings& settings) {
+  if (std::getenv("FARFENCE_RUN") != nullptr)
+    return fail("inside a run the test cannot have a cache of its own; start it outside `farfence run`");
   const auto socket = chosen_socket(settings);
   FARFENCE_TRY(socket);
   std::array<int, 2> ends{};
