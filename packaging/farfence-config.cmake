@@ -10,5 +10,6 @@ if(NOT TARGET farfence::farfence)
   set_target_properties(farfence::static PROPERTIES
     IMPORTED_LOCATION "${_farfence_prefix}/lib/libfarfence.a"
     INTERFACE_INCLUDE_DIRECTORIES "${_farfence_prefix}/include"
-    INTERFACE_LINK_LIBRARIES stdc++)
+    INTERFACE_LINK_LIBRARIES stdc++
+    INTERFACE_LINK_OPTIONS LINKER:-z,nodelete)
 endif()

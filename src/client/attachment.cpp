@@ -5,8 +5,6 @@
 
 namespace farfence::client {
 
-constinit ProcessState farfence_process_5;
-
 Attachment& make_attachment() {
   alignas(Attachment) static std::array<std::byte, sizeof(Attachment)> storage;
   return *new (&storage) Attachment;

@@ -26,9 +26,12 @@ struct alignas(kPageBytes) ProcessState {
   MaybeFailure (*attach_in_run)(const Invitation&) = nullptr;
 };
 
-// Both libraries export it, so that the dynamic linker gives a program that has both the preloaded one. The
-// suffix changes with the layout of anything in it, or in an Attachment.
-extern "C" [[gnu::visibility("default")]] ProcessState farfence_process_5;
+// Every copy of the library exports it, and the dynamic linker gives them all the first, which in a run is
+// the preloaded one. GCC makes an inline variable a unique symbol, so that holds for plugins with RTLD_LOCAL
+// too. The suffix changes with the layout of anything in it, or in an Attachment.
+extern "C" {
+[[gnu::visibility("default")]] inline constinit ProcessState farfence_process_5;
+}
 
 inline Attachment* current_attachment() {
   return farfence_process_5.attachment.load(std::memory_order_acquire);

@@ -3,6 +3,8 @@
 #include <cstdlib>
 
 #include "client/attachment.h"
+#include "client/os/kernel_files.h"
+#include "client/traps/call_filter.h"
 
 namespace farfence::client {
 namespace {
@@ -23,24 +25,52 @@ MaybeFailure make_arena() {
   return std::nullopt;
 }
 
-}  // namespace
-
-MaybeFailure have_children_start_unattached() {
-  const long result = sys(SYS_madvise, &farfence_process_5, sizeof farfence_process_5, MADV_WIPEONFORK);
-  return failure_if_negative("keep the attachment from children", result);
+// That of a copy of the library whose symbols are hidden from this one.
+bool has_an_evictor() {
+  if (!has_library_filter()) return false;
+  const long threads = open_in(AT_FDCWD, "/proc/self/task");
+  if (threads < 0) return false;
+  const bool found = any_entry(threads, [&](const char* thread) {
+    const long name = open_in(threads, Message({thread, "/comm"}).c_str());
+    const bool matches = Text(name).skip("farfence-evict");
+    sys(SYS_close, name);
+    return matches;
+  });
+  sys(SYS_close, threads);
+  return found;
 }
 
-MaybeFailure attach_standalone(const Invitation& invitation) {
+MaybeFailure attach_by_this_copy(const Invitation& invitation) {
   if (std::getenv("FARFENCE_RUN") != nullptr) {
     return Failure{
         FARFENCE_ERROR_INVALID,
         Message({"under `farfence run`, a program must link the libfarfence.so of the same release"})};
   }
   if (!farfence_process_5.has_arena) {
+    if (has_an_evictor()) {
+      return Failure{FARFENCE_ERROR_INVALID,
+                     Message({"another copy of libfarfence.a has attached this process, "
+                              "and hides its symbols: link both with libfarfence.so"})};
+    }
     if (auto failure = make_arena()) return failure;
     farfence_process_5.has_arena = true;
   }
   return join(*latest, invitation);
 }
+
+}  // namespace
+
+// Each plugin that links the archive has a copy of this code. This unique symbol leads to the first, which
+// the dynamic linker therefore never unloads. So the evictor's code and stack stay.
+extern "C" {
+[[gnu::visibility("default")]] inline constinit auto* farfence_first_copy_5 = &attach_by_this_copy;
+}
+
+MaybeFailure have_children_start_unattached() {
+  const long result = sys(SYS_madvise, &farfence_process_5, sizeof farfence_process_5, MADV_WIPEONFORK);
+  return failure_if_negative("keep the attachment from children", result);
+}
+
+MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_5(invitation); }
 
 }  // namespace farfence::client
