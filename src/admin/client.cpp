@@ -15,7 +15,6 @@ constexpr Duration kLongestPoll = 50ms;  // Of a node that says it is working.
 // A silent node is asked ever more slowly, or slices that are only queued would be sent many times over.
 constexpr int kRetriesInPatience = 6;
 constexpr Duration kStagger = 100us;  // Between nodes, so that their replies do not overflow the socket.
-constexpr Duration kLongestCommand = 30s;
 
 Result<Json> parse_reply(const std::string& text) {
   Json reply = Json::parse(text, nullptr, false);
@@ -28,15 +27,15 @@ Result<Json> parse_reply(const std::string& text) {
 // One request to one node.
 class Exchange {
  public:
-  Exchange(Address node, uint64_t id, Instant start, Duration patience)
-      : node_(node), id_(id), patience_(patience), start_(start), next_send_(start) {}
+  Exchange(Address node, uint64_t id, Instant start, Duration patience, Duration longest)
+      : node_(node), id_(id), patience_(patience), longest_(longest), start_(start), next_send_(start) {}
 
   // Sends or gives up if it is time to, and returns when to call again.
   Instant advance(Sender& sender, Bytes request, Instant now) {
     if (outcome_) return kNever;
     if (now < next_send_) return next_send_;
     if (waited_ > patience_) return finish(fail("no answer"));
-    if (now - start_ > kLongestCommand + patience_) return finish(fail("it did not finish the command"));
+    if (now - start_ - patience_ > longest_) return finish(fail("it did not finish the command"));
     const wire::Header header{.kind = wire::Kind::admin, .id = id_};
     const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
     sender.send(node_, Traffic::urgent, wire::Writer().put(header).put(wanted).bytes(), request);
@@ -79,6 +78,7 @@ class Exchange {
   Address node_;
   uint64_t id_;
   Duration patience_;
+  Duration longest_;
   Instant start_;
   // The planned waits since the last answer. If this process is held up, that is not the node's silence.
   Duration waited_{};
@@ -100,12 +100,12 @@ Result<Client> Client::create(const Key& cluster_key, uint32_t bind_ip) {
   return Client(std::move(*caller), std::move(*port));
 }
 
-Result<Json> Client::ask(Address node, const Json& request, Duration patience) {
-  return std::move(ask_all({&node, 1}, request, patience).front());
+Result<Json> Client::ask(Address node, const Json& request, Duration patience, Duration longest) {
+  return std::move(ask_all({&node, 1}, request, patience, longest).front());
 }
 
 std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const Json& request,
-                                          Duration patience) {
+                                          Duration patience, Duration longest) {
   const std::string text = to_text(request);
   if (text.size() > kMaxRequestBytes)
     return std::vector<Result<Json>>(nodes.size(), fail("the request is too large"));
@@ -114,7 +114,7 @@ std::vector<Result<Json>> Client::ask_all(std::span<const Address> nodes, const 
   std::vector<Exchange> exchanges;
   Instant start = clock_now();
   for (const Address node : nodes)
-    exchanges.emplace_back(node, next_id_++, std::exchange(start, start + kStagger), patience);
+    exchanges.emplace_back(node, next_id_++, std::exchange(start, start + kStagger), patience, longest);
 
   for (;;) {
     while (const auto reply = port_->receive()) {

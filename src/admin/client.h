@@ -13,16 +13,17 @@ namespace farfence::admin {
 // Used by one thread at a time.
 class Client {
  public:
-  // How long a node may stay silent. One that says it is working is given longer.
-  static constexpr Duration kPatience = 1500ms;
+  static constexpr Duration kPatience = 1500ms;     // How long a node may stay silent.
+  static constexpr Duration kLongestCommand = 30s;  // And how much longer it may say that it is working.
 
   static Result<Client> create(const Key& cluster_key, uint32_t bind_ip);
 
   // An object, or an error for silence and for an {"error"} reply.
-  Result<Json> ask(Address node, const Json& request, Duration patience = kPatience);
+  Result<Json> ask(Address node, const Json& request, Duration patience = kPatience,
+                   Duration longest = kLongestCommand);
   // Asks all the nodes at once. The replies are in their order.
   std::vector<Result<Json>> ask_all(std::span<const Address> nodes, const Json& request,
-                                    Duration patience = kPatience);
+                                    Duration patience = kPatience, Duration longest = kLongestCommand);
 
  private:
   Client(std::unique_ptr<net::Caller> caller, std::unique_ptr<net::CallerPort> port)

@@ -155,13 +155,15 @@ void Server::serve_bulk(size_t index) {
   }
 }
 
-void Server::summon(size_t index) {
+void Server::summon(size_t index) try {
   BulkThread& bulk = bulk_[index];
   const std::lock_guard lock(summons_mutex_);
   if (stopping_) return;
   bulk.wanted = true;
   bulk.summoned.notify_one();
   if (!bulk.thread.joinable()) bulk.thread = std::jthread([this, index] { serve_bulk(index); });
+} catch (const std::system_error&) {
+  if (index == 0) throw;  // Out of threads. It makes do with those that it has.
 }
 
 Result<> Server::run(net::Caller& caller, int stop_fd) {

@@ -5,6 +5,7 @@ import resource
 import select
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -35,6 +36,15 @@ def descriptors_of(pid):
     return [int(name) for name in os.listdir(f"/proc/{pid}/fd")]
 
 
+def has_output(process):
+    return select.select([process.stdout], [], [], 0)[0]
+
+
+def forbid_more_mappings(pid, spare_mib):
+    mapped = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * 4096
+    resource.prlimit(pid, resource.RLIMIT_AS, (mapped + spare_mib * MiB, resource.RLIM_INFINITY))
+
+
 def test_a_restart_short_of_descriptors_kills_nobody(rig):
     programs = [shell(rig, f"program{index}") for index in range(12)]
     most = len(descriptors_of(rig.pid("host0")))
@@ -50,7 +60,6 @@ def test_a_restart_short_of_descriptors_kills_nobody(rig):
     assert [ask(program, "/bin/echo served") for program in programs] == ["served"] * 12
 
 
-@pytest.mark.known_bug("fork-hangs-after-descriptor-shortage", shows="no answer in")
 def test_a_fork_returns_once_the_daemon_has_descriptors_again(rig):
     forker = rig.start([sys.executable, "-u", "-c", """
 import os, sys
@@ -69,14 +78,27 @@ for line in sys.stdin:
         rig.run(["true"])  # After it the daemon has a record ready, so the next fork gets as far as the kernel.
         resource.prlimit(daemon, resource.RLIMIT_NOFILE, (3, limits[1]))
         tell(forker, "")
-        wait_until(lambda: "event_wait" in open(f"/proc/{forker.pid}/wchan").read() or has_output(forker))
+        wait_until(lambda: "event_wait" in Path(f"/proc/{forker.pid}/wchan").read_text() or has_output(forker))
         time.sleep(0.2)
         resource.prlimit(daemon, resource.RLIMIT_NOFILE, limits)
         assert next_line(forker, 10) == "returned"
 
 
-def has_output(process):
-    return select.select([process.stdout], [], [], 0)[0]
+def test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest(rig):
+    recorder = rig.recorder().do("work")
+    forbid_more_mappings(rig.pid("host0"), spare_mib=32)
+    refused = rig.run(["true"], check=False, timeout=20)
+    assert refused.returncode == 126 and "cannot map" in refused.stderr
+    recorder.await_progress()
+    rig.verify()
+
+
+def test_a_donor_that_can_start_no_thread_makes_do(make_rig):
+    rig = make_rig()
+    for donor in rig.donors:
+        forbid_more_mappings(rig.pid(donor), spare_mib=6)  # A thread's stack takes 8.
+    rig.recorder(roles="ssww", size=128 * MiB, limit=32 * MiB).do("work").await_progress(20000)
+    rig.verify()
 
 
 def test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile(make_rig):
@@ -86,17 +108,16 @@ def test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile(ma
     service = allocator(rig, **{"class": "latency"})
     for _ in range(4):
         job = allocator(rig)
-        assert ask(job, 400) == "granted"
+        assert ask(job, 500) == "granted"
         rig.kill("host0")
         job.kill()
         job.wait()
-        tell(service, 400)
+        tell(service, 500)
         assert start_host(rig) is None
         assert next_line(service) == "granted"
         assert ask(service, 0) == "granted"
 
 
-@pytest.mark.known_bug("refused-allocation-fills-state-dir", shows="the page tables to shrink")
 @pytest.mark.parametrize("mib, answer", [(8192, "refused"), (2048, "granted")], ids=["refused", "freed"])
 def test_memory_that_a_program_does_not_have_keeps_no_page_table(make_rig, mib, answer):
     def state_bytes():

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cgroups import MemoryCgroup, made_or_skipped
+from holder import Holder
 from local_cluster import BUILD, ROOT, MiB, execute, wait_until
 from runs import SHELL, ask, next_line, reserved_mib, restart_host, shell, stopped_hog, tell, terms_of
 from users import NOBODY, as_nobody
@@ -28,8 +29,12 @@ def set_terms(rig, name, *words):
     return rig.cli("set", name, *words, check=False)
 
 
+def is_gathering(rig, hog):
+    return any(each["pid"] == hog.pid and each["quota_bytes"] < 32 * MiB for each in rig.partitions())
+
+
 def await_gathering(rig, hog):
-    wait_until(lambda: any(each["pid"] == hog.pid and each["quota_bytes"] < 32 * MiB for each in rig.partitions()))
+    wait_until(lambda: is_gathering(rig, hog))
 
 
 # Restarts.
@@ -180,11 +185,15 @@ def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
 
 def test_a_run_starts_programs_while_a_set_waits_and_fails(rig):
     jobs = shell(rig, "jobs")
-    stopped_hog(rig, 56)
+    hog = stopped_hog(rig, 56)
     with ThreadPoolExecutor() as pool:
         failed = pool.submit(set_terms, rig, "jobs", "--reserve=48M")
+        await_gathering(rig, hog)
+        start_some = "for n in 1 2 3 4; do /bin/true || echo died & done; wait; echo ran"
+        assert ask(jobs, start_some) == "ran"
+        assert is_gathering(rig, hog), "its programs waited for the set"
         while not failed.done():
-            assert ask(jobs, "for n in 1 2 3 4 5 6 7 8; do /bin/true || echo died & done; wait; echo ran") == "ran"
+            assert ask(jobs, start_some) == "ran"
     assert failed.result().returncode == 1
     assert terms_of(rig, "jobs") == (0, 0, "batch")
 
@@ -202,6 +211,14 @@ def test_two_sets_at_once_both_hold(rig):
     assert terms_of(rig, "service") == (48, 60, "latency")
     restart_host(rig)
     assert terms_of(rig, "service") == (48, 60, "latency")
+
+
+def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_rig):
+    rig = make_rig(cache="256M", link="100Mbit")
+    shell(rig, "service")
+    Holder(rig, 220, limit=None)
+    assert set_terms(rig, "service", "--reserve=232M").stderr == ""
+    assert terms_of(rig, "service")[0] == 232
 
 
 def test_a_pause_of_the_daemon_refuses_no_reservation(rig):

@@ -14,7 +14,8 @@ constexpr Option kRunOperand{"NAME", Type::name, "The run", "", Form::operand};
 constexpr double kLongestBar = 40;
 
 // Sends `request` to the one host that has the run.
-Result<Json> ask_about_run(const Settings& settings, Json request) {
+Result<Json> ask_about_run(const Settings& settings, Json request,
+                           Duration longest = admin::Client::kLongestCommand) {
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
   auto hosts = fleet->chosen_hosts(settings);
@@ -37,7 +38,7 @@ Result<Json> ask_about_run(const Settings& settings, Json request) {
     return fail("'{}' runs on {} hosts, {} among them; choose one with --host", name, hosts->size(),
                 hosts->front().name);
   }
-  auto reply = fleet->ask(hosts->front(), request);
+  auto reply = fleet->ask(hosts->front(), request, longest);
   if (reply) (*reply)["host"] = hosts->front().name;
   return reply;
 }
@@ -90,7 +91,8 @@ Result<int> set(const Invocation& call) {
   if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
   if (settings.has("class")) request["class"] = settings.get("class");
   if (request.size() == 1) return fail("nothing to set: give --reserve, --limit or --class");
-  const auto reply = ask_about_run(settings, request);
+  // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
+  const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);
   say(fmt::format("Changed {} on {}.", settings.get("NAME"), text_of(*reply, "host")));
   return 0;

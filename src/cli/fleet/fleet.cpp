@@ -148,10 +148,9 @@ void Fleet::ask_status(const std::vector<Node*>& nodes) {
   }
 }
 
-Result<Json> Fleet::ask(const Node& node, const Json& request) {
-  return client_.ask(node.address, request).map_error([&](const std::string& cause) {
-    return node.name + ": " + cause;
-  });
+Result<Json> Fleet::ask(const Node& node, const Json& request, Duration longest) {
+  return client_.ask(node.address, request, admin::Client::kPatience, longest)
+      .map_error([&](const std::string& cause) { return node.name + ": " + cause; });
 }
 
 std::vector<std::string> Fleet::tell_all(const std::vector<Node>& nodes, const Json& request) {

@@ -24,7 +24,7 @@ class Fleet {
   // Asks these nodes again.
   void refresh(std::vector<Node>& nodes);
 
-  Result<Json> ask(const Node& node, const Json& request);
+  Result<Json> ask(const Node& node, const Json& request, Duration longest = admin::Client::kLongestCommand);
   // Sends a command to those of `nodes` that answered. Returns the names of all that did not carry it out.
   std::vector<std::string> tell_all(const std::vector<Node>& nodes, const Json& request);
 

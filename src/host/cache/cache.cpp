@@ -72,7 +72,7 @@ class OpenRun final : public CacheRun {
 
   Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
                   Instant now) override {
-    const std::scoped_lock steering_lock(parts_.steering_mutex);
+    std::unique_lock steering_lock(parts_.steering_mutex);
     Member& member = [&]() -> Member& {
       const std::scoped_lock lock(parts_.books.mutex);
       return parts_.books.ledger.join(run_, pid, inherited, title, std::move(wake), now);
@@ -81,6 +81,7 @@ class OpenRun final : public CacheRun {
     auto account = std::make_unique<Account>(
         parts_.books, member, ++parts_.joined, [this](Account* closed) { leave(closed); }, now);
     steered_.accounts.push_back(account.get());
+    steering_lock.unlock();  // The account needs it to close, if there is no memory for the policy.
     auto policy = account->make_policy();
     return {std::move(account), std::move(policy)};
   }

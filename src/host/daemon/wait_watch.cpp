@@ -97,6 +97,7 @@ Instant WaitWatch::tick(Instant now) {
     const uint64_t channel = process->origin().link.inode();
     if (const auto known = by_channel_.find(channel); known != by_channel_.end()) watched.insert(*known);
     watched[channel].look(*process, now);
+    process->read_leftover_reports();
   }
   const std::lock_guard lock(mutex_);
   by_channel_.swap(watched);

@@ -30,8 +30,6 @@ void PooledPartition::stop() {
   pools_.bulk.remove(bulk_);
 }
 
-void PooledPartition::wake_for_faults() { wake_for_faults(false); }
-
 // If the partition changes pools meanwhile, that wakes the other.
 void PooledPartition::wake_for_faults(bool signalled) {
   serving_asked_ = true;

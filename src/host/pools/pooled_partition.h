@@ -40,7 +40,7 @@ class PooledPartition {
   void stop();
 
   // These two may be called at any time.
-  void wake_for_faults();
+  void wake_for_faults(bool signalled = false);  // `signalled`: its userfaultfd has something to read.
   void wake_for_upkeep() { pools_.bulk.wake(bulk_); }
 
   void set_forking(bool forking);
@@ -76,7 +76,6 @@ class PooledPartition {
   };
 
   void serve_faults(Lane& lane, bool signalled, Instant now);
-  void wake_for_faults(bool signalled);
   void keep(Bytes reply);
   void take_kept_replies(Lane& lane, Instant now);
   void choose_pool(Instant now);

@@ -7,10 +7,9 @@ namespace farfence::host {
 
 // One process's record, and the copies that it names. A child of fork has one before it has a partition.
 struct Replicas {
-  // `descriptor` is that of the record's file, if the record is new and the file has no name yet.
   Replicas(Mapping record_mapping, Fd descriptor, Fleet& fleet)
       : mapping(std::move(record_mapping)),
-        unnamed_file(std::move(descriptor)),
+        file(std::move(descriptor)),
         record(*mapping.as<PartitionRecord>()),
         map(record, fleet),
         grants(map, fleet) {}
@@ -20,8 +19,16 @@ struct Replicas {
     while (!map.open_extents().empty()) map.close(*map.open_extents().begin());
   }
 
+  // Gives `state-dir` back the versions of those extents in the range that are not open.
+  void unback_closed(Extent first, Extent end) const {
+    for (auto open = map.open_extents().lower_bound(first); first < end; first = *open++ + 1) {
+      if (open == map.open_extents().end() || *open >= end) return unback_extents(file.get(), first, end);
+      unback_extents(file.get(), first, *open);
+    }
+  }
+
   Mapping mapping;
-  Fd unnamed_file;
+  Fd file;  // The record's.
   PartitionRecord& record;
   ExtentMap map;
   Grants grants;

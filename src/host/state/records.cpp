@@ -1,5 +1,6 @@
 #include "host/state/records.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "base/mapping.h"
@@ -24,6 +25,14 @@ bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
     if (end - first >= kManyExtents) madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
   }
   return true;
+}
+
+void unback_extents(int file, Extent first, Extent end) {
+  constexpr off_t kBytesEach = kExtentPages * sizeof(wire::Version);
+  if (first == end) return;
+  fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+            static_cast<off_t>(offsetof(PartitionRecord, versions)) + (first * kBytesEach),
+            (end - first) * kBytesEach);
 }
 
 }  // namespace farfence::host

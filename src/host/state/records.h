@@ -95,5 +95,7 @@ struct PartitionRecord {
 
 // False if the file system is full.
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
+// For extents whose versions are all zero. `file` is the record's.
+void unback_extents(int file, Extent first, Extent end);
 
 }  // namespace farfence::host

@@ -28,6 +28,12 @@ bool is_record(const fs::directory_entry& entry) {
   return entry.path().filename().string().starts_with(kRecordPrefix);
 }
 
+Result<RecordFile> map_record(Fd file) {
+  return Mapping::shared(file.get(), sizeof(PartitionRecord)).map([&](Mapping&& mapping) {
+    return RecordFile{std::move(file), std::move(mapping)};
+  });
+}
+
 // `first_key` supplies the key if identity-dir has none yet.
 Result<Succession> plan(const Places& places, Result<Key> (*first_key)(const fs::path&)) {
   const auto state = StateDir::look_into(places.state_dir);
@@ -99,15 +105,13 @@ Result<StateDir> StateDir::open(const Places& places) {
   return state;
 }
 
-Result<StateDir::Unnamed> StateDir::new_record() const {
+Result<RecordFile> StateDir::new_record() const {
   Fd file(::open(dir_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0 ||
       fallocate(file.get(), 0, 0, offsetof(PartitionRecord, extents)) != 0) {
     return fail_errno("cannot make a page table in {}", dir_.string());
   }
-  return Mapping::shared(file.get(), sizeof(PartitionRecord)).map([&](Mapping&& mapping) {
-    return Unnamed{std::move(file), std::move(mapping)};
-  });
+  return map_record(std::move(file));
 }
 
 fs::path StateDir::path_of(const ClientRecord& client) const {
@@ -124,11 +128,14 @@ Result<> StateDir::name_record(int file, const ClientRecord& client) const {
 
 void StateDir::remove_record(const ClientRecord& client) const { unlink(path_of(client).c_str()); }
 
-Result<std::vector<Mapping>> StateDir::existing_records() const {
-  std::vector<Mapping> records;
+Result<std::vector<RecordFile>> StateDir::existing_records() const {
+  std::vector<RecordFile> records;
   for (const auto& entry : fs::directory_iterator(dir_)) {
     if (!is_record(entry)) continue;
-    auto record = Mapping::file(entry.path(), sizeof(PartitionRecord));
+    Fd file(::open(entry.path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+    if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0)
+      return fail_errno("cannot open {}", entry.path().string());
+    auto record = map_record(std::move(file));
     FARFENCE_TRY(record);
     records.push_back(std::move(*record));
   }

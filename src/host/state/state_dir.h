@@ -13,6 +13,12 @@ namespace farfence::host {
 
 inline constexpr std::string_view kHostRecordName = "host";
 
+// Holds a PartitionRecord.
+struct RecordFile {
+  Fd file;
+  Mapping mapping;
+};
+
 // The host's files: its identity on disk, and its records on tmpfs. Locked against a second daemon.
 class StateDir {
  public:
@@ -30,14 +36,10 @@ class StateDir {
   [[nodiscard]] std::string channel_name() const { return succession_.channel_name; }
 
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
-  struct Unnamed {
-    Fd file;
-    Mapping mapping;
-  };
-  [[nodiscard]] Result<Unnamed> new_record() const;
+  [[nodiscard]] Result<RecordFile> new_record() const;
   [[nodiscard]] Result<> name_record(int file, const ClientRecord& client) const;
   void remove_record(const ClientRecord& client) const;
-  [[nodiscard]] Result<std::vector<Mapping>> existing_records() const;
+  [[nodiscard]] Result<std::vector<RecordFile>> existing_records() const;
 
  private:
   [[nodiscard]] std::filesystem::path path_of(const ClientRecord& client) const;

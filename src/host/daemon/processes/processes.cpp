@@ -41,10 +41,12 @@ Result<> Processes::watch(Watched watched) {
   return {};
 }
 
-Result<std::unique_ptr<Replicas>> Processes::new_replicas() const {
-  return state_.new_record().map([&](StateDir::Unnamed&& record) {
+Result<std::unique_ptr<Replicas>> Processes::new_replicas() const try {
+  return state_.new_record().map([&](RecordFile&& record) {
     return std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
   });
+} catch (const std::bad_alloc&) {
+  return fail("{}", kOutOfMappings);
 }
 
 Result<std::shared_ptr<ServedProcess>> Processes::start_new(std::shared_ptr<Run> run, Fd userfaultfd,
@@ -77,7 +79,7 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
   auto task = Task::process(pid);
   FARFENCE_TRY(task);
   FARFENCE_TRY(hold_run(pid, origin.run));
-  FARFENCE_TRY(state_.name_record(std::exchange(origin.replicas->unnamed_file, {}).get(), client));
+  FARFENCE_TRY(state_.name_record(origin.replicas->file.get(), client));
   process->set_process(pid, std::move(task->pidfd));
   if (Result<> watched = watch({.pidfd = std::move(evictor.pidfd), .process = process}); !watched) {
     end(*process);

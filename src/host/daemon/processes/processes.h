@@ -61,11 +61,11 @@ class Processes final : private Nursery {
     std::shared_ptr<ServedProcess> process;
   };
   struct Survivor {
-    Mapping record;
+    RecordFile record;
     Task evictor;
     std::shared_ptr<Run> run;
 
-    [[nodiscard]] const PartitionRecord& partition() const { return *record.as<PartitionRecord>(); }
+    [[nodiscard]] const PartitionRecord& partition() const { return *record.mapping.as<PartitionRecord>(); }
   };
 
   Result<ChildRecord> expect_child() override;

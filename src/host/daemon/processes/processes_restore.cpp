@@ -43,12 +43,12 @@ Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
   auto records = state_.existing_records();
   FARFENCE_TRY(records);
   std::vector<Survivor> survivors;
-  for (Mapping& record : *records) {
-    const ClientRecord& client = record.as<PartitionRecord>()->client;
+  for (RecordFile& record : *records) {
+    const ClientRecord& client = record.mapping.as<PartitionRecord>()->client;
     auto evictor = Task::find_evictor(client);
     if (!evictor) return fail("cannot take over process {}: {}", client.pid, evictor.error());
     if (!*evictor) {
-      Replicas replicas(std::move(record), Fd(), services_.fleet);
+      Replicas replicas(std::move(record.mapping), std::move(record.file), services_.fleet);
       bury(replicas);
       continue;
     }
@@ -95,7 +95,8 @@ Result<> Processes::take_over(Survivor survivor) {
   const ClientRecord client = survivor.partition().client;
   auto retaken = retake(evictor, client.ready);
   FARFENCE_TRY(retaken);
-  auto replicas = std::make_unique<Replicas>(std::move(record), Fd(), services_.fleet);
+  auto replicas =
+      std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
   if (!*retaken) {
     if (!evictor.is_ending()) {
       spdlog::warn("giving up process {}: it has closed or replaced its evictor's descriptors", client.pid);

@@ -14,7 +14,7 @@ ServedProcess::ServedProcess(HostServices& host, Origin origin)
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
-Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) {
+Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) try {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
   uint64_t inherited = 0;
@@ -37,6 +37,8 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
   self->pooled_.start(*self->partition_, *self);
   host.threads.listen(host.threads.pools().bulk, from.link.doorbell.get(), self->pooled_.number());
   return self;
+} catch (const std::bad_alloc&) {
+  return fail("{}", kOutOfMappings);
 }
 
 ServedProcess::~ServedProcess() {

@@ -12,6 +12,9 @@
 
 namespace farfence::host {
 
+inline constexpr std::string_view kOutOfMappings =
+    "the host daemon cannot map the tables of another process; see its `ulimit -v` and vm.max_map_count";
+
 // Where the children of fork wait to be adopted. No call blocks.
 class Nursery {
  public:
@@ -59,6 +62,10 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void set_process(int pid, Fd pidfd);
   void mark_ended() { ended_ = true; }
   void on_fleet_change() { wake_for_upkeep(); }
+  // The report of a fork cannot be read while the daemon is out of descriptors, and is signalled only once.
+  void read_leftover_reports() {
+    if (origin_.arena->has_reports()) pooled_.wake_for_faults(true);
+  }
 
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] const Origin& origin() const { return origin_; }

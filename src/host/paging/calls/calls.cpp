@@ -67,8 +67,13 @@ bool Calls::holds_orders() const {
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.pages.within_arena()) return Refusal::invalid;
   switch (call.kind) {
-    case Kind::commit:
-      return commit(call, now);
+    case Kind::commit: {
+      const Verdict verdict = commit(call, now);
+      if (verdict && verdict != Refusal::none)
+        context_.replicas.unback_closed(extent_of(call.pages.first),
+                                        extent_of(call.pages.end() + kExtentPages - 1));
+      return verdict;
+    }
     case Kind::discard:
       return discard(call);
     case Kind::release: {
@@ -178,6 +183,7 @@ void Calls::release(PageRange pages) {
        at = open.lower_bound(first)) {
     context_.map.close(*at);
   }
+  context_.replicas.unback_closed(first, extent_of(pages.end()));
 }
 
 Calls::Verdict Calls::flush(Call& call) {
