@@ -75,8 +75,8 @@ target_link_libraries(clean_pages PRIVATE behaviour_support GTest::gtest)
 add_executable(inline_exec behaviour/inline_exec.cpp)
 target_link_libraries(inline_exec PRIVATE behaviour_support)
 
-add_executable(given_up_signal_stack behaviour/given_up_signal_stack.cpp)
-target_link_libraries(given_up_signal_stack PRIVATE behaviour_support)
+add_executable(awkward_trap behaviour/awkward_trap.cpp)
+target_link_libraries(awkward_trap PRIVATE behaviour_support)
 
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
