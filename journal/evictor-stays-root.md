@@ -1,0 +1,24 @@
+# The evictor stayed root after the program had dropped it
+
+**Found by** a model that read the code, and shown on 0.4.0. After `setuid`, `farfence-evict` still had user 0 and every capability, in the program's address space.
+
+**Cause.** Each thread has its own identity, and libc changes only those of the threads that it made.
+
+**Fix.** The evictor follows. It takes the program's user and group ids, drops its supplementary groups, and keeps no capability but the two that change ids, while
+the program has them. In a run, `setuid`, its relatives and `capset` return only after that. It also reads the first thread's identity about once a second, which covers the
+library alone and inline calls.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Follow | Becoming `nobody` at the start | Any process of that user could then kill a root program through the thread |
+| Change nothing until the program has | Dropping capabilities at the start | A service's filter may kill for `capset` |
+| Replace six functions by name | Detours | With threads, libc takes the call's number from memory |
+| Put the dumpable flag back | | Linux clears it for the whole process when any thread changes its ids, and servers set it again after their own change |
+| Keep the thread's seccomp filter | | It does not follow `chroot`, and may follow late |
+
+**Cost.** A process that has something to give up holds one more descriptor in the evictor's table, and reads it at most ten times a second. `setuid` waits for another thread's memory call.
+
+**What is left.** With the library alone, or after an inline call, the thread keeps its identity for up to a second. It keeps it for good if the process also had no `/proc` when it attached,
+or its first thread has ended. It does not follow a seccomp filter or Landlock rules that the program gives only its own threads.
+
+**Tests.** `tests/system/test_privileges.py`.
