@@ -183,6 +183,12 @@ struct Nudges {
   std::array<Answer, kNudgeSlots> answers;
 };
 
+// Why the daemon is about to kill the process. The evictor tells the program's user, and rings the doorbell.
+struct KillNotice {
+  std::atomic<bool> untold;  // Set by the daemon, after the reason. Cleared by the evictor.
+  FixedText<320> reason;
+};
+
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -232,6 +238,7 @@ struct Channel {
   Hints hints;
   Previews previews;
   Nudges nudges;
+  KillNotice kill_notice;
   alignas(64) Statistics statistics;
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

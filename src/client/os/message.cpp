@@ -23,11 +23,10 @@ extern "C" {
 
 namespace {
 
-std::optional<FileIdentity> present_standard_error() {
+std::optional<FileIdentity> identity_of(int descriptor) {
   constexpr int kOfDescriptor = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
   struct statx file{};
-  if (sys(SYS_statx, STDERR_FILENO, "", kOfDescriptor, STATX_INO | STATX_BTIME, &file) < 0)
-    return std::nullopt;
+  if (sys(SYS_statx, descriptor, "", kOfDescriptor, STATX_INO | STATX_BTIME, &file) < 0) return std::nullopt;
   return FileIdentity{file.stx_dev_major, file.stx_dev_minor, file.stx_ino,
                       static_cast<uint64_t>(file.stx_btime.tv_sec), file.stx_btime.tv_nsec};
 }
@@ -38,11 +37,11 @@ bool standard_error_survives_exec() { return sys(SYS_fcntl, STDERR_FILENO, F_GET
 [[gnu::constructor(101)]] void note_standard_error() {
   if (farfence_standard_error_1.noted) return;
   farfence_standard_error_1.noted = true;
-  if (standard_error_survives_exec()) farfence_standard_error_1.file = present_standard_error();
+  if (standard_error_survives_exec()) farfence_standard_error_1.file = identity_of(STDERR_FILENO);
 }
 
-bool write_line(Words words, int milliseconds) {
-  pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
+bool write_line(int descriptor, Words words, int milliseconds) {
+  pollfd error{.fd = descriptor, .events = POLLOUT};
   if (sys(SYS_poll, &error, 1, milliseconds) != 1 || error.revents != POLLOUT) return false;
   Message line({"farfence: "});
   line.append(words).append({"\n"});
@@ -52,7 +51,7 @@ bool write_line(Words words, int milliseconds) {
   const uint64_t mask = change_signal_mask(SIG_BLOCK, kRaised | signal_bit(SIGTTOU));
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
-  const long result = sys(SYS_write, STDERR_FILENO, line.c_str(), line.view().size());
+  const long result = sys(SYS_write, descriptor, line.c_str(), line.view().size());
   if (result == -EPIPE || result == -EFBIG) {
     const uint64_t own = kRaised & ~pending;
     constexpr timespec kAtOnce{};
@@ -64,13 +63,15 @@ bool write_line(Words words, int milliseconds) {
 
 }  // namespace
 
-bool complain(Words words, int milliseconds) {
+bool complain(Words words, int milliseconds) { return complain_through(STDERR_FILENO, words, milliseconds); }
+
+bool complain_through(int descriptor, Words words, int milliseconds) {
   const std::optional<FileIdentity>& given = farfence_standard_error_1.file;
-  return given && given == present_standard_error() && write_line(words, milliseconds);
+  return given && given == identity_of(descriptor) && write_line(descriptor, words, milliseconds);
 }
 
 void complain_for_new_program(Words words) {
-  if (standard_error_survives_exec()) write_line(words, kMessagePatienceMilliseconds);
+  if (standard_error_survives_exec()) write_line(STDERR_FILENO, words, kMessagePatienceMilliseconds);
 }
 
 void stop_program(Words words) {

@@ -49,6 +49,8 @@ inline constexpr int kMessagePatienceMilliseconds = 1000;
 // To standard error, but only while that is the file which the process was given: descriptor 2 may have been
 // closed, and then reused for the program's data. Returns whether it wrote.
 bool complain(Words words, int milliseconds = kMessagePatienceMilliseconds);
+// The same, given a copy of descriptor 2.
+bool complain_through(int descriptor, Words words, int milliseconds = kMessagePatienceMilliseconds);
 // In place of a program that was about to start, to the standard error which that would have been given.
 void complain_for_new_program(Words words);
 

@@ -4,6 +4,7 @@
 #include "host/link/link_scheduler.h"
 #include "host/paging/calls/drops.h"
 #include "host/paging/calls/fork_stage.h"
+#include "host/paging/kill_notice.h"
 #include "host/paging/miss_times.h"
 #include "host/paging/run_terms.h"
 
@@ -72,6 +73,7 @@ struct Context : PartitionParts {
   ExtentMap& map;
   PageTable table;
   Drops drops{channel.drops, table, policy};
+  KillNotice kill_notice{channel.kill_notice, surroundings};
   const PageSealer sealer;
   FrameUsage usage;
   MissTimes miss_times;

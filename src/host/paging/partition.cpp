@@ -120,7 +120,8 @@ void Partition::maintain(Lane& lane, Instant now) {
   });
   Delivery zeros;
   loader_.claim_fresh(zeros);
-  due = std::min({due, review_fork_at, loader_.expire_read_ahead(now), outbox_.review(now)});
+  due = std::min({due, review_fork_at, context_.kill_notice.step(now), loader_.expire_read_ahead(now),
+                  outbox_.review(now)});
   Shipment shipment;
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});

@@ -39,6 +39,11 @@ class Eviction {
   [[nodiscard]] bool is_stuck(Instant now) const {
     return !busy_ && exhausted_ && outbox_.expected(now) == 0;
   }
+  // No page can leave until the process has finished an order, or its own turn.
+  [[nodiscard]] bool awaits_process() const {
+    return (busy_ && context_.channel.order.done != issued_) ||
+           context_.channel.drops.turn == channel::Drops::Turn::process;
+  }
   // For a fault that has found it stuck, and the overdraft spent. Only a page that is no longer pinned can
   // help.
   void hasten_retry(Instant now);

@@ -37,7 +37,7 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   for (const Fault& fault : faults) {
     if (!served(fault) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back({fault, now});
   }
-  if (context_.table.held() != admitted || !starved_) starved_since_ = kNever;
+  if (context_.table.held() != admitted || !starved_) starved_since_ = hopeless_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
   serve_hints(now);
   stale_faults_.wake_threads(context_.space);
@@ -247,12 +247,15 @@ bool Faults::find_frame(bool write, Instant now) {
   if (context_.free_frames() != 0) return true;
   const bool forking = context_.frozen() || (context_.fork == ForkStage::cloning && !write);
   if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
-  // A read does not wait for write-backs that are getting no answer.
-  const bool stuck = eviction_.is_stuck(now) || (!write && outbox_.stalled(now));
+  const bool starved_long = starved_since_ < now - kLongStarvation;
+  // A read does not wait for write-backs that are getting no answer, or for a process that stands still: the
+  // reader may be the tracer that it waits for.
+  const bool unanswered = outbox_.stalled(now) || (starved_long && eviction_.awaits_process());
+  const bool stuck = eviction_.is_stuck(now) || (!write && unanswered);
   const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                         context_.table.stuck() != 0;
   // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
-  const bool incurable = for_good || starved_since_ < now - kLongStarvation;
+  const bool incurable = for_good || starved_long;
   if (!context_.frozen() && stuck && (incurable || context_.run.latency_class) &&
       !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep,
@@ -261,14 +264,24 @@ bool Faults::find_frame(bool write, Instant now) {
       if (context_.free_frames() != 0) return true;
     }
     eviction_.hasten_retry(now);
-    if (for_good && starved_since_ < now - kStopAfter) {
-      context_.surroundings.stop_process(
-          "its pinned or locked pages exceed its quota and overdraft; if it is forbidden to call mbind, all "
-          "its dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, Lustre, FUSE)");
-    }
+    if (for_good && eviction_.is_stuck(now)) judge_pins(now);
   }
   starved_ = true;
   return false;
+}
+
+// Only pages that cannot leave hold the frames, and the overdraft is spent. They get some more tries, in time
+// during which this daemon runs.
+void Faults::judge_pins(Instant now) {
+  const Instant running = running_.read(now);
+  hopeless_since_ = std::min(hopeless_since_, running);
+  if (running - hopeless_since_ < kStopAfter) return;
+  context_.kill_notice.give(
+      "its pinned, locked or writable-and-executable pages exceed its quota and overdraft; if it is "
+      "forbidden "
+      "to call mbind, all its dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, "
+      "Lustre, FUSE)",
+      now);
 }
 
 void Faults::guess_at_write(const Fault& miss) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/running_clock.h"
 #include "host/paging/backoff.h"
 #include "host/paging/fetching/first_writes.h"
 #include "host/paging/fetching/prefetch.h"
@@ -50,6 +51,7 @@ class Faults {
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);
+  void judge_pins(Instant now);
   void guess_at_write(const Fault& miss);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
 
@@ -69,6 +71,8 @@ class Faults {
   Backoff backoff_{2ms};             // For those that wait.
   bool starved_ = false;
   Instant starved_since_ = kNever;
+  RunningClock running_{250ms};
+  Instant hopeless_since_ = kNever;  // By that clock.
 };
 
 }  // namespace farfence::host
