@@ -4,7 +4,9 @@
 #include <sched.h>
 
 #include "base/linux.h"
+#include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
+#include "client/os/kernel_files.h"
 #include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
 
@@ -30,6 +32,8 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS})
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
+  for (const int number : {SYS_pidfd_getfd, SYS_statx})
+    filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -44,6 +48,14 @@ bool is_for_this_process(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
 }
 
+uint32_t count_own_filters() { return (has_run_filter() ? 1 : 0) + (has_library_filter() ? 1 : 0); }
+
+// A tracer that reads far memory may wait for this thread, so the thread must not wait for the tracer. But a
+// foreign filter may be a tracer's, and would then fail the calls of a thread that is not traced.
+int flag_for_tracers() {
+  return own_status_number("\nSeccomp_filters:") == count_own_filters() ? CLONE_UNTRACED : 0;
+}
+
 }  // namespace
 
 MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_address) {
@@ -53,7 +65,7 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   phase_ = joining;
   constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
-  if (clone(entry, stack_.end(), kThread, this, nullptr, nullptr, &phase_) < 0) {
+  if (clone(entry, stack_.end(), kThread | flag_for_tracers(), this, nullptr, nullptr, &phase_) < 0) {
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);
@@ -114,7 +126,7 @@ MaybeFailure Evictor::join_daemon() {
   sys(SYS_close, pidfd);
 
   LastThreadWatch::open();  // Before the descriptors that the thread can do without.
-  const uint32_t own_filters = (has_run_filter() ? 1 : 0) + (has_library_filter() ? 1 : 0);
+  const uint32_t own_filters = count_own_filters();
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory(own_filters)) return failure;
   follower_.open();
@@ -167,6 +179,10 @@ void Evictor::serve() {
       ring_doorbell();
     }
     if (phase_ == on_errand) do_errand();
+    if (channel.kill_notice.untold) {
+      tell_of_kill(channel.kill_notice, remover_.own_pidfd());
+      ring_doorbell();
+    }
     follower_.look();
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);

@@ -24,6 +24,8 @@ class PageRemover {
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
   void carry_out(channel::Channel& channel);
 
+  [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
+
   // These three are for the process's other threads too. The kernel moves only writable pages, so dirty ones
   // that are not writable need one of two marks.
 

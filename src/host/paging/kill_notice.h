@@ -28,7 +28,7 @@ class KillNotice {
   // Returns when to call again.
   Instant step(Instant now) {
     if (due_ == kNever || (shared_.untold && now < due_)) return due_;
-    surroundings_.stop_process(std::exchange(reason_, {}));
+    surroundings_.stop_process(reason_);
     return due_ = kNever;
   }
 

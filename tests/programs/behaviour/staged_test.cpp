@@ -1,6 +1,9 @@
 // Cases that need the library's hints under `farfence run`, or something done from outside.
 // test_staged.py runs each.
+#include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <iostream>
@@ -104,6 +107,35 @@ TEST(Hints, AtFreedPagesTakeNoFrames) {
     farfence_fetch(addresses.data(), addresses.size());
   }
   expect_paged(pages(block, 1), 1);
+}
+
+TEST(Traced, WritesFromPagesThatComeAndGo) {
+  const Bytes block = map_filled(kBeyondQuota / 2, 1);
+  const int sink = static_cast<int>(must(open("/dev/null", O_WRONLY)));
+  const Pressure pressure;
+  std::minstd_rand random;
+  for (int round = 0; round < 5'000; ++round)
+    must(write(sink, pages(block, random() % page_count(block)).data(), 8));
+}
+
+TEST(Stopped, ChildIsReadBeyondItsFreeFrames) {
+  const Bytes block = map_apart(kBeyondQuota);
+  const pid_t child = start_child([&] {
+    fill(block, 1);
+    evict(block);
+    press();
+    raise(SIGSTOP);
+  });
+  must(waitpid(child, nullptr, WUNTRACED));
+  for (size_t index = 0; index < 200; ++index) {
+    std::array<uint64_t, 1> word{};
+    const iovec here{word.data(), sizeof word};
+    const iovec there{pages(block, index * 7919 % page_count(block)).data(), sizeof word};
+    must(process_vm_readv(child, &here, 1, &there, 1, 0));
+    ASSERT_HOLDS(std::as_writable_bytes(std::span(word)), 1, there.iov_base);
+  }
+  kill(child, SIGCONT);
+  EXPECT_TRUE(succeeds(child));
 }
 
 TEST(Sandbox, AFilterThatForbidsMbindIsRefusedOrHarmless) {

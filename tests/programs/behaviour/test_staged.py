@@ -2,6 +2,8 @@
 
 import os
 import random
+import signal
+import subprocess
 import time
 
 import pytest
@@ -14,9 +16,9 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 QUOTA = 8 * MiB
 
 
-def start(cluster, cases, directory, *options, program="staged_behaviour", machine=()):
+def start(cluster, cases, directory, program="staged_behaviour", machine=(), **popen):
     argv = [*machine, *cluster.prefix(limit=QUOTA), BUILD / "tests/programs" / program, f"--gtest_filter={cases}"]
-    return cluster.spawn([*argv, *options], cwd=directory, env={**os.environ, "QUOTA_BYTES": str(QUOTA)})
+    return cluster.spawn(argv, cwd=directory, env={**os.environ, "QUOTA_BYTES": str(QUOTA)}, **popen)
 
 
 def await_waiting(program):
@@ -24,7 +26,7 @@ def await_waiting(program):
 
 
 def assert_passes(program):
-    output = program.communicate("\n", timeout=120)[0]
+    output = program.communicate("\n", timeout=60)[0]
     assert program.returncode == 0 and "[       OK ]" in output, f"status {program.returncode}\n{output}"
 
 
@@ -62,6 +64,20 @@ def test_mremap_of_lost_pages_fails(make_cluster, tmp_path):
 def test_hints(case, make_cluster, tmp_path):
     cluster = make_cluster(cache="64M", donor_size="1G", host_option="polling-cores=1")
     assert_passes(start(cluster, f"Hints.{case}", tmp_path))
+
+
+def test_a_tracer_that_follows_threads_and_reads_their_buffers(cluster, tmp_path):
+    assert_passes(start(cluster, "Traced.*", tmp_path, machine=["strace", "-f", "-o", os.devnull]))
+
+
+def test_a_stopped_process_can_be_read(cluster, tmp_path):
+    assert_passes(start(cluster, "Stopped.*", tmp_path))
+
+
+def test_a_program_is_told_why_it_is_killed(cluster, tmp_path):
+    program = start(cluster, "WritableCode.BeyondTheQuota*", tmp_path, program="behaviour", stderr=subprocess.PIPE)
+    assert "killing this process: its pinned" in program.communicate(timeout=60)[1]
+    assert program.returncode == -signal.SIGKILL
 
 
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")

@@ -265,6 +265,41 @@ TEST_F(FirstWrite, LeavesThePageCleanIfTheCallIsRefused) {
   EXPECT_FALSE(channel.unprotected.test(kPage));
 }
 
+// Clean pages fill the quota and the overdraft, and the evictor can remove none.
+class LockedPages : public LoneProcess {
+ protected:
+  static constexpr Extent kExtents = 24;
+
+  std::vector<ResidentRun> commit() {
+    for (Extent extent = 0; extent <= kExtents; ++extent) {
+      replicas.map.open(extent);
+      replicas.map.commit(extent);
+    }
+    return {{.pages = {0, kExtents * kExtentPages}}};
+  }
+  // Returns whether the process is to be killed.
+  bool wait_for_frame(Duration how_long) {
+    const Fault fault{.page = first_page_of(kExtents)};
+    for (const Instant end = time + how_long; time < end && !channel.kill_notice.untold; time += 1ms) {
+      for (channel::OrderedPage& page : channel.order.pages) page.outcome = channel::Outcome::stayed;
+      channel.order.done = channel.order.issued.load();
+      partition.maintain(bulk_lane, time);
+      partition.serve({&fault, 1}, bulk_lane, time);
+    }
+    return channel.kill_notice.untold;
+  }
+
+  Instant time = now;
+  Partition partition{parts, commit(), false, now};
+};
+
+TEST_F(LockedPages, AreFatalOnlyAfterTwoSecondsInWhichTheDaemonRan) {
+  EXPECT_FALSE(wait_for_frame(500ms));
+  time += 1min;
+  EXPECT_FALSE(wait_for_frame(500ms));
+  EXPECT_TRUE(wait_for_frame(3s));
+}
+
 class FreshRuns : public LoneProcess, protected StoredPages {
  protected:
   void queue(PageRange pages, bool write = true) {
