@@ -32,6 +32,44 @@ TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {
   EXPECT_EQ(read(0, 1, 0, {owner, kTicket}).version, 1);
 }
 
+TEST_F(DonorTest, AnotherDonorAtASourcesAddressDeniesNothing) {
+  fill(0, 2, 0, 0);
+  wire::Sync request = sync_from(2, {1}, 1);
+  ++request.sources[0].generation;
+  EXPECT_EQ(sync(request).conclusive, 0);
+  --request.sources[0].generation;
+  EXPECT_EQ(sync(request).conclusive, 1);
+}
+
+TEST_F(DonorTest, AFreeThatWasHeldUpPastItsDeadlineIsVoid) {
+  fill(0, 1, 0, 1);
+  ask(0, Kind::free, 1, wire::FreeItem{.copy = 1, .deadline = now - 1ms});
+  EXPECT_EQ(read(0, 1, 0).status, Status::ok);
+  ask(0, Kind::free, 1, wire::FreeItem{.copy = 1, .deadline = now + 1ms});
+  EXPECT_EQ(read(0, 1, 0).status, Status::no_such_copy);
+}
+
+TEST_F(DonorTest, AFreeThatAListHasOvertakenIsVoid) {
+  fill(0, 1, 0, 1);
+  const uint64_t before_free = last_id++;
+  ASSERT_EQ(header_of(ask(0, Kind::list, 0, wire::List{})).count, 1);
+  last_id = before_free;
+  ask(0, Kind::free, 1, wire::FreeItem{1});
+  EXPECT_EQ(read(0, 1, 0).status, Status::ok);
+}
+
+TEST_F(DonorTest, ALateGrantDoesNotMakeAFreedCloneAgain) {
+  const auto clone = [&] {
+    ask(0, Kind::grant, 1, wire::Grant{kTicket, wire::kFullCeiling},
+        wire::GrantItem{.copy = 2, .clone_of = 1});
+    return read(0, 2, 0).status;
+  };
+  fill(0, 1, 0, 1);
+  ASSERT_EQ(clone(), Status::ok);
+  ask(0, Kind::free, 1, wire::FreeItem{2});
+  EXPECT_EQ(clone(), Status::no_such_copy);
+}
+
 TEST_F(DonorTest, PagesAreLeftToTheirSealsOnlyForTheHostThatCanOpenThem) {
   fill(0, 1, 0, 1);
   EXPECT_FALSE(nodes[0]->last_path.sealed_payload);

@@ -89,6 +89,19 @@ auto survey(const Processes& processes, Cache& cache) {
   return reports;
 }
 
+void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) {
+  if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
+  total.committed_extents += report.committed_extents;
+  total.single_copy_extents += report.single_copy_extents;
+  total.sourceless_extents += report.sourceless_extents;
+  total.pages_in_doubt |= report.pages_in_doubt;
+  total.reads_blocked |= report.reads_blocked;
+  if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
+  total.lost_pages += report.lost_pages;
+  if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
+  for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
+}
+
 Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors) {
   std::vector<std::string> absent;
   for (const DonorReport& donor : donors) {
@@ -158,7 +171,7 @@ Json Commands::status() const {
   for (const Duration bound : MissTimes::kBounds) status["miss_bounds_seconds"].push_back(to_seconds(bound));
   PartitionReport total;
   for (auto& [process, report] : survey(processes_, cache_)) {
-    if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
+    add_to(total, report, donors_heard);
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
@@ -168,16 +181,10 @@ Json Commands::status() const {
     entry["longest_wait_seconds"] = to_seconds(now - std::min(wait.since, now));
     entry["waits_for"] = wait.since == kNever ? Json() : Json(wait.for_what);
     entry["class"] = run.terms.latency_class ? "latency" : "batch";
-
-    total.committed_extents += report.committed_extents;
-    total.single_copy_extents += report.single_copy_extents;
-    total.sourceless_extents += report.sourceless_extents;
-    total.pages_in_doubt |= report.pages_in_doubt;
-    total.reads_blocked |= report.reads_blocked;
-    if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
-    total.lost_pages += report.lost_pages;
-    if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
-    for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
+  }
+  for (const auto& child : processes_.newborn()) {
+    PartitionReport report = child->report();
+    add_to(total, report, donors_heard);
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;

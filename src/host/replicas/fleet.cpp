@@ -2,6 +2,7 @@
 #include "host/replicas/fleet.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace farfence::host {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr unsigned kRepairsAtOnce = 16;
 constexpr Duration kLoadGoesStale = 500ms;
 constexpr Duration kLongestWaitForFrees = 500ms;
+constexpr Duration kCutLasts = 30s;
 constexpr Duration kWaitForFirstWord = 200ms;
 
 }  // namespace
@@ -179,6 +181,19 @@ void Fleet::note_full(DonorIndex donor, uint32_t ceiling) {
   view.committed_extents = std::max(view.committed_extents, extents_allowed(view, ceiling));
 }
 
+void Fleet::note_cut(DonorIndex source, DonorIndex target, Instant now) {
+  const std::lock_guard lock(mutex_);
+  donors_[source].cuts[target] = now;
+}
+
+std::vector<DonorIndex> Fleet::cut_off_from(DonorIndex source, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::map<DonorIndex, Instant>& cuts = donors_[source].cuts;
+  std::erase_if(cuts, [&](const auto& cut) { return now - cut.second > kCutLasts; });
+  const auto targets = std::views::keys(cuts);
+  return {targets.begin(), targets.end()};
+}
+
 Instant Fleet::balance(Instant now) {
   if (now < next_balance_) return next_balance_;
   next_balance_ = now + kBalanceRound;
@@ -254,6 +269,8 @@ bool Fleet::begin_asking(DonorIndex donor, Instant now, Instant overdue) {
   Instant next = signals_[donor].next_sync;
   return now >= next && signals_[donor].next_sync.compare_exchange_strong(next, overdue);
 }
+
+bool Fleet::repairs_at_bound() const { return repairs_ >= kRepairsAtOnce; }
 
 bool Fleet::begin_repair() {
   if (++repairs_ <= kRepairsAtOnce) return true;

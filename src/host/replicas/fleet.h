@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "host/replicas/absences.h"
 #include "host/replicas/balance.h"
 #include "host/replicas/copy_register.h"
 #include "host/replicas/trials.h"
@@ -92,6 +93,9 @@ class Fleet final : private Trials::Surroundings {
   // For any other. It is freed only on fresh word of both keepers, and otherwise comes back as a stray.
   void part_with(CopyRef copy, const Keepers& keepers);
   void note_full(DonorIndex donor, uint32_t ceiling);
+  // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
+  void note_cut(DonorIndex source, DonorIndex target, Instant now);
+  [[nodiscard]] std::vector<DonorIndex> cut_off_from(DonorIndex source, Instant now);
 
   // Rises, with the revision, when there are new moves to claim. Those not claimed within the round lapse.
   [[nodiscard]] uint64_t balance_round() const { return balance_round_; }
@@ -114,6 +118,7 @@ class Fleet final : private Trials::Surroundings {
   // Bounds the repairs that the whole host has under way.
   [[nodiscard]] bool begin_repair();
   void end_repair() { --repairs_; }
+  [[nodiscard]] bool repairs_at_bound() const;
   // A request for a sync is as large as two pages, and every host has some for a donor that has restarted.
   // So each leaves only one unanswered there, until `overdue`. False if it has one already.
   [[nodiscard]] bool begin_asking(DonorIndex donor, Instant now, Instant overdue);
@@ -127,7 +132,9 @@ class Fleet final : private Trials::Surroundings {
  private:
   struct Donor {
     Pulse pulse;
+    Absences absences;
     CopyRegister copies;
+    std::map<DonorIndex, Instant> cuts;  // When each other donor last failed to pull from it.
     uint64_t directory_digest = 0;
     uint64_t ended_boot = 0;     // The one by which it knew this host.
     bool warned = false;         // That it refuses this host.

@@ -60,7 +60,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
   if (silent_since <= now) {
     const Duration grace = kGrace + kGraceSpread * Dice(options_.random_seed).below(1000) / 1000;
     // The grace starts again when a host that was cut off gets back in touch, or it would repair everything.
-    const bool past_grace = now - std::max(silent_since, cut_off_at_) > grace;
+    const bool past_grace = donor.absences.on_silence(std::max(silent_since, cut_off_at_), now) > grace;
     view.health = past_grace ? Health::down : Health::silent;
     // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
     if (past_grace && donor.pulse.silent(now)) view.capacity_extents = record_.donors[index].capacity_extents;
@@ -139,6 +139,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].least_round_trip = donors_[asked].pulse.least_round_trip();
   signals_[asked].suspected = false;
   donors_[asked].last_answered = header.id;
+  if (view_[asked].up()) donors_[asked].absences.on_return(now);
   donors_[asked].ended_boot = 0;
   donors_[asked].warned = false;
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);

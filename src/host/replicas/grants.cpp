@@ -14,7 +14,11 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
   absl::InlinedVector<DonorIndex, kMaxCopies> holders;
   for (const Copy& copy : map_.copies(extent)) holders.push_back(copy.donor());
   request.holders = holders;
-  if (partner != nullptr) request.other_domain = map_.view()[partner->donor()].domain;
+  std::vector<DonorIndex> cut_off;
+  if (partner != nullptr) {
+    request.other_domain = map_.view()[partner->donor()].domain;
+    request.cut_off = cut_off = fleet_.cut_off_from(partner->donor(), now);
+  }
   const auto placed = fleet_.place_copy(request, now);
   if (!placed) return placed.error();
   map_.make_way(extent, partner);

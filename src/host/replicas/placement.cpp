@@ -130,7 +130,10 @@ tl::expected<DonorIndex, channel::Refusal> place(const FleetView& fleet, const P
     if (has_room(donor, request.ceiling)) candidates.push_back(static_cast<DonorIndex>(index));
   }
   const auto avoided = [&](DonorIndex donor) { return fleet[donor].avoided(); };
-  if (request.sound_only || !std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
+  const auto cut_off = [&](DonorIndex donor) { return std::ranges::count(request.cut_off, donor) != 0; };
+  if (request.sound_only) std::erase_if(candidates, avoided);
+  if (!std::ranges::all_of(candidates, cut_off)) std::erase_if(candidates, cut_off);
+  if (!std::ranges::all_of(candidates, avoided)) std::erase_if(candidates, avoided);
   if (candidates.empty()) {
     return tl::unexpected(reachable ? channel::Refusal::capacity : channel::Refusal::replicas);
   }

@@ -28,6 +28,7 @@ struct PlacementRequest {
   uint32_t ceiling = 0;
   std::span<const DonorIndex> holders;   // Never chosen.
   std::optional<uint32_t> other_domain;  // Of the copy that the new one is to pair with.
+  std::span<const DonorIndex> cut_off;   // From that copy's donor, lately. They are the very last resort.
   bool sound_only = false;               // Otherwise an ailing donor is the last resort.
 };
 

@@ -19,6 +19,11 @@ constexpr Duration kRetry = 200ms;
 constexpr Duration kSyncPatience = 30ms;
 constexpr Duration kLongestSyncPatience = 500ms;
 
+Extent next_in_ring(const absl::btree_set<Extent>& extents, Extent last) {
+  const auto next = extents.upper_bound(last);
+  return next == extents.end() ? *extents.begin() : *next;
+}
+
 }  // namespace
 
 Repair::~Repair() {
@@ -40,17 +45,22 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
   const bool room_for_grants = grants_.pending() <= kGrantsAtOnce / 2;
   for (size_t left = kChangesAtOnce; room_for_grants && left != 0 && !queued_unwritten_.empty(); --left)
     regrant(queued_unwritten_.extract(queued_unwritten_.begin()).value(), now);
-  // Donors make moves wait for repairs, so no repair may wait for a move.
-  const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
-  while (!queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce && fleet_.begin_repair()) {
-    const Extent extent = queued_.extract(queued_.begin()).value();
-    jobs_[extent].counted = true;
-    reconcile(extent, now);
-  }
+  start_jobs(now);
   if (std::exchange(balance_round_, fleet_.balance_round()) != balance_round_) start_moves(now);
   const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
   if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
   return queued_.empty() && queued_unwritten_.empty() ? next : std::min(next, now + kQueuePoll);
+}
+
+void Repair::start_jobs(Instant now) {
+  // Donors make moves wait for repairs, so no repair may wait for a move.
+  const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
+  while (now >= rest_until_ && !queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce &&
+         fleet_.begin_repair()) {
+    last_started_ = next_in_ring(queued_, last_started_);
+    jobs_[last_started_].counted = true;
+    reconcile(last_started_, now);
+  }
 }
 
 // The copies to end up with: at most two, in different domains, on donors that are up and staying.
@@ -136,8 +146,7 @@ void Repair::start_moves(Instant now) {
   std::vector<Move> moves = fleet_.moves();
   const auto& extents = map_.open_extents();
   for (size_t left = std::min(extents.size(), kExtentsConsidered); left != 0 && !moves.empty(); --left) {
-    const auto next = extents.upper_bound(last_considered_);
-    last_considered_ = next == extents.end() ? *extents.begin() : *next;
+    last_considered_ = next_in_ring(extents, last_considered_);
     start_move(last_considered_, moves, now);
   }
 }
@@ -154,6 +163,7 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const size_t leaving = copies[0].donor() == from ? 0 : 1;
   if (fleet_.claim_move(from) &&
       grants_.add_spare_copy(extent, copies[1 - leaving], ceiling, now) == Refusal::none) {
+    queued_.erase(extent);  // Or its job would be counted twice.
     jobs_[extent] = {.counted = fleet_.begin_repair()};
     map_.set_leaving(extent, copies[leaving].id());
   }
@@ -254,6 +264,8 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     inquest_.close(extent);
     return map_.set_complete(extent, target, true);
   }
+  // Other processes poll for a job. One whose syncs keep failing would never leave them any.
+  if (fleet_.repairs_at_bound()) rest_until_ = now + 2 * kQueuePoll;
   end_job(extent);
   retry_later(extent, now);
   if (result.conclusive == 0) {
@@ -273,9 +285,9 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   if (map_.count_failed_pull(extent, stranded) % kFailedPullsForDetour != 0) return;
   const Copies copies = map_.read_order(extent);
   const Copy& source = copies.front();
-  if (source.complete && map_.view()[source.donor()].up()) {
-    grants_.add_copy(extent, &source, wire::kFullCeiling, now);
-  }
+  if (!source.complete || !map_.view()[source.donor()].up()) return;
+  fleet_.note_cut(source.donor(), map_.find(extent, stranded)->donor(), now);
+  grants_.add_copy(extent, &source, wire::kFullCeiling, now);
 }
 
 void Repair::lose_all(Extent extent, Instant now) {

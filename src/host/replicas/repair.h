@@ -60,6 +60,7 @@ class Repair {
   [[nodiscard]] Copies to_complete(Extent extent) const;
   void relieve(Extent extent, Instant now);
   void add_copies(Extent extent, Instant now);
+  void start_jobs(Instant now);
   void start_moves(Instant now);
   void start_move(Extent extent, std::vector<Move>& moves, Instant now);
   void advance(Extent extent, Job& job, Instant now);
@@ -82,6 +83,8 @@ class Repair {
 
   std::map<Extent, Job> jobs_;
   absl::btree_set<Extent> queued_;            // For a job.
+  Extent last_started_ = 0;                   // Jobs go round, so extents that keep coming back starve none.
+  Instant rest_until_{};                      // No job starts before.
   absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
   absl::btree_set<Extent> parked_;            // Until retry_at_.
   Instant retry_at_ = kNever;

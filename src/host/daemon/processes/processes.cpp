@@ -37,6 +37,9 @@ Result<> Processes::watch(Watched watched) {
   const int fd = watched.pidfd.get();
   const Run& run = watched.process ? *watched.process->origin().run : *watched.run;
   FARFENCE_TRY(tender_of(run).watch(&run, fd, [this, fd] { on_ended(fd); }));
+  std::erase_if(newborn_, [&](const auto& child) {
+    return !child.owner_before(watched.process) && !watched.process.owner_before(child);
+  });
   watched_.emplace(fd, std::move(watched));
   return {};
 }
@@ -126,6 +129,7 @@ void Processes::end(ServedProcess& process) const {
 }
 
 void Processes::on_fleet_change() {
+  for (const auto& child : newborn()) child->on_fleet_change();
   const std::lock_guard lock(mutex_);
   for (const auto& [fd, watched] : watched_) {
     if (watched.process) watched.process->on_fleet_change();

@@ -45,6 +45,8 @@ class Processes final : private Nursery {
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
+  // The children of fork that have yet to adopt their partitions. The list above leaves them out.
+  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> newborn() const;
 
  private:
   struct Child {
@@ -100,8 +102,10 @@ class Processes final : private Nursery {
   mutable std::mutex mutex_;
   std::condition_variable child_started_;
   std::map<uint64_t, Child> children_;  // By ticket.
-  std::map<int, Watched> watched_;      // By descriptor.
-  std::jthread evictor_search_;         // Reading another process's /proc can block.
+  // Started, and not enrolled. Whoever has claimed one owns it.
+  std::vector<std::weak_ptr<ServedProcess>> newborn_;
+  std::map<int, Watched> watched_;  // By descriptor.
+  std::jthread evictor_search_;     // Reading another process's /proc can block.
 };
 
 }  // namespace farfence::host

@@ -45,7 +45,18 @@ void Processes::tend_birth(uint64_t ticket) {
   }
   lock.lock();
   child.process = std::move(*process);
+  std::erase_if(newborn_, [](const auto& earlier) { return earlier.expired(); });
+  newborn_.push_back(child.process);
   child_started_.notify_all();
+}
+
+std::vector<std::shared_ptr<ServedProcess>> Processes::newborn() const {
+  std::vector<std::shared_ptr<ServedProcess>> children;
+  const std::lock_guard lock(mutex_);
+  for (const auto& child : newborn_) {
+    if (auto process = child.lock()) children.push_back(std::move(process));
+  }
+  return children;
 }
 
 // Unless it has been claimed.

@@ -56,7 +56,8 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     }
     if (!hasten_repair()) {
       if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
-      return now - hopeful_at_ > Commitment::kPatience ? std::optional(Refusal::replicas) : std::nullopt;
+      const bool hopeless = now - hopeful_at_ > Commitment::kPatience || is_stranded(now);
+      return hopeless ? std::optional(Refusal::replicas) : std::nullopt;
     }
     stage_ = ForkStage::draining;
     drain_until_ = now + kLongestDrain;
@@ -120,6 +121,18 @@ bool Snapshot::hasten_repair() {
   if (unsafe_.empty()) std::ranges::remove_copy_if(map.open_extents(), std::back_inserter(unsafe_), safe);
   for (const Extent extent : hastened()) map.note_waiter(extent, ExtentMap::Waiter::read);
   return unsafe_.empty();
+}
+
+// Whether repair has long found no donor that can reach an extent's source.
+bool Snapshot::is_stranded(Instant now) {
+  constexpr Duration kTimeForDetours = 10s;
+  const Extent extent = unsafe_.front();
+  if (std::ranges::none_of(context_.map.copies(extent), &Copy::failed_pulls)) {
+    stranded_.second = kNever;
+  } else if (stranded_.first != extent || stranded_.second == kNever) {
+    stranded_ = {extent, now};
+  }
+  return stranded_.second < now - kTimeForDetours;
 }
 
 // Other processes may take the room that is made, but not for ever.

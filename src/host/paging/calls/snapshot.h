@@ -51,6 +51,7 @@ class Snapshot {
  private:
   [[nodiscard]] bool all_safe() const;
   [[nodiscard]] bool hasten_repair();
+  [[nodiscard]] bool is_stranded(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
   void start_again(Instant now);
@@ -65,6 +66,7 @@ class Snapshot {
   ForkStage& stage_ = context_.fork;
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
   Instant hopeful_at_;         // When repair last had somewhere to copy to.
+  std::pair<Extent, Instant> stranded_{0, kNever};  // The first of them, and since when, if its pulls fail.
   Instant drain_until_{};
   Instant frozen_at_{};
   std::vector<UnwrittenPage> unwritten_;

@@ -1,0 +1,73 @@
+"""A program that is stopped within `fork` may stay so while donors are rebooted."""
+
+import contextlib
+import ctypes
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+import store
+from test_forks import next_step, start_parent
+
+PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_GETEVENTMSG, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4201, 0x4206, 0x4207
+TRACESYSGOOD, TRACEFORK = 1, 2
+EVENT_FORK = 1
+WAIT_ALL = 0x40000000
+SYS_CLONE = "56"
+
+
+def ptrace(request, pid, data=0):
+    libc = ctypes.CDLL(None, use_errno=True)
+    assert libc.ptrace(*map(ctypes.c_long, (request, pid, 0, data))) == 0, os.strerror(ctypes.get_errno())
+
+
+def copies(rig):
+    return sum(store.holdings(rig.store(donor))["copies"].total() for donor in rig.donors)
+
+
+@contextlib.contextmanager
+def stopped_in_fork(rig, parent, who):
+    """Holds the parent once its pages are cloned, or the child before its first instruction."""
+    before, pid = copies(rig), parent.pid
+    ptrace(PTRACE_SEIZE, pid, TRACESYSGOOD | TRACEFORK)
+    ptrace(PTRACE_INTERRUPT, pid)
+    print(file=parent.stdin, flush=True)
+    while (stop := os.waitpid(pid, WAIT_ALL)[1]) >> 16 != EVENT_FORK:
+        in_clone = Path(f"/proc/{pid}/syscall").read_text().split()[0] == SYS_CLONE
+        if who == "parent" and in_clone and copies(rig) > before:
+            break
+        ptrace(PTRACE_SYSCALL, pid, 0 if os.WSTOPSIG(stop) & 0x7f == signal.SIGTRAP else os.WSTOPSIG(stop))
+    else:
+        assert who == "child"
+        child = ctypes.c_long()
+        ptrace(PTRACE_GETEVENTMSG, pid, ctypes.addressof(child))
+        ptrace(PTRACE_DETACH, pid)
+        pid, _ = os.waitpid(child.value, WAIT_ALL)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH, pid)
+
+
+@pytest.mark.parametrize("who", ["parent", "child"])
+def test_donors_are_rebooted_in_turn(make_rig, who):
+    rig = make_rig(donors=3)
+    parent = start_parent(rig, 64)
+    with stopped_in_fork(rig, parent, who):
+        for donor in rig.donors:
+            rig.restart(donor, empty=True)
+            rig.await_health()
+    assert parent.stdout.readline() == "forked\n"
+    assert next_step(parent) == "right"
+
+
+def test_a_drain_ends(make_rig):
+    rig = make_rig(donors=4)
+    parent = start_parent(rig, 64)
+    with stopped_in_fork(rig, parent, "parent"):
+        rig.cli("drain", "donor0", "--no-wait")
+        rig.wait_for(lambda status: rig.entry(status, "donor0").get("committed_bytes") == 0)
+    assert parent.stdout.readline() == "forked\n"
+    assert next_step(parent) == "right"
