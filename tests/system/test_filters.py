@@ -1,8 +1,10 @@
-"""Every paged process has farfence's seccomp filter, and has it once."""
+"""Every paged process has farfence's seccomp filter, and has it once. The filter leaves local memory alone."""
 
 import re
 import sys
 from pathlib import Path
+
+import pytest
 
 from local_cluster import BUILD, FARFENCE, MiB, execute
 from test_library import MAKE_RING, python
@@ -55,3 +57,24 @@ if len(sys.argv) < 3:
     os.execv(sys.executable, [*sys.orig_argv, "again"])
 """)
     assert filters_in(execute(reload, env=cluster.env()).stdout) == [own_filters() + 1] * 3
+
+
+# As a store with many sparse shards does. The last of them lie below farfence's addresses.
+MAP_DOWN_PAST_THE_FILTER = """
+import mmap, os
+shard = os.memfd_create("shard")
+os.ftruncate(shard, 1 << 36)
+shards = [mmap.mmap(shard, 0, prot=mmap.PROT_READ) for _ in range(25 << 4)]
+for one in shards:
+    one.madvise(mmap.MADV_RANDOM)
+"""
+
+
+def test_a_library_program_may_map_tens_of_terabytes(cluster):
+    execute(python(MAP_DOWN_PAST_THE_FILTER), env=cluster.env())
+
+
+@pytest.mark.known_bug("library-filter-refuses-local-memory", shows="PermissionError")
+def test_so_may_a_program_that_it_starts(cluster):
+    execute(python(f"os.execv(sys.executable, [sys.executable, '-c', {MAP_DOWN_PAST_THE_FILTER!r}])"),
+            env=cluster.env())

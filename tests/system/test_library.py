@@ -69,12 +69,12 @@ def test_python_loads_it(cluster):
     execute(python("assert memory[::4096] == marks"), env=cluster.env())
 
 
-def test_it_changes_no_code_and_takes_only_its_arenas_addresses(cluster):
+def test_it_changes_no_code_and_takes_only_the_addresses_that_its_filter_guards(cluster):
     execute(python("""
 maps = open("/proc/self/smaps").read()
 import re
 [changed] = re.findall(r"r-xp.*/libc\\.so\\.6\\n(?:.*\\n)*?Anonymous: *(\\d+)", maps)
-assert changed == "0" and sum(map(int, re.findall(r"^Size: *(\\d+)", maps, re.M))) < 300 << 20
+assert changed == "0" and sum(map(int, re.findall(r"^Size: *(\\d+)", maps, re.M))) < (1024 + 44) << 20
 """), env=cluster.env())
 
 
