@@ -4,9 +4,9 @@ groups:
     rules:
       # Losing any single donor loses no data.
       - alert: FarfencePagesLost
-        expr: farfence_lost_bytes > 0
+        expr: farfence_problem{code="PAGES_LOST"}
         labels: {severity: critical}
-        annotations: {summary: "Far memory has no copy left"}
+        annotations: {summary: "Far memory has been lost"}
 
       # A process reads its latest write. Where it cannot, it waits, and never sees a stale page.
       - alert: FarfenceProgramsWaiting
@@ -49,6 +49,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.host }} has had pages with one copy for five minutes"}
+      - alert: FarfenceHostCutOff
+        expr: farfence_problem{code=~"PATH_DOWN|HOST_REFUSED"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A host cannot use a running donor"}
       - alert: FarfenceDonorDown
         expr: farfence_donor_up == 0
         for: 2m

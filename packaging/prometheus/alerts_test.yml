@@ -5,7 +5,6 @@ tests:
     interval: 1m
     input_series:
       - {series: 'farfence_health{verdict="ok"}', values: 1+0x10}
-      - {series: farfence_lost_bytes, values: 0+0x10}
       - {series: 'farfence_host_up{host="h"}', values: 1+0x10}
       - {series: 'farfence_host_blocked{host="h"}', values: 0+0x10}
       - {series: 'farfence_donor_up{donor="d"}', values: 1 0 1+0x8}
@@ -19,7 +18,8 @@ tests:
   - name: every rule fires
     interval: 1m
     input_series:
-      - {series: farfence_lost_bytes, values: 1+0x10}
+      - {series: 'farfence_problem{code="PAGES_LOST"}', values: 1+0x10}
+      - {series: 'farfence_problem{code="PATH_DOWN"}', values: 1+0x10}
       - {series: 'farfence_problem{code="TOO_FEW_DONORS"}', values: 1+0x10}
       - {series: 'farfence_host_blocked{host="h"}', values: 1+0x10}
       - {series: 'farfence_donor_up{donor="d"}', values: 0+0x10}
@@ -28,4 +28,4 @@ tests:
       - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 7+0x10}
       - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 8}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 9}]}

@@ -53,11 +53,31 @@ std::vector<std::string> silences(const std::vector<Node>& nodes) {
   return causes;
 }
 
+// A program that has lost pages has often died of it by now, so a loss stays a problem for a while.
+std::vector<std::string> recent_losses(const Survey& survey) {
+  constexpr double kSecondsShown = 600;
+  std::vector<std::string> losses;
+  for (const Node& host : survey.hosts) {
+    for (const Json& loss : list_of(host, "recent_losses")) {
+      if (loss.at("seconds_ago") > kSecondsShown) continue;
+      losses.push_back(
+          fmt::format("{} on {} ({})", loss.value("name", ""), host.name, format_size(loss.at("bytes"))));
+    }
+  }
+  return losses;
+}
+
 void check_pages(const Survey& survey, Problems& problems) {
-  if (const uint64_t lost = total_of(survey.hosts, "lost_bytes"); lost > 0) {
-    problems.push_back({"PAGES_LOST", "error", format_size(lost) + " has no copy left",
-                        "A program that touches those pages gets SIGBUS.",
-                        "Restart the programs that `farfence top` shows with lost pages."});
+  std::vector<std::string> losses;
+  if (const uint64_t lost = total_of(survey.hosts, "lost_bytes"); lost > 0)
+    losses.push_back(format_size(lost) + " has no copy left");
+  if (const auto recent = recent_losses(survey); !recent.empty())
+    losses.push_back("pages were lost in the last ten minutes by " + some_of(recent));
+  if (!losses.empty()) {
+    problems.push_back(
+        {"PAGES_LOST", "error", fmt::to_string(fmt::join(losses, "; ")),
+         "A program that touches those pages gets SIGBUS.",
+         "Restart the programs that have died, and those that `farfence top` shows with lost pages."});
   }
   if (const uint64_t single = total_of(survey.hosts, "single_copy_bytes"); single > 0) {
     problems.push_back({"SINGLE_COPY", "warn", format_size(single) + " lacks two live copies",
@@ -140,6 +160,22 @@ std::vector<std::string> paths_where(const Survey& survey, const char* key, cons
   return paths;
 }
 
+// A host says nothing of a donor that has never answered it.
+std::vector<std::string> paths_never_used(const Survey& survey) {
+  std::vector<std::string> paths;
+  for (const Node& host : survey.hosts) {
+    for (const Node& donor : survey.donors) {
+      const auto is_of_donor = [&](const Json& view) {
+        return view.at("address") == net::to_string(donor.address) ||
+               view.value("identity", "?") == donor.status->value("identity", "");
+      };
+      if (host.status && donor.status && std::ranges::none_of(list_of(host, "donors"), is_of_donor))
+        paths.push_back(host.name + " to " + donor.name);
+    }
+  }
+  return paths;
+}
+
 void check_work(const Survey& survey, Problems& problems) {
   std::vector<std::string> ailments;
   for (const Node& donor : survey.donors) {
@@ -170,7 +206,9 @@ void check_donors(const Survey& survey, Problems& problems) {
                         "Hosts read the other copies, and make new ones elsewhere.",
                         "Start the daemon again. If the machine is gone for good, `farfence forget NAME`."});
   }
-  if (const auto paths = paths_where(survey, "state", "down"); !paths.empty()) {
+  auto paths = paths_where(survey, "state", "down");
+  std::ranges::copy(paths_never_used(survey), std::back_inserter(paths));
+  if (!paths.empty()) {
     problems.push_back(
         {"PATH_DOWN", "warn", "no contact from " + some_of(paths),
          "Those hosts treat a running donor as dead.",

@@ -101,6 +101,13 @@ TEST_F(Health, ARefusalIsAProblemForAMinute) {
   EXPECT_EQ(verdict(), "ok");
 }
 
+TEST_F(Health, ALossIsAProblemForTenMinutes) {
+  host()["recent_losses"] = {{{"name", "graph"}, {"bytes", kPageBytes}, {"seconds_ago", 599.0}}};
+  EXPECT_EQ(verdict(), "error PAGES_LOST");
+  host()["recent_losses"][0]["seconds_ago"] = 601.0;
+  EXPECT_EQ(verdict(), "ok");
+}
+
 TEST_F(Health, TwoRunningDonorsOfOneNameAreAProblem) {
   survey.donors[1].name = "d0";
   EXPECT_EQ(verdict(), "warn NAME_SHARED");

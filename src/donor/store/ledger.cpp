@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <map>
 #include <vector>
 
 #include "base/geometry.h"
@@ -35,9 +36,10 @@ void Ledger::post(uint64_t bytes) const {
   fcntl(file_.get(), F_OFD_SETLK, &rest);
 }
 
-// The kernel names one lock of another holder at a time, in no order.
+// The kernel names one lock of another holder at a time, in no order. It names one again if that has grown
+// meanwhile.
 uint64_t Ledger::others_bytes() const {
-  uint64_t pages = 0;
+  std::map<off_t, off_t> entries;
   std::vector<std::pair<off_t, off_t>> unsearched{{0, kAccounts * kAccountSpan}};
   while (!unsearched.empty()) {
     const auto [start, end] = unsearched.back();
@@ -45,10 +47,12 @@ uint64_t Ledger::others_bytes() const {
     RangeLock found{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = end - start};
     if (start >= end || fcntl(file_.get(), F_OFD_GETLK, &found) != 0) continue;
     if (found.l_type == F_UNLCK || found.l_len == 0) continue;
-    pages += found.l_len;
+    entries[found.l_start] = found.l_len;
     unsearched.emplace_back(start, found.l_start);
     unsearched.emplace_back(found.l_start + found.l_len, end);
   }
+  uint64_t pages = 0;
+  for (const auto& [account, length] : entries) pages += length;
   return pages * kPageBytes;
 }
 

@@ -395,6 +395,17 @@ TEST_F(TmpfsTest, DonorsOnOneFileSystemDoNotPromiseTheSameRoom) {
   umount2(directory.c_str(), MNT_DETACH);
 }
 
+TEST_F(TmpfsTest, AClaimThatGrowsWhileItIsReadCountsOnce) {
+  constexpr uint64_t kClaim = 1000 * kPageBytes;
+  std::filesystem::create_directory(directory);
+  const Ledger reader = Ledger::open(directory).value();
+  const Ledger writer = Ledger::open(directory).value();
+  const std::jthread grower([&](const std::stop_token& stop) {
+    for (uint64_t step = 0; !stop.stop_requested(); ++step) writer.post(kClaim - step % 2 * kPageBytes);
+  });
+  for (int look = 0; look < 100'000; ++look) ASSERT_LE(reader.others_bytes(), kClaim);
+}
+
 // The child writes rising versions round the pages of a copy, and keeps moving that copy to a new body.
 TEST_F(TmpfsTest, AKillAtAnyMomentLosesOnlyThePageBeingOverwritten) {
   constexpr Version kPages = 16;

@@ -62,7 +62,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
   Runs runs(cache, options.state_dir, {options.process_commit_limit_bytes, options.user_commit_limit_bytes},
-            options.cache.standing);
+            options.cache.standing, state.host().losses);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
                                           {.all = usable_cores(), .polling = options.polling_cores});
   FARFENCE_TRY(threads);

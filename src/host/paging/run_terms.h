@@ -22,6 +22,7 @@ struct RunTerms {
   std::atomic<uint64_t> committed_extents = 0;
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
+  std::function<void()> on_lost_page = [] {};
 };
 
 }  // namespace farfence::host

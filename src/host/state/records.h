@@ -14,6 +14,7 @@
 #include "channel/attach.h"
 #include "crypto/page_seal.h"
 #include "host/state/boot.h"
+#include "host/state/losses.h"
 #include "wire/messages.h"
 
 namespace farfence::host {
@@ -36,6 +37,7 @@ struct DonorRecord {
 struct HostRecord {
   std::atomic<uint64_t> format;
   Boot boot;
+  LossRecord losses;
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;

@@ -69,7 +69,9 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
         "programs and remove that directory",
         state_dir.string(), format, kStateFormat);
   }
-  found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_record);
+  found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), [](const auto& entry) {
+    return entry.path().filename() != kHostRecordName;
+  });
   return found;
 }
 

@@ -39,7 +39,8 @@ Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, co
   FARFENCE_TRY(cache);
   const auto recorded = recorded_runs(state_dir);
   FARFENCE_TRY(recorded);
-  Runs runs(**cache, state_dir, {}, options.standing);
+  LossRecord no_losses;
+  Runs runs(**cache, state_dir, {}, options.standing, no_losses);
   std::vector<std::shared_ptr<Run>> reopened;
   for (const auto& [file, record, holders] : *recorded) {
     if (!record || (holders.empty() && !Task::find(record->founder).value_or(std::nullopt))) continue;

@@ -59,6 +59,7 @@ std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheR
   run->terms.on_refusal = [this, name = record.spec.name](channel::Refusal cause, std::string_view reason) {
     refusals_.note(name.view(), cause, reason, clock_now());
   };
+  run->terms.on_lost_page = [this, name = record.spec.name] { losses_.note_page(name, clock_now()); };
   apply(*run, record.spec);
   const uint64_t number = file ? file->number() : last_number_ + 1;
   last_number_ = std::max(last_number_, number);

@@ -7,6 +7,7 @@
 
 #include "host/daemon/refusal_log.h"
 #include "host/paging/context.h"
+#include "host/state/losses.h"
 #include "host/state/run_file.h"
 
 namespace farfence::host {
@@ -38,8 +39,12 @@ struct RunLimits {
 class Runs {
  public:
   Runs(Cache& cache, std::filesystem::path state_dir, RunLimits limits,
-       std::vector<StandingReservation> standing)
-      : cache_(cache), state_dir_(std::move(state_dir)), limits_(limits), standing_(std::move(standing)) {}
+       std::vector<StandingReservation> standing, LossRecord& losses)
+      : cache_(cache),
+        state_dir_(std::move(state_dir)),
+        limits_(limits),
+        standing_(std::move(standing)),
+        losses_(losses) {}
 
   // A run that is not yet admitted. Its reservation is being gathered.
   Result<std::shared_ptr<Run>> open(const RunRecord& record, uint64_t may_hold_bytes);
@@ -68,6 +73,7 @@ class Runs {
   [[nodiscard]] std::vector<std::shared_ptr<Run>> named(std::string_view name) const;
   [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
+  [[nodiscard]] const Losses& losses() const { return losses_; }
 
  private:
   struct Entry {
@@ -91,6 +97,7 @@ class Runs {
   const RunLimits limits_;
   const std::vector<StandingReservation> standing_;
   RefusalLog refusals_;
+  Losses losses_;
   std::atomic<bool> restoring_ = true;
   mutable std::mutex mutex_;
   std::map<channel::RunToken, Entry> runs_;

@@ -1,0 +1,55 @@
+"""Status and the alerts report what nobody is left to see, and what a host has never seen."""
+
+import json
+import re
+import signal
+
+import pytest
+
+from holder import Holder
+from local_cluster import ROOT, execute, wait_until
+
+
+def problem(status, code):
+    [found] = [problem for problem in status["problems"] if problem["code"] == code]
+    return found["what"]
+
+
+def assert_alert_fires(rig, alert):
+    """If the fleet goes on exporting what it does now."""
+    samples = re.findall(r"^(farfence_\S+) (\S+)$", rig.cli("metrics", "--once").stdout, re.M)
+    inputs = [{"series": series, "values": f"{float(value):f}+0x10"} for series, value in samples]
+    firing = {"expr": f'count(ALERTS{{alertname="{alert}",alertstate="firing"}})', "eval_time": "9m",
+              "exp_samples": [{"labels": "{}", "value": 1}]}
+    test = {"interval": "1m", "input_series": inputs, "promql_expr_test": [firing]}
+    path = rig.dir / "alerts_test.yml"
+    path.write_text(json.dumps({"rule_files": [str(ROOT / "packaging/prometheus/alerts.yml")], "tests": [test]}))
+    execute(["promtool", "test", "rules", path])
+
+
+@pytest.mark.known_bug("pages-lost-vanishes-with-its-victim", shows="error")
+def test_a_loss_is_reported_after_its_victim_and_its_daemon_have_died(make_rig):
+    rig = make_rig(donors=2)
+    victim = Holder(rig, name="victim").process
+    rig.restart(*rig.donors, empty=True)
+    print(file=victim.stdin, flush=True)
+    wait_until(lambda: victim.poll() == -signal.SIGBUS)
+    rig.restart("host0")
+    rig.await_health()
+    status = rig.status()
+    assert status["health"] == "error" and "victim on host0" in problem(status, "PAGES_LOST")
+    assert status["lost_bytes"] == 0 < status["hosts"][0]["lost_bytes_total"]
+    assert_alert_fires(rig, "FarfencePagesLost")
+
+
+def test_a_donor_that_a_host_has_never_reached_is_reported(make_rig):
+    rig = make_rig(donors=3)
+    rig.kill("host0")
+    rig.cut(["host0"], ["donor2"])
+    rig.start_node("host0", empty=True)
+    rig.wait_for(lambda status: len(rig.entry(status, "host0").get("donors", [])) == 2)
+    assert problem(rig.status(), "PATH_DOWN").endswith("host0 to donor2")
+    assert rig.cli("doctor", "--socket", rig.socket(), check=False).returncode == 1
+    assert_alert_fires(rig, "FarfenceHostCutOff")
+    rig.heal()
+    rig.wait_for(lambda status: status["health"] == "ok")
