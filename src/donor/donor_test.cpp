@@ -58,6 +58,14 @@ TEST_F(DonorTest, AFreeThatAListHasOvertakenIsVoid) {
   EXPECT_EQ(read(0, 1, 0).status, Status::ok);
 }
 
+TEST_F(DonorTest, AListVoidsNoFreeOfAnotherDaemon) {
+  fill(0, 1, 0, 1);
+  Frees frees(*nodes[0]->store);
+  frees.note_list(caller, {.id = 9, .stamp = 2});
+  frees.free(caller, {.id = 1, .stamp = 1}, std::array{wire::FreeItem{1}}, now);
+  EXPECT_EQ(read(0, 1, 0).status, Status::no_such_copy);
+}
+
 TEST_F(DonorTest, ALateGrantDoesNotMakeAFreedCloneAgain) {
   const auto clone = [&] {
     ask(0, Kind::grant, 1, wire::Grant{kTicket, wire::kFullCeiling},
