@@ -1,0 +1,148 @@
+// An unmodified program that shares the cache with others. It answers each line of its input with a number.
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <chrono>
+#include <iostream>
+#include <random>
+#include <sstream>
+#include <thread>
+
+namespace {
+
+constexpr size_t kPageBytes = 4096;
+constexpr size_t kPagesPerMiB = 256;
+constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+
+class Heap {
+ public:
+  void fill(size_t mib, int flags) {
+    pages_ = mib * kPagesPerMiB;
+    base_ = checked(mmap(nullptr, bytes(), PROT_READ | PROT_WRITE, flags, -1, 0));
+    sweep(/*writing=*/true);
+  }
+  void sweep(bool writing) {
+    for (size_t page = 0; page < pages_; ++page) touch(page, writing);
+  }
+  void rewrite_newest_first() {
+    for (size_t page = pages_; page-- > 0;) touch(page, /*writing=*/true);
+  }
+  void touch_any(std::minstd_rand& random) { touch(random() % pages_, /*writing=*/false); }
+  int protect(int protection) { return mprotect(base_, bytes(), protection); }
+  void move() {
+    void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));
+    base_ = checked(mremap(base_, bytes(), bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, place));
+  }
+  // The first page that is not mapped.
+  size_t read_absent_page() {
+    size_t page = 0;
+    for (unsigned char mapped = 0; mincore(base_ + page * kPageBytes, 1, &mapped) == 0 && mapped != 0;)
+      ++page;
+    touch(page, /*writing=*/false);
+    return page;
+  }
+
+ private:
+  static char* checked(void* address) {
+    if (address == MAP_FAILED) std::abort();
+    return static_cast<char*>(address);
+  }
+  [[nodiscard]] size_t bytes() const { return pages_ * kPageBytes; }
+  void touch(size_t page, bool writing) {
+    auto& word = *reinterpret_cast<volatile size_t*>(base_ + page * kPageBytes);
+    if (writing) word = page + 1;
+    if (word != page + 1) std::abort();
+  }
+
+  char* base_ = nullptr;
+  size_t pages_ = 0;
+};
+
+void repeat(auto step) {
+  std::thread([step]() mutable {
+    for (;;) step();
+  }).detach();
+}
+
+// The child lives for so many milliseconds.
+long start_child(Heap& heap, bool writes, long lifetime) {
+  while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+  if (const pid_t child = fork(); child != 0) return child;
+  if (writes) heap.rewrite_newest_first();
+  std::this_thread::sleep_for(std::chrono::milliseconds(lifetime));
+  _exit(0);
+}
+
+// Returns once the child has filled memory of its own, and read it at random. It then sleeps.
+long start_worker(size_t mib) {
+  std::array<int, 2> done{};
+  if (pipe(done.data()) != 0) std::abort();
+  const pid_t child = fork();
+  if (child == 0) {
+    Heap own;
+    own.fill(mib, kAnonymous);
+    std::minstd_rand random(getpid());
+    for (size_t touch = 0; touch < 2 * mib * kPagesPerMiB; ++touch) own.touch_any(random);
+    close(done[1]);
+    for (;;) pause();
+  }
+  close(done[1]);
+  char none = 0;
+  if (read(done[0], &none, 1) != 0) std::abort();
+  close(done[0]);
+  return child;
+}
+
+// The child takes the orders from now on.
+long hand_over(bool parent_stays) {
+  if (fork() == 0) return getpid();
+  if (parent_stays) wait(nullptr);
+  _exit(0);
+}
+
+long obey(Heap& heap, const std::string& line) {
+  std::string order;
+  long number = 0;
+  std::istringstream(line) >> order >> number;
+  if (order == "fill" || order == "fill-local") {
+    heap.fill(number, order == "fill" ? kAnonymous : MAP_SHARED | MAP_ANONYMOUS);
+  } else if (order == "serve") {
+    repeat([&heap, random = std::minstd_rand(getpid())]() mutable {
+      for (int touch = 0; touch < 16; ++touch) heap.touch_any(random);
+      usleep(500);
+    });
+  } else if (order == "scan" || order == "rewrite") {
+    repeat([&heap, writing = order == "rewrite"] { heap.sweep(writing); });
+  } else if (order == "check") {
+    heap.sweep(/*writing=*/false);
+  } else if (order == "miss") {
+    return static_cast<long>(heap.read_absent_page());
+  } else if (order == "protect") {
+    return heap.protect(static_cast<int>(number));
+  } else if (order == "move") {
+    heap.move();
+  } else if (order == "fork-sleeper" || order == "fork-writer") {
+    return start_child(heap, order == "fork-writer", number);
+  } else if (order == "fork-worker") {
+    return start_worker(number);
+  } else if (order == "detach" || order == "delegate") {
+    return hand_over(order == "delegate");
+  } else if (order == "shell") {
+    return std::system(line.substr(order.size()).c_str());
+  } else if (order == "pid") {
+    return getpid();
+  } else {
+    std::abort();
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main() {
+  Heap heap;
+  for (std::string line; std::getline(std::cin, line);) std::cout << obey(heap, line) << '\n' << std::flush;
+  _exit(0);
+}

@@ -1,0 +1,89 @@
+"""A reservation stays mapped whatever its own run does, and whoever else uses the host."""
+
+import mmap
+import os
+import socket
+
+import pytest
+
+from local_cluster import MiB, execute, wait_until
+from record import resident_bytes
+from runs import restart_host, stopped_hog, tell
+from tenants import TENANT, Tenant, assert_comes_to, assert_keeps
+from users import NOBODY, as_nobody
+
+
+@pytest.mark.parametrize("order", [
+    pytest.param(f"protect {mmap.PROT_READ}",
+                 marks=pytest.mark.known_bug("mprotect-empties-reservation", shows="got only")),
+    "move"])
+def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
+    """The service sleeps, so a page that it lost would stay lost."""
+    graph = Tenant(rig, "service", "fill 32", order, reserve="32M")
+    assert_comes_to(graph.mib, 32, patience=3)
+    restart_host(rig)
+    assert_keeps(graph.mib, 32, seconds=0.5)
+    graph.do("check")
+
+
+def start_workers(rig, count, mib):
+    """Returns a function that gives what they hold together, of 48 MiB that they divide."""
+    server = Tenant(rig, "server", reserve="48M", limit="48M", divide_reservation=True)
+    pids = [server.pid, *(server.do(f"fork-worker {mib}") for _ in range(count))]
+    return lambda: sum(map(resident_bytes, pids)) / MiB
+
+
+@pytest.mark.known_bug("divided-reservation-falls-short", shows="got only")
+def test_many_workers_have_the_whole_of_a_divided_reservation(rig):
+    assert_comes_to(start_workers(rig, 16, 8), 48, patience=3)
+
+
+@pytest.mark.known_bug("restart-empties-divided-reservation", shows="kept only")
+def test_a_divided_reservation_stays_mapped_through_restarts(rig):
+    held = start_workers(rig, 3, 24)
+    before = min(held(), 48)
+    for _ in range(3):
+        restart_host(rig)
+        assert_keeps(held, before - 1, seconds=0.5)
+
+
+@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
+def test_a_large_launcher_leaves_the_reservation_to_its_service(rig):
+    run = Tenant(rig, "service", "fill 18", reserve="40M")
+    wait_until(lambda: rig.partitions()[0]["reserved_bytes"])
+    tell(run.process, f"shell echo 0; exec {TENANT}")
+    run.process.stdout.readline()
+    run.pid = run.do("pid")
+    Tenant(rig, "job", "fill 64", "serve")
+    run.do("fill 40", "serve")
+    assert_comes_to(run.mib, 40, patience=6)
+
+
+@pytest.mark.known_bug("new-reservation-waits-for-neighbours", shows="cannot reserve")
+def test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames(rig):
+    stopped_hog(rig, 96)
+    rig.run(["true"], reserve="32M")
+
+
+@pytest.mark.known_bug("one-user-takes-all", shows="cannot reserve")
+def test_by_default_one_user_leaves_another_something_to_reserve(rig):
+    greedy = rig.spawn([*as_nobody(rig, reserve="60M"), "sh", "-c", "echo; read line"], **NOBODY)
+    greedy.stdout.readline()
+    execute([*as_nobody(rig, reserve="8M"), "true"], **{**NOBODY, "user": 65533})
+
+
+@pytest.mark.known_bug("silent-connections", shows="threads")
+def test_silent_callers_cost_the_daemon_few_threads(rig):
+    def threads():
+        return len(os.listdir(f"/proc/{rig.pid('host0')}/task"))
+
+    before = threads()
+    callers = [socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(200)]
+    try:
+        for caller in callers:
+            caller.connect(str(rig.socket()))
+        rig.run(["true"])  # Callers are taken in turn.
+        assert threads() - before < 100, f"{threads() - before} more threads"
+    finally:
+        for caller in callers:
+            caller.close()
