@@ -194,20 +194,6 @@ def test_no_frame_is_reused_on_the_word_of_one_donor(make_rig):
     rig.verify()
 
 
-def test_a_drain_never_leaves_fewer_than_two_copies(rig):
-    rig.load(roles="rwsa")
-    rig.cli("drain", "donor0", "--no-wait")
-
-    def is_empty(status):
-        assert status["single_copy_bytes"] == 0
-        return rig.entry(status, "donor0")["committed_bytes"] == 0
-
-    rig.wait_for(is_empty)
-    rig.kill("donor0", "donor1")
-    rig.await_progress()
-    rig.verify()
-
-
 def test_a_drain_says_so_if_no_seed_answers(rig):
     for donor in rig.donors:
         rig.pause(donor)

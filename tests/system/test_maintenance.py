@@ -16,23 +16,6 @@ def ok_to_stop(cluster, donor):
     return result.returncode == 0
 
 
-def test_a_drained_donor_can_go_with_another_and_nothing_is_lost(make_cluster):
-    cluster = make_cluster(donors=4)
-    holder = Holder(cluster)
-    assert cluster.node("donor0")["committed_bytes"] > 0
-    cluster.cli("drain", "donor0", "--no-wait")
-
-    def is_empty(status):
-        assert status["single_copy_bytes"] == 0 and status["donors"][0]["state"] == "draining"
-        return status["donors"][0]["committed_bytes"] == 0
-
-    cluster.wait_for(is_empty)
-    assert "is empty" in cluster.cli("drain", "donor0").stdout
-    cluster.kill("donor0")
-    cluster.kill("donor1")
-    holder.check()
-
-
 def test_a_drain_needs_somewhere_to_go_and_can_be_cancelled(make_cluster):
     cluster = make_cluster(donors=2)
     holder = Holder(cluster)

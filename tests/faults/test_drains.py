@@ -1,0 +1,82 @@
+"""A drain gives up no copy before two others are complete."""
+
+import collections
+import re
+import time
+
+import numpy as np
+
+import store
+from holder import Holder
+from local_cluster import wait_until
+from record import PATIENCE
+
+DONORS = [f"donor{index}" for index in range(4)]
+
+
+def look(paths):
+    """By ticket, the versions that each store has. A copy that moves behind the first pass is met by the second."""
+    found = collections.defaultdict(dict)
+    for path in paths + paths[1:]:
+        for ticket, versions in store.extents(path).items():
+            found[ticket][path] = np.maximum(versions, found[ticket].get(path, 0))
+    return {ticket: np.array(list(held.values())) for ticket, held in found.items()}
+
+
+def held_twice(copies, versions):
+    return (copies == versions).sum(axis=0) >= 2
+
+
+def drain_and_watch(cluster, paths, entry_in):
+    """Drains the first donor. The stores must show two copies throughout, of every page that was not rewritten.
+
+    So must status, until the host finds a donor silent. Writes go around that one, and status rightly says so.
+    """
+    def silences():
+        return len(re.findall(r"donor \S+ is (silent|late)", cluster.logs()["host0"]))
+
+    cluster.wait_for(lambda status: status["single_copy_bytes"] == 0)
+    looks, silent_before = [look(paths)], silences()
+    cluster.cli("drain", "donor0", "--no-wait")
+
+    def is_empty():
+        looks.append(look(paths))
+        status = cluster.status()
+        if status["single_copy_bytes"] != 0:
+            time.sleep(0.5)  # The log is written a little later.
+            assert silences() > silent_before, "status shows single copies, though every donor has answered"
+        looks.append(look(paths))
+        assert entry_in(status)["state"] == "draining"
+        return entry_in(status)["committed_bytes"] == 0
+
+    wait_until(is_empty, PATIENCE)
+    first, last, judged = looks[0], look(paths), 0
+    for ticket in first.keys() & last.keys():
+        versions = first[ticket].max(axis=0)
+        lasting = (versions != 0) & held_twice(first[ticket], versions) & held_twice(last[ticket], versions)
+        judged += lasting.sum()
+        for seen in looks if lasting.any() else []:
+            assert held_twice(seen[ticket], versions)[lasting].all(), "a page had fewer than two copies"
+    assert judged > 4096
+
+
+def test_a_drain_never_leaves_fewer_than_two_copies(rig):
+    rig.recorder("idle")
+    rig.load(roles="rwsa")
+    drain_and_watch(rig, [rig.store(donor) for donor in DONORS], lambda status: rig.entry(status, "donor0"))
+    rig.kill("donor0", "donor1")
+    for recorder in rig.recorders[1:]:
+        recorder.await_progress()
+    rig.verify()
+
+
+def test_a_drained_donor_can_go_with_another_and_nothing_is_lost(make_cluster):
+    cluster = make_cluster(donors=4)
+    holder = Holder(cluster)
+    assert cluster.node("donor0")["committed_bytes"] > 0
+    drain_and_watch(cluster, [cluster.dir / "run" / f"{donor}.store" for donor in DONORS],
+                    lambda status: status["donors"][0])
+    assert "is empty" in cluster.cli("drain", "donor0").stdout
+    cluster.kill("donor0")
+    cluster.kill("donor1")
+    holder.check()
