@@ -31,6 +31,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.partition }} on {{ $labels.host }} has less cache than it reserved"}
+      - alert: FarfenceReservationShort
+        expr: farfence_problem{code="RESERVATION_SHORT"}
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A host has too little cache for all its reservations"}
 
       # Without capacity or replicas, allocations are refused.
       - alert: FarfenceAllocationsRefused
