@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace farfence::donor {
 
@@ -51,18 +52,19 @@ void Directory::on_heartbeat(const Entry& from, Instant now) {
   next_due_ = std::min(next_due_, peer->due);
 }
 
-void Directory::on_reply(const Entry& from, uint64_t their_digest, std::span<const Address> hearsay,
+void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> hearsay,
                          Instant now) {
   const std::lock_guard lock(mutex_);
-  const auto found = peers_.find(from.address);
+  const auto found = peers_.find(from);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
-  peer.name = from.name;
+  peer.name = info.name;
   peer.unanswered = 0;
-  peer.digest = their_digest;
+  peer.digest = info.directory_digest;
   // Whole seconds, so that an idle donor wakes once for many heartbeats.
   peer.due = std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval));
-  if (!peer.listed) list(peer);
+  const wire::DonorSize size{info.configured_extents, wire::digest_of(info.failure_domain.view())};
+  if (std::exchange(peer.size, size) != size || !peer.listed) list(peer);
 
   const size_t known = peers_.size();
   for (const Address address : hearsay) find_or_add(address);
@@ -122,7 +124,15 @@ void Directory::update_listing() {
     if (peer.listed) addresses.push_back(address);
   }
   std::ranges::sort(addresses);
-  listing_.digest = XXH3_64bits(addresses.data(), std::span(addresses).size_bytes()) | 1;
+  auto& sizes = listing_.sizes;
+  sizes.clear();
+  if (addresses.size() <= wire::kMaxSizesListed) {
+    for (const Address address : addresses)
+      sizes.push_back(address == self_ ? wire::DonorSize() : peers_.at(address).size);
+  }
+  listing_.digest = XXH3_64bits_withSeed(addresses.data(), std::span(addresses).size_bytes(),
+                                         XXH3_64bits(sizes.data(), std::span(sizes).size_bytes())) |
+                    1;
 }
 
 }  // namespace farfence::donor

@@ -6,7 +6,7 @@
 
 #include "base/text.h"
 #include "base/time.h"
-#include "wire/transport.h"
+#include "wire/messages.h"
 
 namespace farfence::donor {
 
@@ -21,6 +21,7 @@ class Directory {
   struct Listing {
     uint64_t digest = 0;
     std::vector<Address> addresses;
+    std::vector<wire::DonorSize> sizes;  // Of the same donors, or none.
   };
 
   struct Entry {
@@ -42,7 +43,7 @@ class Directory {
 
   void add_seed(Address address);
   void on_heartbeat(const Entry& from, Instant now);
-  void on_reply(const Entry& from, uint64_t their_digest, std::span<const Address> hearsay, Instant now);
+  void on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> hearsay, Instant now);
   // False if it was not known.
   bool forget(Address address);
 
@@ -53,6 +54,7 @@ class Directory {
  private:
   struct Peer {
     Name name;
+    wire::DonorSize size;
     bool seed = false;
     bool listed = false;
     uint32_t unanswered = 0;

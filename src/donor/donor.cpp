@@ -132,6 +132,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   const CallerId& caller = exchange.request.caller;
   const Address address = exchange.address_of(beat->listens_at);
 
+  uint64_t others_extents = 0;
   if (beat->role == wire::Role::host) {
     const bool same_boot = store_.boot_of(caller) == beat->boot;
     const Status status = store_.join(caller, *beat, exchange.header.stamp, hears(caller, exchange.now));
@@ -144,6 +145,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
     sightings_.note(caller, {address, exchange.now, exchange.request.path});
     progress_.note(caller, beat->unsafe_extents, exchange.now);
+    others_extents = demand_.note(caller, beat->extents);
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
   } else {
@@ -162,9 +164,12 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .draining = store_.draining() ? 1U : 0U,
                              .busy = busy_ ? 1U : 0U,
                              .callers_rescues = store_.rescues_entered(caller),
+                             .others_extents = others_extents,
                              .clock = exchange.now};
-  return exchange.send(
-      exchange.begin_reply(listing.addresses.size()).put(info).put_all<Address>(listing.addresses));
+  return exchange.send(exchange.begin_reply(listing.addresses.size())
+                           .put(info)
+                           .put_all<Address>(listing.addresses)
+                           .put_all<wire::DonorSize>(listing.sizes));
 }
 
 Status Donor::serve_grant(Exchange& exchange) {
@@ -283,8 +288,7 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == Kind::offer) rescuer_.on_offer_answered(from, reader, now);
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
-      directory_.on_reply({from, info->name}, info->directory_digest, reader.take<Address>(header->count),
-                          now);
+      directory_.on_reply(from, *info, reader.take<Address>(header->count), now);
     }
   }
 }
@@ -348,6 +352,7 @@ bool Donor::forget_host(const CallerId& id, Instant now) {
   store_.forget(id);
   sightings_.forget(id);
   progress_.forget(id);
+  demand_.forget(id);
   frees_.forget(id);
   return true;
 }

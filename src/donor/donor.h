@@ -1,6 +1,7 @@
 // Everything that a donor decides, without sockets, threads or a clock. It serves wire/messages.h.
 #pragma once
 
+#include "donor/demand.h"
 #include "donor/frees.h"
 #include "donor/refused_hosts.h"
 #include "donor/rescuer.h"
@@ -100,6 +101,7 @@ class Donor {
   Frees frees_{store_};
   Sightings sightings_;
   RefusedHosts refused_hosts_;
+  Demand demand_;
   HostProgress progress_;
   Taker taker_{config_.failure_domain, store_, progress_, syncer_};
   Rescuer rescuer_{config_.failure_domain, config_.address, store_, directory_, progress_, syncer_};

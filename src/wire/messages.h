@@ -10,6 +10,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/dice.h"
 #include "base/geometry.h"
 #include "base/text.h"
 #include "base/time.h"
@@ -38,7 +39,7 @@ constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
 constexpr bool names_one_extent(uint64_t ticket) { return ticket % kTicketStep == 0; }
 
 enum class Kind : uint8_t {
-  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count]
+  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorSize[count or 0]
   grant,          // Grant, GrantItem[count]    -> GrantItem[count]
   free,           // FreeItem[count]            -> nothing
   list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.
@@ -100,7 +101,8 @@ struct Heartbeat {
   uint64_t ended_boot = 0;
   // Hosts: the extents that lack two complete copies, or kNotCounted while the daemon is starting.
   uint64_t unsafe_extents = kNotCounted;
-  uint64_t directory_digest = 0;  // From the last reply. While it matches, the addresses are left out.
+  uint64_t extents = kNotCounted;  // Likewise, all that are committed.
+  uint64_t directory_digest = 0;   // From the last reply. While it matches, the addresses are left out.
 };
 
 struct DonorInfo {
@@ -115,8 +117,26 @@ struct DonorInfo {
   uint32_t draining = 0;
   uint32_t busy = 0;             // Bulk requests have arrived, and wait to be read.
   uint64_t callers_rescues = 0;  // Taken or found in the store since the donor started. It never falls.
+  uint64_t others_extents = 0;   // The sum of what the other hosts' heartbeats last said.
   Instant clock;                 // The donor's own.
 };
+
+constexpr uint32_t digest_of(std::string_view failure_domain) {
+  uint64_t digest = 0;
+  for (const char letter : failure_domain) digest = scramble(digest + static_cast<uint8_t>(letter));
+  return static_cast<uint32_t>(digest);
+}
+
+// So that a host can keep room back for a donor that it has never heard.
+struct DonorSize {
+  uint32_t configured_extents = 0;  // Zero if it is not known.
+  uint32_t domain_digest = 0;
+
+  bool operator==(const DonorSize&) const = default;
+};
+// A longer list of donors has no sizes. They might not fit, and one donor hardly moves such a fleet's
+// ceiling.
+inline constexpr size_t kMaxSizesListed = 2048;
 
 inline constexpr uint32_t kFullCeiling = 1'000'000;
 inline constexpr size_t kMaxCopiesPerMessage = 1024;

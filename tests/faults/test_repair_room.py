@@ -104,7 +104,6 @@ def test_a_donor_lends_no_more_than_its_tmpfs_holds(mount_tmpfs, make_rig):
     await_repair(rig)
 
 
-@pytest.mark.known_bug("unheard-donor-keeps-no-room", shows="no room for repair")
 def test_room_is_kept_for_a_donor_that_the_host_has_not_heard(make_rig):
     rig = make_rig(donors=3, donor_mib=[128, 128, 32])
     rig.kill("donor2")
@@ -118,10 +117,7 @@ def test_room_is_kept_for_a_donor_that_the_host_has_not_heard(make_rig):
     await_repair(rig)
 
 
-@pytest.mark.parametrize("loss", [
-    pytest.param("two reboots", marks=pytest.mark.known_bug("repair-room-taken-by-another-host", shows="no room for")),
-    pytest.param("forgotten", marks=pytest.mark.known_bug("forgotten-donor-keeps-no-room", shows="no room for")),
-])
+@pytest.mark.parametrize("loss", ["two reboots", "forgotten"])
 def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     take_all(rig)

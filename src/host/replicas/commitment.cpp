@@ -53,7 +53,7 @@ Refusal Commitment::place_missing(Instant now) {
     replace_late_grant(extent, ceiling, now);
   }
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
-  return first_placing && !has_room_for_partners(fleet_.view()) ? Refusal::capacity : Refusal::none;
+  return first_placing && !fleet_.leaves_room_for_repair(extents_.size()) ? Refusal::capacity : Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, uint32_t ceiling, Instant now) {

@@ -41,7 +41,10 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
   if (!open_.empty()) fleet.enrol(first_ticket());
 }
 
-ExtentMap::~ExtentMap() { fleet_.count_single(-static_cast<int64_t>(totals_.single_copy)); }
+ExtentMap::~ExtentMap() {
+  fleet_.count_committed(-static_cast<int64_t>(totals_.committed));
+  fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
+}
 
 bool ExtentMap::refresh() {
   const uint64_t fleet_revision = fleet_.revision();
@@ -381,6 +384,7 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.committed += exposure.committed ? sign : 0;
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
+  if (exposure.committed) fleet_.count_committed(sign);
   if (exposure.single) fleet_.count_single(sign);
   for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
     if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);

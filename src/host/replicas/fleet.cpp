@@ -31,7 +31,7 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
       move_to(donor, record.donors[donor].address);
       view_[donor].capacity_extents = record.donors[donor].capacity_extents;
       if (view_[donor].capacity_extents != 0)
-        view_[donor].domain = domain_named(record.donors[donor].failure_domain);
+        view_[donor].domain = wire::digest_of(record.donors[donor].failure_domain.view());
     }
   }
   for (const Address seed : options_.seeds) {
@@ -101,10 +101,11 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
 
 bool Fleet::expects_first_word(Instant now) const {
   const std::lock_guard lock(mutex_);
-  const auto is_unheard = [](const DonorView& donor) {
-    return donor.health == Health::silent && donor.capacity_extents == 0;
-  };
-  return now - kWaitForFirstWord < first_tick_ && std::ranges::any_of(view_, is_unheard);
+  if (now - kWaitForFirstWord >= first_tick_) return false;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].health == Health::silent && record_.donors[donor].capacity_extents == 0) return true;
+  }
+  return false;
 }
 
 bool Fleet::forget(std::string_view name, Address address) {
@@ -125,6 +126,19 @@ bool Fleet::forget(std::string_view name, Address address) {
 uint32_t Fleet::ceiling(Claim claim) const {
   const std::lock_guard lock(mutex_);
   return ceiling_for(view_, claim);
+}
+
+// Copies that were lost with a store show in no donor's load, so the hosts' own counts are added up. Those
+// may be seconds old, and would refuse memory that has just been freed, so they count only after such a loss.
+bool Fleet::leaves_room_for_repair(size_t extents) const {
+  const std::lock_guard lock(mutex_);
+  if (!has_room_for_partners(view_)) return false;
+  if (last_tick_ >= repairs_due_) return true;
+  uint64_t others = 0;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].up()) others = std::max(others, donors_[donor].others_extents);
+  }
+  return others + committed_extents_ + extents <= extents_within_ceiling(view_);
 }
 
 tl::expected<CopyRef, channel::Refusal> Fleet::place_copy(const PlacementRequest& request, Instant now) {

@@ -84,6 +84,8 @@ class Fleet final : private Trials::Surroundings {
   bool forget(std::string_view name, Address address);
 
   [[nodiscard]] uint32_t ceiling(Claim claim) const;
+  // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
+  [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
   // A new copy is this host's until it is released, even if its grant is never asked for.
   tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
   CopyRef new_copy_on(DonorIndex donor);
@@ -113,6 +115,7 @@ class Fleet final : private Trials::Surroundings {
   // donor's generation. Zero until they have, and the process has taken its strays. Then it names the census.
   [[nodiscard]] uint64_t take_census(uint64_t first_ticket, uint64_t request);
 
+  void count_committed(int64_t change) { committed_extents_ += change; }
   void count_single(int64_t change) { single_extents_ += change; }
 
   // Bounds the repairs that the whole host has under way.
@@ -136,9 +139,10 @@ class Fleet final : private Trials::Surroundings {
     CopyRegister copies;
     std::map<DonorIndex, Instant> cuts;  // When each other donor last failed to pull from it.
     uint64_t directory_digest = 0;
-    uint64_t ended_boot = 0;     // The one by which it knew this host.
-    bool warned = false;         // That it refuses this host.
-    uint64_t last_answered = 0;  // The number of a heartbeat.
+    uint64_t others_extents = 0;  // As it last said.
+    uint64_t ended_boot = 0;      // The one by which it knew this host.
+    bool warned = false;          // That it refuses this host.
+    uint64_t last_answered = 0;   // The number of a heartbeat.
   };
   struct Signals {
     std::atomic<bool> suspected = false;
@@ -153,7 +157,7 @@ class Fleet final : private Trials::Surroundings {
   void move_to(DonorIndex donor, Address address);
   void remember_size(DonorIndex donor, const wire::DonorInfo& info);
   void give_up(DonorIndex donor);
-  uint32_t domain_named(const Name& name);
+  void on_directory(size_t count, wire::Reader reader);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   void on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader);
@@ -179,6 +183,7 @@ class Fleet final : private Trials::Surroundings {
   std::atomic<uint64_t> revision_ = 1;
   std::atomic<uint64_t> balance_round_ = 0;
   std::atomic<unsigned> repairs_ = 0;
+  std::atomic<int64_t> committed_extents_ = 0;
   std::atomic<int64_t> single_extents_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
   Address own_address_;
@@ -189,7 +194,6 @@ class Fleet final : private Trials::Surroundings {
   std::deque<Donor> donors_;
   std::map<Address, DonorIndex> by_address_;
   std::set<Address> aliases_;  // Further addresses of donors that are known by another.
-  std::map<std::string, uint32_t, std::less<>> domains_;
   std::mt19937_64 random_;
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
@@ -200,7 +204,9 @@ class Fleet final : private Trials::Surroundings {
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
   Instant first_tick_ = kNever;
-  Instant cut_off_at_{};  // When no donor was last up.
+  Instant last_tick_{};
+  Instant repairs_due_{};  // Of every host, after the last loss of a store.
+  Instant cut_off_at_{};   // When no donor was last up.
 };
 
 }  // namespace farfence::host

@@ -15,6 +15,7 @@ constexpr Duration kGraceSpread = 250ms;
 // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
 constexpr Duration kRestWithCopies = 2s;
 constexpr Duration kRestWithout = 6s;
+constexpr Duration kLongestRepair = 10min;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   {
     const std::lock_guard lock(mutex_);
     first_tick_ = std::min(first_tick_, now);
+    last_tick_ = now;
     watching_ = !restoring_;
     if (trials_.cut_off()) cut_off_at_ = now;
     for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
@@ -45,14 +47,16 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     donor.pulse.on_sent(++last_request_, now);
     if (view.address != Address{}) {
       outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_request_})
-          .put(wire::Heartbeat{.name = options_.host_name,
-                               .listens_at = own_address_,
-                               .role = wire::Role::host,
-                               .home = record_.boot.home,
-                               .boot = record_.boot.id,
-                               .ended_boot = donor.ended_boot,
-                               .unsafe_extents = unsafe_extents(),
-                               .directory_digest = donor.directory_digest});
+          .put(wire::Heartbeat{
+              .name = options_.host_name,
+              .listens_at = own_address_,
+              .role = wire::Role::host,
+              .home = record_.boot.home,
+              .boot = record_.boot.id,
+              .ended_boot = donor.ended_boot,
+              .unsafe_extents = unsafe_extents(),
+              .extents = restoring_ ? wire::kNotCounted : static_cast<uint64_t>(committed_extents_),
+              .directory_digest = donor.directory_digest});
     }
   }
   const Instant silent_since =
@@ -63,7 +67,8 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     const bool past_grace = donor.absences.on_silence(std::max(silent_since, cut_off_at_), now) > grace;
     view.health = past_grace ? Health::down : Health::silent;
     // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
-    if (past_grace && donor.pulse.silent(now)) view.capacity_extents = record_.donors[index].capacity_extents;
+    if (past_grace && donor.pulse.silent(now) && record_.donors[index].identity != 0)
+      view.capacity_extents = record_.donors[index].capacity_extents;
     update(index, view);
   }
   // Until every partition is restored, their copies would pass for strays.
@@ -144,8 +149,24 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   donors_[asked].warned = false;
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
-  for (const Address address : reader.take<Address>(header.count)) {
-    if (address != Address{} && !find(address) && !aliases_.contains(address)) add(address);
+  donors_[asked].others_extents = info->others_extents;
+  on_directory(header.count, reader);
+}
+
+void Fleet::on_directory(size_t count, wire::Reader reader) {
+  const auto addresses = reader.take<Address>(count);
+  const auto sizes = reader.take<wire::DonorSize>(addresses.size());
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const Address address = addresses[index];
+    if (address == Address{} || aliases_.contains(address)) continue;
+    const auto donor = find(address) ? find(address) : add(address);
+    if (!donor || record_.donors[*donor].identity != 0 || sizes.empty() ||
+        sizes[index].configured_extents == 0)
+      continue;
+    DonorView view = view_[*donor];
+    view.capacity_extents = sizes[index].configured_extents;
+    view.domain = sizes[index].domain_digest;
+    update(*donor, view);
   }
 }
 
@@ -208,7 +229,7 @@ void Fleet::remember_size(DonorIndex donor, const wire::DonorInfo& info) {
   record_.donors[donor].failure_domain = info.failure_domain;
   record_.donors[donor].capacity_extents = info.configured_extents;
   DonorView view = view_[donor];
-  view.domain = domain_named(info.failure_domain);
+  view.domain = wire::digest_of(info.failure_domain.view());
   view.capacity_extents = info.capacity_extents;
   update(donor, view);
 }
@@ -258,12 +279,9 @@ void Fleet::move_to(DonorIndex donor, Address address) {
   ++revision_;
 }
 
-uint32_t Fleet::domain_named(const Name& name) {
-  return domains_.emplace(name.view(), domains_.size()).first->second;
-}
-
 void Fleet::give_up(DonorIndex donor) {
   record_.donors[donor].gone = true;
+  repairs_due_ = last_tick_ + kLongestRepair;
   move_to(donor, {});
   DonorView view = view_[donor];
   view.health = Health::gone;

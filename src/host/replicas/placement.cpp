@@ -1,6 +1,7 @@
 #include "host/replicas/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 namespace farfence::host {
@@ -51,6 +52,15 @@ double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining)
   return fill;
 }
 
+// A donor that is down or draining may leave for good, or may return.
+double safe_fill(const FleetView& fleet) {
+  double fill = 1;
+  for (const Health worst : {Health::silent, Health::down}) {
+    fill = std::min({fill, absorbable_fill(fleet, worst, false), absorbable_fill(fleet, worst, true)});
+  }
+  return fill;
+}
+
 // With every donor filled to at least `level`: whether the fleet is within `fill` as a whole, and without any
 // one domain.
 bool stays_within(const FleetView& fleet, double level, double fill) {
@@ -91,13 +101,16 @@ bool has_room(const DonorView& donor, uint32_t ceiling) {
 
 uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
-  // A donor that is down or draining may leave for good, or may return.
-  double fill = 1;
-  for (const Health worst : {Health::silent, Health::down}) {
-    fill = std::min({fill, absorbable_fill(fleet, worst, false), absorbable_fill(fleet, worst, true)});
+  return static_cast<uint32_t>(level_within(fleet, safe_fill(fleet)) *
+                               (claim == Claim::batch ? kBatchShare : 1) * wire::kFullCeiling);
+}
+
+uint64_t extents_within_ceiling(const FleetView& fleet) {
+  double total = 0;
+  for (const DonorView& donor : fleet) {
+    if (donor.health <= Health::silent && !donor.draining) total += donor.capacity_extents;
   }
-  return static_cast<uint32_t>(level_within(fleet, fill) * (claim == Claim::batch ? kBatchShare : 1) *
-                               wire::kFullCeiling);
+  return static_cast<uint64_t>(std::lround(total * safe_fill(fleet)) / 2);
 }
 
 bool has_room_for_partners(const FleetView& fleet) {

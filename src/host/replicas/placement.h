@@ -17,6 +17,8 @@ enum class Claim : uint8_t { batch, latency, repair };
 // The part of each donor, in millionths, that this claim may fill. Repair may fill it all; the others leave
 // room to absorb the largest donor; batch work also leaves the last tenth to the latency class.
 uint32_t ceiling_for(const FleetView& fleet, Claim claim);
+// How many extents, at two copies each, the latency class's ceiling admits to a fleet that is evenly filled.
+[[nodiscard]] uint64_t extents_within_ceiling(const FleetView& fleet);
 [[nodiscard]] uint32_t extents_allowed(const DonorView& donor, uint32_t ceiling);
 [[nodiscard]] bool has_room(const DonorView& donor, uint32_t ceiling);
 

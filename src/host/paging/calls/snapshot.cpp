@@ -75,7 +75,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     if (!child_.replicas->grants.idle()) return std::nullopt;
     const auto& extents = clones.open_extents();
     if (!std::ranges::all_of(extents, [&](Extent extent) { return clones.safe(extent); }) ||
-        (!extents.empty() && !has_room_for_partners(context_.fleet.view()))) {
+        (!extents.empty() && !context_.fleet.leaves_room_for_repair(extents.size()))) {
       return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
