@@ -4,8 +4,6 @@ import json
 import re
 import signal
 
-import pytest
-
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
 
@@ -27,7 +25,6 @@ def assert_alert_fires(rig, alert):
     execute(["promtool", "test", "rules", path])
 
 
-@pytest.mark.known_bug("pages-lost-vanishes-with-its-victim", shows="error")
 def test_a_loss_is_reported_after_its_victim_and_its_daemon_have_died(make_rig):
     rig = make_rig(donors=2)
     victim = Holder(rig, name="victim").process

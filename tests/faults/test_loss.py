@@ -31,7 +31,9 @@ def test_two_donors_are_destroyed(make_rig):
     assert rig.status()["lost_bytes"] == len(lost) * store.PAGE
     recorder.do("work").await_progress()
     recorder.finish()
-    rig.wait_for(lambda status: status["health"] == "ok")
+    status = rig.wait_for(lambda status: status["lost_bytes"] == 0
+                          and [problem["code"] for problem in status["problems"]] == ["PAGES_LOST"])
+    assert status["hosts"][0]["lost_bytes_total"] == len(lost) * store.PAGE
     assert Kind.bus not in rig.recorder().do("sweep").events()["kind"]
     rig.verify(loss=True)
 

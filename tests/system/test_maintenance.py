@@ -90,6 +90,15 @@ def test_forgetting_a_dead_host_frees_its_copies_alone(make_cluster):
     survivor.check()
 
 
+def test_forgetting_a_host_takes_force_while_its_donors_are_stopped(cluster):
+    holder = Holder(cluster)
+    for node in "host0", "donor0", "donor1", "donor2":
+        cluster.kill(node)
+    assert "donors do not answer" in cluster.cli("forget", "host0", check=False).stderr
+    cluster.up()
+    holder.check()
+
+
 @pytest.mark.parametrize("donors_restart", [False, True])
 def test_a_lost_host_is_told_from_the_machine_that_took_its_name(cluster, donors_restart):
     lost = Holder(cluster)

@@ -104,7 +104,11 @@ std::vector<std::string> objections_to_forgetting(const Survey& survey, const No
   std::vector<std::string> objections;
   if (!is_host) {
     object_to_sole_copies(survey, node, objections);
-  } else if (const uint64_t bytes = bytes_kept_for(survey, node); bytes > 0) {
+    return objections;
+  }
+  if (const auto silent = silent_among(survey.donors); !silent.empty())
+    objections.push_back("these donors do not answer, and may keep its pages: " + some_of(silent));
+  if (const uint64_t bytes = bytes_kept_for(survey, node); bytes > 0) {
     objections.push_back(fmt::format(
         "donors keep {} for its programs, which may only be waiting for the daemon", format_size(bytes)));
   }

@@ -189,7 +189,9 @@ Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::Gran
     const auto no_writers = body ? std::unique_lock(body->writers) : std::unique_lock<std::shared_mutex>();
     const std::lock_guard lock(catalog_mutex_);
     if (catalog_.find(owner) == nullptr) return Status::not_joined;
-    if (catalog_.find(key) != nullptr) return Status::ok;
+    // Another extent's pages would swallow every write of a lower version.
+    if (const auto* held = catalog_.find(key))
+      return held->ticket == ticket ? Status::ok : Status::no_such_copy;
     if (item.clone_of != 0) {
       const auto* original = catalog_.find(original_key);
       if (original == nullptr) return Status::no_such_copy;

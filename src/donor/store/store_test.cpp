@@ -109,6 +109,13 @@ TEST_F(StoreTest, KeepsTheNewestVersion) {
   EXPECT_EQ(rig.write(1, kExtentPages, 30), Status::malformed);
 }
 
+TEST_F(StoreTest, ACopyIsNotGrantedAgainForAnotherExtent) {
+  rig.grant(1);
+  wire::GrantItem item{.copy = 1, .tag = 1};
+  rig.store->grant(kHost, {.ticket = 7, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});
+  EXPECT_EQ(item.status, Status::no_such_copy);
+}
+
 TEST_F(StoreTest, GrantsStopAtTheCeilingAndWhileDraining) {
   for (CopyId copy = 1; copy <= 4; ++copy) EXPECT_EQ(rig.grant(copy, 0, 500'000), Status::ok);
   EXPECT_EQ(rig.grant(5, 0, 500'000), Status::no_room);

@@ -63,6 +63,17 @@ Json describe(const RefusalLog& log, Instant now) {
   return refusals;
 }
 
+Json describe(const LossRecord& losses, Instant now) {
+  Json recent = Json::array();
+  for (const auto& [run, pages, latest] : losses.entries) {
+    if (pages == 0) continue;
+    recent.push_back({{"name", run.view()},
+                      {"bytes", pages * kPageBytes},
+                      {"seconds_ago", std::max(0.0, to_seconds(now - latest))}});
+  }
+  return {{"lost_bytes_total", losses.pages * kPageBytes}, {"recent_losses", std::move(recent)}};
+}
+
 Json describe(const std::vector<Shortfall>& shortfalls) {
   Json listed = Json::array();
   for (const auto& [name, promised, granted] : shortfalls)
@@ -195,6 +206,7 @@ Json Commands::status() const {
     status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
   status.update(describe(waits_.longest_attaching(), clock_now()));
   status.update(describe(runs_.refusals(), clock_now()));
+  status.update(describe(runs_.losses().read(), clock_now()));
   status["short_reservations"] = describe(cache_.shortfalls());
 
   for (size_t index = 0; index < donors.size(); ++index) {

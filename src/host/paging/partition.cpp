@@ -294,6 +294,7 @@ void Partition::lose(Page page, wire::Version version) {
   if (table.lost() == 0)
     spdlog::error("pages are lost: every donor that held them says that it has them no more");
   table.set_version(page, kLostVersion);
+  context_.run.on_lost_page();
   if (state == PageState::loading) loader_.cancel(page);
 }
 
