@@ -62,6 +62,9 @@ BUGS = {
         Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.release_copy(copy);",
              "if (committed(extent)) return fleet_.release_copy(copy);"),
     ],
+    "the daemon serves a write that the process holds": [
+        Edit("src/host/paging/fetching/faults.cpp", "if (leave_to_process(fault)) return true;", ""),
+    ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
     ],

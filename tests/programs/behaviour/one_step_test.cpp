@@ -33,9 +33,9 @@ std::jthread repeating(const std::function<void()>& step) {
   return thread;
 }
 
-// Calls `round` with 1, 2 and so on, for so many rounds or for two seconds.
-void in_rounds(uint64_t most, const std::function<void(uint64_t)>& round) {
-  const auto end = std::chrono::steady_clock::now() + 2s;
+// Calls `round` with 1, 2 and so on, for so many rounds or for so long.
+void in_rounds(uint64_t most, const std::function<void(uint64_t)>& round, std::chrono::seconds longest = 2s) {
+  const auto end = std::chrono::steady_clock::now() + longest;
   for (uint64_t number = 1; number <= most && std::chrono::steady_clock::now() < end; ++number) round(number);
 }
 
@@ -251,34 +251,45 @@ TEST(MremapDuringDirectRead, KeepsTheReadOrFails) {
   });
 }
 
-constexpr size_t kDepths = 128;
-
-// Moves a block with `room` bytes left of a page of the stack that has not been used before.
-[[gnu::noinline]] void move_near_page_end(Bytes from, Bytes to, size_t page, size_t room) {
+// Moves a block with about `room` bytes of its stack's page left.
+[[gnu::noinline]] void move_near_page_end(Bytes from, Bytes to, size_t room) {
   const auto here = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
-  *static_cast<volatile char*>(alloca(((here - room) % kPage) + (page * kPage))) = 1;
-  move_over(from, to, MREMAP_DONTUNMAP);
+  auto* padding = static_cast<volatile char*>(alloca(((here - room) % kPage) + kPage));
+  *padding = 1;
+  move_over(from, to);
+  *padding = 2;
 }
 
-void move_at_every_depth() {
-  const std::array places{map_filled(32 * kPage, 1), map(32 * kPage)};
-  for (size_t round = 0; round < kDepths; ++round) {
-    const size_t page = 4 + (round * 101 % kDepths * 16);  // In no order, or it would be filled ahead.
-    unmap(places[(round + 1) % 2]);
-    move_near_page_end(places[round % 2], places[(round + 1) % 2], page, round * kPage / kDepths);
-  }
-  EXPECT_HOLDS(places[0], 1);
+// The block is so large that the stack's pages are evicted during each move.
+void move_at_many_depths() {
+  Bytes block = map_filled(kBeyondQuota / 2, 1);
+  const void* origin = block.data();
+  in_rounds(
+      1000,
+      [&](uint64_t round) {
+        const Bytes place = map(block.size());
+        move_near_page_end(std::exchange(block, place), place, 1664 + (round * 32 % 256));
+      },
+      5s);
+  EXPECT_HOLDS(block, 1, origin);
 }
 
 TEST(FarStack, MremapEndsWhileOtherThreadsWaitForFrames) {
-  const std::array<Pressure, 16> pressures;
-  const Bytes stack = map((kDepths + 16) * 16 * kPage);
+  const Bytes table = map_filled(kBeyondQuota, 1);
+  std::array<std::jthread, 64> readers;
+  for (unsigned seed = 0; std::jthread & reader : readers) {
+    reader = repeating([table, random = std::minstd_rand(++seed)]() mutable {
+      touch(pages(table, random() % page_count(table)));
+      std::this_thread::sleep_for(5ms);
+    });
+  }
+  const Bytes stack = map(kMiB);
   ucontext_t coroutine;
   ucontext_t back;
   getcontext(&coroutine);
   coroutine.uc_stack = {.ss_sp = stack.data(), .ss_size = stack.size()};
   coroutine.uc_link = &back;
-  makecontext(&coroutine, move_at_every_depth, 0);
+  makecontext(&coroutine, move_at_many_depths, 0);
   swapcontext(&back, &coroutine);
 }
 

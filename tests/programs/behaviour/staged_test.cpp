@@ -127,7 +127,7 @@ TEST(Stopped, ChildIsReadBeyondItsFreeFrames) {
     raise(SIGSTOP);
   });
   must(waitpid(child, nullptr, WUNTRACED));
-  for (size_t index = 0; index < 200; ++index) {
+  for (size_t index = 0; index < 320; ++index) {
     std::array<uint64_t, 1> word{};
     const iovec here{word.data(), sizeof word};
     const iovec there{pages(block, index * 7919 % page_count(block)).data(), sizeof word};

@@ -5,15 +5,18 @@ import random
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from local_cluster import BUILD, MiB
-from machines import after
+from machines import after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 QUOTA = 8 * MiB
+SWAPON = 167
+STRACE = ["strace", "--follow-forks", "--output", os.devnull]
 
 
 def start(cluster, cases, directory, program="staged_behaviour", machine=(), **popen):
@@ -25,8 +28,8 @@ def await_waiting(program):
     assert "waiting\n" in iter(program.stdout.readline, "")
 
 
-def assert_passes(program):
-    output = program.communicate("\n", timeout=60)[0]
+def assert_passes(program, timeout=60):
+    output = program.communicate("\n", timeout=timeout)[0]
     assert program.returncode == 0 and "[       OK ]" in output, f"status {program.returncode}\n{output}"
 
 
@@ -66,8 +69,14 @@ def test_hints(case, make_cluster, tmp_path):
     assert_passes(start(cluster, f"Hints.{case}", tmp_path))
 
 
+@pytest.mark.skipif("Seccomp:\t0" not in Path("/proc/self/status").read_text(), reason="the next test shows this")
 def test_a_tracer_that_follows_threads_and_reads_their_buffers(cluster, tmp_path):
-    assert_passes(start(cluster, "Traced.*", tmp_path, machine=["strace", "-f", "-o", os.devnull]))
+    assert_passes(start(cluster, "Traced.*", tmp_path, machine=STRACE))
+
+
+@pytest.mark.known_bug("traced-evictor-deadlock", shows="timed out", depends_on_timing=True)
+def test_such_a_tracer_under_a_foreign_filter(cluster, tmp_path):
+    assert_passes(start(cluster, "Traced.*", tmp_path, machine=faking(SWAPON) + STRACE), timeout=15)
 
 
 def test_a_stopped_process_can_be_read(cluster, tmp_path):

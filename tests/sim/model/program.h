@@ -78,6 +78,7 @@ class Program {
   Instant continue_drop();
   [[nodiscard]] bool may_be_dirty(PageRange pages) const;
   void toggle_protection(PageRange pages);
+  void freeze(PageRange pages);
   void begin_fork();
   void fork();
   void set_writable(PageRange pages, bool writable);

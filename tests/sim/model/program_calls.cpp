@@ -1,4 +1,5 @@
 // What a program asks of its daemon through the mailbox.
+#include "sim/engine/violation.h"
 #include "sim/model/program.h"
 #include "sim/promises.h"
 
@@ -21,6 +22,8 @@ void Program::choose_call() {
     discard(some, Kind::discard);
   } else if (choice < 45) {
     discard({first_page_of(extent), kExtentPages}, Kind::release);
+  } else if (choice < 52) {
+    freeze(some);
   } else if (choice < 65) {
     toggle_protection(some);
   } else if (choice < 90 && may_fork) {
@@ -143,6 +146,25 @@ void Program::toggle_protection(PageRange pages) {
   if (may_be_dirty(pages)) return ask(Kind::flush, pages, protect);
   stage_.note(process_.name, "protects pages by itself");
   protect(Refusal::none);
+}
+
+// As mremap does before it copies pages. The other threads go on trying to write them.
+void Program::freeze(PageRange pages) {
+  channel::Holds& holds = process_.channel().holds;
+  holds.writes[0] = pages;
+  threads_.back().plan.insert(threads_.back().plan.begin(), {pages.first, true});
+  give_work(0);
+  ask(Kind::flush, pages, [this, pages, &holds](Refusal) {
+    const bool all_clean = process_.channel().mailbox.value == 0;
+    for (Page page = pages.first; all_clean && page < pages.end(); ++page) {
+      require(process_.memory[page].state != Frame::State::writable,
+              "latest write: page {} of {} can be written while it is held and copied", page, process_.name);
+    }
+    holds.writes[0] = PageRange{};
+    if (!holds.awaited.exchange(false)) return;
+    stage_.note(process_.name, "has held a write");
+    process_.memory.wake({0, kPages});
+  });
 }
 
 void Program::set_writable(PageRange pages, bool writable) {
