@@ -94,7 +94,7 @@ struct Mailbox {
 
 // ---- Drops: the process discards resident pages by itself, and the daemon learns of it when it next looks.
 //
-// Nobody waits for the turn. In its turn, and with no order unsettled, the process unmaps pages whose
+// Nobody waits long for the turn. In its turn, and with no order unsettled, the process unmaps pages whose
 // `resident` bits are set, and lists them. The daemon begins each turn by forgetting the listed pages, and
 // needs a turn to clear a `resident` bit, to carry out a call, or to conclude that a page has vanished.
 

@@ -45,7 +45,8 @@ void Commitment::empty(PageRange pages) {
     pages = {first, std::max(pages.end(), first_page_of(idle.end)) - first};
     set_committed(idle, false);
   }
-  if (release || !discard_alone(host_.evictor, pages)) insist(release ? Call::release : Call::discard, pages);
+  const bool done = !release && discard_alone(host_.evictor.channel(), host_.evictor.arena_address(), pages);
+  if (!done) insist(release ? Call::release : Call::discard, pages);
   if (!release && idle.first < idle.end) keep_spare(idle);
 }
 

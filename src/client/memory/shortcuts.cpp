@@ -23,8 +23,8 @@ bool all_used_runs(const channel::Channel& channel, PageRange pages, Test test) 
 
 // No page leaves during the process's turn, so a thread that then needed one for its stack could wait for
 // ever.
-bool is_on_far_stack(const Evictor& evictor) {
-  return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - evictor.arena_address() < kArenaBytes;
+bool is_on_far_stack(uintptr_t arena_address) {
+  return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - arena_address < kArenaBytes;
 }
 
 // Whether `condition` comes true in about as long as an order takes.
@@ -44,8 +44,7 @@ enum class Wait : uint8_t { never, briefly };
 // Gives `take` the first of these pages that are resident, to unmap in the process's turn. Both return how
 // many have gone.
 template <typename Take>
-uint32_t drop(Evictor& evictor, PageRange pages, Wait wait, Take take) {
-  channel::Channel& channel = evictor.channel();
+uint32_t drop(channel::Channel& channel, uintptr_t arena_address, PageRange pages, Wait wait, Take take) {
   channel::Drops& drops = channel.drops;
   const auto is_so = [&](auto condition) {
     return wait == Wait::briefly ? comes_true(condition) : condition();
@@ -54,7 +53,7 @@ uint32_t drop(Evictor& evictor, PageRange pages, Wait wait, Take take) {
     Turn turn = Turn::nobody;
     return drops.turn.compare_exchange_strong(turn, Turn::process);
   };
-  if (pages.count > channel::kDropPages || is_on_far_stack(evictor) || !is_so(takes_turn)) return 0;
+  if (pages.count > channel::kDropPages || is_on_far_stack(arena_address) || !is_so(takes_turn)) return 0;
   const uint32_t listed = drops.listed;
   const bool allowed = listed - drops.forgotten != channel::kDropSlots &&
                        is_so([&] { return channel.order.settled == channel.order.issued; });
@@ -71,15 +70,15 @@ uint32_t drop(Evictor& evictor, PageRange pages, Wait wait, Take take) {
 }  // namespace
 
 // The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
-bool discard_alone(Evictor& evictor, PageRange pages) {
-  return all_used_runs(evictor.channel(), pages, [&](PageRange run) {
+bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
+  return all_used_runs(channel, pages, [&](PageRange run) {
     const auto unmap = [&](uint32_t resident) {
-      const uintptr_t address = evictor.arena_address() + bytes_of(run.first);
+      const uintptr_t address = arena_address + bytes_of(run.first);
       const bool gone =
           resident == run.count && sys(SYS_madvise, address, bytes_of(run.count), MADV_DONTNEED_LOCKED) == 0;
       return gone ? run.count : 0;
     };
-    return drop(evictor, run, Wait::never, unmap) != 0;
+    return drop(channel, arena_address, run, Wait::never, unmap) != 0;
   });
 }
 
@@ -88,7 +87,7 @@ uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
   const auto control = [&](kernel::UffdioMove& request) {
     return evictor.control(kernel::kUffdioMove, request);
   };
-  return drop(evictor, from, Wait::briefly, [&](uint32_t resident) {
+  return drop(evictor.channel(), arena, from, Wait::briefly, [&](uint32_t resident) {
     return static_cast<uint32_t>(
         move_pages(arena + bytes_of(to), arena + bytes_of(from.first), resident, control).pages);
   });

@@ -7,7 +7,7 @@
 namespace farfence::client {
 
 // Does the work of Call::discard. False if that call is still needed.
-bool discard_alone(Evictor& evictor, PageRange pages);
+bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages);
 
 // Moves the first of these pages that are resident, and returns how many. Call::take_in must follow.
 uint32_t move_alone(Evictor& evictor, PageRange from, Page to);

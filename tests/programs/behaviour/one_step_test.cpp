@@ -33,9 +33,9 @@ std::jthread repeating(const std::function<void()>& step) {
   return thread;
 }
 
-// Calls `round` with 1, 2 and so on, for so many rounds or for so long.
-void in_rounds(uint64_t most, const std::function<void(uint64_t)>& round, std::chrono::seconds longest = 2s) {
-  const auto end = std::chrono::steady_clock::now() + longest;
+// Calls `round` with 1, 2 and so on, for so many rounds or for two seconds.
+void in_rounds(uint64_t most, const std::function<void(uint64_t)>& round) {
+  const auto end = std::chrono::steady_clock::now() + 2s;
   for (uint64_t number = 1; number <= most && std::chrono::steady_clock::now() < end; ++number) round(number);
 }
 
@@ -264,13 +264,10 @@ TEST(MremapDuringDirectRead, KeepsTheReadOrFails) {
 void move_at_many_depths() {
   Bytes block = map_filled(kBeyondQuota / 2, 1);
   const void* origin = block.data();
-  in_rounds(
-      1000,
-      [&](uint64_t round) {
-        const Bytes place = map(block.size());
-        move_near_page_end(std::exchange(block, place), place, 1664 + (round * 32 % 256));
-      },
-      5s);
+  in_rounds(64, [&](uint64_t round) {
+    const Bytes place = map(block.size());
+    move_near_page_end(std::exchange(block, place), place, round * 592 % kPage);
+  });
   EXPECT_HOLDS(block, 1, origin);
 }
 
