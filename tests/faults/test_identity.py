@@ -211,10 +211,27 @@ def test_a_machine_boots_from_a_backup(rig, starts, only):
     rig.kill("host0")
     doomed.kill()
     rig.configure("host0", identity_dir=backup)
+    # Only heartbeats pass, so the old copies must go as the host joins, before it can use their ids again.
+    rig._filter([f"{rig._between(['host0'], rig.donors)} udp dport != 7400 drop;"])
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0", empty=True)
     rig.await_committed(0)
+    rig.heal()
     assert rig.await_up("host0") == identity
     rig.recorder()
+    rig.verify()
+
+
+def test_a_machine_that_was_taken_for_rebooted_wakes_beside_its_successor(rig):
+    """Port 0 lets two daemons run with the same setting."""
+    first = rig.add_host(cache="16M", listen="127.0.2.9:0")
+    wait_until(lambda: rig.logs()[first].count("is up") == 3 and "listens on" in rig.logs()[first])
+    rig.pause(first)
+    second = rig.add_host(cache="16M", listen="127.0.2.9:0", identity_dir=rig.image_of(first))
+    wait_until(lambda: rig.logs()[second].count("is up") == 3 and "listens on" in rig.logs()[second])
+    rig.recorder(host=2, size=64 * MiB)
+    rig.resume(first)
+    rig.await_problem("HOST_REFUSED")
+    rig.kill(first)
     rig.verify()
 
 

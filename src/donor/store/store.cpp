@@ -100,6 +100,7 @@ Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t 
   if (known != nullptr && known->record.boot != beat.boot) {
     const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
     if (elsewhere && (heard || !known->copies.empty())) return Status::other_home;
+    if (beat.settled != 0 && heard && !known->copies.empty()) return Status::other_home;
     if (beat.ended_boot != known->record.boot) return Status::other_boot;
   } else if (known != nullptr && incarnation < known->record.incarnation) {
     return Status::not_joined;

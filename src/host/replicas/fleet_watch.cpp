@@ -54,6 +54,8 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
               .home = record_.boot.home,
               .boot = record_.boot.id,
               .ended_boot = donor.ended_boot,
+              .settled =
+                  record_.donors[index].identity != 0 || now - first_tick_ > wire::kHostAwayAfter ? 1U : 0U,
               .unsafe_extents = unsafe_extents(),
               .extents = restoring_ ? wire::kNotCounted : static_cast<uint64_t>(committed_extents_),
               .directory_digest = donor.directory_digest});
