@@ -22,7 +22,7 @@ add_library(farfence_operator STATIC
   terminal.cpp)
 target_link_libraries(farfence_operator
   PUBLIC farfence_admin absl::strings PkgConfig::prometheus
-  PRIVATE farfence_cache tomlplusplus::tomlplusplus)
+  PRIVATE farfence_pager tomlplusplus::tomlplusplus)
 
 farfence_unit_test(cli_test SOURCES fleet/health_test.cpp terminal_test.cpp LIBRARIES farfence_operator)
 

@@ -62,7 +62,9 @@ def objection(rig, command, donor):
 def test_room_in_one_rack_is_of_no_use_to_the_other(make_rig, command):
     rig = make_rig(donors=6, donor_mib=64, domains="aaabbb")
     rig.clean_recorder(size=88 * MiB)
-    rig.cli("drain", "donor5")
+    rig.kill("donor5")
+    await_down(rig, "donor5")
+    rig.await_two_copies()
     assert "short of room" in objection(rig, command, "donor4")
     wait_until(lambda: rig.cli("ok-to-stop", "donor0", check=False).returncode == 0)
 
@@ -77,12 +79,21 @@ def test_a_donor_that_a_host_cannot_reach_is_of_no_use_to_it(make_rig, command):
     assert "that host0 reaches" in objection(rig, command, "donor0")
 
 
+def test_a_drain_leaves_the_room_to_repair_a_later_loss(make_rig):
+    rig = make_rig(donors=4, donor_mib=96)
+    rig.clean_recorder(size=104 * MiB)
+    assert "could repair the loss" in objection(rig, "drain", "donor0")
+    rig.add_donor(96)
+    rig.await_health()
+    rig.cli("drain", "donor0")
+
+
 def test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move(make_rig):
-    rig = make_rig(donors=4, donor_mib=128)
-    rig.clean_recorder(size=136 * MiB)
+    rig = make_rig(donors=5, donor_mib=96)
+    rig.clean_recorder(size=104 * MiB)
     rig.pause("host0")
     rig.cli("drain", "donor0", "--no-wait")
-    assert "short of room" in objection(rig, "drain", "donor1")
+    assert "could repair the loss" in objection(rig, "drain", "donor1")
 
 
 def test_two_drains_that_begin_together_are_not_both_accepted(make_rig):
@@ -134,6 +145,23 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     rig.resume("host0")
     wait_until(lambda: any(f"donor0 is {state}" in rig.logs()["host0"] for state in ("down", "gone")))
     await_repair(rig)
+
+
+@pytest.mark.known_bug("large-donor-shrinks-the-fleet", shows="less is granted")
+def test_adding_a_large_donor_takes_no_room_away(make_rig):
+    rig = make_rig(donors=3, donor_mib=96)
+
+    def granted():
+        recorder = take_all(rig)
+        committed = rig.node("host0")["committed_bytes"]
+        recorder.finish()
+        rig.wait_for(lambda status: status["committed_bytes"] == 0)
+        return committed
+
+    before = granted()
+    rig.add_donor(1536)
+    rig.await_health()
+    assert granted() >= before, "less is granted"
 
 
 @pytest.mark.known_bug("granted-memory-is-not-backed", shows="writes to granted memory wait")

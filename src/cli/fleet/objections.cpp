@@ -5,6 +5,7 @@
 
 #include "base/geometry.h"
 #include "base/units.h"
+#include "host/replicas/placement.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -66,19 +67,44 @@ std::optional<std::string> shortage_for(const Node& host, std::vector<Node> dono
   });
 }
 
-void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+std::vector<Node> takers_besides(const Survey& survey, const Node& donor) {
   auto others = accepting_donors(survey, &donor);
   std::erase_if(others, [&](const Node& other) { return ailment_of(survey, other).has_value(); });
-  // They must also take the copies of donors that are draining, and those that dead ones had.
-  const uint64_t bytes =
-      std::max(total_of(survey.donors, "committed_bytes") / 2, total_of(survey.hosts, "committed_bytes"));
+  return others;
+}
+
+// Counted once, and with what draining donors hold and dead ones held.
+uint64_t far_memory_in(const Survey& survey) {
+  return std::max(total_of(survey.donors, "committed_bytes") / 2, total_of(survey.hosts, "committed_bytes"));
+}
+
+void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+  const auto others = takers_besides(survey, donor);
   const auto capacity_of = [](const Node& other) { return count_of(other, "capacity_bytes"); };
-  if (const auto shortage = shortage_among(others, bytes, capacity_of))
+  if (const auto shortage = shortage_among(others, far_memory_in(survey), capacity_of))
     return objections.push_back("the other donors that take pages " + *shortage);
   for (const Node& host : survey.hosts) {
     if (view_from(host, donor).value("copies", 0) == 0) continue;
     if (const auto shortage = shortage_for(host, others))
       objections.push_back(fmt::format("the other donors that {} reaches {}", host.name, *shortage));
+  }
+}
+
+// A drained donor does not come back, so the rest must stay within the ceiling that hosts would give them.
+void object_to_spending_repair_room(const Survey& survey, const Node& donor,
+                                    std::vector<std::string>& objections) {
+  host::FleetView rest;
+  for (const Node& other : takers_besides(survey, donor)) {
+    rest.push_back(
+        {.domain = wire::digest_of(other.status->at("failure_domain").get<std::string>()),
+         .health = host::Health::up,
+         .capacity_extents = static_cast<uint32_t>(count_of(other, "capacity_bytes") / kExtentBytes)});
+  }
+  const uint64_t safe = host::extents_within_ceiling(rest) * kExtentBytes;
+  if (const uint64_t bytes = far_memory_in(survey); bytes > safe) {
+    objections.push_back(
+        fmt::format("the other donors could repair the loss of one of them for only {} of the {} in use",
+                    format_size(safe), format_size(bytes)));
   }
 }
 
@@ -97,6 +123,7 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
 std::vector<std::string> objections_to_draining(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;
   object_to_lack_of_room(survey, donor, objections);
+  if (objections.empty()) object_to_spending_repair_room(survey, donor, objections);
   return objections;
 }
 
