@@ -5,6 +5,7 @@ import time
 import pytest
 
 import store
+from history import Kind
 from local_cluster import MiB, wait_until
 from record import PATIENCE
 from test_rescue import await_rescue, destroy
@@ -77,3 +78,20 @@ def test_a_donor_that_holds_only_rescues_is_waited_for_and_not_forgotten(make_ri
     assert refusal.returncode and "--force" in refusal.stderr
     rig.start_node("donor2")
     rig.verify()
+
+
+def test_lost_pages_come_back_with_a_donor_that_was_forgotten(make_rig):
+    rig = make_rig(donors=2)
+    rig.clean_recorder()
+    rig.kill("donor0")
+    rig.restart("donor1", empty=True)
+    rig.add_donor()
+    rig.await_problem("SINGLE_COPY")
+    rig.cli("forget", "donor0", "--force")
+    rig.await_problem("PAGES_LOST")
+    rig.await_two_copies()
+    rig.restart("host0")
+    rig.start_node("donor0")
+    rig.wait_for(lambda status: status["hosts"][0].get("lost_bytes") == 0)
+    rig.verify(loss=True)
+    assert Kind.bus not in rig.recorders[0].events()["kind"]

@@ -33,12 +33,20 @@ const HostNode& Promises::host_of(const Process& process) const {
   return *std::ranges::find_if(hosts_, [&](const HostNode& host) { return host.state().id == process.host; });
 }
 
+// A copy that has left its slot counts until it is freed, since the host keeps it as a spare or will find it.
+std::set<wire::CopyId> Promises::names_of(const Process& process, Extent extent) const {
+  const auto earlier = once_named_.find({process.name, extent});
+  std::set names = earlier != once_named_.end() ? earlier->second : std::set<wire::CopyId>();
+  for (const host::CopyRef named : process.record->extents[extent].copies) names.insert(named.id);
+  names.erase(0);
+  return names;
+}
+
 Promises::NamedCopies Promises::copies_of(const Process& process, Extent extent) const {
   NamedCopies copies;
-  for (const host::CopyRef named : process.record->extents[extent].copies) {
-    if (named.id == 0) continue;
+  for (const wire::CopyId name : names_of(process, extent)) {
     for (const DonorNode& donor : donors_) {
-      if (const auto* copy = donor.find_copy(process.host, named.id))
+      if (const auto* copy = donor.find_copy(process.host, name))
         copies.push_back({&donor, donor.body_of(*copy)});
     }
   }
@@ -65,7 +73,7 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
   const PageSealer sealer(process.record->key);
   for (Page page = pages.first; page < pages.end(); ++page) {
     if (!rests_on_donors(process, page)) continue;
-    require(process.record->versions[page] != host::kLostVersion,
+    require(process.record->versions[page] < host::kLostMark,
             "two copies: page {} of {} is given up while a donor holds it", page, process.name);
     DonorSet holders;
     for (const auto [donor, body] : copies) {
@@ -109,11 +117,14 @@ void Promises::after_daemon_step(const Service& service) {
     // A child's clones are older than the child, and may both have been damaged already.
     if (is_new && damaged.count() > 1) check_extent(process, extent);
     bool dropped_a_copy = false;
+    std::set<wire::CopyId>& once_named = once_named_[{process.name, extent}];
     for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
       const host::CopyRef now = process.record->extents[extent].copies[slot];
       const host::CopyRef before = std::exchange(watch.copies[extent][slot], now);
       dropped_a_copy |= before.id != 0 && before.id != now.id;
+      once_named.insert(now.id);
     }
+    if (!process.record->extents[extent].committed) once_named.clear();
     if (dropped_a_copy) check_extent(process, extent);
   }
   check_reservation(service, watch);
@@ -125,9 +136,7 @@ void Promises::after_request(const wire::Header& header, wire::Reader request) {
     for (const HostNode& host : hosts_) {
       for (const auto& process : host.state().processes) {
         for (Extent extent = 0; extent < kExtents && !process->has_exited; ++extent) {
-          const auto& named = process->record->extents[extent].copies;
-          if (std::ranges::any_of(named, [&](host::CopyRef one) { return one.id == copy; }))
-            check(*process, extent);
+          if (names_of(*process, extent).contains(copy)) check(*process, extent);
         }
       }
     }

@@ -1,6 +1,5 @@
 // Checks the five promises against what programs wrote and what the donors' stores hold. Of the host's books
-// it reads only the key, and which copies and versions it names, since any other but a rescue is as good as
-// gone.
+// it reads only the key, its versions, and which copies it has named.
 //
 // A donor is *damaged* from when it loses data until the hosts have made good the loss. Hosts cannot know
 // at once, so meanwhile it counts as holding everything. With two damaged, pages may be lost, but only those
@@ -8,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "sim/nodes/donor_node.h"
 #include "sim/nodes/host_node.h"
@@ -56,6 +56,7 @@ class Promises {
   using NamedCopies = absl::InlinedVector<NamedCopy, host::kMaxCopies>;
 
   [[nodiscard]] const HostNode& host_of(const Process& process) const;
+  [[nodiscard]] std::set<wire::CopyId> names_of(const Process& process, Extent extent) const;
   [[nodiscard]] NamedCopies copies_of(const Process& process, Extent extent) const;
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
   [[nodiscard]] bool in_two_domains(DonorSet donors) const;
@@ -67,7 +68,8 @@ class Promises {
   Stage& stage_;
   const std::list<DonorNode>& donors_;
   const std::list<HostNode>& hosts_;
-  std::map<std::pair<std::string, uint64_t>, Watch> watches_;  // By process and daemon.
+  std::map<std::pair<std::string, uint64_t>, Watch> watches_;                    // By process and daemon.
+  std::map<std::pair<std::string, Extent>, std::set<wire::CopyId>> once_named_;  // By process.
 };
 
 }  // namespace farfence::sim

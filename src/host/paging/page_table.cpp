@@ -49,8 +49,19 @@ void PageTable::set_version(Page page, wire::Version version) {
   const wire::Version before = this->version(page);
   if (before == version) return;
   if (!written(extent_of(page))) record_.extents[extent_of(page)].written = true;
-  record_.versions[page].store(version, std::memory_order_release);
+  record_.versions[page].store(version == kLostVersion ? before | kLostMark : version,
+                               std::memory_order_release);
   lost_ += int{version == kLostVersion} - int{before == kLostVersion};
+}
+
+bool PageTable::revive(Extent extent) {
+  const uint64_t lost_before = lost_;
+  for (Page page = first_page_of(extent); lost_ != 0 && page < first_page_of(extent + 1); ++page) {
+    if (version(page) != kLostVersion || state(page) != PageState::absent) continue;
+    if (const wire::Version stored = record_.versions[page]; stored != kLostVersion)
+      set_version(page, stored & ~kLostMark);
+  }
+  return lost_ != lost_before;
 }
 
 void PageTable::relied_on(Extent extent, ExtentVersions& versions) const {
@@ -73,7 +84,7 @@ void PageTable::copy_versions(Extent extent, PartitionRecord& child) const {
   if (!written(extent)) return;
   child.extents[extent].written = true;
   for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
-    child.versions[page].store(version(page), std::memory_order_relaxed);
+    child.versions[page].store(record_.versions[page], std::memory_order_relaxed);
   }
 }
 

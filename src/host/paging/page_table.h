@@ -40,9 +40,14 @@ class PageTable {
   void mark_empty(PageRange pages);
 
   [[nodiscard]] wire::Version version(Page page) const {
-    return written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;
+    const auto stored = written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;
+    return stored < kLostMark ? stored : kLostVersion;
   }
   void set_version(Page page, wire::Version version);
+  // The process is to be told that it is lost, so it stays so.
+  void confirm_loss(Page page) { record_.versions[page] = kLostVersion; }
+  // Gives the extent's other lost pages their versions back. Returns whether there were any.
+  bool revive(Extent extent);
 
   [[nodiscard]] bool written(Extent extent) const {
     return map_.committed(extent) && record_.extents[extent].written;

@@ -81,6 +81,7 @@ class Partition final : private StoredPages {
   void publish(Instant now);
   void relied_on(Extent extent, ExtentVersions& versions) const override;
   void lose(Page page, wire::Version version) override;
+  bool revive(Extent extent) override { return context_.table.revive(extent); }
 
   SpinningMutex mutex_;
   Context context_;

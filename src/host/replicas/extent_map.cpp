@@ -81,6 +81,7 @@ bool ExtentMap::take_strays() {
   for (const auto& [extent, copy] : strays) {
     if (committed(extent)) {
       spares_.emplace(extent, copy);
+      states()[extent].has_new_stray = true;
       note_change(extent);
     } else {
       fleet_.release_copy(copy);

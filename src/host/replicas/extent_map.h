@@ -80,6 +80,7 @@ class ExtentMap {
   // next daemon finds it as a stray. Strays start as spares, and become incomplete copies where they can.
   void adopt_spares(Extent extent);
   [[nodiscard]] Copies spares(Extent extent) const;
+  bool take_news_of_stray(Extent extent) { return std::exchange(states()[extent].has_new_stray, false); }
   // Sees to it that a slot is free, and leaves `keeper` in its own. No page has fewer copies for that.
   void make_way(Extent extent, const Copy* keeper);
   // Gives up the other copies and the spares. These two must be complete.
@@ -127,6 +128,7 @@ class ExtentMap {
     Exposure exposure;
     bool committed;
     bool changed;
+    bool has_new_stray;
     uint8_t waiters;
   };
 

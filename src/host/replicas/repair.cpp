@@ -89,6 +89,10 @@ void Repair::reconcile(Extent extent, Instant now) {
   queued_.erase(extent);
   queued_unwritten_.erase(extent);
   if (!map_.committed(extent)) return finish(extent);
+  if (map_.take_news_of_stray(extent) && pages_.revive(extent)) {
+    inquest_.close(extent);
+    for (const Copy& copy : map_.copies(extent)) map_.set_complete(extent, copy.id(), false);
+  }
   map_.adopt_spares(extent);
   relieve(extent, now);
   const Copies copies = map_.copies(extent);
@@ -239,9 +243,9 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   if (found == jobs_.end()) return;
   const Extent extent = found->first;
   std::unique_ptr<Sync>& sync = found->second.sync;
+  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor());
   if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
 
-  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor());
   if (header.status == wire::Status::no_such_copy) {
     map_.remove(extent, sync->request.copy);
   } else if (const auto* result = reader.take<wire::SyncResult>();

@@ -18,6 +18,8 @@ class StoredPages {
   virtual void relied_on(Extent extent, ExtentVersions& versions) const = 0;
   // Every donor that could hold this version says that it does not.
   virtual void lose(Page page, wire::Version version) = 0;
+  // Another holder has turned up. Returns whether lost pages are relied on again.
+  virtual bool revive(Extent /*extent*/) { return false; }
 };
 
 // Closes the gap between the copies that each committed extent has and the two that it should have.

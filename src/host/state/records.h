@@ -62,6 +62,9 @@ struct ExtentRecord {
 
 // The version of a page that no donor has any more.
 inline constexpr wire::Version kLostVersion = UINT64_MAX;
+// Until an access has failed, the record keeps a lost page's version under this mark. A donor that nobody
+// knew of, or that was forgotten, may yet turn up with it.
+inline constexpr wire::Version kLostMark = wire::Version{1} << 63;
 
 // How a successor finds the process again. Complete before the file has a name.
 struct ClientRecord {

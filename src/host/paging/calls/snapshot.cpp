@@ -93,10 +93,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
 bool Snapshot::clones_are_sound() {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
-  const auto is_leaving = [&](const Copy& clone) {
-    const DonorView& donor = clones.view()[clone.donor()];
-    return donor.draining || donor.ailing();
-  };
+  const auto is_leaving = [&](const Copy& clone) { return clones.view()[clone.donor()].draining; };
   return std::ranges::all_of(clones.open_extents(), [&](Extent extent) {
     return clones.safe(extent) && std::ranges::none_of(clones.copies(extent), is_leaving);
   });

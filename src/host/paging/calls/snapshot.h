@@ -42,7 +42,7 @@ class Snapshot {
 
   // These two are for a fork that is frozen.
   [[nodiscard]] Instant frozen_at() const { return frozen_at_; }
-  // Each extent has two complete clones, and none is on a donor that copies are to leave.
+  // Each extent has two complete clones, and none is on a donor that drains.
   [[nodiscard]] bool clones_are_sound();
 
   // The kernel has reported a fork. Nothing, unless it is the one prepared for.

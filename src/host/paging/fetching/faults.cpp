@@ -168,6 +168,7 @@ bool Faults::serve_mapped(const Fault& fault) {
 bool Faults::serve_absent(const Fault& fault, Instant now) {
   const Page page = fault.page;
   const wire::Version version = context_.table.version(page);
+  if (version == kLostVersion) context_.table.confirm_loss(page);
   if (!context_.committed(page) || version == kLostVersion) {
     refuse(page);
     return true;
