@@ -1,6 +1,7 @@
 // Cases that need the library's hints under `farfence run`, or something done from outside.
 // test_staged.py runs each.
 #include <fcntl.h>
+#include <linux/io_uring.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -136,6 +137,18 @@ TEST(Stopped, ChildIsReadBeyondItsFreeFrames) {
   }
   kill(child, SIGCONT);
   EXPECT_TRUE(succeeds(child));
+}
+
+TEST(Unpinned, InaccessiblePagesLeave) {
+  const Bytes block = map_filled(kMiB, 1);
+  io_uring_params parameters{};
+  const long ring = must(syscall(SYS_io_uring_setup, 1, &parameters));
+  const iovec buffer{block.data(), block.size()};
+  must(syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &buffer, 1));
+  protect(block, PROT_NONE);
+  must(syscall(SYS_io_uring_register, ring, IORING_UNREGISTER_BUFFERS, nullptr, 0));
+  for (int round = 0; round < 8; ++round) press();
+  EXPECT_LT(resident_pages(block), page_count(block)) << "none has left";
 }
 
 TEST(Sandbox, AFilterThatForbidsMbindIsRefusedOrHarmless) {

@@ -89,6 +89,11 @@ def test_a_program_is_told_why_it_is_killed(cluster, tmp_path):
     assert program.returncode == -signal.SIGKILL
 
 
+@pytest.mark.known_bug("inaccessible-pinned-pages-stay", shows="none has left")
+def test_pages_that_were_pinned_when_they_became_inaccessible_leave(cluster, tmp_path):
+    assert_passes(start(cluster, "Unpinned.*", tmp_path))
+
+
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")
 def test_a_program_that_forbids_itself_mbind_where_pages_may_be_held(cluster, tmp_path):
     assert_passes(start(cluster, "Sandbox.*", tmp_path, machine=after("mount -t tmpfs none /sys")))
