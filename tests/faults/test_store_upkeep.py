@@ -80,8 +80,7 @@ def test_pages_in_another_copys_place_do_not_count(pair):
         places.sort(key=lambda place: int.from_bytes(os.pread(file.fileno(), 8, place), "little"))
         os.pwrite(file.fileno(), os.pread(file.fileno(), store.BODY_BYTES, places[-1]), places[0])
     pair.start_node("donor0")
-    pair.await_health()
-    assert pair.counter("pages_damaged") == 1024
+    wait_until(lambda: pair.counter("pages_damaged") == 1024, what="the misplaced pages to be found")
     survive_on_the_file_of_donor0(pair)
 
 
