@@ -274,7 +274,7 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
   const size_t slot = slot_of(extent, 0);
   record_.extents[extent].copies.at(slot) = copy.ref;
   states()[extent].copies[slot] = copy;
-  states()[extent].setbacks[slot] = 0;
+  states()[extent].setbacks[slot] = copy.granted ? ++last_setback_ : 0;  // A spare may have been here before.
 }
 
 void ExtentMap::add(Extent extent, CopyRef copy) {
@@ -308,7 +308,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   const size_t slot = slot_of(extent, id);
   states()[extent].copies.at(slot).complete = complete;
   if (complete) states()[extent].copies[slot].failed_pulls = 0;
-  if (!complete) ++states()[extent].setbacks[slot];
+  if (!complete) states()[extent].setbacks[slot] = ++last_setback_;
   rely_on_all(extent);
   note_change(extent);
 }
@@ -329,12 +329,12 @@ void ExtentMap::note_write(Extent extent, const Copies& targets) {
       copy.dispensable = span_two_domains(others);
       continue;
     }
-    ++state.setbacks[slot];
+    state.setbacks[slot] = ++last_setback_;
     if (std::exchange(copy.complete, false)) note_change(extent);
   }
 }
 
-uint32_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {
+uint64_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {
   return states()[extent].setbacks.at(slot_of(extent, id));
 }
 

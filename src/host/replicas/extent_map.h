@@ -95,7 +95,7 @@ class ExtentMap {
   // A write counted, which only `targets` have.
   void note_write(Extent extent, const Copies& targets);
   // Rises whenever that copy's claim to be complete is undermined.
-  [[nodiscard]] uint32_t setbacks(Extent extent, wire::CopyId id) const;
+  [[nodiscard]] uint64_t setbacks(Extent extent, wire::CopyId id) const;
 
   // The copy that a move is to replace, or zero. It is kept only if there is no other.
   [[nodiscard]] wire::CopyId leaving(Extent extent) const { return states()[extent].leaving; }
@@ -123,7 +123,7 @@ class ExtentMap {
   };
   struct State {
     std::array<Copy, kMaxCopies> copies;
-    std::array<uint32_t, kMaxCopies> setbacks;
+    std::array<uint64_t, kMaxCopies> setbacks;
     wire::CopyId leaving;
     Exposure exposure;
     bool committed;
@@ -153,6 +153,7 @@ class ExtentMap {
   FleetView view_;
   uint64_t fleet_revision_ = 0;
   uint64_t revision_ = 0;
+  uint64_t last_setback_ = 0;
 };
 
 }  // namespace farfence::host

@@ -19,12 +19,14 @@ struct FakeDonor {
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
   uint64_t rescued_ticket = 0;
+  wire::CopyId stray = 0;   // Its name for that copy, if not a rescue's.
   bool pays_later = false;  // Its link passes each message whole, and then holds up the next.
   bool alive = true;
   bool firewalled = false;
   bool busy = false;
   bool finishes_syncs = true;
-  int syncs = 0;             // That it was asked for.
+  int syncs = 0;  // That it was asked for.
+  int frees = 0;
   bool drops_pages = false;  // Its queue has room only for short messages.
   Duration byte_time{};      // Of its link, beyond a burst.
   Duration burst{};          // How much unused time the link saves up.
@@ -51,6 +53,7 @@ class FleetTest : public testing::Test, Sender {
     wire::Reader reader(head);
     const wire::Header request = *reader.take<wire::Header>();
     donor.syncs += int{request.kind == wire::Kind::sync};
+    donor.frees += int{request.kind == wire::Kind::free};
     if (request.kind == wire::Kind::sync && !donor.finishes_syncs) return;
     const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
     const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
@@ -72,7 +75,8 @@ class FleetTest : public testing::Test, Sender {
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
     if (request.kind == wire::Kind::list)
-      reply.put(wire::Holding{.copy = wire::kFirstRescue + to.port, .ticket = donor.rescued_ticket});
+      reply.put(wire::Holding{.copy = donor.stray != 0 ? donor.stray : wire::kFirstRescue + to.port,
+                              .ticket = donor.rescued_ticket});
     if (request.kind == wire::Kind::sync) reply.put(wire::SyncResult{.lacking = {1}, .conclusive = 1});
     std::vector message(reply.bytes().begin(), reply.bytes().end());
     message.insert(message.end(), payload.begin(), payload.end());
@@ -308,6 +312,43 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   ASSERT_TRUE(run_until([&] { return holders() == 5; }, 1s));
   ASSERT_FALSE(page_.lost);
   EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
+}
+
+// As after a suspension, the host's clock shows no gap since it heard the donor that has died.
+TEST_F(FleetTest, ACopyIsFreedOnlyOnceBothKeepersHaveAnsweredAnew) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  replicas_.record.extents[0].written = true;
+  const Copies copies = replicas_.map.copies(0);
+  const DonorIndex third = 3 - copies[0].donor() - copies[1].donor();
+  const auto give_up_a_third = [&] {
+    const CopyRef copy = fleet_.new_copy_on(third);
+    replicas_.map.add(0, copy);
+    replicas_.map.set_granted(0, copy.id, /*cloned=*/true);
+    run_for(1s);
+  };
+  give_up_a_third();
+  ASSERT_EQ(donors_.at(third).frees, 1);
+  donors_.at(copies[1].donor()).alive = false;
+  give_up_a_third();
+  EXPECT_EQ(donors_.at(third).frees, 1);
+}
+
+TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  const Copies copies = replicas_.map.copies(0);
+  const DonorIndex meant = 3 - copies[0].donor() - copies[1].donor();
+  const DonorIndex wrong = copies[1].donor();
+  donors_.at(meant).firewalled = true;
+  replicas_.grants.add_copy_on(0, meant, wire::kFullCeiling);
+  const wire::CopyId name = replicas_.map.copies(0).back().id();
+  replicas_.grants.send(outgoing_, now_);
+  for (const wire::CopyId id : {name, copies[1].id()}) replicas_.map.remove(0, id);
+  for (const DonorIndex full : {meant, wrong}) fleet_.note_full(full, wire::kFullCeiling);
+  donors_.at(wrong) = {.committed = 48, .rescued_ticket = replicas_.map.first_ticket(), .stray = name};
+  fleet_.suspect(wrong);
+  EXPECT_TRUE(run_until([&] { return replicas_.map.safe(0); }, 1s));
 }
 
 TEST_F(FleetTest, ADonorThatReturnsIsAuditedWithoutWaitingForItsReplacement) {

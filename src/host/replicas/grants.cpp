@@ -37,7 +37,10 @@ void Grants::add_clone(Extent extent, const Copy& original, uint32_t ceiling) {
 void Grants::confirm(Extent extent, const Copy& copy) {
   const Pending grant{
       .item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = wire::kFullCeiling};
-  if (pending_.try_emplace(copy.id(), grant).second) due_ = {};
+  const auto asked = pending_.find(copy.id());
+  if (asked != pending_.end() && asked->second.donor == copy.donor()) return;
+  pending_[copy.id()] = grant;
+  due_ = {};
 }
 
 void Grants::ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of) {
@@ -55,7 +58,9 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
 
   std::erase_if(pending_, [&](const auto& entry) {
     const Copy* copy = map_.find(entry.second.item.tag, entry.first);
-    return copy == nullptr || (copy->granted && !map_.view()[copy->donor()].up());
+    // A stray on another donor can have the name of a copy that was asked for here.
+    return copy == nullptr || copy->donor() != entry.second.donor ||
+           (copy->granted && !map_.view()[copy->donor()].up());
   });
   std::map<std::pair<DonorIndex, uint32_t>, std::vector<wire::GrantItem>> batches;
   due_ = now + kPatience;
@@ -86,7 +91,8 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     const Pending grant = found->second;
     pending_.erase(found);
     const Extent extent = grant.item.tag;
-    if (map_.find(extent, answer.copy) == nullptr) continue;
+    const Copy* copy = map_.find(extent, answer.copy);
+    if (copy == nullptr || copy->donor() != grant.donor) continue;
     if (answer.status == wire::Status::ok) {
       map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
     } else {

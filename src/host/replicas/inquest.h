@@ -17,7 +17,7 @@ class Inquest {
   // What a sync asks for the copy `target`.
   struct Question {
     CopyRef target{};
-    uint32_t setbacks = 0;  // Of the target, when its wanted versions were noted.
+    uint64_t setbacks = 0;  // Of the target, when its wanted versions were noted.
     uint64_t census = 0;    // Zero if none was complete by then.
     Copies sources;
   };
@@ -39,7 +39,7 @@ class Inquest {
   struct Denial {
     CopyRef by{};
     wire::CopyId target = 0;
-    uint32_t setbacks = 0;
+    uint64_t setbacks = 0;
   };
   struct Doubt {
     uint64_t request = 0;  // The fleet's last before it arose.
