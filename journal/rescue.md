@@ -10,8 +10,7 @@ Only hosts ordered repairs. With a daemon down, a second donor's death destroyed
 | How does the host take a rescue back? | As an incomplete copy, where it lies | As a source only. Three full donors, one dead, then have no room for the new copy until the rescue is freed, which needs that copy. Renaming it in a grant loses it if the answer is lost |
 | How do rescues yield room? | They leave 1/256 free, and make way once that is used | On a refused grant. Hosts do not ask a donor that they think is full |
 
-A paused daemon wakes with a view in which dead donors are still up and their copies complete. It would free the rescues at once as
-third copies. So finding a rescue makes every copy of that extent incomplete.
+A paused daemon wakes with a view in which dead donors are still up and their copies complete. It frees the rescues only [on fresh word](fresh-proof.md).
 
 The cost of comparing digests is some needless rescues: copies also differ in pages that were discarded, or in flight when the daemon died.
 
@@ -21,8 +20,3 @@ The cost of comparing digests is some needless rescues: copies also differ in pa
   reads none was wrong or lost. Run it with `FARFENCE_LOSSES_APART=90`; by default the second follows as soon as the rescue is over.
 - The simulator: 20,000 seeds, of which about 6% destroy two or three donors while a daemon is away, broke no promise.
 - One seed showed a flaw in the scenario. It judged a refusal by the copies that donors held, and left out grants on their way.
-
-## Known limit
-
-A sync names three sources. An extent with five living holders that has truly lost a page never gets a conclusive answer, so reads of
-that page wait instead of raising `SIGBUS`. No seed reached that.

@@ -1,0 +1,11 @@
+# Each damaged page sent the audits back to the start
+
+**Found** by a model, testing 0.4.0. With one damaged page in each of 8,134 copies, 2,404 were mended after 11 minutes, and the pace had fallen to nothing.
+
+**Cause.** Each find changes the donor's generation, so all its copies are audited again, and audits began at the lowest extent.
+
+**Fix.** Jobs go round the queue, so one pass finds and mends all the damage, and a second confirms it. An answer from a newer generation no longer holds up the next request.
+
+**Cost.** None. Every find still costs an audit of all the donor's copies, but finds share them.
+
+**Tests.** `test_a_store_with_a_damaged_page_in_every_copy_is_mended` in `tests/faults/test_repair_progress.py`.
