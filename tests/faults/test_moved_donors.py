@@ -1,0 +1,53 @@
+"""All donors restart at once with their stores, at other addresses."""
+
+import time
+
+import pytest
+
+from local_cluster import wait_until
+from rig import Rig
+
+FOUND_WITHIN = 15
+
+
+def restart_elsewhere(rig, shift):
+    """Each gets the address that the donor so many places after it would have had."""
+    rig._stop_sampling()
+    rig.kill(*rig.donors)
+    rig.ip = lambda node: Rig.ip(f"donor{rig.donors.index(node) + shift}" if node in rig.donors else node)
+    for donor in rig.donors:
+        rig.revive(donor)
+
+
+def await_reads(rig, recorder):
+    before = recorder.do("work").progress()
+    wait_until(lambda: (recorder.progress() > before + 1000).all(), FOUND_WITHIN, what="the host to find its donors")
+    rig.await_health()
+    rig.verify()
+
+
+@pytest.mark.known_bug("moved-donor-stays-an-alias", shows="to find its donors")
+def test_a_host_follows_donors_that_take_each_others_addresses(make_rig):
+    rig = make_rig(donors=2)
+    recorder = rig.clean_recorder(roles="r")
+    rig.pause("host0")
+    restart_elsewhere(rig, 1)
+    time.sleep(2)  # Both heartbeats are then due, so one is answered before the other is missed.
+    rig.resume("host0")
+    await_reads(rig, recorder)
+
+
+@pytest.mark.known_bug("moved-donors-are-never-found", shows="to find its donors")
+def test_a_host_follows_the_names_of_its_seeds(make_rig):
+    rig = make_rig(donors=3)
+    names = rig.dir / "hosts"
+    names.write_text(f"{rig.ip('donor0')} seed.test\n")
+    rig.wrap("host0", ["unshare", "--mount", "sh", "-ec", f'mount --bind {names} /etc/hosts; exec "$@"', "sh"])
+    rig.configure("host0", seeds=["seed.test:7400"])
+    rig.restart("host0")
+    rig.await_health()
+    recorder = rig.clean_recorder(roles="r")
+    restart_elsewhere(rig, 10)
+    with open(names, "r+") as file:  # It is never empty, so no query goes to a name server.
+        print(rig.ip("donor0"), "seed.test", file=file)
+    await_reads(rig, recorder)
