@@ -10,6 +10,9 @@ target_link_libraries(recorder_library PRIVATE recorder farfence)
 add_executable(neighbour neighbour.cpp)
 target_link_libraries(neighbour PRIVATE fmt::fmt Threads::Threads uring)
 
+add_executable(stopwatch stopwatch.cpp)
+target_link_libraries(stopwatch PRIVATE fmt::fmt Threads::Threads uring)
+
 add_executable(tenant tenant.cpp)
 target_link_libraries(tenant PRIVATE Threads::Threads)
 
@@ -20,5 +23,5 @@ add_library(unsegmented MODULE unsegmented.cpp)
 add_library(spoiled_mapping MODULE spoiled_mapping.cpp)
 set_target_properties(unsegmented spoiled_mapping PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)
 
-set_target_properties(recorder_plain recorder_library neighbour tenant tunnel
+set_target_properties(recorder_plain recorder_library neighbour stopwatch tenant tunnel
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/faults)

@@ -1,0 +1,67 @@
+"""No access waits for a second because of something that has nothing to do with its page."""
+
+import contextlib
+import os
+import time
+
+import pytest
+
+from local_cluster import SLOWNESS, MiB
+from record import CLIENTS, PATIENCE, await_ok
+
+
+def start_stopwatch(rig, mib, threads=1, pinned_mib=0, **terms):
+    stopwatch = rig.start([CLIENTS / "stopwatch", mib * MiB, threads, pinned_mib * MiB], **terms)
+    await_ok(stopwatch, "the stopwatch to fill its memory")
+    return stopwatch
+
+
+def assert_no_stall(stopwatch):
+    longest = float(stopwatch.communicate(timeout=PATIENCE)[0])
+    assert longest < SLOWNESS, f"an access waited {longest} s"
+
+
+@pytest.fixture
+def unread_pipe(tmp_path):
+    """Gives its path, and a function that fills it."""
+    def fill():
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(pipe, b"x")
+
+    os.mkfifo(tmp_path / "pipe")
+    pipe = os.open(tmp_path / "pipe", os.O_RDWR | os.O_NONBLOCK)
+    yield tmp_path / "pipe", fill
+    os.close(pipe)
+
+
+@pytest.mark.known_bug("stuck-log-stalls-failover", shows="an access waited", depends_on_timing=True)
+def test_writes_go_around_a_dead_donor_while_the_log_is_stuck(unread_pipe, make_rig):
+    rig = make_rig()
+    path, fill = unread_pipe
+    rig.wrap("host0", ["sh", "-c", 'exec "$@" >"$0" 2>&1', path])
+    rig.restart("host0")
+    rig.await_health()
+    stopwatch = start_stopwatch(rig, 32, limit="4M", **{"class": "latency"})
+    fill()
+    rig.kill("donor0")
+    rig.await_health()
+    assert_no_stall(stopwatch)
+
+
+@pytest.mark.known_bug("pinned-pages-stall-faults", shows="an access waited", depends_on_timing=True)
+def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):
+    rig = make_rig(donor_mib=3072, cache="2304M", unbacked=True)
+    stopwatch = start_stopwatch(rig, 256, pinned_mib=2112, limit="2048M")
+    time.sleep(8)
+    assert_no_stall(stopwatch)
+
+
+@pytest.mark.known_bug("one-of-many-threads-starves", shows="an access waited", depends_on_timing=True)
+def test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link(make_rig):
+    rig = make_rig(cache="32M", link="250Mbit")
+    stopwatch = start_stopwatch(rig, 8, threads=300, limit="1M")
+    for terms in [{"reserve": "4M"}, {"limit": "2M"}] * 2:
+        start_stopwatch(rig, 8, threads=8, **terms)
+    time.sleep(5)
+    assert_no_stall(stopwatch)

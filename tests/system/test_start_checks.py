@@ -1,0 +1,59 @@
+"""`--check-config` and `doctor` fail wherever a start would."""
+
+import os
+
+import pytest
+
+from local_cluster import FARFENCE, execute
+from test_config import PLACES, VALID, tmp_path  # noqa: F401
+
+
+@pytest.fixture
+def daemon(tmp_path):  # noqa: F811
+    """Runs a daemon that is expected to end by itself."""
+    def run(role, *words, prefix=()):
+        return execute([*prefix, FARFENCE, role, "--config=f.toml", "--listen=127.0.0.1:0", *PLACES[role], *words],
+                       check=False, cwd=tmp_path, timeout=20)
+
+    (tmp_path / "f.toml").write_text(VALID + "[donor]\nsize = '64M'")
+    return run
+
+
+def assert_both_fail(daemon, role, message, *words, prefix=()):
+    checked = daemon(role, *words, "--check-config", prefix=prefix)
+    assert checked.returncode == 2 and message in checked.stderr, "the check passes"
+    started = daemon(role, *words, prefix=prefix)
+    assert message in started.stderr
+    assert started.returncode == 1, "systemd would not try again"
+
+
+def without(capability):
+    return ["setpriv", f"--bounding-set=-{capability}", f"--inh-caps=-{capability}"]
+
+
+def in_own_mounts(script):
+    return ["unshare", "--mount", "sh", "-ec", script + '; exec "$@"', "sh"]
+
+
+@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
+@pytest.mark.parametrize("capability", ["sys_admin", "sys_ptrace"])
+def test_a_host_without_a_capability(daemon, capability):
+    assert_both_fail(daemon, "host", "CAP_" + capability.upper(), prefix=without(capability))
+
+
+@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
+def test_doctor_without_a_capability(cluster):
+    result = execute([*without("sys_admin"), FARFENCE, "doctor", "--dir", cluster.dir], check=False)
+    assert result.returncode == 1 and "CAP_SYS_ADMIN" in result.stdout, "the check passes"
+
+
+@pytest.mark.known_bug("missing-user-keeps-the-host-down", shows="would not try again")
+def test_a_host_whose_reservations_user_cannot_be_found(daemon):
+    assert_both_fail(daemon, "host", "there is no user", "--reservations=a=1M@absent-user")
+
+
+@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
+def test_a_donor_without_room_for_its_tables(daemon, tmp_path):  # noqa: F811
+    os.mkdir(tmp_path / "small")
+    assert_both_fail(daemon, "donor", "no room for the store's tables", "--store=small/store", "--size=1T",
+                     "--unbacked", prefix=in_own_mounts("mount -t tmpfs -o size=64k none small"))
