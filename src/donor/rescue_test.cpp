@@ -15,7 +15,7 @@ class RescueTest : public DonorTest {
   // Gives a donor copy 1, with these versions at the first offsets.
   void hold(uint32_t node, std::vector<Version> versions, uint64_t ticket = kExtent) {
     ask(node, Kind::grant, 1, wire::Grant{ticket, wire::kFullCeiling}, wire::GrantItem{.copy = 1});
-    for (uint16_t offset = 0; offset < versions.size(); ++offset) {
+    for (size_t offset = 0; offset < versions.size(); ++offset) {
       if (versions[offset] != 0) write(node, 1, offset, versions[offset]);
     }
   }
@@ -157,7 +157,7 @@ TEST_F(WideRescueTest, CopiesThatAllDifferConverge) {
   }
   loss = 0.05;
   run_for(60s);
-  for (uint16_t offset = 0; offset < nodes.size(); ++offset)
+  for (size_t offset = 0; offset < nodes.size(); ++offset)
     EXPECT_GE(count_holders(offset, kLater + offset), 2) << offset;
 }
 
