@@ -20,7 +20,6 @@ def start_scans(rig, count, **terms):
     return [Tenant(rig, f"scan{number}", "fill 80", "scan", **terms) for number in range(count)]
 
 
-@pytest.mark.known_bug("scans-evict-a-service-that-starts-a-child", shows="kept only")
 @pytest.mark.parametrize("history", ["detached", "taken over"])
 def test_scans_take_nothing_from_a_service_that_starts_a_child(rig, history):
     graph = Tenant(rig, "service", "fill 36", **{"class": "latency"})
@@ -35,7 +34,6 @@ def test_scans_take_nothing_from_a_service_that_starts_a_child(rig, history):
     assert_keeps(graph.mib, 32)
 
 
-@pytest.mark.known_bug("scans-evict-a-service-in-their-cgroup", shows="(kept|got) only")
 def test_scans_take_nothing_from_a_service_in_their_cgroup(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(128), make_rig(cache="256M")
     graph = service(rig, 40, cgroup=cgroup)
@@ -44,7 +42,6 @@ def test_scans_take_nothing_from_a_service_in_their_cgroup(make_cgroup, make_rig
     assert_keeps(graph.mib, 36, seconds=4)
 
 
-@pytest.mark.known_bug("helpers-cgroup-confines-the-service", shows="kept only")
 @pytest.mark.parametrize("reserve", [None, "32M"])
 def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_path, reserve):
     """The helper has more memory than its cgroup allows, so it would be killed if it were not confined."""
@@ -57,29 +54,24 @@ def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_pa
     assert_keeps(graph.mib, 60)
 
 
-@pytest.mark.known_bug("cgroup-kills", shows="was killed")
+@pytest.mark.known_bug("cgroup-kills", shows="was killed", depends_on_timing=True)
 def test_local_memory_that_jumps_in_a_cgroup_kills_nobody(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(128), make_rig(cache="256M", link="200Mbit")
     job = Tenant(rig, "job", "fill 96", cgroup=cgroup)
     local = rig.spawn([TENANT], preexec_fn=cgroup.enter)
-    assert ask(local, "fill-local 64") == "0" and job.process.poll() is None, "a program was killed"
+    answer = ask(local, "fill-local 64")
+    assert answer == "0" and set(samples(job.process.poll, 1)) == {None}, "a program was killed"
 
 
-def peak_of_a_pool(make_cgroup, make_rig):
-    """Six workers rewrite the 24 MiB that they inherit, under a limit of 32 and with an overdraft of 8."""
+def test_forked_workers_hold_at_most_one_heap_beyond_their_limit(make_cgroup, make_rig):
+    """The overdraft is 8 MiB, and they have under 4 of local memory."""
     cgroup, rig = make_cgroup(1024), make_rig(link="1Gbit")
     pool = Tenant(rig, "pool", "fill 24", cgroup=cgroup, limit="32M")
-    held = []
+    peak = 0
     for _ in range(6):
         pool.do("fork-writer 60000")
-        held += samples(lambda: anonymous_mib(cgroup), 0.1)
-    return max(held) - 4  # Their local memory.
-
-
-@pytest.mark.known_bug("forked-workers-overfill-the-host", shows="the run held")
-def test_forked_workers_hold_at_most_one_heap_beyond_their_limit(make_cgroup, make_rig):
-    peak = peak_of_a_pool(make_cgroup, make_rig)
-    assert peak <= 32 + 8 + 24, f"the run held {peak:.0f} MiB"
+        peak = max(peak, *samples(lambda: anonymous_mib(cgroup), 0.1))
+    assert peak <= 32 + 8 + 24 + 4, f"the run held {peak:.0f} MiB"
 
 
 @pytest.mark.known_bug("one-fork-outgrows-the-overdraft", shows="the run held")
@@ -90,7 +82,6 @@ def test_a_forked_worker_stays_within_the_limit_and_overdraft(make_cgroup, make_
     assert peak <= 48 + 8 + 4, f"the run held {peak:.0f} MiB"
 
 
-@pytest.mark.known_bug("forker-starves-neighbours", shows="got only")
 def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):
     rig = make_rig(donor_mib=1024, link="1Gbit")
     server = Tenant(rig, "server", "fill 24")
@@ -101,7 +92,6 @@ def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):
     assert_comes_to(service(rig, 6).mib, 5.5, patience=10)
 
 
-@pytest.mark.known_bug("suspended-forker-wipes-a-service", shows="kept only")
 def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make_rig):
     rig = make_rig(link="1Gbit")
     graph = service(rig, 24)
@@ -110,7 +100,6 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
     assert_keeps(graph.mib, 21, seconds=3)
 
 
-@pytest.mark.known_bug("forked-child-waits-for-a-frame", shows="had to write")
 def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_rig):
     """The parent forks with its outbox full, on a link that takes over a second to empty it."""
     rig = make_rig(link="100Mbit")
@@ -124,7 +113,6 @@ def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_ri
     assert resident_bytes(child) > 8 * MiB
 
 
-@pytest.mark.known_bug("pinner-outgrows-its-overdraft", shows="kept only")
 def test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_service(rig):
     """Pages that are writable and executable cannot leave."""
     graph = service(rig, 16)

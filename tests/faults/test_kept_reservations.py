@@ -13,10 +13,7 @@ from tenants import TENANT, Tenant, assert_comes_to, assert_keeps
 from users import NOBODY, as_nobody
 
 
-@pytest.mark.parametrize("order", [
-    pytest.param(f"protect {mmap.PROT_READ}",
-                 marks=pytest.mark.known_bug("mprotect-empties-reservation", shows="got only")),
-    "move"])
+@pytest.mark.parametrize("order", [f"protect {mmap.PROT_READ}", "move"])
 def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
     """The service sleeps, so a page that it lost would stay lost."""
     graph = Tenant(rig, "service", "fill 32", order, reserve="32M")
@@ -33,12 +30,10 @@ def start_workers(rig, count, mib):
     return lambda: sum(map(resident_bytes, pids)) / MiB
 
 
-@pytest.mark.known_bug("divided-reservation-falls-short", shows="got only")
 def test_many_workers_have_the_whole_of_a_divided_reservation(rig):
     assert_comes_to(start_workers(rig, 16, 8), 48, patience=3)
 
 
-@pytest.mark.known_bug("restart-empties-divided-reservation", shows="kept only")
 def test_a_divided_reservation_stays_mapped_through_restarts(rig):
     held = start_workers(rig, 3, 24)
     before = min(held(), 48)

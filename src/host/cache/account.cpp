@@ -28,6 +28,21 @@ void Account::give_back(uint64_t frames) {
   books_.ledger.give_back(member_, frames);
 }
 
+bool Account::may_fork() {
+  const std::scoped_lock lock(books_.mutex);
+  return books_.ledger.may_fork(member_);
+}
+
+void Account::take_over() {
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.take_over(member_);
+}
+
+void Account::set_pid(int pid) {
+  const std::scoped_lock lock(books_.mutex);
+  member_.pid = pid;
+}
+
 void Account::report(const FrameUsage& usage) {
   member_.notice.held.store(usage.held, std::memory_order_relaxed);
   total_admitted_.store(usage.total_admitted, std::memory_order_relaxed);
@@ -49,9 +64,10 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
 }
 
 void Account::update_member() {
+  if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   member_.valued = gauge_.valued_pages();
-  if (inherited_ > 0) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
+  if (member_.is_copy()) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
 }
 
 Account::Stalls Account::take_stalls() {

@@ -37,6 +37,9 @@ class Account final : public FrameAccount {
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
+  bool may_fork() override;
+  void take_over() override;
+  void set_pid(int pid) override;
   void report(const FrameUsage& usage) override;
 
   std::unique_ptr<PagePolicy> make_policy();

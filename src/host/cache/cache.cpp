@@ -53,21 +53,31 @@ class OpenRun final : public CacheRun {
     parts_.books.ledger.give_up_standing(run_);
   }
 
-  [[nodiscard]] Holding holding() const override {
+  [[nodiscard]] Holding holding_of(Part part) const override {
     const std::scoped_lock lock(parts_.books.mutex);
-    Holding holding{.reserved = with_slack(run_.reservation),
+    const bool has_reservation = !part || (run_.owner != nullptr && run_.owner->pid == *part);
+    Holding holding{.reserved = has_reservation ? with_slack(run_.reservation) : 0,
                     .promised = run_.promised(),
-                    .processes = run_.members.size(),
                     .standing = run_.standing > 0};
-    for (const Member& member : run_.members)
+    uint64_t largest = 0;
+    for (const Member& member : run_.members) {
+      if (part && member.pid != *part) continue;
+      ++holding.processes;
       holding.held += std::max(member.notice.held.load(), member.shared);
+      holding.allowance += member.allowance;
+      if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);
+      holding.valued += std::min(member.valued, member.earned);
+      if (member.allowance > largest) holding.scanning = member.scanning;
+      largest = std::max(largest, member.allowance);
+    }
     holding.in_use = holding.held >= enough_to_own(run_.reservation != 0 ? run_.reservation : kUnlimited);
     return holding;
   }
 
-  void confine(uint64_t frames) override {
+  void confine(Part part, uint64_t frames) override {
     const std::scoped_lock lock(parts_.books.mutex);
-    run_.room = std::max(frames, kWorkingMinimum);
+    (part ? run_.rooms[*part] : run_.room) = std::max(frames, kWorkingMinimum);
+    if (part && frames == kUnlimited) run_.rooms.erase(*part);
   }
 
   Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -65,18 +66,24 @@ class CacheRun {
   // Leaves it with no reservation.
   virtual void give_up_standing() = 0;
 
-  // The first three are in frames.
+  // Sizes are in frames.
   struct Holding {
     uint64_t held = 0;
+    uint64_t allowance = 0;
+    uint64_t valued = 0;    // The pages that may be used again.
     uint64_t reserved = 0;  // With eviction's slack.
     uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
     uint64_t processes = 0;
+    bool scanning = false;  // Its largest process is.
     bool standing = false;
     bool in_use = false;  // It holds as much as would make a process the reservation's owner.
   };
-  [[nodiscard]] virtual Holding holding() const = 0;
+  // One process, by its pid, or else the whole run.
+  using Part = std::optional<int>;
+  [[nodiscard]] virtual Holding holding_of(Part part) const = 0;
+  [[nodiscard]] Holding holding() const { return holding_of(std::nullopt); }
   // A second limit, beside the one in its spec. Like that one, it yields to the reservation.
-  virtual void confine(uint64_t frames) = 0;
+  virtual void confine(Part part, uint64_t frames) = 0;
 
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come

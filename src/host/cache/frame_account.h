@@ -45,6 +45,13 @@ class FrameAccount {
   [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
 
+  // False while the run's children hold more than it has frames for, and are giving them up.
+  [[nodiscard]] virtual bool may_fork() = 0;
+  // The pages that it joined with are its own, from an earlier daemon, and not a parent's.
+  virtual void take_over() = 0;
+  // A child of fork joins before its number is known.
+  virtual void set_pid(int pid) = 0;
+
   virtual void report(const FrameUsage& usage) = 0;
 };
 

@@ -236,6 +236,7 @@ Door::Outcome Door::attach(const Connection& connection, std::shared_ptr<Run> ru
 Door::Outcome Door::adopt(const Connection& connection, uint64_t ticket) {
   const auto process = host_.processes.claim_child(ticket);
   if (!process) return refuse(Refusal::invalid, "this daemon did not see that fork");
+  host_.cgroups.take_in({connection.pid(), cache_of(process->origin().run)});
   auto client =
       connection.exchange(process->origin().arena->fd(), process->origin().link).map_error(blame_client);
   FARFENCE_TRY(client);

@@ -18,6 +18,7 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
           host::PartitionParts{daemon.fleet, daemon.link, run.terms, *replicas_, process.channel(), *this,
                                *this, *membership_.frames, *membership_.policy},
           resident, taking_over, daemon.stage.now())) {
+  if (taking_over) membership_.frames->take_over();
   process.record = &replicas_->record;
   process.bells = {
       .on_fault = [this] { daemon_.workers.signal(*signalled_pool_, pooled_.number()); },

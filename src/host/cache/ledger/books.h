@@ -5,6 +5,7 @@
 #include <atomic>
 #include <functional>
 #include <list>
+#include <map>
 #include <string>
 
 #include "base/geometry.h"
@@ -66,14 +67,19 @@ struct Member {
   uint64_t target = 0;
   uint64_t reserved = 0;
   uint64_t overdraft = 0;
+  Instant last_overdrawn;  // Or tried to.
 
   // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
   uint64_t shared = 0;
   Instant shared_until;
+  // Pages for which the cache has set no frame aside: inherited ones, once their grace is over, and an
+  // overdraft of a full cache. They count against its own target, and against no neighbour's.
+  uint64_t debt = 0;
 
   bool scanning = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
-  // A child of fork competes with its relatives only for about as many frames as it has faulted in itself.
+  // A child of fork competes with its relatives only for about as many frames as it has faulted in itself,
+  // since the rest are copies. That ends when it takes the place of one that leaves.
   uint64_t earned = kUnlimited;
   uint64_t demand = 0;  // What it would use.
   uint64_t growth = 0;  // The last rise in demand. It doubles while the process asks for more.
@@ -82,6 +88,10 @@ struct Member {
   bool stalled = false;  // Over its target, and giving nothing back.
   bool gave_back = false;
   Instant last_complied;
+
+  [[nodiscard]] uint64_t used() const { return allowance + debt; }
+  [[nodiscard]] uint64_t excess() const { return minus_or_zero(used(), target); }
+  [[nodiscard]] bool is_copy() const { return earned != kUnlimited; }
 };
 
 // A run's reservation belongs to one member, its owner: the oldest that has made real use of it. Until there
@@ -92,8 +102,9 @@ struct RunEntry {
   bool divided = false;
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
-  uint64_t room = kUnlimited;  // What its memory cgroups leave it.
-  uint64_t standing = 0;       // From the host's configuration. Such a record outlives its run.
+  uint64_t room = kUnlimited;     // What its memory cgroups leave it.
+  std::map<int, uint64_t> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
+  uint64_t standing = 0;          // From the host's configuration. Such a record outlives its run.
   bool open = true;
   Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
@@ -110,6 +121,10 @@ struct RunEntry {
   Member* owner = nullptr;
 
   [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room); }
+  [[nodiscard]] uint64_t room_of(const Member& member) const {
+    const auto own = rooms.find(member.pid);
+    return own == rooms.end() ? kUnlimited : own->second;
+  }
   [[nodiscard]] uint64_t promised() const { return std::max(reservation, owed); }
   [[nodiscard]] bool latency() const {
     return stated_class == channel::Class::unstated ? promised() > 0

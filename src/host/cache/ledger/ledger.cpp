@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kForkGrace = 100ms;  // Most children exec sooner than this.
 constexpr Duration kDemandMemory = 1s;
+constexpr Duration kOverdraftMemory = 1s;
 // How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
@@ -43,6 +44,12 @@ Member* rightful_owner(RunEntry& run) {
     return *member.title || member.notice.held >= enough_to_own(run.reservation);
   });
   return oldest == run.members.end() ? nullptr : &*oldest;
+}
+
+uint64_t overdraft_of(const RunEntry& run) {
+  uint64_t drawn = 0;
+  for (const Member& member : run.members) drawn += member.overdraft;
+  return drawn;
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -181,7 +188,7 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<boo
   member.title = &title;
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
-  if (inherited > 0) member.earned = kWorkingMinimum;
+  if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
   member.shared_until = now_ + kForkGrace;
   member.demand = kWorkingMinimum;
   member.last_complied = now_;
@@ -193,7 +200,17 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<boo
   return member;
 }
 
+// Its pages are there, whatever its target, so they get their frames at once.
+void Ledger::take_over(Member& member) {
+  member.earned = kUnlimited;
+  member.valued = member.shared;
+  end_grace(member);
+  cover_debt(member, kUnlimited);
+  replan();
+}
+
 void Ledger::leave(Member& member) {
+  choose_heir(member);
   set_allowance(member, 0);
   if (member.run->owner == &member) set_owner(*member.run, nullptr);
   if (shared_queue_) shared_queue_->remove(member);
@@ -202,43 +219,70 @@ void Ledger::leave(Member& member) {
   hand_out_free_frames();
 }
 
+// A child can copy every page that it inherits, unseen. So a run has one fork's worth of debt at a time,
+// beyond its overdraft. A child that is stopped copies nothing, and may be waiting for its parent.
+bool Ledger::may_fork(Member& parent) {
+  auto relatives = parent.run->members | std::views::filter([&](const Member& member) {
+                     return &member != &parent && !member.stalled;
+                   });
+  const auto is_affordable = [&] {
+    uint64_t owed = 0;
+    for (const Member& member : relatives) owed += member.shared + std::min(member.debt, member.excess());
+    return owed <= overdraft_bound();
+  };
+  if (is_affordable()) return true;
+  for (Member& member : relatives) end_grace(member);
+  replan();
+  for (Member& member : relatives) cover_debt(member, member.target);
+  return is_affordable();
+}
+
 void Ledger::ask(Member& member, uint64_t frames) {
-  while (member.allowance + frames > member.target && member.demand <= member.target && !shared_queue_) {
+  while (member.used() + frames > member.target && member.demand <= member.target && !shared_queue_) {
     raise_demand(member, now_);
     choose_owner(*member.run);
     replan();
   }
-  const RunEntry& run = *member.run;
-  const uint64_t due = std::min(frames, minus_or_zero(member.target, member.allowance));
-  const uint64_t given = std::min(due, available() + (run.may_use_escrow(member) ? run.unused_escrow() : 0));
+  cover_debt(member, member.target);
+  const uint64_t due = std::min(frames, minus_or_zero(member.target, member.used()));
+  const uint64_t given = std::min(due, within_reach(member));
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
   if (due < frames && member.demand > member.target) member.notice.refused = true;
 }
 
+// The cache is overfilled by one run's bound at most. Neighbours make up for what many runs draw beyond that.
 bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
-  const uint64_t bound = std::max(kLeastOverdraft, unreserved() / 8);
-  uint64_t drawn = frames;
-  for (const Member& sibling : member.run->members) drawn += sibling.overdraft;
-  if (drawn > bound || (reach == Overdraft::within_cache && frames > available())) return false;
+  member.last_overdrawn = now_;
+  if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
+  if (reach == Overdraft::within_cache && frames > available()) return false;
   member.overdraft += frames;
-  set_allowance(member, member.allowance + frames);
+  uint64_t drawn = 0;
+  for (const RunEntry& run : runs_) drawn += overdraft_of(run);
+  const uint64_t charged = drawn > overdraft_bound() ? frames : std::min(frames, within_reach(member));
+  member.debt += frames - charged;
+  set_allowance(member, member.allowance + charged);
   return true;
 }
 
+// Frames beyond the target go first, since neighbours wait for those. Then go the pages that have no frame.
 void Ledger::give_back(Member& member, uint64_t frames) {
-  FARFENCE_CHECK(frames <= member.allowance + member.shared);
-  const uint64_t unshared = std::min(frames, member.shared);
+  FARFENCE_CHECK(frames <= member.used() + member.shared);
+  const uint64_t wanted = std::min(frames, minus_or_zero(member.allowance, member.target));
+  const uint64_t unshared = std::min(frames - wanted, member.shared);
+  const uint64_t repaid = std::min(frames - wanted - unshared, member.debt);
+  const uint64_t freed = frames - unshared - repaid;
   member.shared -= unshared;
+  member.debt -= repaid;
   // These may go to an earlier reservation, or to make good an overdraft, but they show that frames can
   // leave.
-  if (frames - unshared > member.overdraft && member.allowance > member.target) {
+  if (wanted > 0 && freed > member.overdraft) {
     for (RunEntry& run : runs_) run.last_gathered = now_;
   }
   member.overdraft = minus_or_zero(member.overdraft, frames);
   member.gave_back |= frames > 0;
-  set_allowance(member, member.allowance - (frames - unshared));
+  set_allowance(member, member.allowance - freed);
   member.notice.held = std::min<uint64_t>(member.notice.held, member.notice.allowance);
   hand_out_free_frames();
 }
@@ -265,11 +309,14 @@ bool Ledger::tick(Instant now) {
     choose_owner(run);
     for (Member& member : run.members) {
       watch(member, patience, now_);
-      moving |= member.shared > 0 || (member.allowance > member.target && !member.stalled);
+      moving |= member.shared > 0 || (member.excess() > 0 && !member.stalled);
     }
   }
   replan();
   hand_out_free_frames();
+  for (RunEntry& run : runs_) {
+    for (Member& member : run.members) cover_debt(member, member.target);
+  }
   return moving;
 }
 
@@ -278,6 +325,12 @@ uint64_t Ledger::unreserved() const {
   for (const RunEntry& run : runs_) reserved += with_slack(run.reservation);
   return frames_ - reserved;
 }
+
+uint64_t Ledger::within_reach(const Member& member) const {
+  return available() + (member.run->may_use_escrow(member) ? member.run->unused_escrow() : 0);
+}
+
+uint64_t Ledger::overdraft_bound() const { return std::max(kLeastOverdraft, unreserved() / 8); }
 
 uint64_t Ledger::room_for(const RunEntry& run,
                           const std::function<uint64_t(const RunEntry&)>& claim_of) const {
@@ -306,6 +359,7 @@ RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& app
   run->user = applicant.user;
   run->open = true;
   run->room = kUnlimited;
+  run->rooms.clear();
   return *run;
 }
 
@@ -372,25 +426,52 @@ void Ledger::set_allowance(Member& member, uint64_t allowance) {
   run.allowance += allowance - member.allowance;
   member.allowance = allowance;
   free_ -= static_cast<int64_t>(run.charge());
-  member.notice.allowance = allowance + member.shared;
+  member.notice.allowance = member.used() + member.shared;
+}
+
+void Ledger::end_grace(Member& member) {
+  if (member.shared == 0) return;
+  member.demand += with_slack(member.shared);
+  member.debt += std::exchange(member.shared, 0);
+  member.last_grew = now_;
+}
+
+void Ledger::cover_debt(Member& member, uint64_t most) {
+  const uint64_t covered =
+      std::min({member.debt, minus_or_zero(most, member.allowance), within_reach(member)});
+  if (covered == 0) return;
+  member.debt -= covered;
+  set_allowance(member, member.allowance + covered);
+}
+
+// When a parent goes, the pages that its largest child has of it are copies no longer.
+void Ledger::choose_heir(const Member& leaver) {
+  const auto held = [](const Member& member) { return member.notice.held.load(); };
+  auto copies = leaver.run->members | std::views::filter([&](const Member& member) {
+                  return &member != &leaver && member.is_copy();
+                });
+  if (copies.empty()) return;
+  Member& heir = *std::ranges::max_element(copies, {}, held);
+  const bool is_parent = !leaver.is_copy() && 2 * held(leaver) >= held(heir);
+  if (!is_parent && leaver.run->members.size() > 2) return;
+  heir.earned = kUnlimited;
+  heir.valued = std::max(heir.valued, std::min(leaver.valued, held(heir)));
+  end_grace(heir);
 }
 
 void Ledger::watch(Member& member, Duration patience, Instant now) {
-  if (member.shared > 0 && now >= member.shared_until) {
-    const uint64_t inherited = std::exchange(member.shared, 0);
-    set_allowance(member, member.allowance + inherited);
-    member.demand += inherited;
-  }
+  if (now >= member.shared_until) end_grace(member);
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;
   if (now - member.last_grew > kDemandMemory) {
-    member.demand = std::max(member.allowance, kWorkingMinimum);
+    member.demand = std::max(member.used(), kWorkingMinimum);
     member.growth = 0;
   }
 
-  const uint64_t excess = minus_or_zero(member.allowance, member.target);
-  member.overdraft = std::min(member.overdraft, excess);
+  const uint64_t excess = member.excess();
+  // Not while it draws: it could then take what the neighbours give up for it, and draw again.
+  if (now - member.last_overdrawn > kOverdraftMemory) member.overdraft = std::min(member.overdraft, excess);
   if (std::exchange(member.gave_back, false) || excess == 0) member.last_complied = now;
   member.stalled = now - member.last_complied > (member.stalled ? 0s : patience);
 }

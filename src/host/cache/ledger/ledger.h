@@ -15,9 +15,9 @@ namespace farfence::host {
 //
 //   free + sum over runs of (allowance + unused escrow) == frames
 //
-// `free` falls below zero only by working minimums, overdrafts, inherited frames and what a new owner's
-// relatives hold, and the targets then win those back. Frames in escrow are never lent, so a granted
-// reservation depends on no neighbour, and its owner on no relative.
+// `free` falls below zero only by working minimums, many runs' overdrafts and what a new owner's relatives
+// hold, and the targets then win those back. Frames in escrow are never lent, so a granted reservation
+// depends on no neighbour, and its owner on no relative. A member's debt is no part of the sum.
 class Ledger {
  public:
   Ledger(uint64_t frames, bool fence);
@@ -32,7 +32,9 @@ class Ledger {
 
   Member& join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
                std::function<void()> wake, Instant now);
+  void take_over(Member& member);
   void leave(Member& member);
+  [[nodiscard]] bool may_fork(Member& parent);
 
   void ask(Member& member, uint64_t frames);
   [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
@@ -51,6 +53,9 @@ class Ledger {
  private:
   [[nodiscard]] uint64_t unreserved() const;
   [[nodiscard]] uint64_t available() const { return static_cast<uint64_t>(std::max<int64_t>(free_, 0)); }
+  // The frames that it could be given now.
+  [[nodiscard]] uint64_t within_reach(const Member& member) const;
+  [[nodiscard]] uint64_t overdraft_bound() const;
   [[nodiscard]] Result<> check_room(const RunEntry& run, uint64_t reservation) const;
   // The largest reservation that fits beside so much of each of the others'.
   [[nodiscard]] uint64_t room_for(const RunEntry& run,
@@ -67,6 +72,10 @@ class Ledger {
   void set_reservation(RunEntry& run, uint64_t reservation);
   void set_escrow(RunEntry& run, uint64_t escrow);
   void set_allowance(Member& member, uint64_t allowance);
+  void end_grace(Member& member);
+  // Sets frames aside for its debt, until its allowance is `most`.
+  void cover_debt(Member& member, uint64_t most);
+  void choose_heir(const Member& leaver);
   void watch(Member& member, Duration patience, Instant now);
   void give_up_gathering(RunEntry& run);
   void hand_out_free_frames();

@@ -9,12 +9,15 @@ namespace {
 // What a stalled member holds is either fair game, or out of everyone's reach.
 enum class Stalls : uint8_t { ignored, honoured };
 
-// Beyond reservations, frames go first to all runs' windows, then to their quotas, then to any pages that
-// may be used again, then to new memory being filled in order, and last to known scans.
-enum class Tier : uint8_t { window, quota, reuse, unproven, rest };
-
 uint64_t owned_by(const Member& member) {
   return member.run->owner == &member ? with_slack(member.run->reservation) : 0;
+}
+
+// Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
+uint64_t cost_of_dividing(const RunEntry& run) {
+  const uint64_t members = run.members.size();
+  if (!run.divided || run.reservation == 0 || members < 2) return 0;
+  return members * std::max(kWorkingMinimum, eviction_slack(run.reservation / members));
 }
 
 class Planner {
@@ -33,22 +36,6 @@ class Planner {
   }
 
  private:
-  template <typename Claimants, typename ClaimOf>
-  static std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants,
-                                             ClaimOf&& claim_of) {
-    std::vector<uint64_t> parts(claimants.size());
-    std::vector<FrameClaim> claims;
-    for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::unproven, Tier::rest}) {
-      claims.clear();
-      for (const auto& claimant : claimants) {
-        const FrameClaim claim = claim_of(claimant, tier);
-        claims.push_back({std::max(claim.floor, parts[claims.size()]), claim.ceiling});
-      }
-      parts = split_evenly(frames, claims);
-    }
-    return parts;
-  }
-
   [[nodiscard]] bool is_fixed(const Member& member) const {
     return member.stalled && stalls_ == Stalls::honoured;
   }
@@ -61,11 +48,9 @@ class Planner {
 
   [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    if (tier == Tier::rest) return {kWorkingMinimum, member.demand};
-    uint64_t worth = tier == Tier::window ? window_ : with_room_to_grow(member.valued, window_);
-    if (tier == Tier::unproven && !member.scanning) worth = kUnlimited;
-    const uint64_t earned = member.run->members.size() > 1 ? member.earned : kUnlimited;
-    return {kWorkingMinimum, std::min({member.demand, worth, earned})};
+    return {kWorkingMinimum,
+            std::min({member.demand, worth_in(tier, member.valued, member.scanning, window_),
+                      tier == Tier::rest ? kUnlimited : member.earned, member.run->room_of(member)})};
   }
 
   [[nodiscard]] FrameClaim claim_beyond_reservation(const RunEntry& run, Tier tier) const {
@@ -85,7 +70,8 @@ class Planner {
     const uint64_t own = with_slack(run.reservation);
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
-    return {minus_or_zero(sum.floor, own), minus_or_zero(std::min(sum.ceiling, limit_of(run)), own)};
+    return {std::max(minus_or_zero(sum.floor, own), cost_of_dividing(run)),
+            minus_or_zero(std::min(sum.ceiling, limit_of(run)), own)};
   }
 
   // For the same reason, the relatives' window may also lie beyond the run's stated limit.
@@ -97,11 +83,22 @@ class Planner {
     return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)), run.room);
   }
 
+  // To the largest member that no cgroup of its own confines.
+  static void give_surplus(const RunEntry& run, uint64_t surplus, std::span<uint64_t> targets) {
+    uint64_t* largest = nullptr;
+    auto target = targets.begin();
+    for (const Member& member : run.members) {
+      if (run.room_of(member) == kUnlimited && (largest == nullptr || *target > *largest)) largest = &*target;
+      ++target;
+    }
+    if (largest != nullptr) *largest += surplus;
+  }
+
   void divide(RunEntry& run, uint64_t frames) const {
     if (run.members.empty()) return;
     auto targets = split_by_tier(frames, run.members,
                                  [&](const Member& member, Tier tier) { return claim_of(member, tier); });
-    *std::ranges::max_element(targets) += minus_or_zero(frames, std::reduce(targets.begin(), targets.end()));
+    give_surplus(run, minus_or_zero(frames, std::reduce(targets.begin(), targets.end())), targets);
     auto target = targets.begin();
     for (Member& member : run.members) {
       member.target = is_fixed(member) ? std::min(member.target, *target) : *target;

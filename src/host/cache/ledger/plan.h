@@ -24,6 +24,32 @@ constexpr uint64_t with_room_to_grow(uint64_t valued, uint64_t window) {
   return std::max(window, valued + valued / 8 + window / 2);
 }
 
+// Beyond reservations, frames go first to all runs' windows, then to their quotas, then to any pages that
+// may be used again, then to new memory being filled in order, and last to known scans.
+enum class Tier : uint8_t { window, quota, reuse, unproven, rest };
+
+// The most that a process's pages can claim in a tier.
+constexpr uint64_t worth_in(Tier tier, uint64_t valued, bool scanning, uint64_t window) {
+  if (tier == Tier::rest || (tier == Tier::unproven && !scanning)) return kUnlimited;
+  return tier == Tier::window ? window : with_room_to_grow(valued, window);
+}
+
+// Splits each tier evenly, and takes nothing back that an earlier tier gave.
+template <typename Claimants, typename ClaimOf>
+std::vector<uint64_t> split_by_tier(uint64_t frames, const Claimants& claimants, ClaimOf&& claim_of) {
+  std::vector<uint64_t> parts(claimants.size());
+  std::vector<FrameClaim> claims;
+  for (const Tier tier : {Tier::window, Tier::quota, Tier::reuse, Tier::unproven, Tier::rest}) {
+    claims.clear();
+    for (const auto& claimant : claimants) {
+      const FrameClaim claim = claim_of(claimant, tier);
+      claims.push_back({std::max(claim.floor, parts[claims.size()]), claim.ceiling});
+    }
+    parts = split_evenly(frames, claims);
+  }
+  return parts;
+}
+
 // Sets every member's `target` and `reserved`.
 void plan_targets(uint64_t frames, std::list<RunEntry>& runs);
 

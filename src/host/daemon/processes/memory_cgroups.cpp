@@ -17,7 +17,9 @@ uint64_t usable_frames(uint64_t limit_bytes) {
   return minus_or_zero(limit_bytes, std::clamp<uint64_t>(limit_bytes / 8, 4 << 20, 1 << 30)) / kPageBytes;
 }
 
-uint64_t in_hand(const CacheRun::Holding& holding) { return std::max(holding.held, holding.reserved); }
+uint64_t in_hand(const CacheRun::Holding& holding) {
+  return std::max({holding.held, holding.allowance, holding.reserved});
+}
 
 std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
   std::vector<MemoryBound> bounds = cgroup_memory_bounds(membership);
@@ -35,12 +37,14 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
   const uint64_t spare = minus_or_zero(room, taken) / holdings.size();
   // Each claims a little more than it holds, so a run that keeps growing comes to an even share.
   const uint64_t step = std::max(room / 16 / holdings.size(), kWorkingMinimum);
-  std::vector<FrameClaim> claims;
-  for (const auto& holding : holdings) claims.push_back({holding.reserved, in_hand(holding) + step});
-  std::vector<uint64_t> parts = split_evenly(room, claims);
+  const uint64_t window = window_frames(room, holdings.size());
+  std::vector<uint64_t> parts = split_by_tier(room, holdings, [&](const auto& holding, Tier tier) {
+    const uint64_t worth = worth_in(tier, holding.valued, holding.scanning, window);
+    return FrameClaim{holding.reserved, std::min(in_hand(holding) + step, worth)};
+  });
   for (size_t i = 0; i < parts.size(); ++i) {
     const uint64_t within_reach = in_hand(holdings[i]) + spare;
-    parts[i] = parts[i] < claims[i].ceiling ? std::min(parts[i], within_reach) : within_reach;
+    parts[i] = parts[i] < in_hand(holdings[i]) + step ? std::min(parts[i], within_reach) : within_reach;
   }
   return parts;
 }
@@ -67,8 +71,16 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
 
 void MemoryCgroups::take_in(const Tenant& tenant) {
   const std::lock_guard lock(mutex_);
-  if (limits_of(tenant.pid).empty()) return;
-  enter(tenant);
+  bool entered = false;
+  for (const MemoryBound& bound : limits_of(tenant.pid)) {
+    Group& group = group_of(bound);
+    if (group.rooms.contains({tenant.run, std::nullopt})) continue;
+    const bool is_first = tenant.run->holding().processes == 0;
+    group.rooms.emplace(Occupant{tenant.run, is_first ? CacheRun::Part() : tenant.pid}, 0);
+    group.due = {};
+    entered = true;
+  }
+  if (!entered) return;
   confine_runs(clock_now());
   wake_();
 }
@@ -88,23 +100,33 @@ const std::vector<MemoryBound>& MemoryCgroups::limits_of(int pid) {
   return entry->second;
 }
 
-void MemoryCgroups::enter(const Tenant& tenant) {
-  for (const MemoryBound& bound : limits_of(tenant.pid)) {
-    Group& group = groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
-    group.rooms.emplace(tenant.run, 0);
-    group.due = {};
-  }
+MemoryCgroups::Group& MemoryCgroups::group_of(const MemoryBound& bound) {
+  return groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
 }
 
 // A run that is not listed may still be attaching, so it stays where it was admitted.
 void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   const std::lock_guard lock(mutex_);
   limits_.clear();
+  std::map<std::shared_ptr<CacheRun>, std::vector<int>> runs;
+  for (const Tenant& tenant : tenants) runs[tenant.run].push_back(tenant.pid);
   for (auto& [path, group] : groups_) {
-    std::erase_if(group.rooms, [](const auto& entry) { return entry.first.expired(); });
-    for (const Tenant& tenant : tenants) group.rooms.erase(tenant.run);
+    group.due = {};
+    std::erase_if(group.rooms, [&](const auto& entry) {
+      const auto run = entry.first.run.lock();
+      return !run || runs.contains(run);
+    });
   }
-  for (const Tenant& tenant : tenants) enter(tenant);
+  for (const auto& [run, pids] : runs) {
+    std::map<Group*, std::vector<int>> places;
+    for (const int pid : pids) {
+      for (const MemoryBound& bound : limits_of(pid)) places[&group_of(bound)].push_back(pid);
+    }
+    for (const auto& [group, inside] : places) {
+      const bool whole = inside.size() == pids.size();
+      for (const int pid : inside) group->rooms.emplace(Occupant{run, whole ? CacheRun::Part() : pid}, 0);
+    }
+  }
   std::erase_if(groups_, [](const auto& entry) { return entry.second.rooms.empty(); });
 }
 
@@ -112,9 +134,9 @@ void MemoryCgroups::divide(Group& group, Instant now) {
   std::vector<CacheRun::Holding> holdings;
   uint64_t far = 0;
   uint64_t processes = 0;
-  for (const auto& [weak, room] : group.rooms) {
-    const auto run = weak.lock();
-    far += holdings.emplace_back(run ? run->holding() : CacheRun::Holding()).held;
+  for (const auto& [occupant, room] : group.rooms) {
+    const auto run = occupant.run.lock();
+    far += holdings.emplace_back(run ? run->holding_of(occupant.part) : CacheRun::Holding()).held;
     processes += holdings.back().processes;
   }
   const uint64_t limit = group.bound.bytes();
@@ -125,7 +147,7 @@ void MemoryCgroups::divide(Group& group, Instant now) {
   const uint64_t outboxes = std::min(std::max(processes, uint64_t{1}) * channel::kOutboxSlots, room / 2);
   const std::vector<uint64_t> parts = divide_room(room - outboxes, holdings);
   auto part = parts.begin();
-  for (auto& [run, frames] : group.rooms) frames = *part++;
+  for (auto& [occupant, frames] : group.rooms) frames = *part++;
 
   const double seconds =
       std::min(static_cast<double>(minus_or_zero(limit, used)) / kFastestBytesPerSecond, 1.0);
@@ -139,15 +161,15 @@ Instant MemoryCgroups::confine_runs(Instant now) {
   for (auto& [path, group] : groups_) {
     if (now >= group.due) divide(group, now);
     due = std::min(due, group.due);
-    for (const auto& [run, room] : group.rooms) {
-      uint64_t& least = confined_.emplace(run, room).first->second;
+    for (const auto& [occupant, room] : group.rooms) {
+      uint64_t& least = confined_.emplace(occupant, room).first->second;
       least = std::min(least, room);
-      before.emplace(run, kUnlimited);
+      before.emplace(occupant, kUnlimited);
     }
   }
-  for (const auto& [weak, old] : before) {
-    const uint64_t room = confined_.contains(weak) ? confined_[weak] : kUnlimited;
-    if (const auto run = weak.lock(); run && room != old) run->confine(room);
+  for (const auto& [occupant, old] : before) {
+    const uint64_t room = confined_.contains(occupant) ? confined_[occupant] : kUnlimited;
+    if (const auto run = occupant.run.lock(); run && room != old) run->confine(occupant.part, room);
   }
   return due;
 }

@@ -29,8 +29,16 @@ class MemoryCgroups {
   Instant tick(const std::function<std::vector<Tenant>()>& list_tenants, Instant now);
 
  private:
-  // Frames for each run.
-  using Rooms = std::map<std::weak_ptr<CacheRun>, uint64_t, std::owner_less<>>;
+  // A run that is wholly in a cgroup, or one process of a run that is not.
+  struct Occupant {
+    std::weak_ptr<CacheRun> run;
+    CacheRun::Part part;
+
+    bool operator<(const Occupant& other) const {
+      return run.owner_before(other.run) || (!other.run.owner_before(run) && part < other.part);
+    }
+  };
+  using Rooms = std::map<Occupant, uint64_t>;  // In frames.
 
   // A cgroup that has a limit.
   struct Group {
@@ -40,7 +48,7 @@ class MemoryCgroups {
   };
 
   const std::vector<MemoryBound>& limits_of(int pid);
-  void enter(const Tenant& tenant);
+  Group& group_of(const MemoryBound& bound);
   void survey(const std::vector<Tenant>& tenants);
   static void divide(Group& group, Instant now);
   Instant confine_runs(Instant now);
@@ -62,7 +70,8 @@ struct PlacedReservation {
 // Fails if one of its cgroups could not hold it beside the others that are there.
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others);
 
-// How runs divide `room`. One that grows gets only frames that none of the others still holds.
+// How runs divide `room`: by the same tiers as the cache. One that grows gets only frames that none of the
+// others still holds.
 std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings);
 
 }  // namespace farfence::host

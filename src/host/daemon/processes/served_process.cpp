@@ -19,10 +19,12 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
   Origin& from = self->origin_;
   uint64_t inherited = 0;
   for (const ResidentRun& run : from.resident) inherited += run.pages.count;
+  for (const auto& page : from.link.channel().outbox_pages) inherited += page != 0 ? 1 : 0;
   ServedProcess* const process = self.get();
   self->membership_ = from.run->cache->join(
       from.pid, inherited, from.replicas->record.owns_reservation, [process] { process->wake_for_upkeep(); },
       clock_now());
+  if (from.taking_over) self->membership_.frames->take_over();
   self->partition_.emplace(PartitionParts{.fleet = host.fleet,
                                           .link = host.link,
                                           .run = from.run->terms,
@@ -55,6 +57,7 @@ ServedProcess::~ServedProcess() {
 void ServedProcess::set_process(int pid, Fd pidfd) {
   pidfd_ = std::move(pidfd);
   pid_ = pid;
+  membership_.frames->set_pid(pid);
   ended_ = false;
 }
 

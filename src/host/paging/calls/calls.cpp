@@ -211,6 +211,7 @@ Calls::Verdict Calls::take_in(PageRange pages) {
 }
 
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
+  if (!call.begun && !context_.frames.may_fork()) return std::nullopt;
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
     if (const Result<> allowed = check_limits(charged_); charged_ != 0 && !allowed)

@@ -56,7 +56,7 @@ bool Eviction::settle(Instant now) {
   const size_t pinned_before = pinned_.size();
   std::vector<Victim> moved;
   for (size_t index = 0; index < victims_.size(); ++index) {
-    const auto [page, dirty, slot] = victims_[index];
+    const auto [page, dirty, slot, flushed] = victims_[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
@@ -87,7 +87,19 @@ void Eviction::fill_outbox(std::span<const Victim> moved, Instant now) {
       donors |= uint64_t{1} << (copy.donor() % 64);
     by_donors.emplace(donors, victim);
   }
-  for (const auto& [donors, victim] : by_donors) outbox_.fill(victim.slot, victim.page, now);
+  for (const auto& [donors, victim] : by_donors) {
+    outbox_.fill(victim.slot, victim.page, now);
+    if (victim.flushed) show_if_reserved(victim.page);
+  }
+}
+
+// A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.
+void Eviction::show_if_reserved(Page page) {
+  if (context_.table.mapped() >= eviction_floor(context_.frames.reserved()) ||
+      context_.channel.writable.test(page))
+    return;
+  if (context_.space.install({page, 1}, outbox_.contents(page), /*writable=*/false).pages != 0)
+    outbox_.show(page);
 }
 
 // The wait is about as long as a pass, so that passes take half of the evictor's time at most.
@@ -310,6 +322,7 @@ PageRange Eviction::order_flush(PageRange pages) {
     if (state == PageState::dirty) context_.policy.forget(page);
     if (is_mapped_dirty(state)) take(page);
   }
+  for (Victim& victim : victims_) victim.flushed = true;
   habits_.forget();  // A program that makes memory read-only has ended some phase of writing.
   if (!victims_.empty()) issue_victims();
   return {page, page < pages.end() ? pages.end() - page : 0};

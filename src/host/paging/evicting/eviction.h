@@ -57,12 +57,14 @@ class Eviction {
     Page page = 0;
     bool dirty = false;
     uint32_t slot = 0;
+    bool flushed = false;  // It was only to be made clean.
   };
 
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
   void fill_outbox(std::span<const Victim> moved, Instant now);
+  void show_if_reserved(Page page);
   void follow_quota();
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
