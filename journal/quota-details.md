@@ -5,7 +5,7 @@ These are the rules and constants of 0.4.0 that are too fine for [the manual](..
 ## Frames and reservations
 
 - A run's processes divide its unreserved frames by need. A new child is left alone for 100 ms in case it calls `exec`. After that it
-  competes with its parent for about twice the pages that it has faulted in itself.
+  competes with its parent for about twice the pages that it has faulted in itself, until the parent goes. [Its other pages](debts.md) cost no neighbour.
 - A reservation's frames come from whichever neighbours can give them. While it waits, a neighbour with over 8 MiB to give loses whole blocks of 512 KiB, and one of the
   batch class that is over its quota gets one miss a millisecond.
 - The other processes of a run never get a frame that the owner has yet to use, but each keeps its working minimum whatever the limit.
