@@ -71,7 +71,9 @@ void declare(CLI::App& app, const Command& command) {
 std::vector<std::string> take_program(const Command& command, std::vector<std::string>& words) {
   size_t end = 1;
   while (end < words.size() && words[end].starts_with('-') && words[end] != "--") {
-    end += words[end].starts_with("--") && find_option(command.options, words[end].substr(2)) ? 2 : 1;
+    const Option* option =
+        words[end].starts_with("--") ? find_option(command.options, words[end].substr(2)) : nullptr;
+    end += option != nullptr && option->type != Type::flag ? 2 : 1;
   }
   if (end >= words.size()) return {};
   std::vector program(words.begin() + end + (words[end] == "--" ? 1 : 0), words.end());
@@ -143,10 +145,8 @@ int dispatch(std::vector<std::string> words) {
     fmt::print(stderr, "{}", app.help());
     return kExitUsage;
   }
-  if (const auto gathered = gather(*app.get_subcommands().front(), *command, invocation); !gathered) {
-    complain(gathered.error());
-    return kExitUsage;
-  }
+  if (const auto gathered = gather(*app.get_subcommands().front(), *command, invocation); !gathered)
+    return stop(kExitUsage, gathered.error());
   return finish(command->run(invocation));
 }
 

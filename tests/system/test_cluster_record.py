@@ -3,8 +3,6 @@
 import signal
 import subprocess
 
-import pytest
-
 from holder import Holder
 from local_cluster import FARFENCE, MiB, wait_until
 
@@ -13,7 +11,6 @@ def donors(cluster, key="state"):
     return {donor["name"]: donor.get(key) for donor in cluster.status()["donors"]}
 
 
-@pytest.mark.known_bug("interrupted-up-kills-holders", shows="new donors are gone")
 def test_an_interrupted_up_keeps_the_donors_that_it_has_added(make_cluster):
     cluster = make_cluster(donors=2, cache="64M")
     # The new host sends nothing for ten seconds, so `up` waits for it, with the new donors at work.
@@ -27,7 +24,6 @@ def test_an_interrupted_up_keeps_the_donors_that_it_has_added(make_cluster):
     holder.check()
 
 
-@pytest.mark.known_bug("interrupted-up-kills-holders", shows="started donors are gone")
 def test_a_failed_up_takes_back_only_the_nodes_that_did_not_start(make_cluster):
     cluster = make_cluster(donors=2)
     cluster.kill("donor0")
@@ -38,7 +34,6 @@ def test_a_failed_up_takes_back_only_the_nodes_that_did_not_start(make_cluster):
     assert "2 host(s), 3 donor(s); started 1" in cluster.cli("up", "--hosts=2").stdout
 
 
-@pytest.mark.known_bug("forgets-at-once-lose-record", shows="started again|gave 1", depends_on_timing=True)
 def test_nodes_that_are_forgotten_at_once_all_stay_forgotten(make_cluster):
     cluster = make_cluster(donors=6, donor_size="64M")
     names = [f"donor{index}" for index in range(2, 6)]
@@ -53,7 +48,6 @@ def test_nodes_that_are_forgotten_at_once_all_stay_forgotten(make_cluster):
     assert "started 0" in cluster.cli("up").stdout, "forgotten donors were started again"
 
 
-@pytest.mark.known_bug("bare-up-repeats-the-last-growth", shows="another cluster")
 def test_a_bare_up_after_down_gives_each_node_its_own_options_again(make_cluster):
     cluster = make_cluster(donors=2, donor_size="256M")
     cluster.up(donors=3, donor_size="64M")

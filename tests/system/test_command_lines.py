@@ -9,14 +9,12 @@ import pytest
 from local_cluster import farfence, wait_until
 
 
-@pytest.mark.known_bug("divide-reservation-eats-next-word", shows="gave 2")
 @pytest.mark.parametrize("words", ["--divide-reservation --reserve 8M --", "--divide-reservation --reserve 8M",
                                    "--reserve 8M --divide-reservation"])
 def test_a_flag_of_run_takes_no_value(cluster, words):
     assert cluster.cli("run", *words.split(), "echo", "--limit", "word").stdout == "--limit word\n"
 
 
-@pytest.mark.known_bug("mistakes-exit-with-1", shows="exits with 1")
 @pytest.mark.parametrize("words", ["set --dir c graph", "up --dir c --donors 0", "up --dir c --host-option colour=red"])
 def test_a_bad_command_line_exits_with_2(tmp_path, words):
     result = farfence(*words.split(), check=False, cwd=tmp_path)

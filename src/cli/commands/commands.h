@@ -4,11 +4,18 @@
 #include <functional>
 
 #include "cli/settings/settings.h"
+#include "cli/terminal.h"
 
 namespace farfence::cli {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitUsage = 2;
+
+// For a command to return, if its error has a status of its own.
+inline int stop(int status, std::string_view cause) {
+  complain(cause);
+  return status;
+}
 
 struct Invocation {
   Settings given;     // By flags, then by the configuration file if the command has a --config option.

@@ -21,11 +21,6 @@ Options daemon_options(const Options& own) {
 
 void announce_ready(Address /*address*/) { sd_notify(/*unset_environment=*/0, "READY=1"); }
 
-int stop(int status, const std::string& cause) {
-  complain(cause);
-  return status;
-}
-
 template <auto options_from, auto serve>
 Result<int> be_daemon(const Invocation& call) {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.

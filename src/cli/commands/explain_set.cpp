@@ -90,7 +90,7 @@ Result<int> set(const Invocation& call) {
   if (settings.has("reserve")) request["reserve_bytes"] = settings.get<uint64_t>("reserve");
   if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
   if (settings.has("class")) request["class"] = settings.get("class");
-  if (request.size() == 1) return fail("nothing to set: give --reserve, --limit or --class");
+  if (request.size() == 1) return stop(kExitUsage, "nothing to set: give --reserve, --limit or --class");
   // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);

@@ -51,15 +51,10 @@ channel::RunSpec spec_from(const Invocation& call) {
 }
 
 Result<int> run(const Invocation& call) {
-  if (call.program.empty()) {
-    complain("run needs a program: farfence run [OPTIONS] -- COMMAND...");
-    return kExitUsage;
-  }
+  if (call.program.empty())
+    return stop(kExitUsage, "run needs a program: farfence run [OPTIONS] -- COMMAND...");
   const auto socket = chosen_socket(call.settings);
-  if (!socket) {
-    complain(socket.error());
-    return kExitRefused;
-  }
+  if (!socket) return stop(kExitRefused, socket.error());
   const auto failure = client::launch(*socket, spec_from(call), call.program);
   const int cause = errno;
   complain(failure.error());

@@ -1,11 +1,9 @@
 // up and down: a whole cluster on one machine.
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "base/fd.h"
 #include "cli/commands/commands.h"
 #include "cli/local/layout.h"
 #include "cli/local/process.h"
@@ -20,18 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr Option kDirOption{"dir", Type::path, "The cluster's directory", "", Form::required};
 
-// Keeps other ups and downs out until it is closed. Only the cluster's owner gets it, since the record names
-// processes to start and files to remove.
-Result<Fd> take_charge(const fs::path& dir) {
-  Fd lock(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0) return fail_errno("cannot use {}", dir.string());
-  struct stat record{};
-  if (stat(LocalCluster{.dir = dir}.record_path().c_str(), &record) == 0 && record.st_uid != geteuid()) {
-    return fail("the cluster in {} belongs to user {}: run this as that user", dir.string(), record.st_uid);
-  }
-  return lock;
-}
-
 // Leaves them pending, so that an interrupted command can clean up.
 sigset_t block_interrupts() {
   sigset_t interrupts;
@@ -41,33 +27,41 @@ sigset_t block_interrupts() {
   return interrupts;
 }
 
-Result<size_t> start(LocalCluster& cluster, const Invocation& call, const sigset_t& interrupts) {
-  const auto unused = grow(cluster, call.given);
-  FARFENCE_TRY(unused);
-  for (const std::string& flag : *unused) {
-    complain(flag + " differs from the cluster's setting, which stays; `farfence down` first to change it");
-  }
+Result<> start(LocalCluster& cluster, const Invocation& call, const sigset_t& interrupts,
+               StartedNodes& started) {
   if (std::ranges::any_of(cluster.nodes, &LocalNode::is_host)) {
     FARFENCE_TRY(check_kernel());
     FARFENCE_TRY(check_userfaultfd());
   }
   FARFENCE_TRY(cluster.prepare());
   FARFENCE_TRY(cluster.save());
-  return start_nodes(cluster, call.settings.flag("empty"), interrupts);
+  return start_nodes(cluster, call.settings.flag("empty"), interrupts, started);
 }
 
-// A cluster that never came up leaves nothing. One that was up keeps its nodes' pages.
-void undo(LocalCluster& cluster, const std::optional<LocalCluster>& before) {
+// Programs may have put pages on a new donor as soon as it listened. A new node that did not start, perhaps
+// for a bad option, must not make every later `up` fail.
+Result<> keep_what_started(LocalCluster& cluster, const LocalCluster& before, const StartedNodes& started) {
+  cluster.settings = before.settings;
+  std::erase_if(cluster.nodes, [&](const LocalNode& node) {
+    return !started.contains(node.name) && std::ranges::count(before.nodes, node.name, &LocalNode::name) == 0;
+  });
+  return cluster.save();
+}
+
+// A cluster that did not come up leaves nothing new.
+Result<> undo(LocalCluster& cluster, const std::optional<LocalCluster>& before, const StartedNodes& started) {
+  const auto pids = std::views::values(started);
+  FARFENCE_TRY(stop_processes({pids.begin(), pids.end()}));
   if (!before) {
     for (const LocalNode& node : cluster.nodes) fs::remove(cluster.log_path(node));
     fs::remove(cluster.record_path());
   }
-  if (cluster.runtime_dir != (before ? before->runtime_dir : "")) cluster.dismantle();
-  if (before) std::ignore = before->save();  // The first failure is the one to report.
+  if (!cluster.is_down()) cluster.dismantle();
+  return before ? before->save() : Result<>();
 }
 
 Result<int> up_in(const fs::path& dir, const Invocation& call) {
-  const auto lock = take_charge(dir);
+  const auto lock = LocalCluster::take_charge(dir);
   FARFENCE_TRY(lock);
   const sigset_t interrupts = block_interrupts();
   std::optional<LocalCluster> before;
@@ -77,15 +71,24 @@ Result<int> up_in(const fs::path& dir, const Invocation& call) {
     before = std::move(*loaded);
   }
   LocalCluster cluster = before.value_or(LocalCluster{.dir = fs::absolute(dir)});
-  const auto started = start(cluster, call, interrupts);
-  if (!started) undo(cluster, before);
-  FARFENCE_TRY(started);
+  const auto unused = grow(cluster, call.given);
+  if (!unused) return stop(kExitUsage, unused.error());
+  for (const std::string& flag : *unused) {
+    complain(flag + " differs from the cluster's setting, which stays; `farfence down` first to change it");
+  }
+  StartedNodes started;
+  if (const Result<> outcome = start(cluster, call, interrupts, started); !outcome) {
+    // The first failure is the one to report.
+    const bool was_up = before && !before->is_down() && before->runtime_dir == cluster.runtime_dir;
+    std::ignore = was_up ? keep_what_started(cluster, *before, started) : undo(cluster, before, started);
+    return fail("{}", outcome.error());
+  }
   const auto count = [&](std::string_view role) {
     return std::ranges::count_if(cluster.nodes,
                                  [&](const LocalNode& node) { return node.role == role && !node.forgotten; });
   };
   say(fmt::format("The cluster in {} is up: {} host(s), {} donor(s); started {}.", dir.string(),
-                  count("host"), count("donor"), *started));
+                  count("host"), count("donor"), started.size()));
   return 0;
 }
 
@@ -96,13 +99,13 @@ Result<int> up(const Invocation& call) {
   const bool made = fs::create_directories(dir, error);
   if (error) return fail("cannot make {}: {}", dir.string(), error.message());
   auto status = up_in(dir, call);
-  if (!status && made) fs::remove(dir, error);
+  if (status != 0 && made) fs::remove(dir, error);
   return status;
 }
 
 Result<int> down(const Invocation& call) {
   const fs::path dir = call.settings.get("dir");
-  const auto lock = take_charge(dir);
+  const auto lock = LocalCluster::take_charge(dir);
   FARFENCE_TRY(lock);
   auto cluster = LocalCluster::load(dir);
   FARFENCE_TRY(cluster);

@@ -169,11 +169,17 @@ std::vector<std::string> Fleet::tell_all(const std::vector<Node>& nodes, const J
 }
 
 Result<> Fleet::retire(const Node& node) {
-  LocalNode* local = local_ ? local_->node_at(node.address) : nullptr;
-  if (local == nullptr) return {};
+  if (!local_ || local_->node_at(node.address) == nullptr) return {};
+  const auto lock = LocalCluster::take_charge(local_->dir);
+  FARFENCE_TRY(lock);
+  auto cluster = LocalCluster::load(local_->dir);
+  FARFENCE_TRY(cluster);
+  LocalNode* local = cluster->node_at(node.address);
+  if (local == nullptr || cluster->runtime_dir != local_->runtime_dir) return {};  // It has been taken down.
+  if (cluster->pid_of(*local)) return fail("{} was started again meanwhile, and keeps its store", node.name);
   local->forgotten = true;
-  std::filesystem::remove(local_->runtime_path(*local, ".store"));
-  return local_->save();
+  std::filesystem::remove(cluster->runtime_path(*local, ".store"));
+  return cluster->save();
 }
 
 }  // namespace farfence::cli

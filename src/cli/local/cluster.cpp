@@ -1,5 +1,7 @@
 #include "cli/local/cluster.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -37,6 +39,16 @@ bool is_our_runtime_dir(const fs::path& path) {
 
 }  // namespace
 
+Result<Fd> LocalCluster::take_charge(const fs::path& dir) {
+  Fd lock(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0) return fail_errno("cannot use {}", dir.string());
+  struct stat record{};
+  if (stat(LocalCluster{.dir = dir}.record_path().c_str(), &record) == 0 && record.st_uid != geteuid()) {
+    return fail("the cluster in {} belongs to user {}: run this as that user", dir.string(), record.st_uid);
+  }
+  return lock;
+}
+
 bool LocalCluster::exists(const fs::path& dir) { return fs::exists(LocalCluster{.dir = dir}.record_path()); }
 
 Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
@@ -55,7 +67,7 @@ Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
 
 Result<LocalCluster> LocalCluster::load_running(const fs::path& dir) {
   auto cluster = load(dir);
-  if (cluster && cluster->nodes.empty())
+  if (cluster && cluster->is_down())
     return fail("the cluster in {0} is down; start it with `farfence up --dir {0}`", dir.string());
   return cluster;
 }
@@ -89,7 +101,7 @@ void LocalCluster::dismantle() {
   for (const LocalNode& node : nodes) fs::remove_all(dir / (node.name + ".identity"));
   fs::remove(key_path());
   runtime_dir.clear();
-  nodes.clear();
+  for (LocalNode& node : nodes) node.forgotten = false;
 }
 
 LocalNode* LocalCluster::node_at(Address address) {
@@ -117,7 +129,7 @@ std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const
 }
 
 std::optional<pid_t> LocalCluster::pid_of(const LocalNode& node) const {
-  return holder_of(runtime_path(node, ".lock"));
+  return is_down() ? std::nullopt : holder_of(runtime_path(node, ".lock"));
 }
 
 Options socket_options() {

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "base/fd.h"
 #include "cli/settings/settings.h"
 
 namespace farfence::cli {
@@ -28,6 +29,9 @@ struct LocalCluster {
   std::map<std::string, std::vector<std::string>> settings;  // Of `up`, as written.
   std::vector<LocalNode> nodes;
 
+  // Whoever writes the record holds this from before reading it. It keeps the others out until it is closed.
+  // Only the cluster's owner gets it, since the record names processes to start and files to remove.
+  static Result<Fd> take_charge(const std::filesystem::path& dir);
   static bool exists(const std::filesystem::path& dir);
   static Result<LocalCluster> load(const std::filesystem::path& dir);
   static Result<LocalCluster> load_running(const std::filesystem::path& dir);
@@ -35,9 +39,11 @@ struct LocalCluster {
 
   // Makes the runtime directory and the key, unless they are there.
   Result<> prepare();
-  // Removes what prepare made and the nodes kept. Logs and settings stay. No node may be running.
+  // Removes what prepare made and the nodes kept. Logs, settings and the list of nodes stay. No node
+  // may be running.
   void dismantle();
 
+  [[nodiscard]] bool is_down() const { return runtime_dir.empty(); }
   LocalNode* node_at(Address address);  // Null if there is none.
   // The daemon's arguments.
   [[nodiscard]] std::vector<std::string> command_line(const LocalNode& node) const;

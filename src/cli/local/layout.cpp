@@ -96,9 +96,9 @@ Result<std::vector<std::string>> donor_flags(const Settings& up, const std::stri
 }
 
 Result<> add_nodes(LocalCluster& cluster, const Settings& up, const std::string& role) {
-  for (size_t index = std::ranges::count(cluster.nodes, role, &LocalNode::role);
-       index < up.get<uint64_t>(role + "s"); ++index) {
+  for (size_t index = 0; index < up.get<uint64_t>(role + "s"); ++index) {
     const std::string name = fmt::format("{}{}", role, index);
+    if (std::ranges::count(cluster.nodes, name, &LocalNode::name) != 0) continue;
     const auto flags = role == "host" ? host_flags(up) : donor_flags(up, name, index);
     FARFENCE_TRY(flags);
     cluster.nodes.push_back({name, role, next_address(cluster), *flags});
@@ -129,7 +129,7 @@ Options layout_options() {
 Result<std::vector<std::string>> grow(LocalCluster& cluster, const Settings& given) {
   const auto is_given = [&](const Option& option) { return given.has(option.name); };
   // After `down`, options describe a new cluster. Only a bare `up` repeats the last one.
-  if (cluster.nodes.empty() && std::ranges::any_of(layout_options(), is_given)) cluster.settings.clear();
+  if (cluster.is_down() && std::ranges::any_of(layout_options(), is_given)) cluster = {.dir = cluster.dir};
   Settings up = given;
   std::vector<std::string> changed;
   for (const Option& option : layout_options()) {

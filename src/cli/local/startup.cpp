@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "admin/client.h"
 #include "base/units.h"
@@ -31,10 +32,17 @@ std::string last_line_of(const std::filesystem::path& path) {
   return last.starts_with(kPrefix) ? last.substr(kPrefix.size()) : last;
 }
 
+bool has_ended(pid_t child) { return waitpid(child, nullptr, WNOHANG) != 0; }
+
 class Startup {
  public:
-  Startup(const LocalCluster& cluster, admin::Client client, bool empty, const sigset_t& interrupts)
-      : cluster_(cluster), client_(std::move(client)), empty_(empty), interrupts_(interrupts) {}
+  Startup(const LocalCluster& cluster, admin::Client client, bool empty, const sigset_t& interrupts,
+          StartedNodes& started)
+      : cluster_(cluster),
+        client_(std::move(client)),
+        empty_(empty),
+        interrupts_(interrupts),
+        children_(started) {}
 
   // Donors go first, so that a host's first call reaches them.
   Result<> run() {
@@ -42,11 +50,17 @@ class Startup {
     return bring_up("host");
   }
 
-  [[nodiscard]] std::vector<pid_t> children() const {
-    std::vector<pid_t> pids;
-    pids.reserve(children_.size());
-    for (const auto& [node, pid] : children_) pids.push_back(pid);
-    return pids;
+  // After a failure. Others may be about to fail for the same cause, so each gets a moment to answer or end.
+  void see_which_started() {
+    for (const Instant deadline = clock_now() + kLongestSilence;; std::this_thread::sleep_for(10ms)) {
+      std::erase_if(children_, [](const auto& child) { return has_ended(child.second); });
+      std::vector<const LocalNode*> unheard;
+      for (const LocalNode& node : cluster_.nodes) {
+        if (children_.contains(node.name) && !answered_.contains(&node)) unheard.push_back(&node);
+      }
+      if (unheard.empty() || clock_now() >= deadline) return;
+      unready_among(unheard, kLeastPatience);
+    }
   }
 
  private:
@@ -72,8 +86,8 @@ class Startup {
   }
 
   Result<> keep_running(const LocalNode& node) {
-    if (const auto child = children_.find(&node); child != children_.end()) {
-      if (waitpid(child->second, nullptr, WNOHANG) == 0) return {};
+    if (const auto child = children_.find(node.name); child != children_.end()) {
+      if (!has_ended(child->second)) return {};
       children_.erase(child);
       return fail("{} did not start: {}", node.name, last_line_of(cluster_.log_path(node)));
     }
@@ -82,7 +96,7 @@ class Startup {
     const auto pid = spawn_daemon(cluster_.command_line(node), cluster_.runtime_path(node, ".lock"),
                                   cluster_.log_path(node));
     FARFENCE_TRY(pid);
-    children_[&node] = *pid;
+    children_[node.name] = *pid;
     return {};
   }
 
@@ -109,7 +123,7 @@ class Startup {
 
   [[nodiscard]] bool give_up_on(const LocalNode& node, Duration waited) const {
     const bool answers = answered_.contains(&node);
-    if (children_.contains(&node) || waited < (answers ? kLongestSearchForDonors : kLongestSilence))
+    if (children_.contains(node.name) || waited < (answers ? kLongestSearchForDonors : kLongestSilence))
       return false;
     complain(
         fmt::format("{} is running, but does not {}", node.name, answers ? "reach every donor" : "answer"));
@@ -120,22 +134,21 @@ class Startup {
   admin::Client client_;
   bool empty_;
   const sigset_t& interrupts_;
-  std::map<const LocalNode*, pid_t> children_;
+  StartedNodes& children_;
   std::set<const LocalNode*> answered_;
   std::set<std::string> live_donors_;
 };
 
 }  // namespace
 
-Result<size_t> start_nodes(const LocalCluster& cluster, bool empty, const sigset_t& interrupts) {
+Result<> start_nodes(const LocalCluster& cluster, bool empty, const sigset_t& interrupts,
+                     StartedNodes& started) {
   const auto key = read_key_file(cluster.key_path());
   FARFENCE_TRY(key);
   auto client = admin::Client::create(*key, net::kLoopbackIp);
   FARFENCE_TRY(client);
-  Startup startup(cluster, std::move(*client), empty, interrupts);
-  const Result<> outcome = startup.run();
-  if (!outcome) FARFENCE_TRY(stop_processes(startup.children()));
-  return outcome.map([&] { return startup.children().size(); });
+  Startup startup(cluster, std::move(*client), empty, interrupts, started);
+  return startup.run().or_else([&](const std::string& /*cause*/) { startup.see_which_started(); });
 }
 
 }  // namespace farfence::cli
