@@ -34,8 +34,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate())},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
-  const auto resolver =
-      net::keep_resolving(options.unresolved_seeds, [&](Address seed) { donor.add_seed(seed); });
+  const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener, options.polls);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));

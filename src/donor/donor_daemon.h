@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "net/caller.h"
+#include "net/resolver.h"
 
 namespace farfence::donor {
 
@@ -19,7 +20,7 @@ struct DonorOptions {
   Key cluster_key{};
   Address listen;
   std::vector<Address> seeds;
-  std::vector<std::string> unresolved_seeds;
+  std::vector<net::SeedName> seed_names;
   std::filesystem::path store_path;  // A file on tmpfs.
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.

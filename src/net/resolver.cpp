@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <utility>
 
 #include "base/time.h"
 #include "net/address.h"
@@ -11,6 +12,7 @@ namespace farfence::net {
 namespace {
 
 constexpr Duration kRetry = 1s;
+constexpr unsigned kRetriesPerRefresh = 5;
 
 // False if it was stopped.
 bool rest(const std::stop_token& stop) {
@@ -21,17 +23,17 @@ bool rest(const std::stop_token& stop) {
 
 }  // namespace
 
-std::jthread keep_resolving(std::vector<std::string> names, std::function<void(Address)> on_found) {
+std::jthread keep_resolving(std::vector<SeedName> names, std::function<void(Address)> on_found) {
   return std::jthread(
       [names = std::move(names), on_found = std::move(on_found)](const std::stop_token& stop) mutable {
-        while (!names.empty() && rest(stop)) {
-          std::erase_if(names, [&](const std::string& name) {
-            const auto address = parse_address(name);
-            if (!address) return false;
-            spdlog::info("{} now resolves to {}", name, *address);
+        for (unsigned round = 1; rest(stop); ++round) {
+          for (SeedName& name : names) {
+            if (stop.stop_requested() || (name.address && round % kRetriesPerRefresh != 0)) continue;
+            const auto address = parse_address(name.text);
+            if (!address || std::exchange(name.address, *address) == *address) continue;
+            spdlog::info("{} now resolves to {}", name.text, *address);
             on_found(*address);
-            return true;
-          });
+          }
         }
       });
 }

@@ -1,7 +1,8 @@
-// Names that do not resolve yet, as when a machine starts before its name server, or a seed is not built.
+// Follows the names of seeds. One may not resolve yet, or come to mean another address.
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -10,7 +11,13 @@
 
 namespace farfence::net {
 
-// A thread that tries each "host:port" once a second, until it has passed them all to `on_found`.
-std::jthread keep_resolving(std::vector<std::string> names, std::function<void(Address)> on_found);
+struct SeedName {
+  std::string text;                // "host:port".
+  std::optional<Address> address;  // What it last resolved to.
+};
+
+// A thread that passes each new address of a name to `on_found`. It tries a name once a second until it has
+// resolved, and then every five.
+std::jthread keep_resolving(std::vector<SeedName> names, std::function<void(Address)> on_found);
 
 }  // namespace farfence::net

@@ -37,7 +37,6 @@ def test_a_host_follows_donors_that_take_each_others_addresses(make_rig):
     await_reads(rig, recorder)
 
 
-@pytest.mark.known_bug("moved-donors-are-never-found", shows="to find its donors")
 def test_a_host_follows_the_names_of_its_seeds(make_rig):
     rig = make_rig(donors=3)
     names = rig.dir / "hosts"

@@ -60,7 +60,7 @@ Result<NodeOptions> node_from(const Settings& settings) {
   node.name = settings.get_or("name", machine_name());
   node.listen = *listen;
   node.seeds = seeds.addresses;
-  node.unresolved_seeds = seeds.unresolved;
+  node.seed_names = seeds.names;
   if (settings.has("link")) node.link_bits_per_second = settings.get<uint64_t>("link");
   node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
   return node;
@@ -108,9 +108,10 @@ Seeds resolve_seeds(const Settings& settings) {
   for (const std::string& text : settings.all("seeds")) {
     if (const auto address = net::parse_address(text)) {
       seeds.addresses.push_back(*address);
+      seeds.names.push_back({text, *address});
     } else {
       complain(settings.blame("seeds", address.error() + "; going on without it for now").value());
-      seeds.unresolved.push_back(text);
+      seeds.names.push_back({text, std::nullopt});
     }
   }
   return seeds;

@@ -14,7 +14,7 @@ Options donor_options();
 
 struct Seeds {
   std::vector<Address> addresses;
-  std::vector<std::string> unresolved;
+  std::vector<net::SeedName> names;
 };
 
 // Complains of each name that does not resolve, and goes on: one seed is enough.

@@ -103,8 +103,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
   fleet.finish_restoring();
-  const auto resolver =
-      net::keep_resolving(options.unresolved_seeds, [&](Address seed) { fleet.add_seed(seed); });
+  const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { fleet.add_seed(seed); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {

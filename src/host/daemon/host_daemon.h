@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "host/cache/cache.h"
 #include "net/caller.h"
+#include "net/resolver.h"
 
 namespace farfence::host {
 
@@ -16,7 +17,7 @@ struct HostOptions {
   Key cluster_key{};
   Address listen;  // For operators' queries. Requests to donors leave from the same IP address.
   std::vector<Address> seeds;
-  std::vector<std::string> unresolved_seeds;
+  std::vector<net::SeedName> seed_names;
   std::filesystem::path socket_path;
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.
