@@ -207,7 +207,8 @@ Calls::Verdict Calls::take_in(PageRange pages) {
     const bool unknown = context_.table.state(page) == PageState::absent && !context_.channel.used.test(page);
     if (unknown && context_.committed(page)) context_.admit(page, true, Arrival::fresh);
   }
-  return Refusal::none;
+  // Like any writer, the caller waits while it could only fill the frames that reads need.
+  return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {

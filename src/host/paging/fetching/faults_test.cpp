@@ -177,6 +177,20 @@ TEST_F(FirstTouch, DirtiesNoPageAheadWhileReplicasAreShort) {
   EXPECT_EQ(touch(queued), (Pages{{queued, 1}}));
 }
 
+TEST_F(FirstTouch, HoldsUpMremapWhileItsDirtyPagesCannotLeave) {
+  ASSERT_TRUE(run->change({.limit_bytes = 1 << 20}, now));
+  cache->tick(now);
+  channel.holds.all_access[0] = PageRange{512, 512};
+  channel.mailbox.call = channel::Call::take_in;
+  channel.mailbox.pages = {512, 512};
+  ++channel.mailbox.asked;
+  partition.maintain(bulk_lane, now);
+  channel.mailbox.asked = channel.mailbox.answered + 1;
+  partition.maintain(bulk_lane, now);
+  EXPECT_TRUE(channel.resident.all(true, {512, 512}));
+  EXPECT_NE(channel.mailbox.answered, channel.mailbox.asked);
+}
+
 // All of the extent is resident, and clean.
 class FirstWrite : public LoneProcess {
  protected:
