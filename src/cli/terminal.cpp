@@ -20,7 +20,7 @@ size_t width_of(const std::string& text) {
 }  // namespace
 
 std::string printable(std::string_view text) {
-  const std::string valid = Json::parse(admin::to_text(Json(text)));
+  const std::string valid = admin::as_sent(text);
   std::string shown;
   for (size_t i = 0; i < valid.size(); ++i) {
     const bool c1_control = valid[i] == '\xc2' && static_cast<uint8_t>(valid[i + 1]) < 0xa0;

@@ -35,6 +35,7 @@ Json status(const Donor& donor, Instant now) {
                        {"reason", wire::why_host_is_refused(cause)}});
   }
   return {{"name", donor.config().name.view()},
+          {"role", "donor"},
           {"pid", getpid()},
           {"identity", fmt::format("{:016x}", store.identity())},
           {"failure_domain", donor.config().failure_domain.view()},

@@ -58,6 +58,7 @@ add_library(farfence_host STATIC
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp
   daemon/processes/client.cpp
+  daemon/processes/ended_counts.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp

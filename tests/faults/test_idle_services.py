@@ -2,13 +2,10 @@
 
 import time
 
-import pytest
-
 from polling_cluster import PollingCluster
 from tenants import Tenant
 
 
-@pytest.mark.known_bug("long-wait-for-an-idle-service", shows="is said to wait", depends_on_timing=True)
 def test_services_that_have_only_read_while_writes_must_wait_are_not_waiting(make_cluster):
     cluster = make_cluster(PollingCluster, donors=2, cache="64M")
     services = [Tenant(cluster, f"service{index}", "fill 32", reserve="4M", limit="4M") for index in range(3)]

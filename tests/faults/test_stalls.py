@@ -35,7 +35,6 @@ def unread_pipe(tmp_path):
     os.close(pipe)
 
 
-@pytest.mark.known_bug("stuck-log-stalls-failover", shows="an access waited", depends_on_timing=True)
 def test_writes_go_around_a_dead_donor_while_the_log_is_stuck(unread_pipe, make_rig):
     rig = make_rig()
     path, fill = unread_pipe

@@ -22,7 +22,6 @@ def test_a_bad_command_line_exits_with_2(tmp_path, words):
     assert not os.listdir(tmp_path)
 
 
-@pytest.mark.known_bug("names-not-utf8-cannot-be-addressed", shows="no run named|a name has")
 @pytest.mark.parametrize("name", [os.fsdecode(b"caf\xe9"), "\u5206" * 22], ids=["Latin-1", "cut inside a character"])
 def test_a_run_is_found_under_the_name_that_is_shown(cluster, tmp_path, name):
     cluster.start([shutil.copy("/bin/cat", tmp_path / name)])

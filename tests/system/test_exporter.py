@@ -35,7 +35,6 @@ def test_the_exporter_uses_a_seed_once_it_resolves(fleet, start_scraping):  # no
     wait_until(lambda: 'farfence_host_up{host="host-0"} 1' in scrape(), timeout=10, what="the second seed to be used")
 
 
-@pytest.mark.known_bug("host-among-seeds-crashes-exporter", shows="key 'state' not found")
 def test_a_host_among_the_seeds_is_not_taken_for_a_donor(fleet, start_scraping):  # noqa: F811
     host, donor = f"{fleet.ip}:7410", f"{fleet.ip}:7400"
     status = fleet.status("--seeds", f"{host},{donor}")
@@ -45,7 +44,6 @@ def test_a_host_among_the_seeds_is_not_taken_for_a_donor(fleet, start_scraping):
     assert "a host" in fleet.status("--seeds", host)["donors"][0]["cause"]
 
 
-@pytest.mark.known_bug("names-not-utf8-cannot-be-addressed", shows="hosts to forget")
 def test_a_donor_whose_name_is_not_utf8_is_forgotten(fleet):  # noqa: F811
     def known():
         return [len(host["donors"]) for host in fleet.status()["hosts"]]
@@ -60,7 +58,6 @@ def test_a_donor_whose_name_is_not_utf8_is_forgotten(fleet):  # noqa: F811
 STEP = "import os; blocks = [os.urandom(1 << 20) for _ in range(32)]; [block.count(0) for block in blocks]"
 
 
-@pytest.mark.known_bug("counters-miss-short-processes", shows="pages were counted")
 @pytest.mark.parametrize("whole_run", [False, True], ids=["a step of a script", "a whole run"])
 def test_counters_include_what_lived_between_two_scrapes(cluster, whole_run):
     def pages_read():

@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from local_cluster import wait_until
+
 PERSISTENT = """
 import sys
 for _ in range(50):
@@ -30,7 +32,7 @@ except OSError:
 def assert_named(cluster, result, cause, reason):
     [notice] = result.stderr.splitlines()
     assert re.search(reason, notice)
-    [line] = [line for line in cluster.logs()["host0"].splitlines() if "refused" in line]
+    [line] = wait_until(lambda: [line for line in cluster.logs()["host0"].splitlines() if "refused" in line])
     assert '"greedy"' in line and re.search(reason, line)
 
     status = cluster.status()

@@ -10,7 +10,7 @@
 namespace farfence::cli {
 namespace {
 
-constexpr Option kRunOperand{"NAME", Type::name, "The run", "", Form::operand};
+constexpr Option kRunOperand{"NAME", Type::text, "The run", "", Form::operand};
 constexpr double kLongestBar = 40;
 
 // Sends `request` to the one host that has the run.
@@ -20,7 +20,7 @@ Result<Json> ask_about_run(const Settings& settings, Json request,
   FARFENCE_TRY(fleet);
   auto hosts = fleet->chosen_hosts(settings);
   FARFENCE_TRY(hosts);
-  const std::string name = settings.get("NAME");
+  const std::string name = admin::as_sent(settings.get("NAME"));
   request["name"] = name;
   const auto silent = silent_among(*hosts);
   // A host also knows runs that have no process just now, so the only candidate is simply asked.

@@ -22,7 +22,15 @@ class FleetCollector : public prometheus::Collectable {
  public:
   explicit FleetCollector(Fleet fleet) : fleet_(std::move(fleet)) {}
 
-  std::vector<prometheus::MetricFamily> Collect() const override {
+  // On the web server's thread, where an exception would end the program. The alerts notice an empty scrape.
+  std::vector<prometheus::MetricFamily> Collect() const override try {
+    return survey();
+  } catch (const std::exception& error) {
+    complain(fmt::format("cannot survey the fleet: {}", error.what()));
+    return {};
+  }
+
+  std::vector<prometheus::MetricFamily> survey() const {
     const std::scoped_lock lock(mutex_);
     Json report = report_on(fleet_.survey());
     past_counts_.add_to(report);
@@ -50,7 +58,7 @@ Result<int> metrics(const Invocation& call) {
   FARFENCE_TRY(fleet);
   const auto collector = std::make_shared<FleetCollector>(std::move(*fleet));
   if (call.settings.flag("once")) {
-    fmt::print("{}", prometheus::TextSerializer().Serialize(collector->Collect()));
+    fmt::print("{}", prometheus::TextSerializer().Serialize(collector->survey()));
     return 0;
   }
   const auto wanted = call.settings.resolve("listen");

@@ -24,13 +24,14 @@ void collect(const std::vector<Node>& witnesses, const char* list,
   }
 }
 
-void add_unknown(std::vector<Node>& nodes, std::map<std::string, std::string> named) {
+void add_unknown(std::vector<Node>& nodes, const char* role, std::map<std::string, std::string> named) {
   for (Node& node : nodes) {
     const auto known = named.extract(net::to_string(node.address));
     if (known && node.name.empty()) node.name = known.mapped();
   }
   for (const auto& [text, name] : named) {
-    if (const auto address = net::parse_address(text)) nodes.push_back({name, *address});
+    if (const auto address = net::parse_address(text))
+      nodes.push_back({.name = name, .address = *address, .role = role});
   }
 }
 
@@ -72,13 +73,15 @@ Survey Fleet::first_nodes() {
   Survey survey;
   if (!local_) {
     for (const Address seed : std::set(seeds_.begin(), seeds_.end()))
-      survey.donors.push_back({.address = seed});
+      survey.donors.push_back({.address = seed, .role = "donor"});
     return survey;
   }
   // The cluster may have been restarted or grown since the last survey.
   if (auto current = LocalCluster::load_running(local_->dir)) local_ = std::move(*current);
   for (const LocalNode& node : local_->nodes) {
-    if (!node.forgotten) (node.is_host() ? survey.hosts : survey.donors).push_back({node.name, node.address});
+    if (node.forgotten) continue;
+    (node.is_host() ? survey.hosts : survey.donors)
+        .push_back({.name = node.name, .address = node.address, .role = node.role});
   }
   return survey;
 }
@@ -98,8 +101,8 @@ Survey Fleet::survey() {
     collect(survey.donors, "hosts", hosts);
     collect(survey.donors, "donors", donors);
     collect(survey.hosts, "donors", donors);
-    add_unknown(survey.hosts, std::move(hosts));
-    add_unknown(survey.donors, std::move(donors));
+    add_unknown(survey.hosts, "host", std::move(hosts));
+    add_unknown(survey.donors, "donor", std::move(donors));
   }
   account_for_owners(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
@@ -143,6 +146,9 @@ void Fleet::ask_status(const std::vector<Node*>& nodes) {
   }
   auto replies = client_.ask_all(addresses, {{"command", "status"}});
   for (size_t i = 0; i < asked.size(); ++i) {
+    // A seed may be a mistake, and a node may take over the address of one that was retired.
+    if (replies[i] && replies[i]->at("role") != asked[i]->role)
+      replies[i] = fail("a {} answers there, not a {}", replies[i]->value("role", ""), asked[i]->role);
     if (replies[i]) asked[i]->name = replies[i]->at("name");
     asked[i]->status = std::move(replies[i]);
   }

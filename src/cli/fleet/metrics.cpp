@@ -104,10 +104,12 @@ void add_host(Exposition& out, const Json& host) {
     out.add("host_refusals_total", "Allocations, forks and starts refused.",
             {{"host", name}, {"cause", cause}}, count);
   }
-  for (const Json& partition : host.at("partitions")) {
-    const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
-    out.add(kPartitionMetrics, own, partition);
-    out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
+  for (const char* list : {"partitions", "ended"}) {
+    for (const Json& partition : host.at(list)) {
+      const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
+      out.add(kPartitionMetrics, own, partition);
+      out.add_miss_times(own, host.at("miss_bounds_seconds"), partition);
+    }
   }
 }
 

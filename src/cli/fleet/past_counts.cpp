@@ -10,25 +10,22 @@ void PastCounts::add_to(Json& report) {
   for (Json& host : report.at("hosts")) {
     if (host.at("state") != "up") continue;
     Runs runs;
-    for (const Json& partition : host.at("partitions")) {
-      Counts& counts = runs[partition.at("name")].by_pid[partition.at("pid")];
-      const Json counters = counters_of(partition).flatten();
-      for (const auto& [key, count] : counters.items()) counts[key] += count.get<double>();
+    for (const char* list : {"partitions", "ended"}) {
+      for (const Json& partition : host.at(list)) {
+        Counts& counts = runs[partition.at("name")].reported;
+        const Json counters = counters_of(partition).flatten();
+        for (const auto& [key, count] : counters.items()) counts[key] += count.get<double>();
+      }
     }
     Runs& earlier = by_host_[host.at("name")];
     for (auto& [name, run] : runs) {
       run.past = earlier[name].past;
-      for (const auto& [pid, counts] : earlier[name].by_pid) {
-        const auto now = run.by_pid.find(pid);
-        for (const auto& [key, count] : counts) {
-          // A count also starts again after exec, and some do with the host daemon.
-          run.past[key] += now == run.by_pid.end() || now->second[key] < count ? count : 0;
-        }
-      }
+      for (const auto& [key, count] : earlier[name].reported)
+        run.past[key] += std::max(0.0, count - run.reported[key]);
       if (run.past.empty()) continue;
-      Json partition = Json(run.past).unflatten();
-      partition["name"] = name;
-      host.at("partitions").push_back(std::move(partition));
+      Json past = Json(run.past).unflatten();
+      past["name"] = name;
+      host.at("ended").push_back(std::move(past));
     }
     earlier = std::move(runs);
   }

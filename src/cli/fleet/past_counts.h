@@ -1,5 +1,6 @@
-// A run's metrics are the sums over its processes. If a sum fell when one of them ended, Prometheus would
-// take it for a restart from zero, and show all that the others had ever counted as one burst.
+// A run's counters are the sums over its processes, living and ended. Part of such a sum starts again with
+// the host daemon. If it fell, Prometheus would take it for a restart from zero, and show the rest as one
+// burst.
 #pragma once
 
 #include <map>
@@ -11,14 +12,14 @@ namespace farfence::cli {
 
 class PastCounts {
  public:
-  // To each running run in a result of report_on, adds a partition that has what earlier reports counted and
-  // this one no longer does.
+  // To a result of report_on, adds among each host's `ended` what earlier reports counted for a run and this
+  // one no longer does.
   void add_to(admin::Json& report);
 
  private:
   using Counts = std::map<std::string, double>;  // By JSON pointer into a partition.
   struct Run {
-    std::map<int, Counts> by_pid;
+    Counts reported;
     Counts past;
   };
   using Runs = std::map<std::string, Run>;  // By name.

@@ -79,7 +79,8 @@ void account_for_owners(Survey& survey) {
       continue;
     }
     const char* cause = there == hosts.end() ? "not heard from" : "another machine has taken its place";
-    hosts.push_back({.name = owner->at("name"), .status = fail("{}", cause), .identity = identity});
+    hosts.push_back(
+        {.name = owner->at("name"), .status = fail("{}", cause), .identity = identity, .role = "host"});
   }
   tell_namesakes_apart(hosts);
 }
@@ -140,7 +141,8 @@ Result<const Node*> find_node(const std::vector<Node>& nodes, const std::string&
   std::vector<std::string> names;
   for (const Node& node : nodes) {
     names.push_back(node.name);
-    if (node.name != name && net::to_string(node.address) != name && (name.empty() || node.identity != name))
+    if (node.name != admin::as_sent(name) && net::to_string(node.address) != name &&
+        (name.empty() || node.identity != name))
       continue;
     if (found != nullptr)
       return fail("{} is the name of both {} and {}; give the address", name, found->address, node.address);

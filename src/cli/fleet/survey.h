@@ -20,6 +20,7 @@ struct Node {
   Result<Json> status = fail("not asked");
   std::optional<int> local_pid;  // Known for a running node of a local cluster, even if it is silent.
   std::string identity;          // A host's, under which donors keep its pages. Empty if nobody knows it.
+  std::string role;              // "host" or "donor". A node of the other kind at its address does not count.
 };
 
 struct Survey {

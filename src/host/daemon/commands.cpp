@@ -12,14 +12,8 @@ namespace {
 using admin::Json;
 using channel::Refusal;
 
-Json describe(const PartitionReport& report) {
-  return {{"reserved_bytes", report.reserved_pages * kPageBytes},
-          {"quota_bytes", report.quota_pages * kPageBytes},
-          {"resident_bytes", report.resident_pages * kPageBytes},
-          {"committed_bytes", report.committed_extents * kExtentBytes},
-          {"single_copy_bytes", report.single_copy_extents * kExtentBytes},
-          {"lost_bytes", report.lost_pages * kPageBytes},
-          {"misses", report.misses},
+Json counters_in(const PartitionReport& report) {
+  return {{"misses", report.misses},
           {"faults", report.faults},
           {"write_protect_faults", report.write_protect_faults},
           {"miss_counts", report.miss_times.counts},
@@ -28,6 +22,23 @@ Json describe(const PartitionReport& report) {
           {"pages_ahead_used", report.read_ahead.used},
           {"pages_ahead_wasted", report.read_ahead.wasted},
           {"pages_written", report.pages_written}};
+}
+
+Json describe(const PartitionReport& report) {
+  Json entry{{"reserved_bytes", report.reserved_pages * kPageBytes},
+             {"quota_bytes", report.quota_pages * kPageBytes},
+             {"resident_bytes", report.resident_pages * kPageBytes},
+             {"committed_bytes", report.committed_extents * kExtentBytes},
+             {"single_copy_bytes", report.single_copy_extents * kExtentBytes},
+             {"lost_bytes", report.lost_pages * kPageBytes}};
+  entry.update(counters_in(report));
+  return entry;
+}
+
+Json describe(const EndedCounts::ByName& ended) {
+  Json listed = Json::array();
+  for (const auto& [name, counts] : ended) listed.emplace_back(counters_in(counts))["name"] = name;
+  return listed;
 }
 
 // One that has never answered has only its address.
@@ -87,9 +98,9 @@ Json describe(const WaitWatch::Attaching& attaching, Instant now) {
 }
 
 // Frames and quotas move between processes all the time. Only those of one instant add up.
-auto survey(const Processes& processes, Cache& cache) {
+auto survey(std::span<const std::shared_ptr<ServedProcess>> processes, Cache& cache) {
   std::vector<std::pair<std::shared_ptr<ServedProcess>, PartitionReport>> reports;
-  for (const auto& process : processes.list()) reports.emplace_back(process, process->report());
+  for (const auto& process : processes) reports.emplace_back(process, process->report());
   cache.while_still([&] {
     for (auto& [process, report] : reports) {
       report.resident_pages = process->frames().held();
@@ -137,6 +148,16 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
                "wait";
 }
 
+Json forget(Fleet& fleet, const std::string& name, Address address) {
+  bool forgotten = fleet.forget(name, address);
+  for (const DonorReport& donor : fleet.report()) {
+    if (admin::as_sent(donor.name) != name) continue;
+    if (donor.view.up() && donor.view.address == address) return admin::error("it still hears that donor");
+    if (donor.name != name) forgotten |= fleet.forget(donor.name, address);
+  }
+  return {{"forgotten", forgotten}};
+}
+
 }  // namespace
 
 Json Commands::operator()(const Json& request) const {
@@ -146,12 +167,14 @@ Json Commands::operator()(const Json& request) const {
     std::ignore = hear_from_donors();
     const auto address = net::parse_address(request.at("address").get<std::string>());
     if (!address) return admin::error(address.error());
-    return {{"forgotten", fleet_.forget(request.at("donor").get<std::string>(), *address)}};
+    return forget(fleet_, request.at("donor"), *address);
   }
   if (command != "explain" && command != "set") return admin::error("a host has no command " + command);
 
   const auto name = request.at("name").get<std::string>();
-  const auto runs = runs_.named(name);
+  auto runs = runs_.all();
+  std::erase_if(runs,
+                [&](const auto& run) { return admin::as_sent(runs_.spec_of(*run).name.view()) != name; });
   if (runs.empty())
     return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
   if (runs.size() > 1)
@@ -172,6 +195,7 @@ bool Commands::hear_from_donors() const {
 Json Commands::status() const {
   const bool donors_heard = hear_from_donors();
   Json status{{"name", options_.name},
+              {"role", "host"},
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
@@ -180,8 +204,10 @@ Json Commands::status() const {
               {"partitions", Json::array()},
               {"donors", Json::array()}};
   for (const Duration bound : MissTimes::kBounds) status["miss_bounds_seconds"].push_back(to_seconds(bound));
+  const Processes::Census census = processes_.census();
+  status["ended"] = describe(census.ended);
   PartitionReport total;
-  for (auto& [process, report] : survey(processes_, cache_)) {
+  for (auto& [process, report] : survey(census.living, cache_)) {
     add_to(total, report, donors_heard);
     const Run& run = *process->origin().run;
     Json& entry = status["partitions"].emplace_back(describe(report));

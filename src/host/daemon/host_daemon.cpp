@@ -1,5 +1,6 @@
 #include "host/daemon/host_daemon.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -118,6 +119,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   on_ready(address);
   processes.tend(stop);
   // Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
+  await_log();
   std::_Exit(EXIT_SUCCESS);
 }
 
@@ -132,6 +134,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(stop);
   FARFENCE_TRY(try_out_kernel());
   start_log_writer();
+  const absl::Cleanup before_the_last_word = [] { await_log(); };
   claim_resources();
   const auto cache = Cache::create(options.cache);
   FARFENCE_TRY(cache);

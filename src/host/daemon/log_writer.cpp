@@ -12,7 +12,7 @@
 namespace farfence::host {
 namespace {
 
-// spdlog's own asynchronous logger never waits, so a kill would come before its reason.
+// spdlog's own asynchronous logger cannot be waited for, so a kill would come before its reason.
 class LogWriter final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
   explicit LogWriter(spdlog::sink_ptr destination) : destination_(std::move(destination)) {}
@@ -22,14 +22,18 @@ class LogWriter final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   static constexpr std::chrono::seconds kPatience{1};
 
   void sink_it_(const spdlog::details::log_msg& line) override {
-    std::unique_lock lock(lines_mutex_);
+    const std::lock_guard lock(lines_mutex_);
     if (lines_.size() == kMostWaitingLines) return;
     lines_.emplace_back(line);
     changed_.notify_all();
+  }
+
+  void flush_() override {
+    std::unique_lock lock(lines_mutex_);
+    if (lines_.empty()) return;
     const auto deadline = lines_.front().time + kPatience;
     changed_.wait_until(lock, deadline, [&] { return lines_.empty(); });
   }
-  void flush_() override {}
 
   void write_lines(const std::stop_token& stop) {
     std::unique_lock lock(lines_mutex_);
@@ -55,5 +59,7 @@ class LogWriter final : public spdlog::sinks::base_sink<spdlog::details::null_mu
 void start_log_writer() {
   for (spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) sink = std::make_shared<LogWriter>(sink);
 }
+
+void await_log() { spdlog::default_logger()->flush(); }
 
 }  // namespace farfence::host

@@ -4,8 +4,10 @@
 
 namespace farfence::host {
 
-// From now on another thread writes the log. A caller waits a second at most for its line, and not at all
-// while an earlier one is stuck.
+// From now on another thread writes the log. No caller waits for its line, so one may log under any lock.
 void start_log_writer();
+// Before a kill or an exit, which should come after its reason. It waits a second at most, and not at all
+// once the log has been stuck for that long.
+void await_log();
 
 }  // namespace farfence::host

@@ -117,6 +117,14 @@ bool Processes::has_ends_to_tend() const {
 
 void Processes::on_ended(int pidfd) {
   std::unique_lock lock(mutex_);
+  if (const std::shared_ptr<ServedProcess> process = watched_.at(pidfd).process) {
+    lock.unlock();  // A partition calls this class under its own lock.
+    const std::shared_ptr<Run>& run = process->origin().run;
+    const std::string name(runs_.spec_of(*run).name.view());
+    const PartitionReport last = process->report();
+    lock.lock();
+    ended_counts_.add(name, run, last, clock_now());
+  }
   const Watched ended = std::move(watched_.extract(pidfd).mapped());
   lock.unlock();
   if (ended.process) return end(*ended.process);
@@ -138,6 +146,15 @@ void Processes::on_fleet_change() {
 
 std::vector<std::shared_ptr<ServedProcess>> Processes::list() const {
   const std::lock_guard lock(mutex_);
+  return living();
+}
+
+Processes::Census Processes::census() const {
+  const std::lock_guard lock(mutex_);
+  return {living(), ended_counts_.read(clock_now())};
+}
+
+std::vector<std::shared_ptr<ServedProcess>> Processes::living() const {
   std::vector<std::shared_ptr<ServedProcess>> processes;
   for (const auto& [fd, watched] : watched_) {
     if (watched.process) processes.push_back(watched.process);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "host/daemon/premade.h"
+#include "host/daemon/processes/ended_counts.h"
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/daemon/processes/served_process.h"
 #include "host/daemon/processes/tender.h"
@@ -45,6 +46,12 @@ class Processes final : private Nursery {
 
   void on_fleet_change();
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> list() const;
+  // That list, and the counts of all that have left it, at one instant.
+  struct Census {
+    std::vector<std::shared_ptr<ServedProcess>> living;
+    EndedCounts::ByName ended;
+  };
+  [[nodiscard]] Census census() const;
   // The children of fork that have yet to adopt their partitions. The list above leaves them out.
   [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> newborn() const;
 
@@ -81,6 +88,7 @@ class Processes final : private Nursery {
   void bury(Replicas& replicas) const;
   Result<> hold_run(Task process, std::shared_ptr<Run> run);
   Result<> watch(Watched watched);
+  [[nodiscard]] std::vector<std::shared_ptr<ServedProcess>> living() const;  // Needs the lock.
   void on_ended(int pidfd);
   void end(ServedProcess& process) const;
   Tender& tender_of(const Run& run) { return run.terms.latency_class ? services_tender_ : batch_tender_; }
@@ -105,7 +113,8 @@ class Processes final : private Nursery {
   // Started, and not enrolled. Whoever has claimed one owns it.
   std::vector<std::weak_ptr<ServedProcess>> newborn_;
   std::map<int, Watched> watched_;  // By descriptor.
-  std::jthread evictor_search_;     // Reading another process's /proc can block.
+  EndedCounts ended_counts_;
+  std::jthread evictor_search_;  // Reading another process's /proc can block.
 };
 
 }  // namespace farfence::host

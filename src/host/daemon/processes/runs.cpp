@@ -175,11 +175,6 @@ std::vector<std::shared_ptr<Run>> Runs::oldest_first(std::string_view name) cons
   return found;
 }
 
-std::vector<std::shared_ptr<Run>> Runs::named(std::string_view name) const {
-  const std::lock_guard lock(mutex_);
-  return oldest_first(name);
-}
-
 channel::RunSpec Runs::spec_of(const Run& run) const {
   const std::lock_guard lock(mutex_);
   return run.record.spec;

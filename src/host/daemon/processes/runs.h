@@ -70,7 +70,6 @@ class Runs {
 
   [[nodiscard]] std::shared_ptr<Run> find(const channel::RunToken& token) const;
   [[nodiscard]] std::vector<std::shared_ptr<Run>> all() const;
-  [[nodiscard]] std::vector<std::shared_ptr<Run>> named(std::string_view name) const;
   [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
   [[nodiscard]] const Losses& losses() const { return losses_; }

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/process.h"
+#include "host/daemon/log_writer.h"
 
 namespace farfence::host {
 
@@ -121,6 +122,7 @@ void ServedProcess::wake_caller() { wake_futex(origin_.link.channel().mailbox.an
 void ServedProcess::stop_process(std::string_view reason) {
   if (pid_ == 0 || ended_.exchange(true)) return;
   spdlog::error("killing process {}: {}", pid_.load(), reason);
+  await_log();
   send_signal(pidfd_, SIGKILL);
 }
 

@@ -17,6 +17,8 @@ constexpr uint64_t kForkOverdraft = 4096;
 // Write-backs stall for less than this on a busy machine, or until a failed donor has been replaced.
 constexpr Duration kLongStarvation = 500ms;
 constexpr Duration kStopAfter = 2s;
+// By then a thread that does need the page has stopped spinning, and faults in earnest.
+constexpr Duration kLifeOfGuess = 1ms;
 
 }  // namespace
 
@@ -32,6 +34,8 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   const auto served = [&](const Fault& fault) {
     return fault.nudged ? try_serve_guess(fault, now) : try_serve(fault, now);
   };
+  std::erase_if(waiting_,
+                [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
   const bool moved_on = std::erase_if(waiting_, served) != 0;
   if (moved_on || waiting_.empty()) backoff_.reset();
   for (const Fault& fault : faults) {
