@@ -78,6 +78,9 @@ target_link_libraries(inline_exec PRIVATE behaviour_support)
 add_executable(awkward_trap behaviour/awkward_trap.cpp)
 target_link_libraries(awkward_trap PRIVATE behaviour_support)
 
+add_executable(demanding behaviour/demanding.cpp)
+target_link_libraries(demanding PRIVATE behaviour_support)
+
 add_executable(foreign_ring behaviour/foreign_ring.cpp)
 target_link_libraries(foreign_ring PRIVATE behaviour_support farfence uring)
 

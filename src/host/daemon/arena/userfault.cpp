@@ -44,11 +44,21 @@ Result<> Userfault::enable(int fd) {
   return {};
 }
 
+// The kernel reports a fork only when no fault is left to report, and takes no page until then. A fault that
+// is served meanwhile just comes back, so all are read before any is served.
 bool Userfault::read_reports(std::vector<Fault>& faults) {
+  constexpr size_t kMostDuringFork = 1 << 16;
+  const size_t first = faults.size();
+  bool more = read_some_reports(faults);
+  while (more && expected_fork_ != 0 && faults.size() < kMostDuringFork) more = read_some_reports(faults);
+  if (rounds_.on_read(std::span(faults).subspan(first), more)) wake({0, kArenaPages});
+  return more;
+}
+
+bool Userfault::read_some_reports(std::vector<Fault>& faults) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
   std::array<uffd_msg, 8> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
   const ssize_t size = read(fd_.get(), messages.data(), sizeof messages);
-  const size_t first = faults.size();
   for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
     if (message.event == UFFD_EVENT_FORK)
       on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
@@ -60,9 +70,7 @@ bool Userfault::read_reports(std::vector<Fault>& faults) {
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                       .thread = static_cast<int>(fault.feat.ptid)});
   }
-  const bool more = std::cmp_equal(size, sizeof messages);
-  if (rounds_.on_read(std::span(faults).subspan(first), more)) wake({0, kArenaPages});
-  return more;
+  return std::cmp_equal(size, sizeof messages);
 }
 
 // Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and

@@ -51,6 +51,7 @@ class Userfault final : public AddressSpace {
   void wake(PageRange pages) override;
 
  private:
+  bool read_some_reports(std::vector<Fault>& faults);
   [[nodiscard]] int probe() const;
   Installed copy_in(PageRange pages, const std::byte* contents, uint64_t mode);
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;

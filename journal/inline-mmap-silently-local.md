@@ -1,0 +1,11 @@
+# An inline `mmap` gives local memory, with no warning (open)
+
+**Found by:** a model, testing 0.4.0.
+
+**How it shows.** The memory is outside every quota.
+
+**Cause,** as read. The filter traps an `mmap` only if it is fixed inside the window. The loader makes such calls before any handler exists.
+
+**No fix has been built.** The daemon could compare a process's anonymous memory with its partition, and warn.
+
+**Test,** expected to fail: `test_it_runs_as_in_linux[inline-16M]`, in `tests/programs/behaviour/test_demanding.py`.

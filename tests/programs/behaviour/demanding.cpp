@@ -1,0 +1,161 @@
+// Correct programs that ask more of a pager than most. The argument names one. It exits with 0 if all is as
+// in Linux, and otherwise says what is not.
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <filesystem>
+#include <functional>
+#include <latch>
+#include <map>
+#include <thread>
+
+#include "base/dice.h"
+#include "base/fd.h"
+#include "base/time.h"
+#include "client/os/seccomp.h"
+#include "support/inline_call.h"
+#include "support/memory.h"
+
+namespace behaviour {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Touches no far memory, which may be out of reach just then.
+[[noreturn]] void conclude(bool right, std::string_view complaint) {
+  if (!right) must(write(STDERR_FILENO, complaint.data(), complaint.size()));
+  _exit(right ? 0 : 1);
+}
+
+bool comes_true(const std::function<bool()>& condition, farfence::Duration patience) {
+  const farfence::Instant deadline = farfence::clock_now() + patience;
+  while (!condition() && farfence::clock_now() < deadline) std::this_thread::sleep_for(10ms);
+  return condition();
+}
+
+void start_threads(size_t count, const std::function<void(size_t)>& work) {
+  static std::latch together(static_cast<ptrdiff_t>(count) + 1);
+  for (size_t index = 0; index < count; ++index) {
+    std::thread([=] {
+      together.arrive_and_wait();
+      work(index);
+    }).detach();
+  }
+  together.arrive_and_wait();
+}
+
+pid_t fork_and_reap() {
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  if (child > 0) must(waitpid(child, nullptr, 0));
+  return child;
+}
+
+void fork_beside_faults() {
+  static const Bytes table = map(64 * kMiB);
+  static std::atomic<int> forks = 0;
+  std::ranges::fill(table, std::byte{7});
+  start_threads(501, [](size_t index) {
+    for (; index == 0; ++forks) must(fork_and_reap());
+    for (farfence::Dice dice(index);;) {
+      if (*static_cast<volatile std::byte*>(&table[dice.below(table.size())]) != std::byte{7})
+        conclude(false, "a read was wrong");
+    }
+  });
+  conclude(comes_true([] { return forks >= 40; }, 40s), "fork does not return");
+}
+
+void copy_between_pages() {
+  constexpr size_t kThreads = 600;
+  constexpr size_t kBlock = 16 << 10;
+  static const Bytes blocks = map(2 * kThreads * kBlock);
+  static std::atomic<size_t> copied = 0;
+  fill(blocks, 1);
+  start_threads(kThreads, [](size_t index) {
+    std::byte* to = &blocks[index * kBlock];
+    const std::byte* from = &blocks[(kThreads + index) * kBlock];
+    size_t size = kBlock;
+    asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(size) : : "memory");
+    ++copied;
+  });
+  conclude(comes_true([] { return copied == kThreads; }, 10s), "the copies do not end");
+}
+
+// Until its input ends.
+void count_children() {
+  sigset_t only_children;
+  sigemptyset(&only_children);
+  sigaddset(&only_children, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &only_children, nullptr);
+  must(write(STDOUT_FILENO, "\n", 1));
+  for (const farfence::Fd input(STDIN_FILENO); !input.readable();) {
+    const pid_t child = fork_and_reap();
+    siginfo_t signal{};
+    const timespec no_wait{};
+    if (sigtimedwait(&only_children, &signal, &no_wait) == SIGCHLD && signal.si_pid != child)
+      conclude(false, "SIGCHLD names a child that fork never gave");
+  }
+}
+
+void map_inline() {
+  constexpr size_t kSize = 96 * kMiB;
+  const long address =
+      inline_call(SYS_mmap, 0, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  const Bytes memory(reinterpret_cast<std::byte*>(must(address)), kSize);
+  fill(memory, 1);
+  conclude(resident_pages(memory) * kPage < kSize / 2, "the mapping is not far");
+}
+
+void allocate_under_own_filter() {
+  farfence::client::SeccompProgram filter(SECCOMP_RET_ALLOW);
+  for (const int number : {SYS_prctl, SYS_sched_yield}) filter.add(number, SECCOMP_RET_KILL_PROCESS, {});
+  must(filter.install(SECCOMP_RET_ALLOW, 0));
+  for (int step = 0; step < 100; ++step) *static_cast<volatile char*>(sbrk(kMiB)) = 1;
+}
+
+void signal_every_thread() {
+  static std::atomic<int> answers = 0;
+  signal(SIGRTMIN, [](int) { ++answers; });
+  int asked = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task"))
+    asked += tgkill(getpid(), std::stoi(task.path().filename()), SIGRTMIN) == 0 ? 1 : 0;
+  conclude(comes_true([&] { return answers == asked; }, 2s), "a thread does not answer");
+}
+
+void die_with_own_robust_list() {
+  struct Lock {
+    robust_list link;
+    int word;
+  };
+  auto* shared =
+      static_cast<Lock*>(mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  if (must(fork()) == 0) {
+    const Bytes page = map_apart(kPage);
+    static robust_list_head head{.futex_offset = offsetof(Lock, word)};
+    *shared = {{&head.list}, gettid()};
+    head.list.next = &(new (page.data()) Lock{{&shared->link}, gettid()})->link;
+    must(syscall(SYS_set_robust_list, &head, sizeof head));
+    for (const Bytes ballast = map(16 * kMiB); resident_pages(page) != 0;) fill(ballast, 1);
+    raise(SIGKILL);
+  }
+  must(wait(nullptr));
+  conclude((shared->word & FUTEX_OWNER_DIED) != 0, "the lock still names its dead owner");
+}
+
+}  // namespace
+}  // namespace behaviour
+
+int main(int /*argc*/, char** argv) {
+  using namespace behaviour;
+  const std::map<std::string, void (*)()> programs{
+      {"fork", fork_beside_faults},          {"copy", copy_between_pages},
+      {"children", count_children},          {"inline", map_inline},
+      {"filter", allocate_under_own_filter}, {"signal", signal_every_thread},
+      {"robust", die_with_own_robust_list}};
+  programs.at(argv[1])();
+}

@@ -1,0 +1,51 @@
+"""Correct programs that ask more of a pager than most."""
+
+import subprocess
+import sys
+import time
+from ctypes.util import find_library
+
+import pytest
+
+from local_cluster import BUILD, execute
+
+DEMANDING = BUILD / "tests/programs/demanding"
+known_bug = pytest.mark.known_bug
+
+
+@pytest.mark.parametrize("program, limit", [
+    ("fork", "16M"),
+    pytest.param("copy", "256K", marks=known_bug("memcpy-livelock", shows="do not end", depends_on_timing=True)),
+    pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
+    pytest.param("filter", "16M", marks=known_bug("own-seccomp-list-kills-malloc", shows="gave -31")),
+    pytest.param("signal", "16M", marks=known_bug("signal-to-every-thread-hangs", shows="does not answer")),
+    pytest.param("robust", "1M", marks=known_bug("own-robust-list", shows="its dead owner")),
+])
+def test_it_runs_as_in_linux(cluster, program, limit):
+    cluster.run([DEMANDING, program], limit=limit, timeout=60)
+
+
+@known_bug("phantom-sigchld", shows="fork never gave", depends_on_timing=True)
+def test_a_restart_brings_no_signal_from_an_unknown_child(cluster):
+    forker = cluster.spawn([*cluster.prefix(), DEMANDING, "children"], stderr=subprocess.PIPE)
+    forker.stdout.readline()
+    for _ in range(20):
+        if forker.poll() is None:
+            time.sleep(0.05)
+            cluster.restart("host0")
+    _, complaint = forker.communicate(timeout=60)
+    assert forker.returncode == 0, complaint
+
+
+@pytest.mark.skipif(find_library("mimalloc") != "libmimalloc.so.2", reason="needs mimalloc 2")
+@known_bug("mimalloc-disowns-its-blocks", shows="disowns")
+def test_mimalloc_knows_its_own_blocks(cluster):
+    program = [sys.executable, "-c", """
+import ctypes
+mimalloc = ctypes.CDLL("libmimalloc.so.2")
+mimalloc.mi_malloc.restype = ctypes.c_void_p
+mimalloc.mi_is_in_heap_region.restype = ctypes.c_bool
+print(mimalloc.mi_is_in_heap_region(ctypes.c_void_p(mimalloc.mi_malloc(100))))
+"""]
+    assert execute(program).stdout == "True\n"
+    assert cluster.run(program).stdout == "True\n", "it disowns its block"
