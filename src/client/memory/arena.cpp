@@ -61,12 +61,13 @@ MaybeFailure Arena::serve_faults() {
   return failure_if_negative("register far memory", enrol(base_, kArenaBytes));
 }
 
-farfence_error Arena::map(PageRange pages, int protection) {
+farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
   const Hold hold = hold_access(pages);
   replace(pages, usage);
+  if (contents == Contents::to_come) clear(pages);
   if (on_pages(SYS_mprotect, pages, protection) < 0) {
     unmap(pages);
     return FARFENCE_ERROR_SYSTEM;

@@ -56,8 +56,10 @@ class Arena {
     return {host_.evictor, host_.evictor.channel().holds.writes, pages};
   }
 
-  // Fresh far pages, in place of whatever was there.
-  farfence_error map(PageRange pages, int protection);
+  // Fresh far pages, in place of whatever was there. The daemon may map zeros there for a late fault, unless
+  // the caller holds the pages and is to put contents there.
+  enum class Contents : uint8_t { zeros, to_come };
+  farfence_error map(PageRange pages, int protection, Contents contents = Contents::zeros);
   void unmap(PageRange pages);
   // Makes way for the caller to map something local over the pages, which it holds until it has.
   void cede(PageRange pages);
@@ -90,7 +92,7 @@ class Arena {
   }
   // For pages whose writes are held. False if some dirty page could not leave.
   bool write_back(PageRange pages);
-  // Empties pages that are held, so that the next two can put contents there.
+  // Empties pages that are held, so that contents can come.
   void clear(PageRange pages) { commitment_.clear(pages); }
   // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);

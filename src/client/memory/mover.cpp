@@ -47,8 +47,7 @@ long Mover::take_to(PageRange vacant) {
   long result = 0;
   {
     const Hold arriving = arena_.hold_access(vacant);
-    if (arena_.map(vacant, kReadWrite) != FARFENCE_OK) return -ENOMEM;
-    arena_.clear(vacant);
+    if (arena_.map(vacant, kReadWrite, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
     taken_ = {vacant.first, 0};
     result = carry(source_, vacant.first, Users::any);
   }
@@ -63,8 +62,7 @@ long Mover::take_to(PageRange vacant) {
 
 long Mover::pass_on(PageRange to, int protection) {
   const Hold arriving = arena_.hold_access(to);
-  if (arena_.map(to, protection) != FARFENCE_OK) return -ENOMEM;
-  arena_.clear(to);
+  if (arena_.map(to, protection, Arena::Contents::to_come) != FARFENCE_OK) return -ENOMEM;
   carry_surely(taken_, to.first);
   return 0;
 }

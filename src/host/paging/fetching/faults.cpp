@@ -110,11 +110,11 @@ bool Faults::leave_to_process(const Fault& fault) const {
 
 bool Faults::try_serve(const Fault& fault, Instant now) {
   const Page page = fault.page;
-  if (leave_to_process(fault)) return true;
   if (context_.channel.foreign.test(page)) {  // The report is older than the mapping.
     context_.space.wake({page, 1});
     return true;
   }
+  if (leave_to_process(fault)) return true;  // Second, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
   if (dubious && !stale_faults_.came_back(page, context_.map.revision())) return true;
