@@ -2,6 +2,7 @@
 
 import errno
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -87,6 +88,36 @@ def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
         program.kill()
         assert program.stdout.read() == ""
         cluster.up()
+
+
+@pytest.mark.known_bug("threaded-orphan-waits", shows="the orphan to end")
+def test_the_next_daemon_kills_an_orphan_that_has_threads(cluster):
+    parent = cluster.start([UNSERVED, "pair"])
+    child = int(parent.stdout.readline())
+    cluster.kill("host0")
+    parent.kill()
+    parent.wait()
+    print(file=parent.stdin, flush=True)
+    wait_until(lambda: waits_for_a_page(child))
+    cluster.up()
+    wait_until(lambda: process_state(child) is None, 5, what="the orphan to end")
+
+
+@pytest.mark.known_bug("reader-of-a-dead-process-waits", shows="the reader to end")
+def test_a_reader_of_another_process_goes_on_if_that_dies_unseen(cluster):
+    target = cluster.start([UNSERVED, "address"])
+    address = target.stdout.readline().strip()
+    cluster.kill("host0")
+    reader = cluster.spawn([sys.executable, "-c", f"""
+from ctypes import CDLL, addressof, c_long
+word = c_long()
+CDLL(None).process_vm_readv({target.pid}, (c_long * 2)(addressof(word), 1), 1, (c_long * 2)({address}, 1), 1, 0)
+"""])
+    wait_until(lambda: waits_for_a_page(reader.pid))
+    target.kill()
+    target.wait()
+    cluster.up()
+    wait_until(lambda: reader.poll() is not None, 5, what="the reader to end")
 
 
 def test_the_next_daemon_spares_a_child_whose_parent_lives(cluster):

@@ -4,6 +4,8 @@
 //   unserved vfork   a child that shares memory
 //   unserved reader  the same, but it prints the text itself
 //   unserved clone   so does this one, whose parent is not suspended
+//   unserved pair    the same, but it has a second thread
+//   unserved address no child; it prints the text's address, and waits
 //   unserved threads no child, but many threads that print the text, and may outlast the evictor
 #include <sched.h>
 #include <sys/mman.h>
@@ -52,6 +54,13 @@ int print_text(void* /*unused*/) {
   return write(STDOUT_FILENO, &first, 1) == 1 ? 0 : 1;
 }
 
+int print_text_beside_a_thread(void* /*unused*/) {
+  alignas(16) static std::array<std::byte, 16 << 10> second_stack;
+  const auto idle = [](void*) { return static_cast<int>(sys(SYS_pause)); };
+  must(clone(idle, second_stack.end(), CLONE_VM | CLONE_THREAD | CLONE_SIGHAND, nullptr));
+  return print_text(nullptr);
+}
+
 [[noreturn]] void print_from_threads() {
   constexpr int kThreads = 32;
   static std::atomic<bool> started = false;
@@ -82,7 +91,13 @@ int main(int /*argc*/, char** argv) {
   while (resident_pages(page) != 0) fill(other, 1);
 
   if (std::string_view(argv[1]) == "threads") print_from_threads();
-  if (std::string_view(argv[1]) == "vfork") {
+  if (std::string_view(argv[1]) == "address") {
+    must(dprintf(STDOUT_FILENO, "%p\n", static_cast<void*>(text)));
+    return pause();
+  }
+  if (std::string_view(argv[1]) == "pair") {
+    must(clone(print_text_beside_a_thread, stack.end(), CLONE_VM | SIGCHLD, nullptr));
+  } else if (std::string_view(argv[1]) == "vfork") {
     must(clone(echo_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
   } else if (std::string_view(argv[1]) == "reader") {
     must(clone(print_text, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr));
