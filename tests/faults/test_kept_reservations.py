@@ -8,7 +8,7 @@ import pytest
 
 from local_cluster import MiB, execute, wait_until
 from record import resident_bytes
-from runs import restart_host, stopped_hog, tell
+from runs import reserved_mib, restart_host, stopped_hog
 from tenants import TENANT, Tenant, assert_comes_to, assert_keeps
 from users import NOBODY, as_nobody
 
@@ -42,16 +42,34 @@ def test_a_divided_reservation_stays_mapped_through_restarts(rig):
         assert_keeps(held, before - 1, seconds=0.5)
 
 
-@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
-def test_a_large_launcher_leaves_the_reservation_to_its_service(rig):
-    run = Tenant(rig, "service", "fill 18", reserve="40M")
-    wait_until(lambda: rig.partitions()[0]["reserved_bytes"])
-    tell(run.process, f"shell echo 0; exec {TENANT}")
-    run.process.stdout.readline()
+def start_through_launcher(rig, *orders, **terms):
+    """The launcher owns the reservation by the time that it starts the service and waits for it."""
+    run = Tenant(rig, "service", "fill 18", *orders, reserve="40M", **terms)
+    wait_until(lambda: run.mib() > 16 and rig.partitions()[0]["reserved_bytes"])
+    run.do(f"shell echo 0; exec {TENANT}")
     run.pid = run.do("pid")
     Tenant(rig, "job", "fill 64", "serve")
     run.do("fill 40", "serve")
-    assert_comes_to(run.mib, 40, patience=6)
+    return run
+
+
+@pytest.mark.parametrize("limit", [None, "40M"])
+def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
+    graph = start_through_launcher(rig, limit=limit)
+    assert_comes_to(graph.mib, 40)
+    restart_host(rig)
+    assert_keeps(graph.mib, 40, seconds=1)
+
+
+@pytest.mark.known_bug("busy-launcher-owns-the-reservation", shows="got only")
+def test_so_does_a_launcher_that_has_another_thread(rig):
+    assert_comes_to(start_through_launcher(rig, "serve").mib, 40, patience=4)
+
+
+def test_a_service_that_waits_for_a_large_helper_in_one_thread_stays_the_owner(rig):
+    graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
+    graph.do(f"shell echo 0; exec {TENANT}", "fill 64", "serve")
+    assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
 
 
 @pytest.mark.known_bug("new-reservation-waits-for-neighbours", shows="cannot reserve")
