@@ -267,9 +267,13 @@ PartitionReport Partition::report() {
                          .pages_in_doubt = repair_.in_doubt(),
                          .donor_out_of_memory = outbox_.donor_out_of_memory()};
   report.committed_extents = map.totals().committed;
-  report.single_copy_extents = map.totals().single_copy;
-  report.sourceless_extents = map.totals().sourceless;
-  report.sole_copies = map.totals().sole_copies;
+  const auto add_risks = [&](const ExtentTotals& totals) {
+    report.single_copy_extents += totals.single_copy;
+    report.sourceless_extents += totals.sourceless;
+    for (const auto& [donor, count] : totals.sole_copies) report.sole_copies[donor] += count;
+  };
+  add_risks(map.totals());
+  if (Snapshot* snapshot = calls_.snapshot()) add_risks(snapshot->clone_totals());
   return report;
 }
 

@@ -90,6 +90,12 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   return Refusal::none;
 }
 
+ExtentTotals Snapshot::clone_totals() {
+  if (stage_ != ForkStage::frozen) return {};
+  child_.replicas->map.refresh();
+  return child_.replicas->map.totals();
+}
+
 bool Snapshot::clones_are_sound() {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();

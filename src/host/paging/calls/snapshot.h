@@ -40,6 +40,8 @@ class Snapshot {
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
 
+  // Zero unless the fork is frozen.
+  [[nodiscard]] ExtentTotals clone_totals();
   // These two are for a fork that is frozen.
   [[nodiscard]] Instant frozen_at() const { return frozen_at_; }
   // Each extent has two complete clones, and none is on a donor that drains.
