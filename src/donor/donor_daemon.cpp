@@ -75,6 +75,10 @@ uint64_t memory_needed(const DonorOptions& options) {
   return memory_for_store(layout::bytes_used(layout::bytes_for(extents_of(options)), extents_of(options)));
 }
 
+Result<> check_store(const DonorOptions& options) {
+  return TmpfsMedium::check_fit(options.store_path, layout::bytes_for(extents_of(options)));
+}
+
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
   const auto signals = catch_stop_signals();
   FARFENCE_TRY(signals);

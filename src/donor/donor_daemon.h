@@ -32,6 +32,9 @@ struct DonorOptions {
 // With all that it lends written.
 uint64_t memory_needed(const DonorOptions& options);
 
+// Whether the store would open. Changes nothing.
+Result<> check_store(const DonorOptions& options);
+
 // Serves until SIGTERM or SIGINT, and leaves the store in place.
 // `on_ready` is given the address listened on, once requests are served.
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready);

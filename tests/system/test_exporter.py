@@ -27,7 +27,6 @@ def start_scraping(fleet):  # noqa: F811
     return start
 
 
-@pytest.mark.known_bug("exporter-never-resolves-seeds-again", shows="the second seed")
 def test_the_exporter_uses_a_seed_once_it_resolves(fleet, start_scraping):  # noqa: F811
     scrape = start_scraping(f"{fleet.ip}:7400", "late.invalid:7401")
     Path(fleet.dir, "hosts").write_text(f"{fleet.ip} late.invalid\n")

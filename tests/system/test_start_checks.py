@@ -35,24 +35,20 @@ def in_own_mounts(script):
     return ["unshare", "--mount", "sh", "-ec", script + '; exec "$@"', "sh"]
 
 
-@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
 @pytest.mark.parametrize("capability", ["sys_admin", "sys_ptrace"])
 def test_a_host_without_a_capability(daemon, capability):
     assert_both_fail(daemon, "host", "CAP_" + capability.upper(), prefix=without(capability))
 
 
-@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
 def test_doctor_without_a_capability(cluster):
     result = execute([*without("sys_admin"), FARFENCE, "doctor", "--dir", cluster.dir], check=False)
     assert result.returncode == 1 and "CAP_SYS_ADMIN" in result.stdout, "the check passes"
 
 
-@pytest.mark.known_bug("missing-user-keeps-the-host-down", shows="would not try again")
 def test_a_host_whose_reservations_user_cannot_be_found(daemon):
     assert_both_fail(daemon, "host", "there is no user", "--reservations=a=1M@absent-user")
 
 
-@pytest.mark.known_bug("check-config-skips-capabilities", shows="the check passes")
 def test_a_donor_without_room_for_its_tables(daemon, tmp_path):  # noqa: F811
     os.mkdir(tmp_path / "small")
     assert_both_fail(daemon, "donor", "no room for the store's tables", "--store=small/store", "--size=1T",

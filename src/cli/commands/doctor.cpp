@@ -11,6 +11,7 @@
 #include "cli/fleet/health.h"
 #include "cli/machine.h"
 #include "cli/terminal.h"
+#include "host/daemon/arena/kernel_trial.h"
 
 namespace farfence::cli {
 namespace {
@@ -100,7 +101,9 @@ Result<int> doctor(const Invocation& call) {
       say(fmt::format("{:<5} {:<12} {}", outcome ? "ok" : "FAIL", name, detail));
   };
   record("kernel", check_kernel());
-  record("userfaultfd", check_userfaultfd().map([] { return std::string("this user can start a host"); }));
+  record("userfaultfd", check_userfaultfd().and_then(host::try_out_kernel).map([] {
+    return std::string("this user can start a host");
+  }));
   record("fleet", check_fleet(call.settings));
   record("paging", check_paging(call.settings));
   if (call.settings.flag("json")) print_json({{"ok", passed}, {"checks", checks}});

@@ -22,6 +22,10 @@ class FleetCollector : public prometheus::Collectable {
  public:
   explicit FleetCollector(Fleet fleet) : fleet_(std::move(fleet)) {}
 
+  void follow_seeds() {
+    resolver_ = net::keep_resolving(fleet_.seed_names(), [this](Address seed) { add_seed(seed); });
+  }
+
   // On the web server's thread, where an exception would end the program. The alerts notice an empty scrape.
   std::vector<prometheus::MetricFamily> Collect() const override try {
     return survey();
@@ -38,9 +42,15 @@ class FleetCollector : public prometheus::Collectable {
   }
 
  private:
+  void add_seed(Address seed) {
+    const std::scoped_lock lock(mutex_);
+    fleet_.add_seed(seed);
+  }
+
   mutable std::mutex mutex_;
   mutable Fleet fleet_;
   mutable PastCounts past_counts_;
+  std::jthread resolver_;  // A scrape never waits for a name server.
 };
 
 Result<std::unique_ptr<prometheus::Exposer>> listen_on(Address address) {
@@ -66,6 +76,7 @@ Result<int> metrics(const Invocation& call) {
   Address address = *wanted;
   const auto exposer = listen_on(address);
   FARFENCE_TRY(exposer);
+  collector->follow_seeds();
   (*exposer)->RegisterCollectable(collector);
   address.port = (*exposer)->GetListeningPorts().front();
   say(fmt::format("Serving http://{}/metrics", address));

@@ -1,9 +1,11 @@
 #include "cli/commands/start_checks.h"
 
+#include <pwd.h>
+
 #include "base/directories.h"
 #include "cli/machine.h"
 #include "crypto/key_file.h"
-#include "donor/store/tmpfs_medium.h"
+#include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/state/state_dir.h"
 #include "net/udp_socket.h"
@@ -33,6 +35,18 @@ Result<> check_backing(const Settings& settings, std::string_view name, uint64_t
   return settings.flag("unbacked") ? Result<>() : of_option(settings, name, check_memory(bytes));
 }
 
+// A directory service that has yet to start looks just like a name that is wrong.
+Result<> look_up_users(const Settings& settings, std::span<host::StandingReservation> reservations) {
+  const auto written = settings.all<WrittenReservation>("reservations");
+  for (size_t index = 0; index < written.size(); ++index) {
+    const passwd* account = getpwnam(written[index].user.c_str());
+    if (account == nullptr)
+      return settings.blame("reservations", fmt::format("there is no user '{:.64}'", written[index].user));
+    reservations[index].user = account->pw_uid;
+  }
+  return {};
+}
+
 Result<> check_socket(const fs::path& path) {
   FARFENCE_TRY(writable_directory_for(fs::absolute(path).parent_path()));
   if (fs::exists(path) && !fs::is_socket(path)) return fail("{} exists, and is no socket", path.string());
@@ -43,9 +57,10 @@ Result<> check_socket(const fs::path& path) {
 
 Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
+  FARFENCE_TRY(look_up_users(settings, options.cache.standing));
   FARFENCE_TRY(check_backing(settings, "cache", options.cache.bytes));
   FARFENCE_TRY(check_kernel());
-  FARFENCE_TRY(check_userfaultfd());
+  FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
   FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
@@ -59,7 +74,7 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {
   FARFENCE_TRY(prepare_node(settings, options));
   FARFENCE_TRY(check_backing(settings, "size", donor::memory_needed(options)));
-  return of_option(settings, "store", donor::TmpfsMedium::check(options.store_path));
+  return of_option(settings, "store", donor::check_store(options));
 }
 
 }  // namespace farfence::cli

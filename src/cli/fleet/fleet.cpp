@@ -6,7 +6,6 @@
 #include <set>
 
 #include "cli/commands/commands.h"
-#include "cli/settings/daemon_settings.h"
 #include "crypto/key_file.h"
 #include "net/address.h"
 
@@ -52,19 +51,21 @@ Options operator_options() {
 
 Result<Fleet> Fleet::open(const Settings& settings) {
   std::optional<LocalCluster> local;
-  const auto seeds = resolve_seeds(settings).addresses;
+  const Seeds seeds = resolve_seeds(settings);
   if (settings.has("dir")) {
     auto cluster = LocalCluster::load_running(settings.get("dir"));
     FARFENCE_TRY(cluster);
     local = std::move(*cluster);
-  } else if (seeds.empty()) {
+  } else if (seeds.addresses.empty()) {
     if (settings.has("seeds")) return settings.blame("seeds", "none of them resolves");
     return fail(
         "which cluster? Give --dir for a local one, or set seeds in the configuration file or with --seeds");
   }
   const auto key = read_key_file(local ? local->key_path().string() : settings.get("key-file"));
   if (!key) return fail("{}; this command needs the cluster key, so run it as the key's owner", key.error());
-  auto client = admin::Client::create(*key, std::ranges::all_of(seeds, is_loopback) ? net::kLoopbackIp : 0);
+  const bool all_loopback = std::ranges::all_of(
+      seeds.names, [](const net::SeedName& seed) { return seed.address && is_loopback(*seed.address); });
+  auto client = admin::Client::create(*key, all_loopback ? net::kLoopbackIp : 0);
   FARFENCE_TRY(client);
   return Fleet(std::move(*client), seeds, std::move(local));
 }
@@ -72,7 +73,7 @@ Result<Fleet> Fleet::open(const Settings& settings) {
 Survey Fleet::first_nodes() {
   Survey survey;
   if (!local_) {
-    for (const Address seed : std::set(seeds_.begin(), seeds_.end()))
+    for (const Address seed : std::set(seeds_.addresses.begin(), seeds_.addresses.end()))
       survey.donors.push_back({.address = seed, .role = "donor"});
     return survey;
   }

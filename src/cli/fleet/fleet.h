@@ -4,6 +4,7 @@
 #include "admin/client.h"
 #include "cli/fleet/survey.h"
 #include "cli/local/cluster.h"
+#include "cli/settings/daemon_settings.h"
 
 namespace farfence::cli {
 
@@ -16,6 +17,10 @@ inline constexpr Option kHostOption{"host", Type::text,
 class Fleet {
  public:
   static Result<Fleet> open(const Settings& settings);
+
+  // For a command that runs for long enough to follow its seeds' names.
+  [[nodiscard]] const std::vector<net::SeedName>& seed_names() const { return seeds_.names; }
+  void add_seed(Address seed) { seeds_.addresses.push_back(seed); }
 
   // Finds every node, and asks it for its status. Silence is recorded, and is no error.
   Survey survey();
@@ -32,14 +37,14 @@ class Fleet {
   Result<> retire(const Node& node);
 
  private:
-  Fleet(admin::Client client, std::vector<Address> seeds, std::optional<LocalCluster> local)
+  Fleet(admin::Client client, Seeds seeds, std::optional<LocalCluster> local)
       : client_(std::move(client)), seeds_(std::move(seeds)), local_(std::move(local)) {}
 
   Survey first_nodes();
   void ask_status(const std::vector<Node*>& nodes);
 
   admin::Client client_;
-  std::vector<Address> seeds_;
+  Seeds seeds_;
   std::optional<LocalCluster> local_;
 };
 

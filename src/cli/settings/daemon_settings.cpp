@@ -1,6 +1,5 @@
 #include "cli/settings/daemon_settings.h"
 
-#include <pwd.h>
 #include <sys/un.h>
 #include <sys/utsname.h>
 
@@ -74,14 +73,10 @@ Result<uint64_t> required_size(const Settings& settings, std::string_view name, 
       name, fmt::format("{} is too small; the least is {}", format_size(bytes), format_size(least)));
 }
 
-Result<std::vector<host::StandingReservation>> reservations_from(const Settings& settings) {
+std::vector<host::StandingReservation> reservations_from(const Settings& settings) {
   std::vector<host::StandingReservation> reservations;
-  for (const auto& [name, bytes, user] : settings.all<WrittenReservation>("reservations")) {
-    const passwd* account = getpwnam(user.c_str());
-    if (account == nullptr)
-      return settings.blame("reservations", fmt::format("there is no user '{:.64}'", user));
-    reservations.push_back({name, bytes, account->pw_uid});
-  }
+  for (const WrittenReservation& written : settings.all<WrittenReservation>("reservations"))
+    reservations.push_back({.name = written.name, .bytes = written.bytes});
   return reservations;
 }
 
@@ -91,9 +86,8 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
   FARFENCE_TRY(bytes);
   if (const auto bare = host::Cache::create({.bytes = *bytes}); !bare)
     return settings.blame("cache", bare.error());
-  const auto reservations = reservations_from(settings);
-  FARFENCE_TRY(reservations);
-  host::CacheOptions cache{*bytes, !settings.flag("no-fence"), *reservations, !settings.flag("no-damping")};
+  host::CacheOptions cache{*bytes, !settings.flag("no-fence"), reservations_from(settings),
+                           !settings.flag("no-damping")};
   if (const auto whole = host::Cache::create(cache); !whole)
     return settings.blame("reservations", whole.error());
   return cache;

@@ -20,7 +20,8 @@ struct Seeds {
 // Complains of each name that does not resolve, and goes on: one seed is enough.
 Seeds resolve_seeds(const Settings& settings);
 
-// These touch neither the machine nor the key file, and leave the cluster key unset.
+// These touch neither the machine nor the key file, and leave the cluster key and the reservations' users
+// unset.
 Result<host::HostOptions> host_from(const Settings& settings);
 Result<donor::DonorOptions> donor_from(const Settings& settings);
 

@@ -16,6 +16,14 @@ uint64_t hash_fields(const Record& record, uint64_t seed) {
 
 }  // namespace
 
+Result<> check_format(const Header& header) {
+  if (header.format_version >= kOldestFormatVersion && header.format_version <= kFormatVersion) return {};
+  return fail(
+      "it has format version {} and this program reads versions {} to {}; drain the donor with the program "
+      "that wrote it, then remove the file",
+      header.format_version, kOldestFormatVersion, kFormatVersion);
+}
+
 uint64_t check_of(const Header& header) { return hash_fields(header, 0); }
 
 uint64_t check_of(const OwnerRecord& record) { return hash_fields(record, 0); }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/dice.h"
+#include "base/result.h"
 #include "donor/store/medium.h"
 #include "wire/messages.h"
 
@@ -108,6 +109,9 @@ inline std::optional<Header> intact_header(const Front& front) {
   }
   return std::nullopt;
 }
+
+// Whether this program can read the store.
+Result<> check_format(const Header& header);
 
 // Stores a word after everything before it and before everything after it, as a killed process is seen.
 inline void store_in_order(uint64_t& word, uint64_t value) {

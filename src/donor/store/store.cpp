@@ -49,13 +49,8 @@ Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& option
       spdlog::error("both of the store's headers are damaged, so it starts empty, under a new identity");
     medium.release(medium.bytes());
     FARFENCE_TRY(back_tables(medium));
-  } else if (header.format_version < layout::kOldestFormatVersion ||
-             header.format_version > layout::kFormatVersion) {
-    return fail(
-        "it has format version {} and this program reads versions {} to {}; drain the donor with the program "
-        "that "
-        "wrote it, then remove the file",
-        header.format_version, layout::kOldestFormatVersion, layout::kFormatVersion);
+  } else {
+    FARFENCE_TRY(layout::check_format(header));
   }
   header.format_version = layout::kFormatVersion;
   // In turn, so that one is intact at every moment.

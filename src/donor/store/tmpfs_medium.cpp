@@ -30,6 +30,10 @@ struct statfs file_system_of(int fd) {
   return file_system;
 }
 
+std::filesystem::path directory_of(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
 std::filesystem::path file_system_root(const std::filesystem::path& path, dev_t device) {
   std::error_code error;
   std::filesystem::path root = std::filesystem::canonical(path, error);
@@ -84,7 +88,7 @@ Result<Fd> open_locked(const std::filesystem::path& path) {
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path) {
-  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  const std::filesystem::path directory = directory_of(path);
   FARFENCE_TRY(require_tmpfs(directory));
   struct stat status{};
   if (lstat(path.c_str(), &status) != 0) {
@@ -98,6 +102,27 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path) {
   if (status.st_size == 0 || is_a_store(file.get(), status.st_size)) return {};
   return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
               path.string());
+}
+
+Result<> TmpfsMedium::check_fit(const std::filesystem::path& path, size_t size) {
+  FARFENCE_TRY(check(path));
+  uint64_t used = 0;
+  if (const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)}) {
+    const auto front = std::make_unique<layout::Front>();
+    if (pread(file.get(), front.get(), sizeof *front, 0) < 0)
+      return fail_errno("cannot read {}", path.string());
+    if (const auto header = layout::intact_header(*front)) FARFENCE_TRY(layout::check_format(*header));
+    const struct stat status = stat_of(file.get());
+    used = status.st_blocks * S_BLKSIZE;
+    size = std::max<size_t>(size, status.st_size);
+  }
+  const std::filesystem::space_info space = std::filesystem::space(directory_of(path));
+  if (space.capacity != 0 && used + space.available < layout::bytes_used(size, 0))
+    return fail("its file system has no room for the store's tables");
+  const Fd stand_in(memfd_create("store", MFD_CLOEXEC));
+  return Mapping::shared(stand_in.get(), size).and_then([](const Mapping& mapping) {
+    return keep_from_swap(mapping.bytes());
+  });
 }
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size,

@@ -20,6 +20,8 @@ class TmpfsMedium : public Medium {
  public:
   // Whether a store may be opened there: on tmpfs, and in place of no other file. Changes nothing.
   static Result<> check(const std::filesystem::path& path);
+  // Also whether a store of that size would open: its format, room for its tables, and the memory lock.
+  static Result<> check_fit(const std::filesystem::path& path, size_t size);
   // Creates the file, or grows it to `size`. A longer file is mapped whole. Claims stay within `bounds`.
   static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size,
                                                    const std::vector<MemoryBound>& bounds = {});

@@ -43,5 +43,22 @@ TEST(TmpfsMedium, MapsWhatExistsInShortStepsAndFillsNoHole) {
   EXPECT_GE(shared_bytes_mapped() - mapped_before, 2 * kWritten);
 }
 
+TEST(TmpfsMedium, TheCheckRefusesAStoreOfALaterFormat) {
+  const std::filesystem::path path = fmt::format("/dev/shm/farfence-medium-test-{}", getpid());
+  const auto medium = TmpfsMedium::open(path, layout::bytes_for(1), {}).value();
+  const auto check_with = [&](uint64_t version) {
+    layout::Header& header = layout::View(*medium).front().header;
+    header = {.magic = layout::kMagic, .format_version = version};
+    header.check = layout::check_of(header);
+    return TmpfsMedium::check_fit(path, layout::bytes_for(1));
+  };
+  const Result<> current = check_with(layout::kFormatVersion);
+  const Result<> later = check_with(layout::kFormatVersion + 1);
+  std::filesystem::remove(path);
+  EXPECT_TRUE(current);
+  ASSERT_FALSE(later);
+  EXPECT_NE(later.error().find("format version"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace farfence::donor
