@@ -81,7 +81,8 @@ farfence_error farfence_allocate(size_t bytes, void** address);
 /* Forgets the contents, so that the range reads as zeros. It stays committed. */
 farfence_error farfence_discard(void* address, size_t bytes);
 
-/* Gives back the addresses, and the donors' room. Any part of a reservation may be freed. */
+/* Gives back the addresses, and the donors' room, of which up to 8 MiB stays committed for reuse. Any part of
+ * a reservation may be freed. */
 farfence_error farfence_free(void* address, size_t bytes);
 
 /* ---- Hints. Leaving one out is never wrong, only slower. Addresses outside far memory are ignored. */
@@ -93,8 +94,9 @@ size_t farfence_fetch(const void* const* addresses, size_t count);
 /* The same for addresses that are about to be written: their pages are also made ready for writing. */
 size_t farfence_fetch_for_write(const void* const* addresses, size_t count);
 
-/* Asks for the pages as those two do, but returns without waiting for them, so that the caller can work on
- * one batch while the next is on its way. Fetch each batch before using it all the same. */
+/* Asks for the pages as those two do, but does not wait for them all, so that the caller can work on one
+ * batch while the next is on its way. If the daemon is asleep, it waits for one page, whose fault wakes it.
+ * Fetch each batch before using it all the same. */
 void farfence_prefetch(const void* const* addresses, size_t count, bool for_write);
 
 /* Like memcpy after a hint, but the bytes of an absent page come a little sooner: before it is mapped. */

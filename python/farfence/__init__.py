@@ -67,7 +67,8 @@ def attach(*, name: str | None = None, reserve_bytes: int = 0, limit_bytes: int 
            socket_path: str | os.PathLike[str] | None = None) -> None:
     """Joins the host daemon. Needed only to choose options, and only before the first array.
 
-    A process has one attachment. If it has one already, as under `farfence run`, the options are ignored.
+    A process has one attachment. The options are ignored if it has one already, and under a `farfence run` that makes
+    the heap far or states any of them itself.
     """
     if run_class not in _CLASSES:
         raise ValueError(f"run_class is 'latency' or 'batch', not {run_class!r}")

@@ -10,7 +10,6 @@
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "crypto/key_agreement.h"
-#include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door.h"
 #include "host/daemon/log_writer.h"
@@ -136,7 +135,6 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   }
   const auto stop = catch_stop_signals();
   FARFENCE_TRY(stop);
-  FARFENCE_TRY(try_out_kernel());
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   claim_resources();
