@@ -28,6 +28,9 @@ with `UFFDIO_MOVE` and `UFFDIO_COPY`, and reads only where just writes are held.
 | The same for 128 MiB under a limit of 16 MiB, ms | 335-660 | 377-730 |
 | That, over another mapping, ms | 390-730 | 741-1,394 |
 
+**What we got wrong.** At first `mremap` opened its destination, and only then had the daemon discard it. A late fault that had passed the check for holds could map zeros there for a moment.
+Under kills of the daemon a reader met them in 2 runs of 90. With the discard first, none did in 724. Pages that the caller puts in place also took frames while writes had to wait; the call now waits too.
+
 **Limits.** A destination that was free fills while the rest of the source can still be read; nothing is lost by that. An inaccessible source can be read during its move.
 A tracer that reads a held page, while it has stopped the calling thread, waits for ever.
 
