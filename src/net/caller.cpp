@@ -215,11 +215,9 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void probe_path(Route& route) {
-    static constexpr std::array<std::byte, kMaxMessageBytes> kBlank{};
-    const size_t size = std::min(route.session->path.datagram_bytes - sizeof(Envelope), kBlank.size());
     transmit(socket_, nullptr, *route.session,
              next_message(route, Traffic::urgent, route.listener, Purpose::path_probe, {},
-                          Bytes(kBlank).first(size)));
+                          padding_for(route.session->path)));
   }
 
   void wait_for_session(Route& route, Traffic traffic, Bytes head, Bytes payload) {

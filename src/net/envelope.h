@@ -32,8 +32,8 @@ enum class Purpose : uint8_t {
   rehearsal,     // From a port to itself, to keep the path warm. Checked like a sealed_reply, then dropped.
   // See path.h.
   narrow_request,  // From now on, replies are to come in small datagrams too.
-  path_probe,      // As large as a datagram may be.
-  path_echo,
+  path_probe,      // As large as the caller's datagrams may be.
+  path_echo,       // As large as the listener's.
 };
 
 // The head of the longest reply to a read.

@@ -99,8 +99,9 @@ class UdpListenerPort final : public ListenerPort, Gate {
     }
     if (envelope.purpose == Purpose::path_probe) {
       const uint64_t counter = screened_->next_reply_counter(envelope.lane);
-      transmit(entrance_.socket, nullptr, *screened_,
-               {from, Purpose::path_echo, envelope.lane, counter, from.port, {}, message});
+      transmit(
+          entrance_.socket, nullptr, *screened_,
+          {from, Purpose::path_echo, envelope.lane, counter, from.port, {}, padding_for(screened_->path)});
       return std::nullopt;
     }
     std::atomic<bool>& narrow = screened_->path.narrow;

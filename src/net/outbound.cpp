@@ -98,6 +98,11 @@ size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes) {
   return message_bytes + datagrams * (sizeof(Envelope) + kIpAndUdpHeaderBytes + kEthernetBytes);
 }
 
+Bytes padding_for(const Path& path) {
+  static constexpr std::array<std::byte, kMaxMessageBytes> kBlank{};
+  return Bytes(kBlank).first(std::min(path.datagram_bytes - sizeof(Envelope), kBlank.size()));
+}
+
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message) {
   const size_t size = message.head.size() + message.payload.size();
   if (size > kMaxMessageBytes) {

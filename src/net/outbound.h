@@ -22,6 +22,9 @@ struct Outbound {
 // What an Ethernet carries for a message of this size.
 size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes);
 
+// Fills the largest datagram that this end would send on that path.
+Bytes padding_for(const Path& path);
+
 // One system call for nearly any message. `link` may be null.
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message);
 
