@@ -43,6 +43,15 @@ class SyncSourceLink {
     return unanswered_since_ != kNever && now - unanswered_since_ >= std::max(kPatience, 4 * timeout());
   }
 
+  [[nodiscard]] size_t pages_per_pull() const { return pages_per_pull_; }
+
+  // A short queue drops the tail of every long reply, so pulls are halved for as long as none is answered.
+  void on_timeout(size_t pages, Instant sent_at) {
+    if (unanswered_since_ > sent_at) return;
+    pages_per_pull_ = std::clamp<size_t>(pages / 2, 1, pages_per_pull_);
+    replies_ = 0;
+  }
+
   void on_send(size_t reply_bytes, Instant now) {
     ++in_flight_;
     unanswered_since_ = std::min(unanswered_since_, now);
@@ -60,12 +69,14 @@ class SyncSourceLink {
     credit_ = credit;
     unanswered_since_ = kNever;
     heard_ = true;
+    if (++replies_ % kRepliesToGrow == 0) pages_per_pull_ = std::min(pages_per_pull_ + 1, kPagesPerPull);
   }
 
  private:
   static constexpr Duration kFirstTimeout = 30ms;
   static constexpr Duration kLeastTimeout = 10ms;  // A busy machine keeps a thread waiting for about this.
   static constexpr Duration kPatience = 250ms;
+  static constexpr unsigned kRepliesToGrow = 32;
 
   // Twice what the credit moves in a round trip without queues.
   [[nodiscard]] uint32_t window() const {
@@ -77,6 +88,8 @@ class SyncSourceLink {
   Pacer pacer_;
   bool heard_ = false;
   uint32_t in_flight_ = 0;
+  size_t pages_per_pull_ = kPagesPerPull;
+  unsigned replies_ = 0;
   double credit_ = 0;
   Duration round_trip_{};
   Duration least_round_trip_{};

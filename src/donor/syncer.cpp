@@ -194,6 +194,7 @@ void Syncer::expire_pulls(Instant now) {
     Job& job = *pull.job;
     --job.in_flight;
     links_[job.source.address].on_settled();
+    links_[job.source.address].on_timeout(pull.offsets.size(), Instant(Duration(entry.first)));
     job.unasked.insert(job.unasked.end(), pull.offsets.begin(), pull.offsets.end());
     // Everyone who waits for a silent source moves on, not only the sync that held its window.
     if (links_[job.source.address].silent(now)) {
@@ -254,7 +255,7 @@ Instant Syncer::send_pulls(Instant now, Sender& sender) {
 
 void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender) {
   SyncSourceLink& link = links_[job->source.address];
-  const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), kPagesPerPull));
+  const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), link.pages_per_pull()));
   last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
   const Pull& pull = pulls_[last_pull_id_] = {
       job, {job->unasked.begin(), job->unasked.begin() + count}, now + link.timeout()};
