@@ -2,16 +2,13 @@
 
 import select
 
-import pytest
-
 from runs import next_line
-from test_ailing import firewalled
+from test_ailing import firewalled, problem
 from test_host_shortages import allocator
 
 LONGEST_WAIT = 40
 
 
-@pytest.mark.known_bug("allocation-waits-past-40-seconds", shows="still waits")
 def test_an_allocation_is_refused_in_time_when_many_donors_are_firewalled(make_rig):
     rig = make_rig(donors=12, donor_mib=64)
     program = allocator(rig)
@@ -19,6 +16,6 @@ def test_an_allocation_is_refused_in_time_when_many_donors_are_firewalled(make_r
         print(32, file=program.stdin, flush=True)
         assert select.select([program.stdout], [], [], LONGEST_WAIT)[0], "it still waits"
         assert next_line(program) == "refused"
-    rig.wait_for(lambda status: status["health"] == "ok")
+    rig.wait_for(lambda status: not problem(status, "DONOR_AILING"))
     print(32, file=program.stdin, flush=True)
     assert next_line(program) == "granted"

@@ -10,6 +10,8 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
     : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
+  // A long gap between steps is a pause of this daemon's, and says nothing of the donors.
+  waited_ += std::min<Duration>(now - std::exchange(stepped_at_, now).value_or(now), 1s);
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
   // donor was heard of while they were on their way.
   if (fleet_.expects_first_word(now)) return std::nullopt;
@@ -31,7 +33,9 @@ std::optional<Refusal> Commitment::step(Instant now) {
     return std::nullopt;
   }
   if (!std::ranges::all_of(extents_, [&](Extent extent) { return !map_.write_targets(extent).empty(); })) {
-    return std::nullopt;
+    if (waited_ < kLongestWait) return std::nullopt;
+    abandon();
+    return Refusal::replicas;
   }
   for (const Extent extent : extents_) map_.commit(extent);
   return Refusal::none;

@@ -19,6 +19,8 @@ class Commitment {
 
   // A little over the fleet's grace period: a donor that is restarting refuses nobody.
   static constexpr Duration kPatience = 4s;
+  // For grants, however many donors have yet to be found mute.
+  static constexpr Duration kLongestWait = 37s;
 
  private:
   channel::Refusal place_missing(Instant now);
@@ -31,6 +33,8 @@ class Commitment {
   Claim claim_;
   std::optional<Instant> first_refused_at_;
   std::optional<Instant> refused_at_;
+  std::optional<Instant> stepped_at_;
+  Duration waited_{};
   bool informed_ = false;
   ptrdiff_t sizes_known_ = PTRDIFF_MAX;
 };
