@@ -47,26 +47,31 @@ def bad_flows(rig, donor):
                           f"udp sport != {{ {first}, 7400 }} udp dport != 7400 drop")
 
 
-@pytest.mark.parametrize("fault", [
-    pytest.param(lambda rig, donor: short_queue(rig, donor, 48), id="short queue",
-                 marks=pytest.mark.known_bug("short-queue-hangs-writes", shows="in vain")),
-    pytest.param(bad_flows, marks=pytest.mark.known_bug("one-bad-flow-hangs-writes", shows="in vain")),
-    pytest.param(lossy, marks=pytest.mark.known_bug("lossy-donor-stalls-writes", shows="in vain",
-                                                    depends_on_timing=True))])
-def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(rig, fault):
+def start_writers(rig):
     set_mtu(1500)
     rig.recorder(roles="sa", size=64 * MiB, limit=8 * MiB).do("work")
+
+
+def test_writes_get_through_a_short_queue(rig):
+    start_writers(rig)
+    with short_queue(rig, "donor0", 48):
+        rig.await_progress(20000)
+    verify_stalls(rig)
+
+
+@pytest.mark.parametrize("fault", [bad_flows, lossy])
+def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(rig, fault):
+    start_writers(rig)
     with fault(rig, "donor0"):
         await_named(rig, "DONOR_AILING", "donor0")
         rig.await_progress()
     verify_stalls(rig)
 
 
-@pytest.mark.known_bug("short-queue-stops-repair", shows="in vain")
 def test_repair_gets_through_a_short_queue(make_rig):
     set_mtu(1500)
     rig = make_rig(donors=3)
-    rig.clean_recorder(size=64 * MiB)
+    rig.recorder(roles="r", size=64 * MiB)
     with short_queue(rig, "donor0", 32):
         rig.kill("donor1")
         rig.outlast_grace()
@@ -74,7 +79,6 @@ def test_repair_gets_through_a_short_queue(make_rig):
     rig.verify()
 
 
-@pytest.mark.known_bug("jumbo-donors-make-reads-crawl", shows="in vain")
 def test_a_host_with_smaller_frames_than_its_donors_gets_small_replies(own_network, make_rig):
     with small_frames("host0"):
         rig = make_rig(donors=3)
@@ -84,11 +88,12 @@ def test_a_host_with_smaller_frames_than_its_donors_gets_small_replies(own_netwo
         rig.verify()
 
 
-@pytest.mark.known_bug("small-mtu-donor-crawls-in-repair", shows="in vain")
 def test_a_donor_with_smaller_frames_than_its_peers_is_filled(own_network, make_rig):
     with small_frames("donor2"):
-        rig = make_rig(donors=3)
-        rig.clean_recorder(size=256 * MiB)
+        rig = make_rig(donors=2)
+        rig.recorder(roles="r", size=96 * MiB)
+        rig.add_donor()
+        rig.await_health()
         rig.kill("donor0")
         rig.outlast_grace()
         rig.wait_for(has_two_copies, 20)

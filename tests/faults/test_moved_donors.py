@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from local_cluster import wait_until
 from rig import Rig
 
@@ -26,7 +24,6 @@ def await_reads(rig, recorder):
     rig.verify()
 
 
-@pytest.mark.known_bug("moved-donor-stays-an-alias", shows="to find its donors")
 def test_a_host_follows_donors_that_take_each_others_addresses(make_rig):
     rig = make_rig(donors=2)
     recorder = rig.clean_recorder(roles="r")

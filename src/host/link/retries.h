@@ -26,6 +26,24 @@ constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms +
 // their order. This allows for that.
 constexpr Duration resend_overtaken_after(Duration round_trip) { return 1ms + 2 * round_trip; }
 
+// Of one request to the same donors.
+struct Sendings {
+  unsigned count = 0;
+  Instant first{};
+  Instant last{};
+  Instant overtaken_at = kNever;  // When a donor passed a trial, and had yet to answer this.
+
+  void add(Instant now) {
+    if (count++ == 0) first = now;
+    last = now;
+  }
+  // One lost datagram loses a message, and a short queue drops the tail of every long one. So each repeat is
+  // half as long.
+  [[nodiscard]] size_t next_pages(size_t most) const {
+    return std::max<size_t>(most >> std::min(count, 8U), 1);
+  }
+};
+
 // One process's pages in flight. It halves on a timeout and grows by one for each page stored.
 class WriteWindow {
  public:

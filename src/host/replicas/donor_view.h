@@ -20,6 +20,7 @@ enum class Health : uint8_t {
 enum class Ailment : uint8_t {
   none,
   slow,
+  lossy,  // It passes trials, but writes or grants do not reach it.
   out_of_memory,
   mute,  // It answers nothing on its bulk port, so it counts as silent, and then as down.
 };
@@ -27,6 +28,8 @@ enum class Ailment : uint8_t {
 constexpr std::string_view describe(Ailment ailment) {
   constexpr std::array kWords{
       "sound", "far slower than its peers: check its link and its processor",
+      "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
+      "member",
       "out of memory: something else has filled its tmpfs, or its memory limit has fallen",
       "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
   return kWords[static_cast<size_t>(ailment)];

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 
 #include "host/replicas/absences.h"
@@ -65,6 +64,12 @@ class Fleet final : private Trials::Surroundings {
   void note_overdue(DonorIndex donor) {
     trials_.note_overdue(donor);
     suspect(donor);
+  }
+  // The same, of a write, grant or sync. One that keeps being lost counts against the donor, whatever its
+  // trials say.
+  void note_unanswered(DonorIndex donor, Sendings& sendings) {
+    trials_.note_unanswered(donor, sendings);
+    note_overdue(donor);
   }
   // It has answered a bulk read or write, so it is not mute.
   void note_work(DonorIndex donor) { trials_.note_work(donor); }
@@ -157,6 +162,7 @@ class Fleet final : private Trials::Surroundings {
   void move_to(DonorIndex donor, Address address);
   void remember_size(DonorIndex donor, const wire::DonorInfo& info);
   void give_up(DonorIndex donor);
+  void try_aliases();
   void on_directory(size_t count, wire::Reader reader);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
@@ -193,7 +199,7 @@ class Fleet final : private Trials::Surroundings {
   FleetView view_;
   std::deque<Donor> donors_;
   std::map<Address, DonorIndex> by_address_;
-  std::set<Address> aliases_;  // Further addresses of donors that are known by another.
+  std::map<Address, DonorIndex> aliases_;  // Further addresses of donors that are known by another.
   std::mt19937_64 random_;
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.

@@ -27,6 +27,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     last_tick_ = now;
     watching_ = !restoring_;
     if (trials_.cut_off()) cut_off_at_ = now;
+    try_aliases();
     for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
@@ -217,13 +218,23 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
     return successor;
   }
   if (view_[*known].up() && view_[*known].address != Address{}) {
-    aliases_.insert(address);
+    aliases_[address] = *known;
     suspect(*known);
   } else {
     move_to(*known, address);
     donors_[*known].pulse = {};
   }
   return known;
+}
+
+// What passed for a donor's second address may have been its new one.
+void Fleet::try_aliases() {
+  std::erase_if(aliases_, [&](const auto& alias) {
+    const auto [address, donor] = alias;
+    if (view_[donor].up()) return false;
+    if (!find(address)) add(address);
+    return true;
+  });
 }
 
 // Room is kept back for a donor's repair from now on, whether or not it is up.
@@ -298,9 +309,8 @@ void Fleet::update(DonorIndex donor, const DonorView& view) {
   }
   if (view.generation != view_[donor].generation || view.health == Health::gone)
     last_upheaval_ = last_request_;
-  // A donor that is out of reach may answer at one of its other addresses.
+  // A donor that is out of reach may answer at an address that it had before.
   if (view.health == Health::down) {
-    aliases_.clear();
     for (Donor& other : donors_) other.directory_digest = 0;
   }
   view_[donor] = view;

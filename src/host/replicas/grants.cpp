@@ -66,7 +66,8 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
   due_ = now + kPatience;
   for (auto& [id, grant] : pending_) {
     if (now < grant.due) continue;
-    if (grant.due != Instant{}) fleet_.note_overdue(grant.donor);
+    if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
+    grant.sendings.add(now);
     batches[{grant.donor, grant.ceiling}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }

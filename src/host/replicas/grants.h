@@ -34,6 +34,7 @@ class Grants {
     DonorIndex donor = 0;
     uint32_t ceiling = 0;
     Instant due{};
+    Sendings sendings;
   };
 
   channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);

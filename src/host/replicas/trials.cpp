@@ -32,11 +32,26 @@ constexpr int kMostDoublings = 3;
 constexpr int kMostTrialsAtOnce = 4;  // When everything is slow, trying every donor at once would keep it so.
 constexpr Duration kWaitForTrial = 50ms;
 
+constexpr unsigned kSendingsForLapse = 3;
+constexpr Duration kLossIsRecent = 500ms;
+constexpr Duration kLapseIsRecent = 1min;
+constexpr int kLapsesToAil = 3;
+constexpr int kMostLapses = 6;  // Each doubles the time for which it is avoided, up to 16 s.
+
 }  // namespace
 
 void Trials::reset(DonorIndex donor) {
   if (donor == donors_.size()) donors_.emplace_back();
   donors_[donor] = {};
+}
+
+void Trials::note_unanswered(DonorIndex donor, Sendings& sendings) {
+  Signals& signals = signals_[donor];
+  if (sendings.count > 1) signals.lost_repeat = true;
+  const Instant passed_at = signals.passed_at;
+  if (passed_at <= sendings.first) return;
+  sendings.overtaken_at = std::min(sendings.overtaken_at, passed_at);
+  if (sendings.count >= kSendingsForLapse && sendings.overtaken_at < sendings.last) signals.belied = true;
 }
 
 void Trials::on_out_of_memory(DonorIndex donor, Instant now) {
@@ -48,6 +63,7 @@ void Trials::on_out_of_memory(DonorIndex donor, Instant now) {
 Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
+  judge_work(index, now);
   if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
     donor.trial.reset();
     return kNever;
@@ -61,6 +77,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   DonorTrial& trial = *donor.trial;
   // Trials are not paced, so a sound donor's must end early. Nearly all end with the first lap.
   if (trial.own.tally().quick != 0 && trial.failures == 0 && !view.avoided()) {
+    signals_[index].passed_at = now;
     acquit(index, now);
   } else if (trial.own.tally().laps() >= kMostLaps || now >= trial.round_began + kRound) {
     judge(index, trial, now);
@@ -69,6 +86,29 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   }
   if (!donor.trial) return donor.next_trial;
   return std::min(send_trial(index, trial, now), trial.round_began + kRound);
+}
+
+// A trial has its own socket and short messages, so it may pass where real work does not. A donor that is
+// merely behind answers in order, so work that was sent before a trial that it passed is lost, not queued.
+// Only more work can show that the fault has ended, so the donor is avoided for a time and then given some.
+void Trials::judge_work(DonorIndex index, Instant now) {
+  Donor& donor = donors_[index];
+  if (signals_[index].lost_repeat.exchange(false)) donor.lost_repeat_at = now;
+  if (!signals_[index].belied.exchange(false) || !view_[index].sound() || donor.busy) return;
+  // If most lose work, the cause is overload or this host's own link, and going around them would add to it.
+  ptrdiff_t losing = 0;
+  for (size_t other = 0; other < view_.size(); ++other) {
+    const bool loses = signals_[other].lost_repeat || now - donors_[other].lost_repeat_at < kLossIsRecent;
+    losing += int{view_[other].up() && (loses || view_[other].avoided())};
+  }
+  if (2 * losing > std::ranges::count_if(view_, &DonorView::up)) return;
+
+  if (now - std::exchange(donor.lapsed_at, now) > kLapseIsRecent) donor.lapses = 0;
+  donor.lapses = std::min(donor.lapses + 1, kMostLapses);
+  donor.rest(now, kRestWhenAiling * (1 << (donor.lapses - 1)));
+  donor.earliest_trial = donor.next_trial;
+  if (donor.lapses < kLapsesToAil) return call_late(index);
+  announce(index, Ailment::lossy, now);
 }
 
 Instant Trials::trial_due(DonorIndex index, Instant now) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "host/link/outgoing.h"
+#include "host/link/retries.h"
 #include "host/replicas/donor_trial.h"
 #include "host/replicas/donor_view.h"
 #include "host/replicas/pulse.h"
@@ -16,7 +17,7 @@ namespace farfence::host {
 // How long an answer takes proves nothing: under overload the whole queue forms at the weakest donor, however
 // slightly it is weaker, and going around that donor only adds copying to the load.
 //
-// Used under the fleet's lock, but for the two notes.
+// Used under the fleet's lock, but for the notes.
 class Trials {
  public:
   // What the trials need of the fleet.
@@ -34,6 +35,7 @@ class Trials {
       : fleet_(fleet), view_(view), outgoing_(outgoing), random_(random), donors_(view.size()) {}
 
   void note_overdue(DonorIndex donor) { signals_[donor].overdue = true; }
+  void note_unanswered(DonorIndex donor, Sendings& sendings);
   void note_work(DonorIndex donor) {
     if (!signals_[donor].worked.load(std::memory_order_relaxed)) signals_[donor].worked = true;
   }
@@ -60,6 +62,9 @@ class Trials {
     bool busy = false;
     int convictions = 0;
     Instant silent_from = kNever;
+    Instant lost_repeat_at{};
+    int lapses = 0;  // The times that its work belied its trials, each soon after the last.
+    Instant lapsed_at{};
 
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
@@ -67,8 +72,12 @@ class Trials {
   struct Signals {
     std::atomic<bool> overdue = false;
     std::atomic<bool> worked = false;  // In this round of its trial.
+    std::atomic<bool> lost_repeat = false;
+    std::atomic<bool> belied = false;  // The same work was lost before and after it passed a trial.
+    std::atomic<Instant> passed_at{};
   };
 
+  void judge_work(DonorIndex index, Instant now);
   Instant trial_due(DonorIndex index, Instant now);
   void begin_round(DonorIndex index, Instant now);
   Instant send_trial(DonorIndex accused, DonorTrial& trial, Instant now);

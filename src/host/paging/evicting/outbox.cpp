@@ -158,7 +158,7 @@ Instant Outbox::review(Instant now) {
     if (missing.empty()) continue;
     if (!overtaken(slots_[slot], missing)) {
       if (!overdue) break;
-      for (const Copy& copy : missing) context_.fleet.note_overdue(copy.donor());
+      for (const Copy& copy : missing) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
       timed_out = true;
     }
     post(queued_, slot, Slot::Stage::queued, now);
@@ -188,7 +188,8 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   Shipment shipment;
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
   if (!context_.link.has_come(turn_, rank, now)) return shipment;
-  const size_t most = context_.link.pages_per_message(Direction::out, now);
+  const size_t longest = context_.link.pages_per_message(Direction::out, now);
+  size_t most = longest;
   for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
     __builtin_prefetch(&slots_[queued_[index].slot]);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
@@ -205,6 +206,10 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     Copies missing = settle(index);
     if (missing.empty()) continue;
     if (!shipment.items.empty() && !same_donors(missing, shipment.items.front().to)) break;
+    const wire::CopyId newest_target = std::ranges::max(missing, {}, &Copy::id).id();
+    if (newest_target > slot.newest_target) slot.sendings = {};
+    most = std::min(most, slot.sendings.next_pages(longest));
+    if (shipment.items.size() >= most) break;
 
     if (slot.version == 0) {
       slot.version = context_.fleet.next_version();
@@ -218,7 +223,8 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     slot.first_sent_at = std::min(slot.first_sent_at, now);
     slot.sent_at = now;
     slot.socket = &lane.sender;
-    slot.newest_target = std::ranges::max(missing, {}, &Copy::id).id();
+    slot.sendings.add(now);
+    slot.newest_target = newest_target;
     ++slot.readers;
     post(sent_, index, Slot::Stage::sent,
          now + resend_write_again_after(now - slot.first_sent_at, round_trip_));

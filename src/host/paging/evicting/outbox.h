@@ -84,6 +84,7 @@ class Outbox {
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;
     Instant sent_at{};
+    Sendings sendings;  // Since it last got a new target.
     const Sender* socket = nullptr;
     wire::CopyId newest_target = 0;  // Of its last sending.
     uint64_t posting = 0;            // Tells its current place in a queue from earlier ones.
