@@ -317,6 +317,35 @@ TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfADividedReservation) {
   EXPECT_NEAR(child.process.held(), parent.process.held(), 400);
 }
 
+TEST_F(LedgerTest, MeasuringCostsAboutAHundredMissesInAnySecond) {
+  Reader& service = start(open(spec("service")), kFrames / 4);
+  for (Page page = 0; page < service.pages; ++page) service.process.touch(page, now_);
+  run_for(3s);
+  const auto rest_of_the_cache = open(spec("neighbour", 10000));
+  for (int second = 0; second < 5; ++second) {
+    const uint64_t before = service.process.misses();
+    run_for(1s);
+    EXPECT_LE(service.process.misses() - before, 110);  // A probe may return in the next second.
+  }
+  EXPECT_GT(service.process.misses(), 100);
+}
+
+TEST_F(LedgerTest, ForkWaitsOnlyForRunningChildrenThatTheRunCannotAfford) {
+  for (const uint64_t limit : {0, 5000}) {
+    SCOPED_TRACE(limit);
+    restart({});
+    const auto run = open(spec("pool", 0, limit));
+    Reader& parent = start(run, 4000);
+    run_for(1s);
+    Reader& child = start(run, 4000, parent.process.held());
+    child.stopped = true;
+    EXPECT_EQ(parent.process.account().may_fork(), limit == 0);
+    EXPECT_TRUE(child.process.account().may_fork());
+    run_for(700ms);
+    EXPECT_TRUE(parent.process.account().may_fork());
+  }
+}
+
 TEST_F(LedgerTest, OverdraftIsBounded) {
   host::FrameAccount& account = start(open(spec("pinned", 0, 256)), 1).process.account();
   while (account.overdraw(32, host::Overdraft::beyond_cache)) ASSERT_LT(account.allowance(), kFrames / 4);

@@ -57,6 +57,15 @@ TEST_F(ReadAheadTest, Columns) {
   expect_streamed(kPages, [](uint32_t step) { return step % 8 * (kPages / 8) + step / 8; });
 }
 
+TEST_F(ReadAheadTest, AsManyStridedStreamsAsAreFollowed) {
+  constexpr uint32_t kStreams = 32;
+  constexpr uint32_t kSpan = kPages / kStreams - 300;
+  std::array<Page, kStreams> starts{};
+  for (uint32_t index = 0; index < kStreams; ++index) starts[index] = index * kSpan + dice_.below(700);
+  const auto page_at = [&](uint32_t step) { return starts[step % kStreams] + step / kStreams * 7; };
+  EXPECT_LT(play(kStreams * 100, page_at).misses, 0.3);
+}
+
 TEST_F(ReadAheadTest, FinishedPassesLeaveTheWindowToTheNext) {
   const auto pass = [](uint32_t step) { return step; };
   const double first = play(kPages, pass).misses;

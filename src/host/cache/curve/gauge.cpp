@@ -87,6 +87,7 @@ void Gauge::classify(Instant now) {
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
   // More probes would only drain an idle process. Those that are out will show when it wakes.
   if (behaviour_ == Behaviour::idle) return false;
+  double affordable = kMostProbesPerSecond * to_seconds(elapsed);
   double rate = std::min(kProbesPerMiss * miss_rate_, kMostProbesPerSecond);
   if (frames_contested && valued_pages_ > kTrialPages) {
     rate = std::clamp(kProbesPerTouch * touch_rate_, std::max(rate, kFewestProbesPerSecond),
@@ -96,10 +97,11 @@ bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
     if (untried && behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages) {
       trial_pages_due_ = kTrialPages;
       last_trial_ = last_read_;
+      affordable = std::max(affordable - kMissesPerTrial, 0.0);
     }
   }
-  probe_credit_ += rate * to_seconds(elapsed);
-  const auto probes = static_cast<uint64_t>(probe_credit_);
+  probe_credit_ = std::min(probe_credit_ + rate * to_seconds(elapsed), kMostProbesPerSecond);
+  const auto probes = static_cast<uint64_t>(std::min(probe_credit_, affordable));
   probe_credit_ -= static_cast<double>(probes);
   if (probes_due_ == 0) probes_due_ = probes;  // A stopped process runs up no debt.
   return probes_due_ + trial_pages_due_ > 0;

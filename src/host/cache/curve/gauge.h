@@ -17,6 +17,8 @@ enum class Behaviour : uint8_t { reusing, filling, scanning, idle };
 class Gauge {
  public:
   static constexpr uint64_t kVictimsWatchedPerPass = 512;
+  // Once so many of a trial's pages have come back out of order, the rest are fetched unasked.
+  static constexpr uint64_t kMissesPerTrial = 24;
 
   Gauge(uint64_t seed, Instant now) : dice_(seed), born_(now), last_return_(now), last_read_(now) {}
 

@@ -1,6 +1,7 @@
 #include "host/cache/policy/partition_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace farfence::host {
 namespace {
@@ -11,6 +12,7 @@ constexpr int64_t kReaderReach = 8;  // Pages behind its last fault that a reade
 // A batch is half a window, but more while the window grows. Past this, a batch can wait for the difference.
 constexpr uint64_t kGrowingWindow = 1024;
 constexpr Duration kScarcityMemory = 1s;
+constexpr Duration kLongestTrialStart = 10s;  // A page that is taken later begins another trial.
 
 }  // namespace
 
@@ -47,8 +49,15 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
 
   if (absence != Absence::remote || run.finding == Finding::scan || (stream != nullptr && stream->is_scan()))
     return;
+  count_in_trial(page, ahead);
   if (queues_.place_of(page) != Place::probed) gauge_.count_miss();
   if (queues_.set_watched(page, false)) gauge_.on_return(page, now);
+}
+
+// The trial has its answer, that the process is no scan, and need cost it nothing more.
+void PartitionPolicy::count_in_trial(Page page, ReadAhead& ahead) {
+  if (trial_.erase(page) == 0 || ++trial_misses_ < Gauge::kMissesPerTrial) return;
+  for (const Page out : std::exchange(trial_, {})) ahead.ranges.push_back({out, 1});
 }
 
 // A third each for the windows, for pages on their way out, and for the next windows' free frames. But a
@@ -73,6 +82,7 @@ void PartitionPolicy::admit(Page page, Arrival arrival) {
   // A page that is wanted back before its write-back has finished never counts as absent.
   if (arrival == Arrival::demanded && queues_.set_watched(page, false)) gauge_.on_return(page, now_);
   stop_watching(page);
+  trial_.erase(page);
   if (arrival == Arrival::ahead) tally_.count_fetched();
   if (!fence_) {
     queues_.move(page, Place::main);
@@ -108,7 +118,12 @@ std::optional<Page> PartitionPolicy::choose_victim() {
 std::optional<Page> PartitionPolicy::choose_probe(Instant now) {
   now_ = now;
   while (gauge_.take_trial_page()) {
-    if (const auto page = replacement_.choose_oldest_spent()) return page;
+    const auto page = replacement_.choose_oldest_spent();
+    if (!page) continue;
+    if (now - std::exchange(last_trial_page_, now) > kLongestTrialStart) trial_.clear();
+    trial_.insert(*page);
+    trial_misses_ = 0;
+    return page;
   }
   if (!gauge_.take_probe()) return std::nullopt;
   const auto page = replacement_.choose_at_random(gauge_.values_spent_pages());

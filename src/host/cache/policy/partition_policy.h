@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "host/cache/curve/gauge.h"
 #include "host/cache/frame_account.h"
 #include "host/cache/page_policy.h"
@@ -33,6 +35,7 @@ class PartitionPolicy final : public PagePolicy {
   [[nodiscard]] uint64_t read_ahead_budget() const;
   void drop_behind(Stream& stream, Absence absence);
   [[nodiscard]] PageRange block_to_fill(Page page) const;
+  void count_in_trial(Page page, ReadAhead& ahead);
   void stop_watching(Page page);
   void publish_sizes();
 
@@ -46,6 +49,9 @@ class PartitionPolicy final : public PagePolicy {
   Tally tally_;
   Streams streams_{queues_, tally_};
   RunReader runs_{queues_, replacement_, is_stored_, dice_, tally_};
+  absl::btree_set<Page> trial_;  // The pages of a trial that are still out.
+  uint64_t trial_misses_ = 0;
+  Instant last_trial_page_;
   Instant now_;  // As last told.
   Instant frames_scarce_until_;
 };

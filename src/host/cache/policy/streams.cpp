@@ -4,6 +4,7 @@
 #include <bitset>
 #include <cstdlib>
 #include <span>
+#include <utility>
 
 namespace farfence::host {
 namespace {
@@ -111,7 +112,7 @@ Stream* Streams::detect(Page page, Absence absence, bool descent_only, Instant n
   });
   const int64_t fill = absence == Absence::fresh ? direction_of_fill(page) : 0;
   const int64_t stride = fill != 0 ? fill : stride_ending_at(page);
-  history_[unmatched_++ % kHistory] = static_cast<int32_t>(page);
+  remember(static_cast<int32_t>(page));
   if (stride == 0 || (descent_only && stride != -1)) return nullptr;
   return start({.origin = page, .stride = stride, .window = fill != 0 ? kFilledBlock : 0}, now);
 }
@@ -129,8 +130,13 @@ Stream* Streams::take_over(Page page, uint32_t length, Instant now) {
 }
 
 void Streams::note_run(bool scan, Instant now) {
-  history_[unmatched_++ % kHistory] = kNowhere;
+  remember(kNowhere);
   if (scan) end_if([&](const Stream& stream) { return now - stream.last_fault > kStoppedAfter; });
+}
+
+void Streams::remember(int32_t page) {
+  const size_t place = unmatched_++ % kHistory;
+  older_[place] = std::exchange(history_[place], page);
 }
 
 Stream* Streams::start(const Stream& stream, Instant now) {
@@ -253,7 +259,10 @@ int64_t Streams::stride_ending_at(Page page) const {
   int32_t best = 0;
   for (const int32_t stride : std::span(near).first(count)) {
     if (stride == 0 || std::abs(stride) > (best == 0 ? kLongestStride : std::abs(best))) continue;
-    if (distances.has(2 * stride) && (std::abs(stride) == 1 || distances.has(3 * stride))) best = stride;
+    if (!distances.has(2 * stride)) continue;
+    if (std::abs(stride) == 1 || distances.has(3 * stride) ||
+        std::ranges::count(older_, here - 3 * stride) != 0)
+      best = stride;
   }
   if (best != 0) return best;
   return distances.have_ragged_run(1) ? 1 : distances.have_ragged_run(-1) ? -1 : 0;

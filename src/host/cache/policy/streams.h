@@ -44,6 +44,7 @@ class Streams {
  public:
   Streams(const PageQueues& queues, Tally& tally) : queues_(queues), tally_(tally) {
     history_.fill(kNowhere);
+    older_.fill(kNowhere);
   }
 
   // A stream that these three return is valid until the next call.
@@ -71,6 +72,7 @@ class Streams {
   static constexpr int32_t kNowhere = -static_cast<int32_t>(kArenaPages);
 
   Stream* start(const Stream& stream, Instant now);
+  void remember(int32_t page);
   Stream* note_fault(Stream& stream, Instant now);
   template <typename Predicate>
   void end_if(Predicate has_ended);
@@ -83,6 +85,7 @@ class Streams {
   Tally& tally_;
   std::vector<Stream> streams_;
   std::array<int32_t, kHistory> history_;  // The last faults that matched no stream.
+  std::array<int32_t, kHistory> older_;    // Those before them, since 32 strides in step need 96 to be found.
   uint64_t unmatched_ = 0;
 };
 
