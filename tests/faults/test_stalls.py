@@ -48,7 +48,6 @@ def test_writes_go_around_a_dead_donor_while_the_log_is_stuck(unread_pipe, make_
     assert_no_stall(stopwatch)
 
 
-@pytest.mark.known_bug("pinned-pages-stall-faults", shows="an access waited", depends_on_timing=True)
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):
     rig = make_rig(donor_mib=3072, cache="2304M", unbacked=True)
     stopwatch = start_stopwatch(rig, 256, pinned_mib=2112, limit="2048M")

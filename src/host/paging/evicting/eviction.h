@@ -39,6 +39,8 @@ class Eviction {
   [[nodiscard]] bool is_stuck(Instant now) const {
     return !busy_ && exhausted_ && outbox_.expected(now) == 0;
   }
+  // The last order freed nothing. Gigabytes of pinned pages in a row take seconds to try.
+  [[nodiscard]] bool finds_only_pins() const { return in_vain_; }
   // No page can leave until the process has finished an order, or its own turn.
   [[nodiscard]] bool awaits_process() const {
     return (busy_ && context_.channel.order.done != issued_) ||

@@ -17,6 +17,8 @@ constexpr uint64_t kForkOverdraft = 4096;
 // Write-backs stall for less than this on a busy machine, or until a failed donor has been replaced.
 constexpr Duration kLongStarvation = 500ms;
 constexpr Duration kStopAfter = 2s;
+// Each such wait ends with one step of overdraft, so a pass over the pinned pages takes little of it.
+constexpr Duration kPatienceWithPins = 50ms;
 // By then a thread that does need the page has stopped spinning, and faults in earnest.
 constexpr Duration kLifeOfGuess = 1ms;
 
@@ -257,18 +259,19 @@ bool Faults::find_frame(bool write, Instant now) {
   // reader may be the tracer that it waits for.
   const bool unanswered = outbox_.stalled(now) || (starved_long && eviction_.awaits_process());
   const bool stuck = eviction_.is_stuck(now) || (!write && unanswered);
+  const bool behind_pins = eviction_.finds_only_pins() && starved_since_ < now - kPatienceWithPins;
   const bool for_good = !eviction_.short_of_replicas() && context_.table.count(PageState::outbox) == 0 &&
                         context_.table.stuck() != 0;
   // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
   const bool incurable = for_good || starved_long;
-  if (!context_.frozen() && stuck && (incurable || context_.run.latency_class) &&
+  if (!context_.frozen() && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
       !(write && eviction_.short_of_replicas())) {
     if (context_.frames.overdraw(kOverdraftStep,
                                  incurable ? Overdraft::beyond_cache : Overdraft::within_cache)) {
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;
     }
-    eviction_.hasten_retry(now);
+    if (stuck) eviction_.hasten_retry(now);
     if (for_good && eviction_.is_stuck(now)) judge_pins(now);
   }
   starved_ = true;
