@@ -6,6 +6,6 @@
 
 **Cause.** The stated size was held against the user, though the cache ignores it for a configured name.
 
-**Fix.** A run that gets a configured reservation is charged nothing for it. `set --reserve` refuses, and says where to change it.
+**Fix.** A run that gets a configured reservation is charged nothing for it. `set --reserve` refuses, and says where to change it. A `set --limit` below it, which had no effect either, is refused too.
 
 **Test.** `test_it_does_not_count_against_its_user_and_set_cannot_change_it`, in `tests/faults/test_run_terms.py`.

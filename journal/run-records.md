@@ -23,11 +23,12 @@ A lowered `user-reserve-limit` binds only later admissions.
 ## Who has a configured reservation
 
 The oldest run of the name has it. "Until it ends" was not enough, because a forgotten child keeps a run open for good. "Until its first process ends" was too much, because services detach.
-So a run gives it up to a namesake once its first process has ended and the rest hold less than would make an owner. A detached service that is still that small can lose it to a namesake.
+So a run gives it up to a namesake once its first process has ended and the rest hold less than would make an owner. A detached service that is still that small can lose it to a namesake, and gets it back when that ends.
 
 The escrow moves with it, so no neighbour is asked for frames. The reservation passes at once to a newcomer, and otherwise within the controller's tick of 50 ms.
 
 ## What remains
 
+- A namesake that inherits a configured reservation is not checked against its cgroup.
 - A `set` that changes both the reservation and the limit applies the limit while it waits, and takes it back if it fails.
 - A run ends if no process of it is attached or holds it. A child of `posix_spawn` whose parent ends first is admitted anew, on the original terms.

@@ -3,6 +3,7 @@
 import collections
 import re
 import time
+from datetime import datetime
 
 import numpy as np
 
@@ -27,24 +28,26 @@ def held_twice(copies, versions):
     return (copies == versions).sum(axis=0) >= 2
 
 
-def drain_and_watch(cluster, paths, entry_in):
-    """Drains the first donor. The stores must show two copies throughout, of every page that was not rewritten.
+def drain_and_watch(cluster, paths, entry_in, clean=()):
+    """Drains the first donor. The stores must show two copies throughout, of every page that is still needed.
 
-    So must status, until the host finds a donor silent. Writes go around that one, and status rightly says so.
+    Those are the pages that have two at the end, and all the pages of the extents whose tickets are `clean`.
+    Status must show two copies as well, except for a second after the host has found a donor silent or late.
+    Writes go around that one, and status rightly says so.
     """
-    def silences():
-        return len(re.findall(r"donor \S+ is (silent|late)", cluster.logs()["host0"]))
+    def was_a_donor_silent(asked_at):
+        time.sleep(0.5)  # The log is written a little later.
+        changes = re.findall(r"\[(.{23})\] \[info\] donor \S+ is (?:silent|late|up)", cluster.logs()["host0"][started:])
+        return any(datetime.fromisoformat(at).timestamp() > asked_at - 1 for at in changes)
 
     cluster.wait_for(lambda status: status["single_copy_bytes"] == 0)
-    looks, silent_before = [look(paths)], silences()
+    looks, started = [look(paths)], len(cluster.logs()["host0"])
     cluster.cli("drain", "donor0", "--no-wait")
 
     def is_empty():
         looks.append(look(paths))
-        status = cluster.status()
-        if status["single_copy_bytes"] != 0:
-            time.sleep(0.5)  # The log is written a little later.
-            assert silences() > silent_before, "status shows single copies, though every donor has answered"
+        asked_at, status = time.time(), cluster.status()
+        assert status["single_copy_bytes"] == 0 or was_a_donor_silent(asked_at), "status shows single copies"
         looks.append(look(paths))
         assert entry_in(status)["state"] == "draining"
         return entry_in(status)["committed_bytes"] == 0
@@ -54,6 +57,7 @@ def drain_and_watch(cluster, paths, entry_in):
     for ticket in first.keys() & last.keys():
         versions = first[ticket].max(axis=0)
         lasting = (versions != 0) & held_twice(first[ticket], versions) & held_twice(last[ticket], versions)
+        assert ticket not in clean or lasting[versions != 0].all(), "a page was left with fewer than two copies"
         judged += lasting.sum()
         for seen in looks if lasting.any() else []:
             assert held_twice(seen[ticket], versions)[lasting].all(), "a page had fewer than two copies"
@@ -61,9 +65,12 @@ def drain_and_watch(cluster, paths, entry_in):
 
 
 def test_a_drain_never_leaves_fewer_than_two_copies(rig):
-    rig.recorder("idle")
+    paths = [rig.store(donor) for donor in DONORS]
+    rig.clean_recorder("idle")
+    rig.await_two_copies()
+    clean = look(paths).keys()
     rig.load(roles="rwsa")
-    drain_and_watch(rig, [rig.store(donor) for donor in DONORS], lambda status: rig.entry(status, "donor0"))
+    drain_and_watch(rig, paths, lambda status: rig.entry(status, "donor0"), clean)
     rig.kill("donor0", "donor1")
     for recorder in rig.recorders[1:]:
         recorder.await_progress()

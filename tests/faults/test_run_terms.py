@@ -29,6 +29,16 @@ def set_terms(rig, name, *words):
     return rig.cli("set", name, *words, check=False)
 
 
+def holding(mib):
+    """The command of a program that fills that much, and prints its pid."""
+    source = f"import os, time; data = os.urandom({mib} << 20); print(os.getpid(), flush=True); time.sleep(600)"
+    return shlex.join([sys.executable, "-c", source])
+
+
+def pids_with_a_reservation(rig):
+    return [each["pid"] for each in rig.partitions() if each["reserved_bytes"]]
+
+
 def is_gathering(rig, hog):
     return any(each["pid"] == hog.pid and each["quota_bytes"] < 32 * MiB for each in rig.partitions())
 
@@ -161,15 +171,32 @@ def test_a_lingering_child_of_the_last_run_does_not_keep_it(make_rig):
     assert reserved_mib(rig, new) == 40
 
 
+def test_a_cgroup_that_holds_it_once_admits_the_run_that_takes_it_over(cgroup, make_rig):
+    rig = make_rig(reservations="graph=40M")
+    old = shell(rig, "graph", popen={"preexec_fn": cgroup.enter})
+    assert ask(old, "sleep 600 & echo forked; exit") == "forked"
+    old.wait()
+    assert reserved_mib(rig, shell(rig, "graph", popen={"preexec_fn": cgroup.enter})) == 40
+
+
+@pytest.mark.parametrize("ending", ["exit", "sleep 600 & exit"], ids=["wholly", "but for a child"])
+def test_it_passes_to_a_small_service_that_has_detached_when_its_holder_ends(make_rig, ending):
+    rig = make_rig(reservations="graph=40M")
+    old, new = shell(rig, "graph"), shell(rig, "graph")
+    pid = int(ask(new, f"{holding(4)} & exit"))
+    new.wait()
+    tell(old, ending)
+    wait_until(lambda: pids_with_a_reservation(rig) == [pid], 10, what="the service to get the reservation")
+
+
 def test_a_service_that_has_detached_keeps_it_from_a_namesake(make_rig):
     rig = make_rig(reservations="graph=16M")
     service = shell(rig, "graph")
-    hold = "import os, time; data = os.urandom(16 << 20); print(os.getpid(), flush=True); time.sleep(600)"
-    pid = int(ask(service, f"{sys.executable} -c '{hold}' & exit"))
+    pid = int(ask(service, f"{holding(16)} & exit"))
     service.wait()
     shell(rig, "graph")
     restart_host(rig)
-    assert [each["pid"] for each in rig.partitions() if each["reserved_bytes"]] == [pid]
+    assert pids_with_a_reservation(rig) == [pid]
 
 
 def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
@@ -178,7 +205,8 @@ def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
     execute([*as_nobody(rig, reserve="8M"), "true"], **NOBODY)
     refused = set_terms(rig, "graph", "--reserve=4M")
     assert refused.returncode == 1 and "`reservations`" in refused.stderr
-    assert terms_of(rig, "graph")[0] == 16
+    assert "below the configured reservation" in set_terms(rig, "graph", "--limit=1M").stderr
+    assert terms_of(rig, "graph")[:2] == (16, 0)
 
 
 # `set`.

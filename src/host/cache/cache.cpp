@@ -70,7 +70,6 @@ class OpenRun final : public CacheRun {
       if (member.allowance > largest) holding.scanning = member.scanning;
       largest = std::max(largest, member.allowance);
     }
-    holding.in_use = holding.held >= enough_to_own(run_.reservation != 0 ? run_.reservation : kUnlimited);
     return holding;
   }
 

@@ -76,7 +76,6 @@ class CacheRun {
     uint64_t processes = 0;
     bool scanning = false;  // Its largest process is.
     bool standing = false;
-    bool in_use = false;  // It holds as much as would make a process the reservation's owner.
   };
   // One process, by its pid, or else the whole run.
   using Part = std::optional<int>;

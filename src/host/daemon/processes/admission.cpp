@@ -58,7 +58,13 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   record.has_standing = standing != nullptr && runs_.is_standing_free(standing->name);
   const uint64_t own_bytes = record.has_standing ? 0 : record.spec.reserve_bytes;
   FARFENCE_TRY(check_user(record.owner, own_bytes, nullptr).map_error(as(Refusal::limit)));
-  return check_cgroups(record.founder.pid, record.has_standing ? standing->bytes : own_bytes, nullptr)
+  std::shared_ptr<Run> predecessor;
+  for (const auto& run : runs_.all()) {
+    if (record.has_standing && run->cache->holding().standing && runs_.spec_of(*run).name == record.spec.name)
+      predecessor = run;
+  }
+  return check_cgroups(record.founder.pid, record.has_standing ? standing->bytes : own_bytes,
+                       predecessor.get())
       .and_then([&] { return runs_.open(record, left_to(record.owner, nullptr) - own_bytes); })
       .map_error(as(Refusal::reservation));
 }
@@ -77,7 +83,13 @@ Result<> Admission::change(Run& run, const Change& change) {
   const std::lock_guard turn(run.turn);
   const channel::RunSpec before = runs_.spec_of(run);
   if (!run.admitted) return fail("'{}' has not started", before.name.view());
-  if (change.reserve_bytes && run.cache->holding().standing) {
+  const CacheRun::Holding holding = run.cache->holding();
+  const uint64_t limit_frames = frames_in(change.limit_bytes.value_or(0));
+  if (holding.standing && limit_frames != 0 && limit_frames < holding.promised) {
+    return fail("the limit is below the configured reservation of {}",
+                format_size(holding.promised * kPageBytes));
+  }
+  if (holding.standing && change.reserve_bytes) {
     return fail(
         "'{}' has its reservation from the host's `reservations`; change it there, and restart the "
         "host daemon",

@@ -42,7 +42,7 @@ class Admission {
   Result<> ask_for(Run& run, const channel::RunSpec& spec);
   Result<> await_reservation(const Run& run);
 
-  // `self` is null for a newcomer.
+  // `self` is the run whose reservation the new one replaces, if any.
   [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;
   [[nodiscard]] Result<> check_user(uint32_t user, uint64_t reserve_bytes, const Run* self) const;
   [[nodiscard]] Result<> check_cgroups(int pid, uint64_t reserve_bytes, const Run* self) const;

@@ -2,15 +2,19 @@
 
 #include <algorithm>
 
+#include "host/cache/ledger/books.h"
+
 namespace farfence::host {
 namespace {
 
 bool has_standing(const std::shared_ptr<Run>& run) { return run->cache->holding().standing; }
 
+uint64_t held_by(const std::shared_ptr<Run>& run) { return run->cache->holding().held; }
+
 // Only a run that outlasts exec has holders. Any other ends with its founder.
-bool is_spent(const Run& run) {
+bool is_spent(const Run& run, const StandingReservation& standing) {
   return run.admitted && run.record.spec.outlasts_exec != 0 && !run.holders.contains(run.record.founder) &&
-         !run.cache->holding().in_use;
+         run.cache->holding().held < enough_to_own(frames_in(standing.bytes));
 }
 
 }  // namespace
@@ -113,12 +117,16 @@ void Runs::forget_ended() {
 }
 
 void Runs::pass_on(const StandingReservation& standing) {
-  const std::vector<std::shared_ptr<Run>> namesakes = oldest_first(standing.name);
+  std::vector<std::shared_ptr<Run>> namesakes = oldest_first(standing.name);
+  std::erase_if(namesakes, [&](const auto& run) { return !standing.allows(run->record.owner); });
   const auto holder = std::ranges::find_if(namesakes, has_standing);
-  if (holder != namesakes.end() && !is_spent(**holder)) return;
-  const auto heir = std::ranges::find_if(
-      namesakes, [&](const auto& run) { return standing.allows(run->record.owner) && !is_spent(*run); });
-  if (heir == namesakes.end()) return;
+  if (namesakes.empty() || (holder != namesakes.end() && !is_spent(**holder, standing))) return;
+  auto heir = std::ranges::find_if(namesakes, [&](const auto& run) { return !is_spent(*run, standing); });
+  if (heir == namesakes.end()) {
+    // A service that has detached seems spent until it has grown, which may take the reservation.
+    heir = std::ranges::max_element(namesakes, {}, held_by);
+    if (holder != namesakes.end() && (heir == holder || held_by(*heir) <= 2 * held_by(*holder))) return;
+  }
   if (holder != namesakes.end()) {
     (*holder)->cache->give_up_standing();
     (*holder)->record.spec.reserve_bytes = 0;
@@ -137,7 +145,7 @@ bool Runs::is_standing_free(std::string_view name) const {
   const StandingReservation* standing = standing_for(name);
   const std::lock_guard lock(mutex_);
   return standing != nullptr && std::ranges::all_of(oldest_first(name), [&](const auto& run) {
-           return is_spent(*run) || !standing->allows(run->record.owner);
+           return is_spent(*run, *standing) || !standing->allows(run->record.owner);
          });
 }
 
