@@ -23,7 +23,7 @@ These are the rules and constants of 0.4.0 that are too fine for [the manual](..
 
 While the cache is full and a process holds more than its reservation, probes come at 0.2% of its touch rate, or 1% of its miss rate if that is more, and at least 4 a second.
 Otherwise they add 1% to its misses, so a program that fits pays nothing. To find out whether a process that fits is a scan, 2 MiB that it wrote in order is evicted once.
-That is repeated only after it has filled more, and at most once a minute.
+Once 24 of those pages have missed, the rest are fetched unasked. That is repeated only after it has filled more, and at most once a minute.
 
 ## Replacement and read-ahead
 

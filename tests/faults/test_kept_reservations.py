@@ -23,6 +23,15 @@ def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
     graph.do("check")
 
 
+@pytest.mark.parametrize("roles", ["wp", "wv", "wx"])
+def test_a_service_that_protects_and_discards_its_pages_keeps_the_others(rig, roles):
+    rig.neighbour("storm", 64)
+    recorder = rig.recorder(plain=True, roles=roles, reserve=8 * MiB, limit=8 * MiB)
+    recorder.watch_reservation(8 * MiB, frees=True)
+    recorder.do("work").await_progress(3000)
+    assert rig.verify()["resident_samples"] > 0
+
+
 def start_workers(rig, count, mib):
     """Returns a function that gives what they hold together, of 48 MiB that they divide."""
     server = Tenant(rig, "server", reserve="48M", limit="48M", divide_reservation=True)

@@ -115,17 +115,28 @@ def test_numa_balancing(cluster):
     subject.assert_loses_nothing()
 
 
-@pytest.mark.parametrize("restart", [False, True], ids=["alone", "with a restart"])
-def test_swap(restart, cluster):
+@pytest.fixture
+def swapped(cluster):
+    """A subject whose memory the kernel has been told to reclaim."""
     group = Path("/sys/fs/cgroup/swapped")
     execute(["sh", "-ec", f"mkswap --size 1G --file /swap; swapon /swap; mkdir -p {group}"])
     try:
         subject = Subject(cluster, ["sh", "-ec", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"])
         with contextlib.suppress(BlockingIOError):  # It cannot find that much.
             (group / "memory.reclaim").write_text("1G")
-        assert all(entry & SWAPPED for entry in subject.entries())
-        if restart:
-            cluster.restart("host0")
-        subject.assert_loses_nothing()
+        yield subject
     finally:
         execute(["sh", "-ec", "swapoff /swap; rm /swap"])
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["alone", "with a restart"])
+def test_swap(restart, cluster, swapped):
+    assert all(entry & SWAPPED for entry in swapped.entries())
+    if restart:
+        cluster.restart("host0")
+    swapped.assert_loses_nothing()
+
+
+@pytest.mark.known_bug("swap-takes-the-reservation", shows="in swap")
+def test_a_reservation_stays_out_of_swap(swapped):
+    assert not any(entry & SWAPPED for entry in swapped.entries()), "reserved pages are in swap"

@@ -17,7 +17,7 @@ uint64_t owned_by(const Member& member) {
 uint64_t cost_of_dividing(const RunEntry& run) {
   const uint64_t members = run.members.size();
   if (!run.divided || run.reservation == 0 || members < 2) return 0;
-  return members * std::max(kWorkingMinimum, eviction_slack(run.reservation / members));
+  return members * (kWorkingMinimum + eviction_slack(run.reservation / members));
 }
 
 class Planner {
