@@ -3,14 +3,6 @@
 #include <fmt/ranges.h>
 
 namespace farfence::sim {
-namespace {
-
-template <typename Node>
-Node& pick(Stage& stage, std::list<Node>& nodes) {
-  return *std::next(nodes.begin(), stage.dice.below(nodes.size()));
-}
-
-}  // namespace
 
 Mischief::Mischief(World& world)
     : world_(world),
@@ -36,8 +28,8 @@ void Mischief::for_a_while(Task undo, std::optional<Duration> time) {
 }
 
 void Mischief::strike() {
-  DonorNode& donor = pick(stage_, world_.donors);
-  HostNode& host = pick(stage_, world_.hosts);
+  DonorNode& donor = stage_.pick(world_.donors);
+  HostNode& host = stage_.pick(world_.hosts);
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 12) {
     stage_.note(donor.name(), "a donor restarts with its pages");
@@ -79,7 +71,7 @@ void Mischief::strike() {
 DonorNode& Mischief::hinder_one_donor(Duration duration) {
   constexpr std::array kWords{"a donor's bulk port is closed", "a donor loses large messages",
                               "a donor's link is slow", "a donor's memory is taken"};
-  DonorNode& donor = pick(stage_, world_.donors);
+  DonorNode& donor = stage_.pick(world_.donors);
   const uint64_t choice = stage_.dice.below(kWords.size());
   stage_.note(donor.name(), kWords.at(choice));
   donor.hinder(static_cast<DonorNode::Hindrance>(choice + 1));
@@ -88,7 +80,7 @@ DonorNode& Mischief::hinder_one_donor(Duration duration) {
 }
 
 void Mischief::fail_one_donor() {
-  DonorNode& donor = pick(stage_, world_.donors);
+  DonorNode& donor = stage_.pick(world_.donors);
   const uint64_t choice = stage_.dice.below(4);
   if (choice == 0) return pause(donor);
   if (choice == 1) return cut(donor.plan().id);
@@ -107,9 +99,9 @@ void Mischief::pause(DonorNode& donor) {
 }
 
 void Mischief::stop_a_process() {
-  auto& processes = pick(stage_, world_.hosts).state().processes;
+  auto& processes = stage_.pick(world_.hosts).state().processes;
   if (processes.empty()) return;
-  Process& process = *pick(stage_, processes);
+  Process& process = *stage_.pick(processes);
   stage_.note(process.name, "a process is stopped");
   extend(process.stopped_until);
 }
@@ -188,8 +180,6 @@ void Mischief::review_damage() {
   promises.damaged.reset();
   promises.check_everything();
 }
-
-void Mischief::replace_dead_donor() { std::exchange(dead_, nullptr)->start(); }
 
 void Mischief::drain(DonorNode& donor) {
   if (donor.store() == nullptr) return;

@@ -23,12 +23,13 @@ class Mischief {
   void destroy(DonorNode& donor, bool for_good);
   // Leaves a donor answering heartbeats, and doing little else, for that long.
   DonorNode& hinder_one_donor(Duration duration);
+  void drain(DonorNode& donor);
+  void spoil_network();
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
   void review_damage();
   [[nodiscard]] bool is_over() const { return under_way_ == 0; }
   // Null if there is none.
   [[nodiscard]] DonorNode* dead_donor() const { return dead_; }
-  void replace_dead_donor();
 
  private:
   void for_a_while(Task undo, std::optional<Duration> time = {});
@@ -39,10 +40,8 @@ class Mischief {
   void mark_damaged(const DonorNode& donor);
   void pause(DonorNode& donor);
   void stop_a_process();
-  void drain(DonorNode& donor);
   void kill_daemon(HostNode& host, std::optional<Duration> absence = {});
   void cut(NodeId node);
-  void spoil_network();
   [[nodiscard]] bool can_do_without(const DonorNode& lost) const;
 
   World& world_;

@@ -43,20 +43,45 @@ std::set<wire::CopyId> Promises::names_of(const Process& process, Extent extent)
 }
 
 Promises::NamedCopies Promises::copies_of(const Process& process, Extent extent) const {
+  // Rescues cannot stand in for a host's own two copies.
+  if (damaged.count() > 1) return copies_by_ticket(process, extent);
   NamedCopies copies;
   for (const wire::CopyId name : names_of(process, extent)) {
     for (const DonorNode& donor : donors_) {
-      if (const auto* copy = donor.find_copy(process.host, name))
+      for (const auto* copy : donor.find_copy(process.host, name))
         copies.push_back({&donor, donor.body_of(*copy)});
     }
   }
+  return copies;
+}
+
+Promises::NamedCopies Promises::copies_by_ticket(const Process& process, Extent extent) const {
+  const uint64_t ticket = wire::ticket_of(process.record->first_ticket(), extent);
+  NamedCopies copies;
   for (const DonorNode& donor : donors_) {
-    if (damaged.count() < 2) break;  // Rescues cannot stand in for a host's own two copies.
-    if (const auto* rescue =
-            donor.find_rescue(process.host, wire::ticket_of(process.record->first_ticket(), extent)))
-      copies.push_back({&donor, donor.body_of(*rescue)});
+    for (const auto* copy : donor.find_ticket(process.host, ticket))
+      copies.push_back({&donor, donor.body_of(*copy)});
   }
   return copies;
+}
+
+Promises::DonorSet Promises::holders_among(const NamedCopies& copies, const PageSealer& sealer,
+                                           const Process& process, Page page) {
+  DonorSet holders;
+  for (const auto [donor, body] : copies) {
+    if (body != nullptr && holds(*donor, *body, sealer, process, page)) holders.set(donor->plan().id);
+  }
+  return holders;
+}
+
+std::map<Page, Promises::DonorSet> Promises::holders_of(const Process& process, Extent extent) const {
+  const NamedCopies copies = copies_by_ticket(process, extent);
+  const PageSealer sealer(process.record->key);
+  std::map<Page, DonorSet> holders;
+  for (Page page = used_pages(extent).first; page < used_pages(extent).end(); ++page) {
+    if (rests_on_donors(process, page)) holders[page] = holders_among(copies, sealer, process, page);
+  }
+  return holders;
 }
 
 bool Promises::in_two_domains(DonorSet donors) const {
@@ -75,11 +100,10 @@ void Promises::check_stored(Process& process, PageRange pages, const NamedCopies
     if (!rests_on_donors(process, page)) continue;
     require(process.record->versions[page] < host::kLostMark,
             "two copies: page {} of {} is given up while a donor holds it", page, process.name);
-    DonorSet holders;
-    for (const auto [donor, body] : copies) {
-      if (body != nullptr && holds(*donor, *body, sealer, process, page)) holders.set(donor->plan().id);
-    }
+    const DonorSet holders = holders_among(copies, sealer, process, page);
     if (damaged.count() > 1) {
+      require(holders.any() || !one_loss_at_a_time, "last copy: no store has page {} of {}", page,
+              process.name);
       process.beyond_saving[page] = holders.none();
     } else if (!in_two_domains(holders | damaged)) {
       throw Violation(fmt::format("two copies: page {} of {} is held by donors {}; damaged are {}", page,
@@ -164,29 +188,6 @@ void Promises::check_everything() {
 
 // ---- No commitment without room at two donors.
 
-void Promises::on_granted(const Process& process) {
-  const Daemon* daemon = host_of(process).daemon();
-  if (daemon == nullptr) return;
-  const auto known = std::ranges::count_if(daemon->fleet.view(), [](const host::DonorView& donor) {
-    return donor.capacity_extents != 0 && donor.health != host::Health::gone;
-  });
-  granted_in_ignorance |=
-      known < std::ssize(donors_) || (damaged.count() > 2 && others_need_unseen_room(process));
-}
-
-// Another host has lost every copy of an extent, so that no donor shows the room that it will need.
-bool Promises::others_need_unseen_room(const Process& process) const {
-  for (const HostNode& host : hosts_) {
-    if (&host == &host_of(process)) continue;
-    for (const auto& other : host.state().processes) {
-      for (Extent extent = 0; extent < kExtents && !other->has_exited; ++extent) {
-        if (other->committed[extent] && copies_of(*other, extent).empty()) return true;
-      }
-    }
-  }
-  return false;
-}
-
 void Promises::check_extent(Process& process, Extent extent) {
   if (!covers(process) || process.has_exited || !process.committed[extent]) return;
   const NamedCopies copies = copies_of(process, extent);
@@ -261,7 +262,7 @@ bool Promises::has_noticed_damage(const Daemon& daemon) const {
   const host::FleetView view = daemon.fleet.view();
   return std::ranges::all_of(donors_, [&](const DonorNode& donor) {
     return !damaged[donor.plan().id] || std::ranges::none_of(view, [&](const host::DonorView& seen) {
-      return seen.up() && seen.address == address_of(donor.plan().id) &&
+      return seen.up() && seen.address == donor.address() &&
              (donor.store() == nullptr || donor.store()->generation() != seen.generation);
     });
   });

@@ -16,7 +16,7 @@ namespace farfence::sim {
 
 class Promises {
  public:
-  using DonorSet = std::bitset<8>;
+  using DonorSet = std::bitset<16>;
 
   Promises(Stage& stage, const std::list<DonorNode>& donors, const std::list<HostNode>& hosts)
       : stage_(stage), donors_(donors), hosts_(hosts) {}
@@ -24,7 +24,6 @@ class Promises {
   // Each of these is called at the steps that could break what it checks.
   void before_eviction(Process& process, Page page, channel::Action action);
   void on_read(Process& process, Page page) const;
-  void on_granted(const Process& process);
   void on_bus_error(Process& process, Page page);
   void on_stopped(const Process& process, std::string_view reason) const;
   void after_daemon_step(const Service& service);
@@ -33,13 +32,16 @@ class Promises {
   void check_extent(Process& process, Extent extent);
   void check_everything();
 
+  // For each page of the extent that rests on donors, those whose stores have it, in a copy of any name.
+  [[nodiscard]] std::map<Page, DonorSet> holders_of(const Process& process, Extent extent) const;
+  [[nodiscard]] bool in_two_domains(DonorSet donors) const;
+
   // Whether every host has noticed the damage and reports two copies of everything.
   bool hosts_claim_recovery();
 
   DonorSet damaged;
-  // Some host granted memory without knowing every donor's size or every host's needs, so it may have kept
-  // too little room back.
-  bool granted_in_ignorance = false;
+  // Data is destroyed only while every page is in two failure domains, so none may ever be lost.
+  bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
   std::function<bool(const Process&)> covers = [](const Process&) { return true; };
 
@@ -58,9 +60,10 @@ class Promises {
   [[nodiscard]] const HostNode& host_of(const Process& process) const;
   [[nodiscard]] std::set<wire::CopyId> names_of(const Process& process, Extent extent) const;
   [[nodiscard]] NamedCopies copies_of(const Process& process, Extent extent) const;
+  [[nodiscard]] NamedCopies copies_by_ticket(const Process& process, Extent extent) const;
+  [[nodiscard]] static DonorSet holders_among(const NamedCopies& copies, const PageSealer& sealer,
+                                              const Process& process, Page page);
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
-  [[nodiscard]] bool in_two_domains(DonorSet donors) const;
-  [[nodiscard]] bool others_need_unseen_room(const Process& process) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);
   [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;

@@ -2,6 +2,7 @@
 
 #include "sim/mischief.h"
 #include "sim/model/program.h"
+#include "sim/siege.h"
 
 namespace farfence::sim {
 namespace {
@@ -17,7 +18,9 @@ class Scenario {
   explicit Scenario(World& world) : world_(world), stage_(world.stage), mischief_(world) {}
 
   void run() {
-    if (world_.is_roomy && stage_.dice.chance(0.15)) {
+    if (world_.is_besieged) {
+      Siege(world_, mischief_).run();
+    } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
       serve_through_one_failure();
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
       lose_donors_while_a_daemon_is_away();
@@ -175,12 +178,7 @@ class Scenario {
       if (some_page_is_lost()) forget_dead_donor();
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
     };
-    if (!wait_until(recovered) && mischief_.dead_donor() != nullptr && some_donor_is_full() &&
-        some_host_reports_no_room() && world_.promises.granted_in_ignorance) {
-      stage_.note("operator", "repair has no room until a dead donor is replaced");
-      mischief_.replace_dead_donor();
-      wait_until(recovered);
-    }
+    wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());
     world_.promises.check_everything();
   }
@@ -189,8 +187,7 @@ class Scenario {
   void forget_dead_donor() {
     const DonorNode* dead = mischief_.dead_donor();
     if (dead == nullptr) return;
-    for (const HostNode& host : world_.hosts)
-      host.daemon()->fleet.forget(dead->name(), address_of(dead->plan().id));
+    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget(dead->name(), dead->address());
     for (DonorNode& donor : world_.donors) donor.forget(*dead);
   }
 
@@ -222,20 +219,6 @@ class Scenario {
     bool lost = world_.promises.damaged.count() > 1;
     world_.for_each_process([&](const Process& process) { lost |= process.beyond_saving.any(); });
     return lost;
-  }
-
-  [[nodiscard]] bool some_donor_is_full() const {
-    return std::ranges::any_of(world_.donors, [](const DonorNode& donor) {
-      return donor.store() != nullptr && donor.store()->committed_extents() == donor.plan().capacity_extents;
-    });
-  }
-
-  [[nodiscard]] bool some_host_reports_no_room() const {
-    return std::ranges::any_of(world_.hosts, [](const HostNode& host) {
-      return std::ranges::any_of(host.daemon()->services(), [](const Service& service) {
-        return service.report().shortage == channel::Refusal::capacity;
-      });
-    });
   }
 
   [[nodiscard]] size_t copies_held() const {

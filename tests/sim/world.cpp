@@ -4,23 +4,26 @@
 
 namespace farfence::sim {
 
-World::World(uint64_t seed, Tally& tally) : stage(seed, tally), is_tight(stage.dice.chance(0.25)) {
+World::World(uint64_t seed, Tally& tally)
+    : stage(seed, tally), is_besieged(seed >= kFirstSiege), is_tight(stage.dice.chance(0.25)) {
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
-  const uint32_t donor_count = stage.between(3, 5);
-  const uint32_t domains = stage.dice.chance(0.7) ? donor_count : stage.between(2, 3);
+  const uint32_t donor_count = stage.between(3, is_besieged ? 7 : 5);
+  const uint32_t domains = stage.dice.chance(is_besieged ? 0.5 : 0.7) ? donor_count : stage.between(2, 3);
   is_roomy = !is_tight && domains >= 3 && stage.network.conditions.latency == 5us;
-  for (NodeId id = 0; id < donor_count; ++id) {
-    const DonorNode::Plan plan{id, id % domains, is_tight ? stage.between(4, 12) : kLargestCapacity};
-    stage.trace("donor{} is in domain {} and lends {} extents", id, plan.domain, plan.capacity_extents);
-    donors.emplace_back(stage, plan, [this](const wire::Header& header, wire::Reader request) {
-      promises.after_request(header, request);
-    });
-  }
+  for (NodeId id = 0; id < donor_count; ++id) add_donor(id, id % domains);
   stage.schedule.run_for(stage.draw(1ms, 100ms));
   for (uint32_t left = stage.between(1, 2); left > 0; --left) {
     HostNode& host = hosts.emplace_back(stage, promises, donors.size() + hosts.size());
     for (uint32_t launches = stage.between(1, 2); launches > 0; --launches) host.launch();
   }
+}
+
+void World::add_donor(NodeId id, uint32_t domain) {
+  const DonorNode::Plan plan{id, domain, is_tight ? stage.between(4, 12) : kLargestCapacity};
+  stage.trace("donor{} is in domain {} and lends {} extents", id, plan.domain, plan.capacity_extents);
+  donors.emplace_back(stage, plan, [this](const wire::Header& header, wire::Reader request) {
+    promises.after_request(header, request);
+  });
 }
 
 void World::stir(uint32_t operations) {

@@ -4,15 +4,20 @@
 
 namespace farfence::sim {
 
+// Seeds from here on run a siege, on up to seven donors.
+inline constexpr uint64_t kFirstSiege = 1'000'000'000;
+
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
   World(uint64_t seed, Tally& tally);
 
+  void add_donor(NodeId id, uint32_t domain);
   // Clears away processes that have exited, and gives the rest more to do.
   void stir(uint32_t operations);
   void for_each_process(const std::function<void(Process&)>& visit) const;
 
   Stage stage;
+  bool is_besieged;
   bool is_tight;          // The donors have less room than the programs may ask for.
   bool is_roomy = false;  // A fast network, and any one donor can be done without.
   std::list<DonorNode> donors;

@@ -23,11 +23,30 @@ void Network::carry(Address from, Address to, bool is_reply, Bytes head, Bytes p
   post(std::move(message), dice_.chance(conditions.stragglers));
 }
 
-void Network::reply(NodeId from, const net::ReturnPath& path, Bytes head, Bytes payload) {
-  carry(address_of(from), path.to, true, head, payload, [this, from, id = path.session](Message& message) {
+Address Network::address_now(NodeId node) const {
+  const auto moved = moved_.find(node);
+  return moved == moved_.end() ? address_of(node) : moved->second;
+}
+
+void Network::swap_addresses(NodeId one, NodeId other) {
+  const Address ones = address_now(one);
+  const Address others = address_now(other);
+  moved_[one] = others;
+  moved_[other] = ones;
+  std::swap(listeners_.at(ones), listeners_.at(others));
+}
+
+bool Network::connects(NodeId one, NodeId other) const {
+  return !cuts_.contains({address_now(one), address_now(other)}) &&
+         !cuts_.contains({address_now(other), address_now(one)});
+}
+
+void Network::reply(NodeId node, const net::ReturnPath& path, Bytes head, Bytes payload) {
+  const Address from = address_now(node);
+  carry(from, path.to, true, head, payload, [this, from, id = path.session](Message& message) {
     const auto port = ports_.find(id);
     if (port == ports_.end()) return;
-    port->second->replies_.push_back({address_of(from), std::move(message)});
+    port->second->replies_.push_back({from, std::move(message)});
     port->second->reader_.wake();
   });
 }
@@ -50,10 +69,12 @@ std::optional<Port::Reply> Port::take_reply() {
 
 void Port::send(Address to, Traffic traffic, Bytes head, Bytes payload) {
   if (const auto listener = network_.listeners_.find(to); listener != network_.listeners_.end()) {
-    network_.carry(address_of(node_), to, false, head, payload,
-                   [&receive = listener->second, node = node_, id = id_, traffic](const Message& message) {
-                     receive({caller_id_of(node), {.session = id, .to = address_of(node)}, message}, traffic);
-                   });
+    const Address from = network_.address_now(node_);
+    network_.carry(
+        from, to, false, head, payload,
+        [&receive = listener->second, node = node_, from, id = id_, traffic](const Message& message) {
+          receive({caller_id_of(node), {.session = id, .to = from}, message}, traffic);
+        });
   }
   if (on_sent_) on_sent_();
 }

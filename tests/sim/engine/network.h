@@ -14,6 +14,7 @@ namespace farfence::sim {
 using Message = std::vector<std::byte>;
 using NodeId = uint32_t;
 
+// The address that it begins with.
 inline Address address_of(NodeId node) { return {.ip = node + 1, .port = 7000}; }
 
 struct Conditions {
@@ -34,9 +35,14 @@ class Network {
   Network(Schedule& schedule, Dice& dice) : schedule_(schedule), dice_(dice) {}
 
   void listen(NodeId node, Listener listener) { listeners_[address_of(node)] = std::move(listener); }
-  void reply(NodeId from, const net::ReturnPath& path, Bytes head, Bytes payload);
+  void reply(NodeId node, const net::ReturnPath& path, Bytes head, Bytes payload);
 
-  // One way. Cuts nest.
+  [[nodiscard]] Address address_now(NodeId node) const;
+  void swap_addresses(NodeId one, NodeId other);
+
+  // Both ways.
+  [[nodiscard]] bool connects(NodeId one, NodeId other) const;
+  // One way. Cuts nest, and stay with the addresses.
   void cut(NodeId from, NodeId to) { cuts_.insert({address_of(from), address_of(to)}); }
   void mend(NodeId from, NodeId to) { cuts_.extract({address_of(from), address_of(to)}); }
 
@@ -53,6 +59,7 @@ class Network {
   Schedule& schedule_;
   Dice& dice_;
   std::map<Address, Listener> listeners_;
+  std::map<NodeId, Address> moved_;
   std::map<uint64_t, Port*> ports_;
   uint64_t last_port_ = 0;
   std::multiset<std::pair<Address, Address>> cuts_;

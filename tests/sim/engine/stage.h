@@ -20,6 +20,7 @@ struct Stage {
   [[nodiscard]] Instant now() const { return schedule.now(); }
   Duration draw(Duration least, Duration most) { return draw_duration(dice, least, most); }
   uint32_t between(uint32_t least, uint32_t most) { return least + dice.below(most - least + 1); }
+  auto& pick(auto& choices) { return *std::next(choices.begin(), dice.below(choices.size())); }
 
   template <typename... Args>
   void trace(fmt::format_string<Args...> format, Args&&... args) const {

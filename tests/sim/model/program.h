@@ -25,6 +25,8 @@ class Program {
   void read_everything();
   // Only while idle. `done` is given the daemon's answer.
   void commit(Extent first, Extent end, std::function<void(channel::Refusal)> done = {});
+  // Forks if it is free to, and stands still once the donors have made the clones.
+  void stop_inside_fork(Instant until);
   [[nodiscard]] bool idle() const;
   [[nodiscard]] bool is_flushing() const { return call_ && call_->kind == channel::Call::flush; }
   [[nodiscard]] std::string what_it_waits_for() const;
@@ -79,7 +81,7 @@ class Program {
   [[nodiscard]] bool may_be_dirty(PageRange pages) const;
   void toggle_protection(PageRange pages);
   void freeze(PageRange pages);
-  void begin_fork();
+  void begin_fork(Instant stop_until = {});
   void fork();
   void set_writable(PageRange pages, bool writable);
 

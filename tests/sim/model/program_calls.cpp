@@ -66,7 +66,6 @@ void Program::commit(Extent first, Extent end, std::function<void(Refusal)> done
   const PageRange pages{first_page_of(first), (end - first) * kExtentPages};
   ask(Kind::commit, pages, [this, first, end, done = std::move(done)](Refusal refusal) {
     stage_.note(process_.name, refusal == Refusal::none ? "commits" : "is refused a commitment");
-    if (refusal == Refusal::none) process_.promises.on_granted(process_);
     if (done) done(refusal);
     for (Extent extent = first; extent < end && refusal == Refusal::none; ++extent) {
       if (!process_.committed[extent]) set_writable(used_pages(extent), true);
@@ -174,15 +173,20 @@ void Program::set_writable(PageRange pages, bool writable) {
   }
 }
 
+void Program::stop_inside_fork(Instant until) {
+  if (may_fork && !call_ && !drop_ && !forking_) begin_fork(until);
+}
+
 // The other threads run on between the daemon's answer and the fork itself.
-void Program::begin_fork() {
-  ask(Kind::fork_begin, {}, [this](Refusal refusal) {
+void Program::begin_fork(Instant stop_until) {
+  ask(Kind::fork_begin, {}, [this, stop_until](Refusal refusal) {
     if (refusal != Refusal::none)
       return stage_.note(process_.name, refusal == Refusal::capacity ? "is refused a fork for lack of room"
                                                                      : "is refused a fork");
-    process_.promises.on_granted(process_);
     forking_ = true;
-    fork_at_ = stage_.now() + stage_.draw(5us, 20ms);
+    if (stop_until > stage_.now()) stage_.note(process_.name, "is stopped inside fork");
+    process_.stopped_until = std::max(process_.stopped_until, stop_until);
+    fork_at_ = std::max(stage_.now(), stop_until) + stage_.draw(5us, 20ms);
     give_work(20);
   });
 }

@@ -1,6 +1,7 @@
 #include "sim/nodes/daemon.h"
 
 #include "sim/model/program.h"
+#include "sim/nodes/donor_node.h"
 
 namespace farfence::sim {
 namespace {
@@ -18,14 +19,14 @@ Daemon::Daemon(Stage& shared, HostState& state)
       fleet(*host.record_file.as<host::HostRecord>(), {.host_name = Name::from(host.name),
 
                                                        .incarnation = host.incarnation,
-                                                       .seeds = {address_of(0), address_of(1)},
+                                                       .seeds = kSeeds,
                                                        .random_seed = stage.dice.next(),
                                                        .wake = [this] { fleet_thread_.wake(); }}),
       cache_(host::Cache::create({.bytes = kCacheBytes}).value()),
       fleet_thread_(stage.schedule, stage.dice, [this] { return run_step([this] { return keep_fleet(); }); }),
       fleet_port_(stage.network, host.id, fleet_thread_, [this] { checkpoint(false); }),
       cache_thread_(stage.schedule, stage.dice,
-                    [this] { return run_step([this] { return cache_->tick(stage.now()); }); }) {
+                    [this] { return run_step([this] { return cache_->tick(now()); }); }) {
   for (const auto& process : host.processes) {
     require(open_run(process->run) != nullptr, "reservation: {} loses it at a restart", process->name);
   }
@@ -43,7 +44,7 @@ Daemon::~Daemon() = default;
 
 Daemon::Run* Daemon::open_run(const std::shared_ptr<channel::RunSpec>& spec) {
   if (const auto open = std::ranges::find(runs_, spec, &Run::spec); open != runs_.end()) return &*open;
-  auto opened = cache_->open_run(*spec, {}, stage.now());
+  auto opened = cache_->open_run(*spec, {}, now());
   if (!opened) return nullptr;
   Run& run = runs_.emplace_back();
   run.spec = spec;
@@ -90,8 +91,8 @@ void Daemon::on_exit(Process& process) {
 }
 
 Instant Daemon::keep_fleet() {
-  for (const auto& [from, message] : fleet_port_.take_replies()) fleet.on_reply(from, message, stage.now());
-  const Instant due = fleet.tick(fleet_port_, stage.now());
+  for (const auto& [from, message] : fleet_port_.take_replies()) fleet.on_reply(from, message, now());
+  const Instant due = fleet.tick(fleet_port_, now());
   if (std::exchange(announced_revision_, fleet.revision()) != fleet.revision()) {
     for (Service& service : services_) service.wake_for_upkeep();
   }
@@ -109,7 +110,7 @@ Instant Daemon::run_step(const std::function<Instant()>& step) {
     stage.note(host.name, "a daemon dies in the middle of a step");
   }
   --steps_under_way_;
-  return due;
+  return due == kNever ? kNever : due + host.slept;
 }
 
 void Daemon::checkpoint(bool lock_held) {

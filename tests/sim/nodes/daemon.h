@@ -17,6 +17,8 @@ struct HostState {
   Mapping record_file;
   uint64_t incarnation = 0;
   Instant paused_until{};
+  Duration slept{};   // Its clock leaves this out.
+  Instant woke_at{};  // Or will wake.
   std::list<std::unique_ptr<Process>> processes;
 };
 
@@ -41,6 +43,8 @@ class Daemon {
   void doom(uint32_t calls) { calls_left_ = std::min(calls, calls_left_.value_or(calls)); }
   [[nodiscard]] bool is_doomed() const { return calls_left_.has_value(); }
 
+  // By its machine's clock.
+  [[nodiscard]] Instant now() const { return std::max(stage.now(), host.woke_at) - host.slept; }
   // Runs a step of one of its threads, unless it is paused or dead.
   Instant run_step(const std::function<Instant()>& step);
   // Where a thread calls out. Without a lock held, it may also be preempted there.

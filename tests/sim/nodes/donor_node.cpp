@@ -20,8 +20,8 @@ DonorNode::Running::Running(DonorNode& node)
                 .value()),
       donor({.name = Name::from(node.name_),
              .failure_domain = Name::from(std::to_string(node.plan_.domain)),
-             .address = address_of(node.plan_.id),
-             .seeds = {address_of(0), address_of(1)},
+             .address = node.address(),
+             .seeds = kSeeds,
              .link_bits_per_second = 25'000'000'000},
             *store),
       keeper(node.stage_.schedule, node.stage_.dice, [&node] { return node.keep(); }),
@@ -46,6 +46,11 @@ void DonorNode::start() {
   if (running_) return;
   medium_.room = UINT64_MAX;
   running_ = std::make_unique<Running>(*this);
+}
+
+bool DonorNode::knows(const DonorNode& other) const {
+  return running_ && std::ranges::count(running_->donor.report().donors, other.address(),
+                                        &donor::Directory::Entry::address) != 0;
 }
 
 void DonorNode::hinder(Hindrance hindrance) {
@@ -144,24 +149,23 @@ void DonorNode::roll_back() {
 }
 
 template <typename Test>
-const layout::CopyRecord* DonorNode::find_record(NodeId host, Test test) const {
-  if (!layout::intact_header(view_.front())) return nullptr;
+DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
+  Records found;
   for (const layout::CopyRecord& record : view_.groups().front().copies) {
     if (test(record) && record.owner == caller_id_of(host) &&
         record.check == layout::check_of(record, record.body())) {
-      return &record;
+      found.push_back(&record);
     }
   }
-  return nullptr;
+  return !found.empty() && layout::intact_header(view_.front()) ? found : Records();
 }
 
-const layout::CopyRecord* DonorNode::find_copy(NodeId host, wire::CopyId copy) const {
-  return find_record(host, [&](const auto& record) { return record.copy == copy; });
+DonorNode::Records DonorNode::find_copy(NodeId host, wire::CopyId copy) const {
+  return find_records(host, [&](const auto& record) { return record.copy == copy; });
 }
 
-const layout::CopyRecord* DonorNode::find_rescue(NodeId host, uint64_t ticket) const {
-  return find_record(
-      host, [&](const auto& record) { return wire::is_rescue(record.copy) && record.ticket == ticket; });
+DonorNode::Records DonorNode::find_ticket(NodeId host, uint64_t ticket) const {
+  return find_records(host, [&](const auto& record) { return record.ticket == ticket; });
 }
 
 const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {

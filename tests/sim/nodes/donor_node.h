@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "donor/donor.h"
 #include "donor/store/memory_medium.h"
 #include "sim/engine/stage.h"
@@ -7,6 +9,7 @@
 namespace farfence::sim {
 
 inline constexpr uint32_t kLargestCapacity = 48;
+inline const std::vector<Address> kSeeds{address_of(0), address_of(1)};
 
 // A donor machine: the shipped donor, and a store that outlasts it.
 class DonorNode final : private donor::Responder {
@@ -23,13 +26,16 @@ class DonorNode final : private donor::Responder {
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
   [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] Address address() const { return stage_.network.address_now(plan_.id); }
   // Null while the process is down.
   [[nodiscard]] donor::Store* store() const { return running_ ? running_->store.get() : nullptr; }
+
+  [[nodiscard]] bool knows(const DonorNode& other) const;
 
   void start();
   void kill() { running_.reset(); }
   void forget(const DonorNode& dead) {
-    if (running_) running_->donor.forget_donor(address_of(dead.plan().id));
+    if (running_) running_->donor.forget_donor(dead.address());
   }
   Instant paused_until{};
 
@@ -47,8 +53,9 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] bool has_snapshot() const { return !snapshot_.empty(); }
 
   // These look at the store's bytes, so they disturb nothing and work while the process is down.
-  [[nodiscard]] const donor::layout::CopyRecord* find_copy(NodeId host, wire::CopyId copy) const;
-  [[nodiscard]] const donor::layout::CopyRecord* find_rescue(NodeId host, uint64_t ticket) const;
+  using Records = absl::InlinedVector<const donor::layout::CopyRecord*, 2>;
+  [[nodiscard]] Records find_copy(NodeId host, wire::CopyId copy) const;
+  [[nodiscard]] Records find_ticket(NodeId host, uint64_t ticket) const;
   [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
   [[nodiscard]] uint64_t salt_of(const donor::layout::Body& body) const;
 
@@ -67,7 +74,7 @@ class DonorNode final : private donor::Responder {
   void receive(const net::Request& request, Traffic traffic);
   Instant keep();
   template <typename Test>
-  const donor::layout::CopyRecord* find_record(NodeId host, Test test) const;
+  Records find_records(NodeId host, Test test) const;
   void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override;
 
   Stage& stage_;

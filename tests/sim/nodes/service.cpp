@@ -13,11 +13,11 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
       replicas_(std::move(replicas)),
       membership_(run.cache->join(
           0, process.memory.mapped(), replicas_->record.owns_reservation, [this] { wake_for_upkeep(); },
-          daemon.stage.now())),
+          daemon.now())),
       partition_(std::make_unique<host::Partition>(
           host::PartitionParts{daemon.fleet, daemon.link, run.terms, *replicas_, process.channel(), *this,
                                *this, *membership_.frames, *membership_.policy},
-          resident, taking_over, daemon.stage.now())) {
+          resident, taking_over, daemon.now())) {
   if (taking_over) membership_.frames->take_over();
   process.record = &replicas_->record;
   process.bells = {

@@ -34,11 +34,11 @@ class Workers::Thread final : public host::Worker {
   Instant step() {
     if (retired) return kNever;
     listening = false;
-    if (pool.step(*this)) return daemon_.stage.now();
+    if (pool.step(*this)) return daemon_.now();
     const host::Pool::Rest rest = pool.rest(*this, false);
     listening = rest.listen;
     retired = rest.retire;
-    return rest.sleep ? rest.until : daemon_.stage.now();
+    return rest.sleep ? rest.until : daemon_.now();
   }
 
   std::optional<Bytes> receive() override {
@@ -55,7 +55,7 @@ class Workers::Thread final : public host::Worker {
   std::optional<Port::Reply> reply_;
 };
 
-Instant Workers::Signals::now() { return owner.daemon_.stage.now(); }
+Instant Workers::Signals::now() { return owner.daemon_.now(); }
 
 Workers::Workers(Daemon& daemon)
     : daemon_(daemon), standby_(daemon.stage.schedule, daemon.stage.dice, [this] {
@@ -76,7 +76,7 @@ void Workers::signal(const host::Pool& pool, uint32_t number) {
 void Workers::on_preemption() { standby_.wake_at(daemon_.stage.now() + kLookEvery); }
 
 Instant Workers::stand_by() {
-  const Instant now = daemon_.stage.now();
+  const Instant now = daemon_.now();
   for (host::Pool* pool : {&pools.urgent, &pools.bulk}) {
     pool->supervise(now);
     while (pool->needs_worker()) {
