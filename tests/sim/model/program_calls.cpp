@@ -15,6 +15,7 @@ void Program::choose_call() {
   const PageRange used = used_pages(extent);
   const uint32_t skipped = stage_.dice.below(used.count);
   const PageRange some{used.first + skipped, stage_.between(1, std::min(used.count - skipped, 24U))};
+  if (stage_.dice.chance(0.07)) return freeze(some);
   const uint64_t choice = stage_.dice.below(100);
   if (choice < 20) {
     discard({some.first, std::min(some.count, stage_.between(1, 3))}, Kind::discard);
@@ -22,8 +23,6 @@ void Program::choose_call() {
     discard(some, Kind::discard);
   } else if (choice < 45) {
     discard({first_page_of(extent), kExtentPages}, Kind::release);
-  } else if (choice < 52) {
-    freeze(some);
   } else if (choice < 65) {
     toggle_protection(some);
   } else if (choice < 90 && may_fork) {
@@ -147,7 +146,7 @@ void Program::toggle_protection(PageRange pages) {
   protect(Refusal::none);
 }
 
-// As mremap does before it copies pages. The other threads go on trying to write them.
+// As mremap does before it copies pages. The other threads go on trying to write them. Another call follows.
 void Program::freeze(PageRange pages) {
   channel::Holds& holds = process_.channel().holds;
   holds.writes[0] = pages;
@@ -160,9 +159,11 @@ void Program::freeze(PageRange pages) {
               "latest write: page {} of {} can be written while it is held and copied", page, process_.name);
     }
     holds.writes[0] = PageRange{};
-    if (!holds.awaited.exchange(false)) return;
-    stage_.note(process_.name, "has held a write");
-    process_.memory.wake({0, kPages});
+    if (holds.awaited.exchange(false)) {
+      stage_.note(process_.name, "has held a write");
+      process_.memory.wake({0, kPages});
+    }
+    choose_call();
   });
 }
 
