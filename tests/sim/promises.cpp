@@ -33,10 +33,13 @@ const HostNode& Promises::host_of(const Process& process) const {
   return *std::ranges::find_if(hosts_, [&](const HostNode& host) { return host.state().id == process.host; });
 }
 
-// A copy that has left its slot counts until it is freed, since the host keeps it as a spare or will find it.
+// Those in its slots, and its spares.
 std::set<wire::CopyId> Promises::names_of(const Process& process, Extent extent) const {
-  const auto earlier = once_named_.find({process.name, extent});
-  std::set names = earlier != once_named_.end() ? earlier->second : std::set<wire::CopyId>();
+  const auto earlier = spares_.find({process.name, extent});
+  std::set names = earlier != spares_.end() ? earlier->second : std::set<wire::CopyId>();
+  if (process.map != nullptr) {
+    for (const host::Copy& spare : process.map->spares(extent)) names.insert(spare.id());
+  }
   for (const host::CopyRef named : process.record->extents[extent].copies) names.insert(named.id);
   names.erase(0);
   return names;
@@ -141,14 +144,16 @@ void Promises::after_daemon_step(const Service& service) {
     // A child's clones are older than the child, and may both have been damaged already.
     if (is_new && damaged.count() > 1) check_extent(process, extent);
     bool dropped_a_copy = false;
-    std::set<wire::CopyId>& once_named = once_named_[{process.name, extent}];
     for (size_t slot = 0; slot < host::kMaxCopies; ++slot) {
       const host::CopyRef now = process.record->extents[extent].copies[slot];
       const host::CopyRef before = std::exchange(watch.copies[extent][slot], now);
       dropped_a_copy |= before.id != 0 && before.id != now.id;
-      once_named.insert(now.id);
     }
-    if (!process.record->extents[extent].committed) once_named.clear();
+    std::set<wire::CopyId>& spares = spares_[{process.name, extent}];
+    const size_t spares_before = spares.size();
+    if (!process.map->committed(extent) || process.map->safe(extent)) spares.clear();
+    for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
+    dropped_a_copy |= spares.size() < spares_before;
     if (dropped_a_copy) check_extent(process, extent);
   }
   check_reservation(service, watch);

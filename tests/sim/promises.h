@@ -71,8 +71,9 @@ class Promises {
   Stage& stage_;
   const std::list<DonorNode>& donors_;
   const std::list<HostNode>& hosts_;
-  std::map<std::pair<std::string, uint64_t>, Watch> watches_;                    // By process and daemon.
-  std::map<std::pair<std::string, Extent>, std::set<wire::CopyId>> once_named_;  // By process.
+  std::map<std::pair<std::string, uint64_t>, Watch> watches_;  // By process and daemon.
+  // By process, since the extent was last safe. A new daemon has yet to find those of the last.
+  std::map<std::pair<std::string, Extent>, std::set<wire::CopyId>> spares_;
 };
 
 }  // namespace farfence::sim

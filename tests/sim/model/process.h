@@ -42,6 +42,7 @@ struct Process {
   Mapping channel_file = Mapping::zeroed(sizeof(channel::Channel));
   Mapping record_file;  // A daemon borrows it.
   const host::PartitionRecord* record = nullptr;
+  const host::ExtentMap* map = nullptr;  // Null while there is no daemon.
   std::unique_ptr<Process> unreported_child;
   Instant stopped_until{};
   bool has_exited = false;

@@ -20,6 +20,7 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
           resident, taking_over, daemon.now())) {
   if (taking_over) membership_.frames->take_over();
   process.record = &replicas_->record;
+  process.map = &replicas_->map;
   process.bells = {
       .on_fault = [this] { daemon_.workers.signal(*signalled_pool_, pooled_.number()); },
       .on_doorbell = [this] { daemon_.workers.signal(daemon_.workers.pools.bulk, pooled_.number()); }};
@@ -29,6 +30,7 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
 Service::~Service() {
   leave_pools();
   process_.bells = {};
+  process_.map = nullptr;
   process_.record_file = std::move(replicas_->mapping);
 }
 
