@@ -13,6 +13,15 @@ constexpr Duration kTimeToJudgeStrays = 100ms;
 
 }  // namespace
 
+wire::FreeItem CopyRegister::order_to_free(wire::CopyId copy) const {
+  return {.copy = copy, .deadline = clock_ + kWordLasts};
+}
+
+void CopyRegister::disown(wire::CopyId copy) {
+  known_.erase(copy);
+  listing_wanted_ = true;
+}
+
 void CopyRegister::queue_free(const wire::FreeItem& item) {
   known_.erase(item.copy);
   frees_.push_back(item);
@@ -20,7 +29,7 @@ void CopyRegister::queue_free(const wire::FreeItem& item) {
 }
 
 void CopyRegister::part_with(wire::CopyId copy, const Keepers& keepers, uint64_t request) {
-  partings_.push_back({{.copy = copy, .deadline = clock_ + kWordLasts}, keepers, request});
+  partings_.push_back({order_to_free(copy), keepers, request});
 }
 
 void CopyRegister::settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_t)> word_of) {
@@ -28,8 +37,8 @@ void CopyRegister::settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_
     const Word one = word_of(parting.keepers[0], parting.request);
     const Word other = word_of(parting.keepers[1], parting.request);
     if (one == Word::failed || other == Word::failed) {
-      known_.erase(parting.item.copy);
-      return listing_wanted_ = true;
+      disown(parting.item.copy);
+      return true;
     }
     if (one == Word::awaited || other == Word::awaited) return false;
     queue_free(parting.item);
@@ -39,6 +48,7 @@ void CopyRegister::settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_
 
 void CopyRegister::on_heartbeat(const wire::DonorInfo& info, uint64_t generation) {
   clock_ = info.clock;
+  std::erase_if(frees_, [&](const wire::FreeItem& item) { return item.deadline < clock_; });
   if (std::exchange(generation_, generation) != generation) rescues_ = 0;
   listing_wanted_ |= std::exchange(rescues_, info.callers_rescues) != info.callers_rescues;
   listing_wanted_ |= !listing_ && info.callers_copies > known_.size() + frees_.size();

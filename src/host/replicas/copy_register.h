@@ -29,8 +29,10 @@ class CopyRegister {
 
   void add(wire::CopyId copy) { known_.insert(copy); }
   [[nodiscard]] size_t size() const { return known_.size(); }
-  // For a copy that nothing can rest on.
-  void free(wire::CopyId copy) { queue_free({.copy = copy}); }
+  // For a copy that nothing rests on. Donors may come to, so even this order expires.
+  void free(wire::CopyId copy) { queue_free(order_to_free(copy)); }
+  // If it exists, it becomes a stray.
+  void disown(wire::CopyId copy);
   // For any other. It is freed if both keepers answer a request after `request`. If not, it becomes a stray.
   void part_with(wire::CopyId copy, const Keepers& keepers, uint64_t request);
   void settle_partings(absl::FunctionRef<Word(const Keeper&, uint64_t request)> word_of);
@@ -61,6 +63,7 @@ class CopyRegister {
     absl::btree_set<wire::CopyId> freed;  // Since that request, so perhaps after its answer.
   };
 
+  [[nodiscard]] wire::FreeItem order_to_free(wire::CopyId copy) const;
   void queue_free(const wire::FreeItem& item);
   void send_frees(Address donor, Outgoing& outgoing, uint64_t& last_request, Instant now);
 

@@ -149,11 +149,7 @@ bool ExtentMap::give_up_stranded(Extent extent) {
 void ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
   for (const Copy& copy : copies(extent)) {
     if (copy.id() == one.id() || copy.id() == other.id()) continue;
-    if (copy.granted) {
-      give_up(extent, vacate(extent, copy.id()), one, other);
-    } else {
-      remove(extent, copy.id());
-    }
+    give_up(extent, vacate(extent, copy.id()), one, other);
   }
   for (const Copy& spare : spares(extent)) give_up(extent, spare.ref, one, other);
   spares_.erase(extent);
@@ -292,7 +288,14 @@ CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   return copy;
 }
 
-void ExtentMap::remove(Extent extent, wire::CopyId id) { fleet_.release_copy(vacate(extent, id)); }
+void ExtentMap::remove(Extent extent, wire::CopyId id) {
+  // Its grant may have been made, and only the answer lost. Then donors can have filled it.
+  const bool may_have_pages =
+      !states()[extent].copies.at(slot_of(extent, id)).granted && committed(extent) && written(extent);
+  const CopyRef copy = vacate(extent, id);
+  if (may_have_pages) return fleet_.disown(copy);
+  fleet_.release_copy(copy);
+}
 
 void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));

@@ -183,6 +183,14 @@ void Fleet::part_with(CopyRef copy, const Keepers& keepers) {
   count_release(copy.donor);
 }
 
+// No listing so far has shown it as a stray, so none of them is a census any more.
+void Fleet::disown(CopyRef copy) {
+  const std::lock_guard lock(mutex_);
+  donors_[copy.donor].copies.disown(copy.id);
+  last_upheaval_ = ++last_request_;
+  count_release(copy.donor);
+}
+
 void Fleet::count_release(DonorIndex donor) {
   uint32_t& committed = view_[donor].committed_extents;
   committed -= std::min(committed, 1U);

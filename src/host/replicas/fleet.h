@@ -95,10 +95,12 @@ class Fleet final : private Trials::Surroundings {
   tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
   CopyRef new_copy_on(DonorIndex donor);
   void restore_copy(CopyRef copy);
-  // For a copy that nothing can rest on.
+  // For a copy that nothing rests on.
   void release_copy(CopyRef copy);
   // For any other. It is freed only on fresh word of both keepers, and otherwise comes back as a stray.
   void part_with(CopyRef copy, const Keepers& keepers);
+  // For one that donors may have filled and counted on. If it exists, it comes back as a stray.
+  void disown(CopyRef copy);
   void note_full(DonorIndex donor, uint32_t ceiling);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);

@@ -25,8 +25,8 @@ struct FakeDonor {
   bool firewalled = false;
   bool busy = false;
   bool finishes_syncs = true;
-  int syncs = 0;  // That it was asked for.
-  int frees = 0;
+  int syncs = 0;             // That it was asked for.
+  int frees = 0;             // That had not expired.
   bool drops_pages = false;  // Its queue has room only for short messages.
   Duration byte_time{};      // Of its link, beyond a burst.
   Duration burst{};          // How much unused time the link saves up.
@@ -53,7 +53,7 @@ class FleetTest : public testing::Test, Sender {
     wire::Reader reader(head);
     const wire::Header request = *reader.take<wire::Header>();
     donor.syncs += int{request.kind == wire::Kind::sync};
-    donor.frees += int{request.kind == wire::Kind::free};
+    if (request.kind == wire::Kind::free) donor.frees += int{now_ <= reader.take<wire::FreeItem>()->deadline};
     if (request.kind == wire::Kind::sync && !donor.finishes_syncs) return;
     const bool is_grant = request.kind == wire::Kind::grant && reader.take<wire::Grant>() != nullptr;
     const uint16_t rescues = donor.rescued_ticket != 0 ? 1 : 0;
@@ -71,7 +71,8 @@ class FleetTest : public testing::Test, Sender {
                                 .configured_extents = 48,
                                 .committed_extents = donor.committed,
                                 .busy = donor.busy ? 1U : 0U,
-                                .callers_rescues = rescues});
+                                .callers_rescues = rescues,
+                                .clock = now_});
     }
     if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
     if (request.kind == wire::Kind::list)
@@ -332,6 +333,35 @@ TEST_F(FleetTest, ACopyIsFreedOnlyOnceBothKeepersHaveAnsweredAnew) {
   donors_.at(copies[1].donor()).alive = false;
   give_up_a_third();
   EXPECT_EQ(donors_.at(third).frees, 1);
+}
+
+// In both of these, the other donors may meanwhile have filled that copy, and be counting on it.
+TEST_F(FleetTest, AFreeThatHasWaitedLongForItsDonorIsVoid) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  run_for(1s);
+  const Copy copy = replicas_.map.copies(0).front();
+  FakeDonor& donor = donors_.at(copy.donor());
+  donor = {.alive = false};
+  ASSERT_TRUE(comes_to_pass([](const DonorView& seen) { return !seen.up(); }, 3s));
+  replicas_.map.close(0);
+  run_for(wire::kHostAwayAfter);
+  donor.alive = true;
+  run_for(2s);
+  ASSERT_TRUE(fleet_.view()[copy.donor()].up());
+  EXPECT_EQ(donor.frees, 0);
+}
+
+TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  replicas_.record.extents[0].written = true;
+  const Copies copies = replicas_.map.copies(0);
+  const DonorIndex third = 3 - copies[0].donor() - copies[1].donor();
+  replicas_.map.add(0, fleet_.new_copy_on(third));
+  replicas_.map.remove(0, replicas_.map.copies(0).back().id());
+  run_for(1s);
+  EXPECT_EQ(donors_.at(third).frees, 0);
 }
 
 TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {

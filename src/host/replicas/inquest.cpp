@@ -62,7 +62,9 @@ void Inquest::note_denial(Extent extent, const Question& question) {
 }
 
 bool Inquest::proves_loss(Extent extent, wire::CopyId target) {
-  return census_for(extent) != 0 && yet_to_deny(extent, target).empty();
+  // A copy whose grant is unanswered is neither a stray nor a source, but donors can have filled it.
+  return census_for(extent) != 0 && yet_to_deny(extent, target).empty() &&
+         std::ranges::all_of(map_.copies(extent), &Copy::granted);
 }
 
 }  // namespace farfence::host
