@@ -42,31 +42,29 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   return server.run(**caller, stop_fd);
 }
 
-Result<> open_and_serve(const DonorOptions& options, int signal_fd,
-                        const std::function<void(Address)>& on_ready) {
-  const auto of_store = [&](const std::string& cause) {
+auto about_store(const DonorOptions& options) {
+  return [&](const std::string& cause) {
     return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
   };
-  const uint32_t extents = extents_of(options);
-  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents),
-                                        options.unbacked ? std::vector<MemoryBound>() : memory_bounds())
-                          .map_error(of_store);
-  FARFENCE_TRY(medium);
-  (*medium)->survive_truncation();
-  const auto store =
-      Store::open(**medium, {extents, random_value<uint64_t>() | 1, random_value<uint64_t>() / 2 + 1})
-          .map_error(of_store);
+}
+
+Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int signal_fd,
+                        const std::function<void(Address)>& on_ready) {
+  medium.survive_truncation();
+  const auto store = Store::open(medium, {extents_of(options), random_value<uint64_t>() | 1,
+                                          random_value<uint64_t>() / 2 + 1})
+                         .map_error(about_store(options));
   FARFENCE_TRY(store);
 
   std::jthread mapper([&](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "donor-map");
     set_precedence(Precedence::ordinary);
-    (*medium)->map_existing(stop);
+    medium.map_existing(stop);
   });
-  StoreWatch watch(options.store_path, **medium, **store, signal_fd);
+  StoreWatch watch(options.store_path, medium, **store, signal_fd);
   FARFENCE_TRY(serve(options, **store, watch.halt_fd(), on_ready));
   mapper = {};
-  return watch.save().map_error(of_store);
+  return watch.save().map_error(about_store(options));
 }
 
 }  // namespace
@@ -82,8 +80,12 @@ Result<> check_store(const DonorOptions& options) {
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
   const auto signals = catch_stop_signals();
   FARFENCE_TRY(signals);
+  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents_of(options)),
+                                        options.unbacked ? std::vector<MemoryBound>() : memory_bounds())
+                          .map_error(about_store(options));
+  FARFENCE_TRY(medium);
   // It goes round again after a deleted store has been written back.
-  while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, signals->get(), on_ready));
+  while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, **medium, signals->get(), on_ready));
   return {};
 }
 

@@ -39,7 +39,7 @@ bool StoreWatch::must_move() {
 Result<> StoreWatch::save() {
   thread_ = {};
   store_.mend_tables();
-  return must_move() ? medium_.move_to(successor_) : Result<>();
+  return must_move() ? medium_.move_to(std::move(successor_)) : Result<>();
 }
 
 }  // namespace farfence::donor

@@ -15,7 +15,7 @@ class StoreWatch {
 
   // Readable from then on.
   [[nodiscard]] int halt_fd() const { return halt_.get(); }
-  // Once nothing serves from the store, leaves it whole at its path.
+  // Once nothing serves from the store, leaves it whole in the medium. It must then be opened again.
   Result<> save();
 
  private:

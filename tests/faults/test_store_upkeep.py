@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -94,6 +95,19 @@ def test_every_store_loses_its_file_in_use(pair, replaced):
                what="the stores to be written back")
     pair.await_progress()
     pair.restart(*pair.donors)
+    pair.verify()
+
+
+def test_every_store_is_deleted_again_while_it_is_written_back(pair):
+    pair.clean_recorder()
+    for donor in pair.donors:
+        path = pair.store(donor)
+        path.unlink()
+        deadline = time.monotonic() + 30
+        while not path.exists():  # Without a pause, since the move is brief.
+            assert time.monotonic() < deadline
+        path.unlink()
+        wait_until(lambda: pair.logs()[donor].count("listens on") >= 2 and path.exists())
     pair.verify()
 
 

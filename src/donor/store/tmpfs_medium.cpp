@@ -85,6 +85,17 @@ Result<Fd> open_locked(const std::filesystem::path& path) {
   return file;
 }
 
+// A mapping can outlast its killed process by a moment, so it must not share the descriptor that is locked.
+Result<Mapping> map_store(const Fd& file, size_t size) {
+  const Fd unlocked(::open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  if (!unlocked) return fail_errno("cannot open it for mapping");
+  auto mapping = Mapping::shared(unlocked.get(), size);
+  FARFENCE_TRY(mapping);
+  madvise(mapping->bytes().data(), size, MADV_DONTDUMP);
+  FARFENCE_TRY(keep_from_swap(mapping->bytes()));
+  return mapping;
+}
+
 }  // namespace
 
 Result<> TmpfsMedium::check(const std::filesystem::path& path) {
@@ -133,12 +144,8 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   const struct stat status = stat_of(file.get());
   size = std::max<size_t>(size, status.st_size / kPageBytes * kPageBytes);
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) return fail_errno("cannot grow it");
-  // A mapping can outlast its killed process by a moment, so it must not share the descriptor that is locked.
-  const Fd unlocked(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-  auto mapping = Mapping::shared(unlocked.get(), size);
+  auto mapping = map_store(file, size);
   FARFENCE_TRY(mapping);
-  madvise(mapping->bytes().data(), size, MADV_DONTDUMP);
-  FARFENCE_TRY(keep_from_swap(mapping->bytes()));
   auto ledger = Ledger::open(file_system_root(path, status.st_dev));
   FARFENCE_TRY(ledger);
   auto memory = MemoryBudget::open(bounds);
@@ -217,7 +224,7 @@ Result<Fd> TmpfsMedium::make_successor(const std::filesystem::path& path) const 
 }
 
 // A piece leaves the old file first, which makes room for it on a full tmpfs.
-Result<> TmpfsMedium::move_to(const Fd& successor) {
+Result<> TmpfsMedium::move_to(Fd successor) {
   std::vector<std::byte> piece(kExtentBytes);
   for (off_t start = 0; (start = lseek(file_.get(), start, SEEK_DATA)) >= 0;) {
     for (const off_t end = lseek(file_.get(), start, SEEK_HOLE); start < end;) {
@@ -229,6 +236,12 @@ Result<> TmpfsMedium::move_to(const Fd& successor) {
       start += size;
     }
   }
+  const size_t size = bytes().size();
+  mapping_ = {};  // First, since both would count against a limit on locked memory.
+  file_ = std::move(successor);
+  auto mapping = map_store(file_, size);
+  FARFENCE_TRY(mapping);
+  mapping_ = std::move(*mapping);
   return {};
 }
 

@@ -42,7 +42,8 @@ class TmpfsMedium : public Medium {
   // A file to be its successor at `path`, which must name nothing, or an unused copy of the same store.
   [[nodiscard]] Result<Fd> make_successor(const std::filesystem::path& path) const;
   // Moves all contents there, a piece at a time, so that it takes no more memory. Nobody may be using them.
-  Result<> move_to(const Fd& successor);
+  // The medium is then that file, at a new address, even if it has been deleted in its turn.
+  Result<> move_to(Fd successor);
 
   // Maps what an earlier process left in the file, which locks it in memory and spares reads a fault.
   void map_existing(const std::stop_token& stop);
