@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MiB, wait_until
+from local_cluster import MiB, execute, wait_until
 from rig import Rig
 
 MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
@@ -232,6 +232,64 @@ def test_a_machine_that_was_taken_for_rebooted_wakes_beside_its_successor(rig):
     rig.resume(first)
     rig.await_problem("HOST_REFUSED")
     rig.kill(first)
+    rig.verify()
+
+
+@pytest.mark.parametrize("steps", ["move reboot", "reboot move", "move reboot reboot move reboot"])
+def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps):
+    doomed = rig.recorder(size=64 * MiB)
+    assert rig.node("donor2")["committed_bytes"] > 0
+    rig.kill("donor2")
+    for number, step in enumerate(steps.split()):
+        starts = rig.logs()["host0"].count("listens on")
+        rig.kill("host0")
+        if step == "move":
+            rig.configure("host0", listen=f"{rig.ip('host0')}:{7401 + number}")
+        else:
+            doomed.kill()
+        rig.start_node("host0", empty=step == "reboot")
+        wait_until(lambda: rig.logs()["host0"].count("listens on") > starts)
+    rig.start_node("donor2")
+    wait_until(lambda: rig.node("donor2").get("committed_bytes") == 0, what="donor2 to free the old boot's room")
+    rig.recorder()
+    rig.verify()
+
+
+def test_a_clone_at_the_address_that_a_host_has_left_frees_nothing(rig):
+    rig.recorder(size=64 * MiB)
+    image = rig.image_of("host0")
+    rig.kill("host0")
+    rig.configure("host0", listen="127.0.2.9:7400")
+    rig.start_node("host0")
+    wait_until(lambda: all("127.0.2.9" in str(rig.node(donor).get("hosts")) for donor in rig.donors))
+    rig.kill("host0")
+    rig.restart(*rig.donors)
+    clone = rig.add_host(cache="16M")
+    rig.kill(clone)
+    rig.configure(clone, identity_dir=image, state_dir=rig.memory / "cloned", listen=rig.address("host0"))
+    rig.start_under(rig.with_new(KERNEL_BOOT), clone)
+    wait_until(lambda: all(rig.node(donor).get("refused_hosts") for donor in rig.donors))
+    rig.kill(clone)
+    rig.start_node("host0")
+    rig.verify()
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    execute(["mount", "-t", "tmpfs", "-o", "size=64K", "none", tmp_path])
+    yield tmp_path
+    execute(["umount", "--lazy", tmp_path])
+
+
+def test_a_daemon_starts_again_on_a_full_disk(rig, small_disk):
+    rig.kill("host0")
+    rig.configure("host0", identity_dir=shutil.copytree(rig.disk("host0"), small_disk / "identity"))
+    with pytest.raises(OSError, match="No space"):
+        (small_disk / "log").write_bytes(bytes(MiB))
+    rig.start_node("host0", empty=True)
+    rig.await_up("host0")
+    rig.recorder()
+    rig.restart("host0")
     rig.verify()
 
 

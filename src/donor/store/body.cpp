@@ -15,7 +15,7 @@ Body::Body(BodyPool& pool, uint32_t slot, bool empty)
     : pool_(pool),
       data_(pool.view_.body(slot)),
       slot_(slot),
-      salt_(layout::salt_of_body(pool.store_identity_, slot)) {
+      salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot)) {
   marks_.fill(empty ? kAbsent : kUnseen);
 }
 
@@ -47,7 +47,7 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
     page.seal = found.seal;
     page.checksum = page_checksum(page, found.version);
     const layout::PageLabel right{found.version, found.seal, page.checksum + offset + salt_};
-    const bool unsalted = found.placed_checksum + salt_ == right.placed_checksum;
+    const bool unsalted = salt_ != 0 && found.placed_checksum + salt_ == right.placed_checksum;
     if (unsalted) layout::store_in_order(label.placed_checksum, right.placed_checksum);
     if (unsalted || found.placed_checksum == right.placed_checksum) {
       marks_[offset] = mark_of(right);
@@ -140,8 +140,8 @@ bool Body::fill_from(Body& original) {
   return true;
 }
 
-BodyPool::BodyPool(Medium& medium, uint64_t store_identity, uint64_t first_generation)
-    : medium_(medium), view_(medium), store_identity_(store_identity), generation_(first_generation) {}
+BodyPool::BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation)
+    : medium_(medium), view_(medium), header_(header), generation_(first_generation) {}
 
 std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_use) {
   std::vector<std::shared_ptr<Body>> bodies(view_.slots());

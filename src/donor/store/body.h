@@ -72,7 +72,7 @@ class Body {
 // Hands out empty bodies. Returning one is quick; its memory is given up later, by reclaim_one.
 class BodyPool {
  public:
-  BodyPool(Medium& medium, uint64_t store_identity, uint64_t first_generation);
+  BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation);
 
   // Called once. Returns the bodies in use, by slot, and empties the rest.
   std::vector<std::shared_ptr<Body>> load(const std::vector<bool>& in_use);
@@ -95,7 +95,7 @@ class BodyPool {
 
   Medium& medium_;
   layout::View view_;
-  const uint64_t store_identity_;
+  const layout::Header header_;
   std::atomic<uint64_t> generation_;
   std::atomic<uint64_t> damaged_pages_ = 0;
   std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.

@@ -103,14 +103,22 @@ void expect_page(const Store& store, wire::CopyId copy, uint16_t offset, wire::V
   EXPECT_TRUE(is_page(page, version)) << copy << " at " << offset;
 }
 
-class EarlierStore : public testing::TestWithParam<std::string_view> {};
+class EarlierStore : public testing::TestWithParam<std::string_view> {
+ protected:
+  EarlierStore() {
+    for (const Words& words : GetParam() == "0.3.0" ? kStoreOf030 : kStoreOf040)
+      std::fill_n(reinterpret_cast<uint64_t*>(medium.bytes().data()) + words.first, words.count, words.value);
+  }
+
+  std::unique_ptr<Store> open() { return Store::open(medium, {8, 1, 1}).value(); }
+
+  MemoryMedium medium{8};
+  const layout::View view{medium};
+};
 
 TEST_P(EarlierStore, OpensWholeAndStaysSo) {
-  MemoryMedium medium(8);
-  for (const Words& words : GetParam() == "0.3.0" ? kStoreOf030 : kStoreOf040)
-    std::fill_n(reinterpret_cast<uint64_t*>(medium.bytes().data()) + words.first, words.count, words.value);
   for (int start = 0; start < 2; ++start) {
-    const auto store = Store::open(medium, {8, 1, 1}).value();
+    const auto store = open();
     EXPECT_EQ(std::tuple(store->identity(), store->committed_extents()), std::tuple(0x1234567, 4));
     EXPECT_TRUE(store->draining() && store->joined(kHost, 5));
     EXPECT_TRUE(store->separate({kHost, 2}));
@@ -121,6 +129,38 @@ TEST_P(EarlierStore, OpensWholeAndStaysSo) {
     expect_page(*store, 3, 7, 12);
     EXPECT_EQ(store->damaged_pages(), 0);
   }
+}
+
+// The earlier release knows nothing of the spare header, and needs every other byte as it left it.
+TEST_P(EarlierStore, StaysAsItsReleaseWroteIt) {
+  const std::vector before(medium.bytes().begin(), medium.bytes().end());
+  const auto store = open();
+  for (int copy = 0; copy < 4; ++copy) store->scrub_next();
+  view.front().spare_header = {};
+  EXPECT_TRUE(std::memcmp(before.data(), medium.bytes().data(), before.size()) == 0);
+}
+
+TEST_P(EarlierStore, KeepsItsFormatUntilItsReleasesCopiesAreGone) {
+  constexpr CallerId kUpgraded{2};
+  constexpr uint32_t kThirdBody = 2;
+  auto store = open();
+  store->join(kUpgraded, {.home = 7, .boot = 1}, 1);
+  wire::GrantItem granted{.copy = 1};
+  store->set_draining(false);
+  store->grant(kUpgraded, {.ticket = 2, .ceiling_millionths = wire::kFullCeiling}, {&granted, 1});
+  wire::PageItem item{.copy = 1, .version = 20};
+  const wire::SealedPage page = make_page(20);
+  store->write(kUpgraded, {&item, 1}, {&page, 1});
+  // The earlier release's scrub would take a salted page for damaged.
+  EXPECT_EQ(view.body(kThirdBody).labels[0].placed_checksum, page.checksum);
+  EXPECT_EQ(view.front().header.format_version, 1);
+
+  store->forget(kHost);
+  store.reset();
+  store = open();
+  EXPECT_EQ(view.front().header.format_version, layout::kFormatVersion);
+  EXPECT_EQ(store->versions({kUpgraded, 1})[0], 20);
+  EXPECT_NE(view.body(kThirdBody).labels[0].placed_checksum, page.checksum);
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, EarlierStore, testing::Values("0.3.0", "0.4.0"));

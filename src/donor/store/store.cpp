@@ -20,6 +20,17 @@ Result<> back_tables(Medium& medium) {
   return {};
 }
 
+// In turn, so that one is intact at every moment.
+void write_headers(layout::Front& front, const layout::Header& header) {
+  for (layout::Header* place : {&front.spare_header, &front.header}) {
+    place->draining = header.draining;
+    layout::write_record(*place, header, layout::check_of(header));
+  }
+}
+
+// Hosts of the releases that wrote format 1 name no home.
+bool is_of_earlier_release(const OwnerSummary& owner) { return owner.home == 0 && owner.copies != 0; }
+
 Status check_page(const PageItem& item, const SealedPage& page) {
   if (item.offset >= kExtentPages || item.version == 0) return Status::malformed;
   return page_checksum(page, item.version) == page.checksum ? Status::ok : Status::bad_checksum;
@@ -42,8 +53,8 @@ Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& option
   FARFENCE_TRY(back_tables(medium));
   layout::Front& front = layout::View(medium).front();
   const std::optional<layout::Header> found = layout::intact_header(front);
-  layout::Header header =
-      found.value_or(layout::Header{.magic = layout::kMagic, .identity = options.identity});
+  layout::Header header = found.value_or(layout::Header{
+      .magic = layout::kMagic, .format_version = layout::kFormatVersion, .identity = options.identity});
   if (!found) {
     if (std::ranges::any_of(layout::bytes_of(front), [](std::byte byte) { return byte != std::byte{}; }))
       spdlog::error("both of the store's headers are damaged, so it starts empty, under a new identity");
@@ -52,12 +63,21 @@ Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& option
   } else {
     FARFENCE_TRY(layout::check_format(header));
   }
-  header.format_version = layout::kFormatVersion;
-  // In turn, so that one is intact at every moment.
-  for (layout::Header* place : {&front.spare_header, &front.header}) {
-    place->draining = header.draining;
-    layout::write_record(*place, header, layout::check_of(header));
+  write_headers(front, header);
+  std::unique_ptr<Store> store(new Store(medium, options));
+  if (header.format_version == layout::kFormatVersion) return store;
+
+  // Only a donor of the earlier release can serve that release's programs, so it must be able to come back.
+  if (const auto owners = store->owners(); std::ranges::any_of(owners, is_of_earlier_release)) {
+    spdlog::warn("the store has pages of an earlier release's hosts, so it keeps format version {}",
+                 header.format_version);
+    // That release lists rescues without noting it.
+    for (const OwnerSummary& owner : owners) store->note_rescues_listed(owner.id);
+    return store;
   }
+  store.reset();
+  header.format_version = layout::kFormatVersion;
+  write_headers(front, header);
   return std::unique_ptr<Store>(new Store(medium, options));
 }
 
@@ -68,7 +88,7 @@ Store::Store(Medium& medium, const Options& options)
       configured_capacity_(options.capacity_extents),
       capacity_(options.capacity_extents),
       draining_(front_.header.draining == layout::kDraining),
-      pool_(medium, identity_, options.first_generation),
+      pool_(medium, front_.header, options.first_generation),
       tables_(medium),
       catalog_(medium, tables_, pool_) {
   renew_claim();
@@ -94,9 +114,11 @@ Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t 
   const auto* known = catalog_.find(owner);
   if (known != nullptr && known->record.boot != beat.boot) {
     const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
-    if (elsewhere && (heard || !known->copies.empty())) return Status::other_home;
+    if (elsewhere && heard) return Status::other_home;
     if (beat.settled != 0 && heard && !known->copies.empty()) return Status::other_home;
     if (beat.ended_boot != known->record.boot) return Status::other_boot;
+    const bool missed_a_move = known->record.incarnation < beat.ended_before;
+    if (elsewhere && !missed_a_move && !known->copies.empty()) return Status::other_home;
   } else if (known != nullptr && incarnation < known->record.incarnation) {
     return Status::not_joined;
   }

@@ -50,8 +50,8 @@ class Store {
   void set_draining(bool draining);
 
   // Another boot takes the place of the known one, whose copies are freed, only if it names it and has the
-  // same home. The home may differ if the known one has no copy, and is not `heard` either. One that has
-  // copies and is heard gives way only to a daemon that has not settled.
+  // same home. The home may differ if the known one is not `heard`, and either has no copy, or ended after
+  // it last joined. One that has copies and is heard gives way only to a daemon that has not settled.
   wire::Status join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation,
                     bool heard = false);
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;

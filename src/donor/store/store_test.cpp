@@ -200,6 +200,17 @@ TEST_F(StoreTest, ABootEndsOnlyWhenItsSuccessorAtTheSameHomeNamesIt) {
   EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9), Status::ok);
 }
 
+TEST_F(StoreTest, ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd) {
+  rig.grant(1);
+  const wire::Heartbeat successor{.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 2};
+  EXPECT_EQ(rig.store->join(kHost, successor, 9, /*heard=*/true), Status::other_home);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 1}, 2), Status::ok);
+  EXPECT_EQ(rig.store->join(kHost, successor, 9), Status::other_home);
+  EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 3}, 9),
+            Status::ok);
+  EXPECT_EQ(rig.store->committed_extents(), 0);
+}
+
 TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
   rig.grant(1);
   for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 10);

@@ -55,6 +55,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
               .home = record_.boot.home,
               .boot = record_.boot.id,
               .ended_boot = donor.ended_boot,
+              .ended_before = record_.boot.end_of(donor.ended_boot),
               .settled =
                   record_.donors[index].identity != 0 || now - first_tick_ > wire::kHostAwayAfter ? 1U : 0U,
               .unsafe_extents = unsafe_extents(),

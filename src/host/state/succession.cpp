@@ -31,6 +31,7 @@ struct LastStart {
   Boot boot;
   Site site;
 };
+static_assert(offsetof(LastStart, site.state_dir) <= 512, "A disk writes only one sector whole");
 
 template <typename T>
 Bytes bytes_in(const T& value) {
@@ -125,6 +126,12 @@ Boot new_boot(const Key& key, const std::optional<LastStart>& last) {
           .salt = last ? last->boot.salt : Key{}};
 }
 
+void succeed(Boot& boot, const Boot& ended) {
+  boot.forebears = ended.forebears;
+  std::shift_right(boot.forebears.begin(), boot.forebears.end(), 1);
+  boot.forebears.front() = {ended.id, uint64_t{ended.incarnation} + 1};
+}
+
 // Why the programs of the last start, if there are any, could not be found from here. Empty if they could.
 std::string_view why_out_of_sight(const LastStart& last, const Site& here) {
   if (last.site.kernel_boot == here.kernel_boot && !sees_into(last.boot.pid_namespace))
@@ -155,7 +162,9 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
 
   if (last && last->boot.id != boot.id && last->boot.salt == boot.salt) {
     const std::string_view doubt = why_out_of_sight(*last, here);
-    if (!doubt.empty() && !state) {
+    if (doubt.empty() && !state) {
+      succeed(boot, last->boot);
+    } else if (!state) {
       boot.salt = random_value<Key>();
       next.warning = fmt::format(
           "{} was last used {}, so this is a new host, with an identity of its own. Donors keep the other's "
@@ -175,12 +184,14 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
   return next;
 }
 
+// It is overwritten in place, since a full disk must not keep programs waiting. Only the first is drafted
+// under another name, so that a failure leaves none.
 Result<> note_start(const Places& places, const Boot& boot) {
   const LastStart start{boot, site_of(places)};
   const fs::path path = places.identity_dir / kLastStartName;
-  const std::string draft = path.string() + ".new";
+  const std::string draft = path.string() + (access(path.c_str(), F_OK) == 0 ? "" : ".new");
   const Fd directory(open(places.identity_dir.c_str(), O_RDONLY | O_CLOEXEC));
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600));
+  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (file && write(file.get(), &start, sizeof start) == sizeof start && fsync(file.get()) == 0 &&
       rename(draft.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0) {
     return {};
