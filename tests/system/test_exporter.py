@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from holder import Holder
 from local_cluster import FARFENCE, MiB, wait_until
 from test_config import fleet  # noqa: F401
 from test_observing import get, start_exporter
@@ -57,24 +58,35 @@ def test_a_donor_whose_name_is_not_utf8_is_forgotten(fleet):  # noqa: F811
 STEP = "import os; blocks = [os.urandom(1 << 20) for _ in range(32)]; [block.count(0) for block in blocks]"
 
 
+def pages_read(target):
+    counted = re.search(r'read_pages_total{host="host0",partition="job"} (\S+)', get(f"http://{target}/metrics"))
+    return float(counted[1]) if counted else 0
+
+
 @pytest.mark.parametrize("whole_run", [False, True], ids=["a step of a script", "a whole run"])
 def test_counters_include_what_lived_between_two_scrapes(cluster, whole_run):
-    def pages_read():
-        counted = re.search(r'read_pages_total{host="host0",partition="job"} (\S+)', get(f"http://{target}/metrics"))
-        return float(counted[1]) if counted else 0
-
     target = start_exporter(cluster)
     if not whole_run:
         script = cluster.start(["sh", "-c", 'read go; "$@"; echo done; read end', "sh", sys.executable, "-c", STEP],
                                name="job", limit="8M")
         wait_until(cluster.partitions)
-    before = pages_read()
+    before = pages_read(target)
     if whole_run:
         cluster.run([sys.executable, "-c", STEP], name="job", limit="8M")
     else:
         print(file=script.stdin, flush=True)
         assert script.stdout.readline() == "done\n"
     wait_until(lambda: len(cluster.partitions()) == int(not whole_run))
-    counted = pages_read() - before
+    counted = pages_read(target) - before
     served = sum(donor["counters"]["pages_read"] for donor in cluster.status()["donors"])
     assert 24 * MiB // 4096 <= counted <= served, f"{counted} of {served} pages were counted"
+
+
+def test_counters_neither_fall_nor_jump_when_the_host_daemon_restarts(cluster):
+    target = start_exporter(cluster)
+    cluster.run([sys.executable, "-c", STEP], name="job", limit="8M")
+    Holder(cluster, mib=1, name="job")
+    before = pages_read(target)
+    cluster.restart("host0")
+    for _ in range(2):
+        assert 0 < before <= pages_read(target) < 1.5 * before
