@@ -45,7 +45,7 @@ void Server::answer(net::ListenerPort& port, const net::Request& request) {
              reply.subspan(slice.offset, std::min(kSliceBytes, reply.size() - slice.offset)));
 }
 
-const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, std::string text) {
+const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, const std::string& text) {
   const auto known =
       std::ranges::find_if(jobs_, [&](const Job& job) { return job.id == id && job.caller == caller; });
   if (known != jobs_.end()) {
@@ -58,9 +58,11 @@ const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, st
     jobs_.erase(oldest);
   }
   try {
-    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, std::move(text))});
+    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, text)});
   } catch (const std::system_error&) {
-    return nullptr;  // Out of threads. The client asks again.
+    std::promise<std::string> reply;  // Out of threads, perhaps for good. Other clients wait meanwhile.
+    reply.set_value(run(text));
+    jobs_.push_back({caller, id, reply.get_future()});
   }
   return &jobs_.back();
 }

@@ -32,7 +32,7 @@ class Server {
     std::shared_future<std::string> reply;
   };
 
-  const Job* find_or_start(const CallerId& caller, uint64_t id, std::string text);
+  const Job* find_or_start(const CallerId& caller, uint64_t id, const std::string& text);
   [[nodiscard]] std::string run(const std::string& text) const;
 
   Handler handler_;
