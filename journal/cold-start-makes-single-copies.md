@@ -6,4 +6,4 @@
 
 No fix was tried. Starting slowly would change how every link's rate is found, and needs measuring on fast links too.
 
-**Test.** `test_a_cold_start_on_slow_links_stalls_no_write`, which is expected to fail.
+**No test shows it yet.** One with twelve hosts of three Python writers took nearly a minute, and passed both times that it ran.

@@ -8,7 +8,7 @@ import pytest
 from check import has_two_copies
 from local_cluster import MiB, execute
 from rig import Rig
-from test_ailing import await_named, rules, set_mtu, verify_stalls
+from test_ailing import await_named, problem, rules, set_mtu, verify_stalls
 
 
 def run(*commands):
@@ -59,11 +59,12 @@ def test_writes_get_through_a_short_queue(rig):
     verify_stalls(rig)
 
 
-@pytest.mark.parametrize("fault", [bad_flows, lossy])
+@pytest.mark.parametrize("fault", [lossy, pytest.param(bad_flows, marks=pytest.mark.known_bug(
+    "one-bad-flow-hangs-writes", shows=r"assert [\d.]+ < 1\b", depends_on_timing=True))])
 def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(rig, fault):
     start_writers(rig)
     with fault(rig, "donor0"):
-        await_named(rig, "DONOR_AILING", "donor0")
+        rig.wait_for(lambda status: "donor0" in problem(status, "DONOR_AILING"))
         rig.await_progress()
     verify_stalls(rig)
 
