@@ -231,7 +231,8 @@ Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant n
       !fleet_.begin_asking(sync.donor(), now, now + kSyncPatience + 4 * round_trip)) {
     return now + std::max(round_trip, kTurnPoll);
   }
-  if (!std::exchange(sync.answered, false)) fleet_.note_overdue(sync.donor());
+  if (sync.unanswered.count != 0) fleet_.note_unanswered(sync.donor(), sync.unanswered);
+  sync.unanswered.add(now);
   outgoing.add(map_.view()[sync.donor()].address, Traffic::bulk, {.kind = wire::Kind::sync, .id = sync.id})
       .put(sync.request);
   return now + std::clamp<Duration>(now - sync.started, kSyncPatience, kLongestSyncPatience) + 4 * round_trip;
@@ -243,7 +244,7 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   if (found == jobs_.end()) return;
   const Extent extent = found->first;
   std::unique_ptr<Sync>& sync = found->second.sync;
-  if (!std::exchange(sync->answered, true)) fleet_.end_asking(sync->donor());
+  if (std::exchange(sync->unanswered, {}).count != 0) fleet_.end_asking(sync->donor());
   if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
 
   if (header.status == wire::Status::no_such_copy) {

@@ -47,7 +47,7 @@ class Repair {
     uint64_t id = 0;
     Instant started;
     Instant due;
-    bool answered = true;
+    Sendings unanswered;
 
     [[nodiscard]] DonorIndex donor() const { return question.target.donor; }
   };
