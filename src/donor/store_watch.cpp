@@ -38,7 +38,7 @@ bool StoreWatch::must_move() {
 
 Result<> StoreWatch::save() {
   thread_ = {};
-  store_.mend_tables();
+  store_.prepare_to_close();
   return must_move() ? medium_.move_to(std::move(successor_)) : Result<>();
 }
 

@@ -86,6 +86,13 @@ Version Body::version_locked(uint32_t offset) {
   return read_locked(offset, page);
 }
 
+void Body::forget_replaced_pages() {
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const std::lock_guard lock(lock_of(offset));
+    if (marks_[offset] != kUnseen && marks_[offset] != mark_of(data_.labels[offset])) version_locked(offset);
+  }
+}
+
 uint64_t Body::digest() {
   const std::lock_guard lock(lock_of(0));
   if (!digest_is_stale_.exchange(false)) return digest_;

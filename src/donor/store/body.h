@@ -30,6 +30,9 @@ class Body {
   // Skips the checksum of a page that this process has already seen intact under the same label.
   wire::Version version(uint32_t offset);
 
+  // Those whose labels somebody else has changed. No later process could tell.
+  void forget_replaced_pages();
+
   // Equal for bodies whose labels have the same versions, and zero if those are all zero.
   uint64_t digest();
 

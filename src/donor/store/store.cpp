@@ -396,6 +396,17 @@ void Store::scrub_next() {
   if (const uint64_t now = generation(); std::exchange(mended_in_, now) != now) mend_tables();
 }
 
+void Store::prepare_to_close() {
+  mend_tables();
+  if (generation() == opened_in_) return;
+  const std::shared_lock lock(catalog_mutex_);
+  for (const auto& owner : catalog_.owners()) {
+    for (const auto& [id, copy] : owner.second.copies) {
+      if (copy.body) copy.body->forget_replaced_pages();
+    }
+  }
+}
+
 void Store::mend_tables() {
   const std::shared_lock lock(catalog_mutex_);
   if (tables_.mend_all()) pool_.note_loss();

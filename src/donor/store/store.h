@@ -93,10 +93,11 @@ class Store {
   // Of the intact pages.
   [[nodiscard]] std::array<wire::Version, kExtentPages> versions(const CopyKey& key) const;
 
+  // For the next start, which has only the medium to go by. After any damage, it reads every label.
+  void prepare_to_close();
+
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.
   void scrub_next();
-  // For the next start, which has only the medium to go by.
-  void mend_tables();
   bool reclaim_one() { return pool_.reclaim_one(); }
   // Brings the claim on the medium in line with what is committed.
   void renew_claim();
@@ -121,6 +122,7 @@ class Store {
                                                         std::vector<wire::Holding> holdings) const;
   wire::Status write_run(const CopyKey& key, std::span<const wire::PageItem> items,
                          std::span<const wire::SealedPage> pages);
+  void mend_tables();
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
 
   Medium& medium_;
@@ -140,6 +142,7 @@ class Store {
   Catalog catalog_;
   uint64_t salts_drawn_ = 0;  // Locked with the catalog.
   CopyKey scrubbed_;
+  const uint64_t opened_in_ = generation();
   uint64_t mended_in_ = generation();  // The generation in which all tables were last checked.
 };
 

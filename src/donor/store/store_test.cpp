@@ -211,6 +211,19 @@ TEST_F(StoreTest, ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd) {
   EXPECT_EQ(rig.store->committed_extents(), 0);
 }
 
+TEST_F(StoreTest, PagesFromABackupDoNotPassForALaterCopysAfterAStop) {
+  rig.grant(1);
+  rig.write(1, 0, 9);
+  const std::vector backup(medium.bytes().data(), reinterpret_cast<std::byte*>(&view.body(1)));
+  rig.store->free({kHost, 1});
+  rig.grant(2);
+  rig.write(2, 0, 5);  // In the same body.
+  std::ranges::copy(backup, medium.bytes().data());
+  rig.store->prepare_to_close();
+  rig.restart();
+  EXPECT_EQ(rig.store->versions({kHost, 2})[0], 0);
+}
+
 TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
   rig.grant(1);
   for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 10);

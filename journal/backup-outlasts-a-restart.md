@@ -1,0 +1,15 @@
+# A backup's pages outlasted a restart
+
+**Found** by a model, reading the fixes for 0.5.0, and shown in a unit test only. A backup is copied over a running donor's store, and the donor
+stops before any audit. A body that had passed to another copy then had the first one's pages, and their higher versions would pass audits.
+
+**Cause.** A donor that stopped wrote its records again, but left the backup's pages under them. Only its memory could tell those from its own.
+
+**Fix.** If it has found any damage since its start, it checks every label against its memory before it stops.
+
+**Cost.** Such a stop reads 0.8% of the store.
+
+**Open.** A donor that is killed after it has mended its records, and before its hosts' audits end, still leaves such pages. They count as a copy,
+but hosts do not accept them, so reads wait if the other copy goes.
+
+**Test.** `PagesFromABackupDoNotPassForALaterCopysAfterAStop` in `src/donor/store/store_test.cpp`.
