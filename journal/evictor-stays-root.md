@@ -4,8 +4,8 @@
 
 **Cause.** Each thread has its own identity, and libc changes only those of the threads that it made.
 
-**Fix.** The evictor follows. It takes the program's user and group ids, drops its supplementary groups, and keeps no capability but the two that change ids, while
-the program has them. In a run, `setuid`, its relatives and `capset` return only after that. It also reads the first thread's identity about once a second, which covers the
+**Fix.** The evictor follows. It takes the program's user and group ids, drops its supplementary groups, and keeps no capability that
+the program has given up. In a run, `setuid`, its relatives and `capset` return only after that. It also reads the first thread's identity about once a second, which covers the
 library alone and inline calls.
 
 | Choice | Instead of | Why |
@@ -16,9 +16,9 @@ library alone and inline calls.
 | Put the dumpable flag back | | Linux clears it for the whole process when any thread changes its ids, and servers set it again after their own change |
 | Keep the thread's seccomp filter | | It does not follow `chroot`, and may follow late |
 
-**Cost.** A process that has something to give up holds one more descriptor in the evictor's table, and reads it at most ten times a second. `setuid` waits for another thread's memory call.
+**Cost.** A process that has something to give up holds two more descriptors in the evictor's table, and looks at most ten times a second. `setuid` waits for another thread's memory call.
 
-**What is left.** With the library alone, or after an inline call, the thread keeps its identity for up to a second. It keeps it for good if the process also had no `/proc` when it attached,
-or its first thread has ended. It does not follow a seccomp filter or Landlock rules that the program gives only its own threads.
+**What is left.** With the library alone, or after an inline call, the thread keeps its identity for up to a second. It keeps it for good if the process also had no `/proc` when it attached.
+It does not follow a seccomp filter or Landlock rules that the program gives only its own threads.
 
 **Tests.** `tests/system/test_privileges.py`.

@@ -10,5 +10,5 @@ Now the kernel is given a stand-in for each handler that is set through libc. It
 | Stand-ins | Taking `SIGSYS` out of each `sa_mask` | The program's own `SIGSYS` would then interrupt a handler that blocks it. Nor would that mend a handler that blocks everything and returns |
 | One for each handler, for good | A table by signal | A table and the kernel's action cannot change in one step, so a new handler could run under the old flags. A child of `vfork` shares the table and not the actions |
 
-**Cost.** One or two system calls for each signal: `raise` and an empty handler took 3.5-3.9 µs against 3.3-3.6. A backtrace from a handler has one more frame, and an inline `sigaction` reads the
+**Cost.** Up to two system calls for a signal whose handler may have `SIGSYS` blocked ([new-calls-hit-seccomp-filters.md](new-calls-hit-seccomp-filters.md)). With one, `raise` and an empty handler took 3.5-3.9 µs against 3.3-3.6. A backtrace from a handler has one more frame, and an inline `sigaction` reads the
 stand-in's address, which may be called or set again. After 128 different handlers, new ones run as before.

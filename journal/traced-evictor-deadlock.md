@@ -4,12 +4,12 @@
 
 **Cause.** strace stops the evictor at each system call. It also reads other threads' buffers with `process_vm_readv`, and then waits if the page needs a frame, or is in the evictor's unfinished order.
 
-**Fix.** The evictor is made with `CLONE_UNTRACED`. And a read that has waited half a second for a process that stands still may overdraw, which also lets a stopped process be read.
+**Fix.** Under strace the evictor is made with `CLONE_UNTRACED`. And a read that has waited half a second for a process that stands still may overdraw, which also lets a stopped process be read.
 The overdraft alone was our first attempt, and the freeze came back in one run of two.
 
-**Cost.** A debugger that starts the program no longer sees the evictor. Each start and `fork` reads `/proc/thread-self/status` once more.
+**Cost.** strace no longer sees the evictor. Each start and `fork` reads `/proc/thread-self/status` once more.
 
-**Still open.** The evictor is traced if the tracer attaches to a running program, or if the process has a seccomp filter that is not ours. Such a filter may be the tracer's own, and would fail an untraced thread's calls.
+**Still open.** The evictor is traced if the tracer has another name ([gdb-breakpoint-kills-evictor.md](gdb-breakpoint-kills-evictor.md)), if it attaches to a running program, or if the process has a seccomp filter that is not ours. Such a filter may be the tracer's own, and would fail an untraced thread's calls.
 A page that is half evicted can then still freeze both.
 
 **Tests.** `test_a_tracer_that_follows_threads_and_reads_their_buffers` and `test_a_stopped_process_can_be_read` in `tests/programs/behaviour`. `test_such_a_tracer_under_a_foreign_filter` is expected to fail.

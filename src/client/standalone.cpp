@@ -1,7 +1,5 @@
 #include "client/standalone.h"
 
-#include <sys/resource.h>
-
 #include <cstdlib>
 
 #include "client/attachment.h"
@@ -15,18 +13,6 @@ namespace {
 // only where the arena was and how much of it was used.
 constinit Attachment* latest = nullptr;
 
-// The filter refuses calls anywhere in the window, and on a range that ends at it. So the kernel must not put
-// the program's own mappings there. Under a limit on addresses it will not get so far, and they are not ours
-// to spend.
-void reserve_rest_of_window(const Arena& arena) {
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) return;
-  const auto reserve = [](uintptr_t start, uintptr_t end) {
-    sys_mmap(start, end - start, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
-  };
-  reserve(kWindowAddress - kPageBytes, arena.fence());
-  reserve(arena.address_of(kArenaPages), kWindowAddress + kWindowBytes);
-}
-
 // The child's arena lies where its parent's did, but never gives out an address that the parent may have.
 // So an inherited pointer cannot come to point at new memory.
 MaybeFailure make_arena() {
@@ -36,7 +22,6 @@ MaybeFailure make_arena() {
   latest->host.evictor.expect_unlisted_descriptors();  // The library sees no ring or table being made.
   if (auto failure = latest->arena.claim_addresses(past)) return failure;
   sys(SYS_madvise, latest->arena.address_of(0), kArenaBytes, MADV_DONTFORK);  // Even if attaching fails.
-  reserve_rest_of_window(latest->arena);
   return std::nullopt;
 }
 

@@ -78,6 +78,12 @@ target_link_libraries(inline_exec PRIVATE behaviour_support)
 add_executable(awkward_trap behaviour/awkward_trap.cpp)
 target_link_libraries(awkward_trap PRIVATE behaviour_support)
 
+add_executable(self_filtering behaviour/self_filtering.cpp)
+target_link_libraries(self_filtering PRIVATE behaviour_support)
+
+add_executable(ending behaviour/ending.cpp)
+target_link_libraries(ending PRIVATE behaviour_support)
+
 add_executable(demanding behaviour/demanding.cpp)
 target_link_libraries(demanding PRIVATE behaviour_support)
 

@@ -1,11 +1,11 @@
-"""SIGTERM ends a program that waits for the host daemon, wherever it waits."""
+"""A signal ends a program that waits for the host daemon, wherever it waits."""
 
 import signal
 from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import BUILD, wait_until
 from test_library import python
 
 PRELUDE = """
@@ -60,6 +60,28 @@ allocate()
     print(file=program.stdin, flush=True)
     wait_until(lambda: is_in_a_call(program.pid))
     assert_sigterm_ends(program)
+
+
+def start_waiting(cluster, manner):
+    program = cluster.start(["prlimit", "--core=0", BUILD / "tests/programs/ending", manner], reserve="8M")
+    assert program.stdout.readline() == "ready\n"
+    cluster.kill("host0")
+    print(file=program.stdin, flush=True)
+    worker = int(program.stdout.readline())
+    wait_until(lambda: is_in_a_call(worker))
+    return program
+
+
+def test_by_a_handler_that_raises_the_signal_again(cluster):
+    """As Go's runtime does."""
+    assert_sigterm_ends(start_waiting(cluster, "handler"))
+
+
+def test_a_watchdog_ends_an_inline_call_but_a_blocked_signal_does_not(cluster):
+    program = start_waiting(cluster, "inline")
+    program.send_signal(signal.SIGUSR1)  # Of the two, the kernel would deliver this first.
+    program.send_signal(signal.SIGALRM)
+    assert program.wait(timeout=10) == -signal.SIGALRM
 
 
 def test_while_it_attaches_to_a_paused_daemon(cluster):

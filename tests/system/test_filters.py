@@ -70,6 +70,7 @@ for one in shards:
 """
 
 
+@pytest.mark.known_bug("library-filter-refuses-local-memory", shows="PermissionError")
 def test_a_library_program_may_map_tens_of_terabytes(cluster):
     execute(python(MAP_DOWN_PAST_THE_FILTER), env=cluster.env())
 

@@ -69,12 +69,20 @@ def test_python_loads_it(cluster):
     execute(python("assert memory[::4096] == marks"), env=cluster.env())
 
 
-def test_it_changes_no_code_and_takes_only_the_addresses_that_its_filter_guards(cluster):
+def test_the_limit_on_addresses_may_be_lowered_after_attaching(cluster):
+    execute(python("""
+import mmap, resource
+resource.setrlimit(resource.RLIMIT_AS, (512 << 30, 512 << 30))
+mmap.mmap(-1, 1 << 20)
+"""), env=cluster.env())
+
+
+def test_it_changes_no_code_and_takes_only_its_arenas_addresses(cluster):
     execute(python("""
 maps = open("/proc/self/smaps").read()
 import re
 [changed] = re.findall(r"r-xp.*/libc\\.so\\.6\\n(?:.*\\n)*?Anonymous: *(\\d+)", maps)
-assert changed == "0" and sum(map(int, re.findall(r"^Size: *(\\d+)", maps, re.M))) < (1024 + 44) << 20
+assert changed == "0" and sum(map(int, re.findall(r"^Size: *(\\d+)", maps, re.M))) < 300 << 20
 """), env=cluster.env())
 
 

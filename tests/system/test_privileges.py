@@ -1,6 +1,7 @@
 """farfence's thread keeps no privilege that the program has given up."""
 
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -64,3 +65,55 @@ def test_with_the_library_alone_it_follows_by_itself(cluster, change):
     wait_until(lambda: len(privileges(program.pid)) == 1, timeout=10, what="the evictor to follow")
     cluster.restart("host0")
     assert_it_pages_and_may_still_dump_core(program)
+
+
+def evictor_of(program):
+    [thread] = [thread for thread in Path(f"/proc/{program.pid}/task").iterdir()
+                if (thread / "comm").read_text() == "farfence-evict\n"]
+    return thread
+
+
+def await_status(thread, *patterns):
+    wait_until(lambda: all(re.search(pattern, (thread / "status").read_text(), re.M) for pattern in patterns),
+               timeout=10, what="the evictor to follow")
+
+
+UNPRIVILEGED = [r"^Uid:(\t4101){4}$", r"^Gid:(\t4101){4}$", r"^Groups:\s*$", r"^CapPrm:\t0+$"]
+
+
+@pytest.mark.parametrize("groups", [[], [4102]], ids=["dropped", "replaced"])
+def test_it_gives_up_supplementary_groups(cluster, groups):
+    await_status(evictor_of(start(cluster, [], f"os.setgroups({groups})")), r"^Groups:\s*$")
+
+
+def test_it_follows_after_the_first_thread_has_ended(cluster):
+    program = cluster.spawn(["setpriv", "--groups=4100", *python(f"""
+import threading, time
+def serve():
+    while "zombie" not in open("/proc/self/status").read():
+        time.sleep(0.01)
+    {DROP_ROOT}
+    print("changed")
+    input()
+threading.Thread(target=serve).start()
+ctypes.CDLL(None).pthread_exit(None)
+""")], env=cluster.env())
+    assert program.stdout.readline() == "changed\n"
+    await_status(evictor_of(program), *UNPRIVILEGED)
+
+
+def test_it_follows_a_change_that_comes_while_it_looks(cluster):
+    program = start(cluster, [], f"print('changed'); input(); {DROP_ROOT}")
+    evictor = evictor_of(program)
+    # The delay stands for a preemption.
+    tracer = cluster.spawn(["strace", "-o", os.devnull, "-p", evictor.name, "-e", "inject=pread64:delay_exit=1s"])
+
+    def has_just_read_a_status():
+        number, *arguments = (evictor / "syscall").read_text().split()
+        return number == "17" and (evictor / "fd" / str(int(arguments[0], 16))).readlink().name == "status"
+
+    wait_until(has_just_read_a_status)
+    print(file=program.stdin, flush=True)
+    assert program.stdout.readline() == "changed\n"
+    tracer.kill()
+    await_status(evictor, *UNPRIVILEGED)

@@ -3,6 +3,8 @@
 #include <linux/close_range.h>
 #include <sched.h>
 
+#include <charconv>
+
 #include "base/linux.h"
 #include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
@@ -28,7 +30,8 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int number : {SYS_getpid, SYS_capget, SYS_capset, SYS_setgroups, SYS_setresgid, SYS_setresuid})
+  for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
+                           SYS_setgroups, SYS_setresgid, SYS_setresuid})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS})
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
@@ -50,10 +53,23 @@ bool is_for_this_process(int userfaultfd) {
 
 uint32_t count_own_filters() { return (has_run_filter() ? 1 : 0) + (has_library_filter() ? 1 : 0); }
 
-// A tracer that reads far memory may wait for this thread, so the thread must not wait for the tracer. But a
-// foreign filter may be a tracer's, and would then fail the calls of a thread that is not traced.
+bool is_traced_by_strace() {
+  const uint64_t tracer = own_status_number("\nTracerPid:").value_or(0);
+  if (tracer == 0) return false;
+  std::array<char, 24> digits{};
+  std::to_chars(digits.begin(), digits.end() - 1, tracer);
+  const long name = open_in(AT_FDCWD, Message({"/proc/", digits.data(), "/comm"}).c_str());
+  const bool is_strace = Text(name).skip("strace\n");
+  sys(SYS_close, name);
+  return is_strace;
+}
+
+// strace reads far memory and may so wait for this thread, which must therefore not wait for strace. Any
+// other tracer may set breakpoints, and one of those kills a thread that is not traced. A foreign filter may
+// be strace's, and would fail the calls of such a thread.
 int flag_for_tracers() {
-  return own_status_number("\nSeccomp_filters:") == count_own_filters() ? CLONE_UNTRACED : 0;
+  const bool hidden = is_traced_by_strace() && own_status_number("\nSeccomp_filters:") == count_own_filters();
+  return hidden ? CLONE_UNTRACED : 0;
 }
 
 }  // namespace

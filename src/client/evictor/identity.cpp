@@ -2,6 +2,7 @@
 
 #include <linux/capability.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include "client/os/kernel_files.h"
 
@@ -16,10 +17,15 @@ constexpr uint32_t kToChangeIds = CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETG
 using Capabilities = std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3>;
 
 // Zero names the calling thread.
-uint64_t permitted_capabilities_of(long thread) {
+std::optional<Capabilities> capabilities_of(long thread) {
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, static_cast<int>(thread)};
   Capabilities sets{};
-  sys(SYS_capget, &header, sets.data());
+  return sys(SYS_capget, &header, sets.data()) == 0 ? std::optional(sets) : std::nullopt;
+}
+
+Capabilities own_capabilities() { return capabilities_of(0).value_or(Capabilities{}); }
+
+uint64_t permitted_in(const Capabilities& sets) {
   return sets[0].permitted | (uint64_t{sets[1].permitted} << 32);
 }
 
@@ -37,15 +43,29 @@ bool read_ids(Text& status, const char* label, std::array<uint32_t, 3>& ids) {
          });
 }
 
-// Nothing once that thread has ended, as libc then no longer changes it.
-std::optional<Identity> of_first_thread(long status_file) {
-  Text status(status_file);
+struct Status {
+  bool operator==(const Status&) const = default;
+
   Identity identity;
-  if (!status.skip_past("\nState:\t") || status.next() == 'Z' ||
-      !read_ids(status, "\nUid:", identity.users) || !read_ids(status, "\nGid:", identity.groups))
+  uint64_t groups_digest = 0;
+};
+
+// Nothing once the thread has ended, as libc then no longer changes it.
+std::optional<Status> read_status(long file) {
+  Text text(file);
+  Status status;
+  if (!text.skip_past("\nState:\t") || text.next() == 'Z' ||
+      !read_ids(text, "\nUid:", status.identity.users) || !read_ids(text, "\nGid:", status.identity.groups) ||
+      !text.skip_past("\nGroups:"))
     return std::nullopt;
-  identity.permitted_capabilities = permitted_capabilities_of(sys(SYS_getpid));
-  return identity;
+  constexpr uint64_t kPrime = 0x100000001b3;
+  while (const std::optional<uint64_t> group = text.number())
+    status.groups_digest = (status.groups_digest + *group + 1) * kPrime;
+  if (!text.skip_past("\nCapPrm:\t")) return std::nullopt;
+  uint64_t& permitted = status.identity.permitted_capabilities;
+  for (char digit = text.next(); digit >= '0'; digit = text.next())
+    permitted = (permitted << 4) | (is_digit(digit) ? digit - '0' : digit - 'a' + 10);
+  return status;
 }
 
 bool can_change(const Identity& identity) {
@@ -53,40 +73,93 @@ bool can_change(const Identity& identity) {
   return identity.permitted_capabilities != 0 || differ(identity.users) || differ(identity.groups);
 }
 
+void take_ids(const Identity& own, const Identity& programs) {
+  // A change of ids forbids core dumps of the whole process, which the program may have allowed again.
+  const bool dumpable = sys(SYS_prctl, PR_GET_DUMPABLE) == 1;
+  if (own.groups != programs.groups)
+    sys(SYS_setresgid, programs.groups[0], programs.groups[1], programs.groups[2]);
+  if (own.users != programs.users) {
+    sys(SYS_prctl, PR_SET_KEEPCAPS, (programs.permitted_capabilities & kToChangeIds) != 0 ? 1 : 0);
+    sys(SYS_setresuid, programs.users[0], programs.users[1], programs.users[2]);
+  }
+  if (dumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 1);
+}
+
 }  // namespace
 
 Identity Identity::of_this_thread() {
-  Identity identity{.permitted_capabilities = permitted_capabilities_of(0)};
+  Identity identity{.permitted_capabilities = permitted_in(own_capabilities())};
   sys(SYS_getresuid, identity.users.data(), &identity.users[1], &identity.users[2]);
   sys(SYS_getresgid, identity.groups.data(), &identity.groups[1], &identity.groups[2]);
   return identity;
 }
 
 void IdentityFollower::open() {
-  followed_ = Identity::of_this_thread();
+  const long own_file = open_in(AT_FDCWD, "/proc/thread-self/status");
+  const Status own = read_status(own_file).value_or(Status{.groups_digest = 1});  // It may have some.
+  sys(SYS_close, own_file);
+  followed_ = own.identity;
+  own_groups_ = own.groups_digest;
   first_threads_status_ = can_change(followed_) ? open_in(AT_FDCWD, "/proc/self/status") : -1;
+  threads_ = can_change(followed_) ? open_in(AT_FDCWD, "/proc/self/task") : -1;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
 }
 
 void IdentityFollower::follow(const Identity& programs) {
-  if (programs == followed_) return;
   followed_ = programs;
-  // A change of ids forbids core dumps of the whole process, which the program may have allowed again.
-  const bool dumpable = sys(SYS_prctl, PR_GET_DUMPABLE) == 1;
-  const auto own = static_cast<uint32_t>(permitted_capabilities_of(0) & kToChangeIds);
-  set_capabilities(own, own);
-  sys(SYS_prctl, PR_SET_KEEPCAPS, 1);
-  sys(SYS_setgroups, 0, nullptr);
-  sys(SYS_setresgid, programs.groups[0], programs.groups[1], programs.groups[2]);
-  sys(SYS_setresuid, programs.users[0], programs.users[1], programs.users[2]);
-  set_capabilities(0, permitted_capabilities_of(0) & programs.permitted_capabilities);
-  if (dumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 1);
+  const Identity own = Identity::of_this_thread();
+  const bool changes_ids = own.users != programs.users || own.groups != programs.groups;
+  const std::optional<Status> first = read_status(first_threads_status_);
+  const bool drops_groups =
+      own_groups_ != 0 && (changes_ids || (first && first->groups_digest != own_groups_));
+
+  const auto needed = static_cast<uint32_t>(own.permitted_capabilities & kToChangeIds);
+  const bool raises = (changes_ids || drops_groups) && (needed & ~own_capabilities()[0].effective) != 0;
+  if (raises) set_capabilities(needed, needed);
+  if (drops_groups) {
+    sys(SYS_setgroups, 0, nullptr);
+    own_groups_ = 0;
+  }
+  if (changes_ids) take_ids(own, programs);
+  const uint64_t left = permitted_in(own_capabilities());
+  if (raises || (left & ~programs.permitted_capabilities) != 0)
+    set_capabilities(0, left & programs.permitted_capabilities & kToChangeIds);
+}
+
+// The thread may not open another's status. But one that can no longer choose its user has settled on its
+// effective ids, which own its directory.
+std::optional<Identity> IdentityFollower::find_unprivileged_thread() const {
+  std::optional<Identity> found;
+  any_entry(threads_, [&](const char* name) {
+    const auto thread = static_cast<long>(number_from([at = name]() mutable { return *at++; }).value_or(0));
+    const std::optional<Capabilities> sets = capabilities_of(thread);
+    struct statx directory{};
+    if (!sets || ((*sets)[0].permitted & CAP_TO_MASK(CAP_SETUID)) != 0 || thread == sys(SYS_getpid) ||
+        thread == sys(SYS_gettid) || sys(SYS_statx, threads_, name, 0, STATX_UID | STATX_GID, &directory) < 0)
+      return false;
+    found = followed_;  // Root also owns the directory of a thread that is just ending.
+    found->permitted_capabilities = permitted_in(*sets);
+    if (directory.stx_uid != 0 && directory.stx_uid != followed_.users[1])
+      found->users.fill(directory.stx_uid);
+    if (directory.stx_gid != 0 && directory.stx_gid != followed_.groups[1])
+      found->groups.fill(directory.stx_gid);
+    return true;
+  });
+  return found;
 }
 
 void IdentityFollower::look() {
   if (first_threads_status_ < 0 || __rdtsc() < next_look_) return;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
-  if (const std::optional<Identity> programs = of_first_thread(first_threads_status_)) follow(*programs);
+  const std::optional<Status> first = read_status(first_threads_status_);
+  if (!first) {
+    const std::optional<Identity> other = find_unprivileged_thread();
+    if (other && *other != followed_) follow(*other);
+    return;
+  }
+  if (first->identity == followed_ && (own_groups_ == 0 || first->groups_digest == own_groups_)) return;
+  // Even one reading may join the ids from before a change to the capabilities from after it.
+  if (read_status(first_threads_status_) == first) follow(first->identity);
 }
 
 }  // namespace farfence::client

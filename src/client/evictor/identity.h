@@ -4,6 +4,8 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "client/os/kernel.h"
 
 namespace farfence::client {
@@ -18,19 +20,27 @@ struct Identity {
   uint64_t permitted_capabilities = 0;
 };
 
-// On the evictor's thread. It makes no privileged call until the program has, since a filter may forbid them.
+// On the evictor's thread. A filter may forbid any call that the program does not make. So it only reads
+// /proc until the program has changed something, and then changes no more than that.
 class IdentityFollower {
  public:
   // Before the thread is confined.
   void open();
 
   void follow(const Identity& programs);
-  // Follows the first thread, for the changes that it is not told of. Most calls return at once.
+  // Follows the first thread, or once that has ended another, for the changes that it is not told of. Most
+  // calls return at once.
   void look();
 
  private:
+  [[nodiscard]] std::optional<Identity> find_unprivileged_thread() const;
+
   Identity followed_;
-  long first_threads_status_ = -1;  // Not opened if there is nothing to give up.
+  // A digest of the supplementary groups, which the thread either keeps or drops whole. Zero is for none.
+  uint64_t own_groups_ = 0;
+  // These two are not opened if there is nothing to give up.
+  long first_threads_status_ = -1;
+  long threads_ = -1;
   uint64_t next_look_ = 0;
 };
 

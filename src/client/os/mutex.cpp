@@ -14,6 +14,7 @@ bool has_handler(int signal) {
 
 // For a thread that blocks every signal, and whose own mask is `mask`.
 void admit_unhandled(uint64_t mask) {
+  if (to_programs_mask != nullptr) mask = to_programs_mask(mask);
   uint64_t unhandled = 0;
   for (int signal = 1; signal < NSIG; ++signal) {
     if (!has_handler(signal)) unhandled |= signal_bit(signal);

@@ -10,6 +10,11 @@ namespace farfence::client {
 inline constexpr std::array kRequestsToEnd{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 uint64_t unhandled_requests_to_end();
 
+// Set by code that takes a mutex with more signals blocked than the program has asked for. Given the calling
+// thread's mask, it returns the program's own.
+using MaskTranslation = uint64_t (*)(uint64_t mask);
+inline constinit MaskTranslation to_programs_mask = nullptr;
+
 // Its holder runs no signal handler, so that what it guards is as atomic to the program as a system call:
 // a handler may call mmap or fork, or jump away.
 class Mutex {

@@ -16,21 +16,36 @@ constexpr size_t kMostHandlers = 128;
 // Each keeps its stand-in for good. So the kernel's action alone decides what runs, whoever changes or copies
 // it, and whenever.
 constinit std::array<std::atomic<uintptr_t>, kMostHandlers> handlers{};
+// Whether each has ever been set with SIGSYS in its mask.
+constinit std::array<std::atomic<bool>, kMostHandlers> masks_sigsys{};
 
+// The kernel is asked only if there is reason to, since a sandbox may forbid that. A signal that came
+// although it was blocked was let in by a call like sigsuspend, whose mask the context does not show.
+[[gnu::noinline]] void run_handler_at(size_t index, int signal, siginfo_t* info, void* context,
+                                      bool called_by_kernel) {
+  const bool may_block_sigsys =
+      !called_by_kernel || masks_sigsys[index] ||
+      (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] & (kSigsysBit | signal_bit(signal))) != 0;
+  run_programs_handler(handlers[index], signal, info, context, may_block_sigsys);
+}
+
+// The kernel puts the context just above the return address. Another handler that calls this may pass none.
 template <size_t kIndex>
 void stand_in(int signal, siginfo_t* info, void* context) {
-  run_programs_handler(handlers[kIndex], signal, info, context);
+  run_handler_at(kIndex, signal, info, context, context == __builtin_dwarf_cfa());
 }
 
 constexpr auto kStandIns = []<size_t... kIndices>(std::index_sequence<kIndices...>) {
   return std::array<Handler, kMostHandlers>{stand_in<kIndices>...};
 }(std::make_index_sequence<kMostHandlers>());
 
-uintptr_t stand_in_for(uintptr_t handler) {
+uintptr_t stand_in_for(uintptr_t handler, uint64_t mask) {
   if (handler <= SignalAction::kIgnore) return handler;
   for (size_t index = 0; index < kMostHandlers; ++index) {
-    if (uintptr_t found = 0; handlers[index].compare_exchange_strong(found, handler) || found == handler)
+    if (uintptr_t found = 0; handlers[index].compare_exchange_strong(found, handler) || found == handler) {
+      if ((mask & kSigsysBit) != 0) masks_sigsys[index] = true;
       return reinterpret_cast<uintptr_t>(kStandIns[index]);
+    }
   }
   return handler;
 }
@@ -72,9 +87,10 @@ std::optional<long> handle_sigprocmask(const SystemCall& call) {
   return result;
 }
 
-[[gnu::noinline]] void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* context) {
+[[gnu::noinline]] void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* context,
+                                            bool may_block_sigsys) {
   const bool was_blocked = seems_blocked;
-  unblock_traps();
+  if (may_block_sigsys) unblock_traps();
   reinterpret_cast<Handler>(handler)(signal, info, context);
   if (seems_blocked != was_blocked) seems_blocked = was_blocked;
 }
@@ -86,7 +102,7 @@ std::optional<long> handle_other_sigaction(const SystemCall& call) {
   if (wanted != nullptr) {
     if (call.instruction == 0 && !is_readable_whole(wanted)) return std::nullopt;
     copy = *wanted;
-    copy.handler = stand_in_for(handler_behind(copy.handler));
+    copy.handler = stand_in_for(handler_behind(copy.handler), copy.mask);
     wanted = &copy;
   }
   const long result = sys(SYS_rt_sigaction, call.arguments[0], wanted, previous, call.arguments[3]);

@@ -17,7 +17,8 @@ void unblock_traps();
 std::optional<long> handle_sigprocmask(const SystemCall& call);
 
 // Runs a handler of the program's, whose mask is in place. Its return undoes a seeming block like a real one.
-void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* context);
+void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* context,
+                          bool may_block_sigsys);
 
 // rt_sigaction for any other signal. The kernel gets a stand-in, which goes by run_programs_handler.
 std::optional<long> handle_other_sigaction(const SystemCall& call);

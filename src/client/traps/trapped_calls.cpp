@@ -35,6 +35,20 @@ constinit SignalAction programs_action;
 // A child of vfork, which borrows this thread's variables, that is to be traced from its exec on.
 [[gnu::tls_model("initial-exec")]] constinit thread_local long traced_from_exec = 0;
 
+// Of the trapped call that this thread serves.
+struct Masks {
+  uint64_t programs = 0;
+  uint64_t while_serving = 0;
+};
+[[gnu::tls_model("initial-exec")]] constinit thread_local Masks trap_masks;
+
+// The comparison also guards against masks that a child which shares this thread's variables has left.
+uint64_t mask_before_trap(uint64_t mask) {
+  constexpr uint64_t kUnblockable = signal_bit(SIGKILL) | signal_bit(SIGSTOP);
+  const Masks masks = trap_masks;
+  return (mask | kUnblockable) == (masks.while_serving | kUnblockable) ? masks.programs : mask;
+}
+
 long exchange_action(const SignalAction* action, SignalAction* previous = nullptr) {
   return sys(SYS_rt_sigaction, SIGSYS, action, previous, sizeof action->mask);
 }
@@ -69,8 +83,11 @@ void serve(int number, ucontext_t& context) {
                   .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
                                 value(REG_R9)},
                   .stack = value(REG_RSP)};
-  change_signal_mask(SIG_SETMASK, mask_while_serving(number, context));
+  const Masks masks{.programs = mask_of(context), .while_serving = mask_while_serving(number, context)};
+  trap_masks = masks;
+  change_signal_mask(SIG_SETMASK, masks.while_serving);
   const std::optional<long> result = trap_handler(call);
+  trap_masks = {};
   registers[REG_RAX] = result ? *result : own_system_call(number, call.arguments);
   registers[REG_RSP] = static_cast<greg_t>(call.stack);
 }
@@ -107,7 +124,7 @@ void deliver(siginfo_t& info, ucontext_t& context) {
   const auto run = [&] {
     const uint64_t own_bit = (action.flags & SA_NODEFER) != 0 ? 0 : kSigsysBit;
     change_signal_mask(SIG_SETMASK, mask_of(context) | action.mask | own_bit);
-    run_programs_handler(action.handler, SIGSYS, &info, &context);
+    run_programs_handler(action.handler, SIGSYS, &info, &context, true);
   };
   if ((action.flags & SA_ONSTACK) != 0) return run();
   run_with_room(context, run);
@@ -149,11 +166,23 @@ long handle_sharers_sigaction(const SignalAction* wanted, SignalAction* previous
   return 0;
 }
 
+bool gives_request_to_end_a_handler(const SystemCall& call) {
+  const auto signal = static_cast<int>(call.arguments[0]);
+  const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
+  if (wanted == nullptr || std::ranges::count(kRequestsToEnd, signal) == 0) return false;
+  if (call.instruction == 0 && !is_readable_whole(wanted)) return false;
+  SignalAction present;
+  return wanted->handler > SignalAction::kIgnore &&
+         sys(SYS_rt_sigaction, signal, nullptr, &present, sizeof present.mask) == 0 &&
+         present.handler <= SignalAction::kIgnore;
+}
+
 }  // namespace
 
 void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
   own_attachment = &attachment;
   trap_handler = handler;
+  to_programs_mask = mask_before_trap;
   map_first_spare_stack();
   SignalAction inherited;
   exchange_action(nullptr, &inherited);
@@ -178,12 +207,11 @@ SigsysForExec::~SigsysForExec() {
 }
 
 std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& call) {
-  if (const auto signal = static_cast<int>(call.arguments[0]); signal != SIGSYS) {
-    // A holder of the mutex may have let this signal in, for having no handler.
+  if (static_cast<int>(call.arguments[0]) != SIGSYS) {
+    // A holder of the mutex may have let this signal in, for having no handler. Any other change must not
+    // wait for that holder: it may be how a handler ends the process.
     std::unique_lock lock(attachment.host.mutex, std::defer_lock);
-    if (call.arguments[1] != 0 && std::ranges::count(kRequestsToEnd, signal) != 0 &&
-        attachment.is_own_process())
-      lock.lock();
+    if (gives_request_to_end_a_handler(call) && attachment.is_own_process()) lock.lock();
     return handle_other_sigaction(call);
   }
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);

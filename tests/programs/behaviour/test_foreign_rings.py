@@ -37,7 +37,8 @@ def test_a_ring_taken_from_another_process_is_refused(cluster, ring, heap):
     assert subprocess.check_output(argv, input=ring[1], timeout=60) == b"Permission denied\n"
 
 
-@pytest.mark.known_bug("ring-madvise", shows="wrong bytes|gave -7")
+@pytest.mark.known_bug("ring-madvise", shows="^wrong bytes|gave -7")
 def test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all(cluster):
     """Absent pages keep their contents, and resident ones raise SIGBUS."""
-    assert execute([PROGRAM], env=cluster.env()).stdout != "wrong bytes\n", "wrong bytes"
+    outcome = execute([PROGRAM], env=cluster.env()).stdout.strip()
+    assert outcome in map(os.strerror, [0, errno.EPERM, errno.EACCES]), outcome

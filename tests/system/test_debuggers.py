@@ -1,0 +1,22 @@
+"""gdb works on a paged program."""
+
+from local_cluster import MiB, execute
+from test_library import python
+
+
+def gdb(*commands):
+    return ["gdb", "-nx", "-batch", *(word for command in commands for word in ("-ex", command))]
+
+
+def test_a_breakpoint_may_lie_in_code_that_farfences_thread_runs(cluster):
+    debugger = gdb("handle SIGSYS nostop noprint pass", "set breakpoint pending on", "break memcpy if $rsp == 0", "run")
+    assert "exited normally" in execute([*debugger, "--args", *cluster.prefix(), "true"]).stdout
+
+
+def test_a_core_file_leaves_out_the_addresses_that_the_library_reserves(cluster, tmp_path):
+    program = cluster.spawn(python("print('ready'); input()"), env=cluster.env())
+    assert program.stdout.readline() == "ready\n"
+    core, most = tmp_path / "core", 128 * MiB
+    execute(["prlimit", "--core=0", f"--fsize={most}", *gdb(f"gcore {core}"), "-p", program.pid])
+    assert core.stat().st_size < most
+    core.unlink()
