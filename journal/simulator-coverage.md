@@ -6,6 +6,7 @@ fleet, the programs, the faults and the order of every event, so a failure repla
 ```sh
 build/tests/simulator 1 500    # seeds 1 to 500, as `make test` does
 build/tests/simulator 2947     # one seed, with a trace of its events and messages
+build/tests/simulator 1000000001 40    # sieges, as `make test` does
 tests/sim/plant_bugs.py        # shows that it catches planted bugs
 ```
 
@@ -50,7 +51,26 @@ and require that nothing is lost.
 | Refusal | Each committed extent has a copy in two failure domains, from the answer onwards |
 | Repair | Within 30 s of the last fault every page has two copies, every access is answered, and then no copy is left over. When one donor fails alone, no access waits 250 ms; reads over 10 ms are counted |
 
-After true loss the run forgets the dead donor, as an operator would. Repair may lack room only if some host granted
-memory without knowing every donor's size; the run then replaces the dead donor.
+After true loss the run forgets the dead donor, as an operator would. A lack of room is no excuse for a missing repair.
+
+A host's copies are those in its slots, and its spares. A spare of a daemon that has died counts until the extent is next safe, since the new daemon has to find it.
+
+## Sieges
+
+Seeds from 1,000,000,000 on have up to seven donors, and faults that last for minutes, pile up and heal one by one. Each takes about 0.35 s.
+
+| Of | Kinds |
+|---|---|
+| Links | Some or all of a node's, cut one way or both, and mended in two stages; the network split in two |
+| Donors | Off, paused or restarting without end; a rack going down in steps; two swapping addresses; one joining while a host is away |
+| Hosts | Daemon dead, paused or restarting without end; machine suspended with its clock; process stopped inside `fork` |
+
+| Promise | Check |
+|---|---|
+| No loss | A store is destroyed only while two failure domains hold every page, and 25 s after the last. So some store must always hold each page, and none may be called lost |
+| Repair while the faults last | Within 120 s, a page has two copies on donors that work, if one that holds it can reach another domain with room. A host that works has two within its own reach, if it reaches a whole copy and such a donor |
+
+Two things are not required. A donor that keeps restarting counts as a copy, since it has its pages each time. And two donors that do not know each other, and reach no seed, need not
+copy to each other: a donor that restarts while every seed is out of reach knows only those that still call on it.
 
 `host_fuzz` runs the same fleet under libFuzzer, with rubbish in donors' replies or in one process's channel.

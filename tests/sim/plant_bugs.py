@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS = 500  # As many as CTest runs.
+SEEDS = {1: 500, 1_000_000_001: 40}  # The first of each kind, and as many as CTest runs.
 
 
 @dataclass(frozen=True)
@@ -62,6 +62,16 @@ BUGS = {
         Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.release_copy(copy);",
              "if (committed(extent)) return fleet_.release_copy(copy);"),
     ],
+    "donors stand back for any host that they hear": [
+        Edit("src/donor/host_progress.h", "if (unsafe_extents == 0 ||", "if (true ||"),
+    ],
+    "donors offer their pages to one taker only": [
+        Edit("src/donor/rescuer.cpp", "if (in_vain || partners.empty()) taker", "if (partners.empty()) taker"),
+    ],
+    "a host frees every rescue that it finds": [
+        Edit("src/host/replicas/fleet_watch.cpp", "found.copy >= 2 * wire::kFirstRescue",
+             "wire::is_rescue(found.copy)"),
+    ],
     "the daemon serves a write that the process holds": [
         Edit("src/host/paging/fetching/faults.cpp", "if (leave_to_process(fault)) return true;", ""),
     ],
@@ -74,8 +84,8 @@ BUGS = {
 def simulate(tree: Path) -> list[str]:
     """Builds the simulator, and returns its line for each seed that broke a promise."""
     subprocess.run(["ninja", "-C", tree / "build", "simulator"], check=True, stdout=subprocess.DEVNULL)
-    command = [str(tree / "build/tests/simulator"), "1", str(SEEDS)]
-    output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+    commands = [[tree / "build/tests/simulator", str(first), str(count)] for first, count in SEEDS.items()]
+    output = "".join(subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout for command in commands)
     return sorted({line for line in output.splitlines() if line.startswith("seed ")}, key=output.index)
 
 
@@ -89,7 +99,7 @@ def is_caught(tree: Path, name: str, edits: list[Edit]) -> bool:
     failures = simulate(tree)
     for path, source in originals.items():
         (tree / path).write_text(source)
-    print(f"{name}: caught by {len(failures)} of {SEEDS} seeds", *failures[:1], sep="\n    ", flush=True)
+    print(f"{name}: caught by {len(failures)} of {sum(SEEDS.values())} seeds", *failures[:1], sep="\n    ", flush=True)
     # A crash suggests that the edit no longer fits the code, and shows nothing about the checks.
     return any(not line.endswith("crashed") for line in failures)
 

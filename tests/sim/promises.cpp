@@ -264,11 +264,11 @@ void Promises::check_reservation(const Service& service, Watch& watch) {
 
 bool Promises::has_noticed_damage(const Daemon& daemon) const {
   if (stage_.now() < daemon.host.paused_until + 10ms) return false;
-  const host::FleetView view = daemon.fleet.view();
+  const std::vector<host::DonorReport> reports = daemon.fleet.report();
   return std::ranges::all_of(donors_, [&](const DonorNode& donor) {
-    return !damaged[donor.plan().id] || std::ranges::none_of(view, [&](const host::DonorView& seen) {
-      return seen.up() && seen.address == donor.address() &&
-             (donor.store() == nullptr || donor.store()->generation() != seen.generation);
+    return !damaged[donor.plan().id] || std::ranges::none_of(reports, [&](const host::DonorReport& seen) {
+      return seen.view.up() && seen.name == donor.name() &&
+             (donor.store() == nullptr || donor.store()->generation() != seen.view.generation);
     });
   });
 }

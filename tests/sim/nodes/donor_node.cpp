@@ -109,7 +109,9 @@ void DonorNode::corrupt_anything() {
     std::memset(page + stage_.dice.below(kPageBytes / 2), stage_.dice.chance(0.5) ? 0 : 0xa5,
                 stage_.dice.below(kPageBytes / 2));
   }
-  if (stage_.dice.chance(0.1)) view_.front().header.identity = view_.front().spare_header.identity = 0;
+  const uint64_t choice = stage_.dice.below(10);
+  if (choice == 0 || choice == 1) view_.front().header.identity = 0;
+  if (choice == 0 || choice == 2) view_.front().spare_header.identity = 0;
   snapshot_.clear();
 }
 
