@@ -56,18 +56,33 @@ pid_t fork_and_reap() {
   return child;
 }
 
-void fork_beside_faults() {
+void repeat_beside_faults(void (*step)(), int times) {
   static const Bytes table = map(64 * kMiB);
-  static std::atomic<int> forks = 0;
+  static std::atomic<int> steps = 0;
   std::ranges::fill(table, std::byte{7});
-  start_threads(501, [](size_t index) {
-    for (; index == 0; ++forks) must(fork_and_reap());
+  start_threads(501, [=](size_t index) {
+    for (; index == 0; ++steps) step();
     for (farfence::Dice dice(index);;) {
       if (*static_cast<volatile std::byte*>(&table[dice.below(table.size())]) != std::byte{7})
         conclude(false, "a read was wrong");
     }
   });
-  conclude(comes_true([] { return forks >= 40; }, 40s), "fork does not return");
+  conclude(comes_true([=] { return steps >= times; }, 40s), "the call does not return");
+}
+
+void fork_beside_faults() {
+  repeat_beside_faults([] { must(fork_and_reap()); }, 40);
+}
+
+void map_over_local_memory_beside_faults() {
+  static const Bytes place = map(kMiB, PROT_NONE);
+  const auto map_both = [] {
+    if (mmap(place.data(), place.size(), kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) ==
+        MAP_FAILED)
+      conclude(false, "mmap failed");
+    map_over(place);
+  };
+  repeat_beside_faults(map_both, 300);
 }
 
 void copy_between_pages() {
@@ -153,9 +168,9 @@ void die_with_own_robust_list() {
 int main(int /*argc*/, char** argv) {
   using namespace behaviour;
   const std::map<std::string, void (*)()> programs{
-      {"fork", fork_beside_faults},          {"copy", copy_between_pages},
-      {"children", count_children},          {"inline", map_inline},
-      {"filter", allocate_under_own_filter}, {"signal", signal_every_thread},
-      {"robust", die_with_own_robust_list}};
+      {"fork", fork_beside_faults},    {"replace", map_over_local_memory_beside_faults},
+      {"copy", copy_between_pages},    {"children", count_children},
+      {"inline", map_inline},          {"filter", allocate_under_own_filter},
+      {"signal", signal_every_thread}, {"robust", die_with_own_robust_list}};
   programs.at(argv[1])();
 }

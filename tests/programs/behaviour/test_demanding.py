@@ -15,6 +15,7 @@ known_bug = pytest.mark.known_bug
 
 @pytest.mark.parametrize("program, limit", [
     ("fork", "16M"),
+    ("replace", "16M"),
     pytest.param("copy", "256K", marks=known_bug("memcpy-livelock", shows="do not end", depends_on_timing=True)),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
     pytest.param("filter", "16M", marks=known_bug("own-seccomp-list-kills-malloc", shows="gave -31")),

@@ -44,13 +44,14 @@ Result<> Userfault::enable(int fd) {
   return {};
 }
 
-// The kernel reports a fork only when no fault is left to report, and takes no page until then. A fault that
-// is served meanwhile just comes back, so all are read before any is served.
+// The kernel reports a fork or a move only when no fault is left to report, and takes no page until then. A
+// fault that is served meanwhile just comes back, so all are read before any is served.
 bool Userfault::read_reports(std::vector<Fault>& faults) {
-  constexpr size_t kMostDuringFork = 1 << 16;
+  constexpr size_t kMostBeforeEvent = 1 << 16;
+  const bool event_waits = expected_fork_ != 0 || (held_back_ && held_back_.exchange(false));
   const size_t first = faults.size();
   bool more = read_some_reports(faults);
-  while (more && expected_fork_ != 0 && faults.size() < kMostDuringFork) more = read_some_reports(faults);
+  while (more && event_waits && faults.size() < kMostBeforeEvent) more = read_some_reports(faults);
   if (rounds_.on_read(std::span(faults).subspan(first), more)) wake({0, kArenaPages});
   return more;
 }
@@ -151,6 +152,7 @@ AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* con
     } else if (errno == ENOENT && copy.len > kPageBytes) {
       most = 1;  // One call cannot span two mappings.
     } else {
+      if (errno == EAGAIN) held_back_ = true;
       return {.pages = done, .stop = errno == EEXIST ? Stop::present : Stop::refused};
     }
   }
@@ -160,7 +162,10 @@ AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* con
 bool Userfault::unprotect(PageRange pages) {
   uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes}};
   if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
-  if (errno == EAGAIN) return false;
+  if (errno == EAGAIN) {
+    held_back_ = true;
+    return false;
+  }
   wake(pages);  // The mapping is gone, as the thread will find.
   return true;
 }

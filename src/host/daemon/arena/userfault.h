@@ -61,6 +61,7 @@ class Userfault final : public AddressSpace {
   uint64_t arena_;
   ForkHandler on_fork_;
   std::atomic<uint64_t> expected_fork_ = 0;
+  std::atomic<bool> held_back_ = false;  // The kernel has refused a page until an event is read.
   channel::Previews* previews_ = nullptr;
   WakeRounds rounds_;
 };

@@ -101,7 +101,7 @@ Result<> Admission::change(Run& run, const Change& change) {
   spec.run_class = change.run_class.value_or(spec.run_class);
 
   FARFENCE_TRY(ask_for(run, spec));
-  if (const Result<> in_hand = await_reservation(run); !in_hand) {
+  if (Result<> in_hand = await_reservation(run); !in_hand) {
     FARFENCE_TRY(run.cache->change(before, clock_now()));
     return in_hand;
   }
