@@ -100,6 +100,18 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
     assert_keeps(graph.mib, 21, seconds=3)
 
 
+@pytest.mark.known_bug("restart-charges-stopped-children", shows="after the restart", depends_on_timing=True)
+def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
+    rig = make_rig(link="1Gbit")
+    graph = service(rig, 24)
+    job = Tenant(rig, "job", "fill 16", *["fork-sleeper 60000"] * 4)
+    os.killpg(job.pid, signal.SIGSTOP)
+    rig.restart("host0")
+    rig.await_health()
+    time.sleep(3)
+    assert graph.mib() >= 21, "the service lost its pages after the restart"
+
+
 def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_rig):
     """The parent forks with its outbox full, on a link that takes over a second to empty it."""
     rig = make_rig(link="100Mbit")
