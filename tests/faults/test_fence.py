@@ -103,8 +103,8 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
 @pytest.mark.known_bug("restart-charges-stopped-children", shows="after the restart", depends_on_timing=True)
 def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
     rig = make_rig(link="1Gbit")
-    graph = service(rig, 24)
-    job = Tenant(rig, "job", "fill 16", *["fork-sleeper 60000"] * 4)
+    graph = Tenant(rig, "service", "fill 24", "serve")
+    job = Tenant(rig, "job", "fill 16", *["fork-sleeper 60000"] * 4, **{"class": "latency"})  # Taken over first.
     os.killpg(job.pid, signal.SIGSTOP)
     rig.restart("host0")
     rig.await_health()
