@@ -104,7 +104,9 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
 def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
     rig = make_rig(link="1Gbit")
     graph = Tenant(rig, "service", "fill 24", "serve")
-    job = Tenant(rig, "job", "fill 16", *["fork-sleeper 60000"] * 4, **{"class": "latency"})  # Taken over first.
+    job = Tenant(rig, "job", "fill 24", **{"class": "latency"})  # So it is taken over first.
+    for _ in range(3):
+        os.kill(job.do("fork-sleeper 60000"), signal.SIGSTOP)
     os.killpg(job.pid, signal.SIGSTOP)
     rig.restart("host0")
     rig.await_health()
