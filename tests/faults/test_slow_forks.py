@@ -1,0 +1,70 @@
+"""A fork waits neither for maintenance, nor at the cost of its process's other threads."""
+
+import sys
+
+import pytest
+
+from local_cluster import wait_until
+from runs import ask, next_line
+from test_ailing import LONGEST_STALL
+
+FILL = """
+import ctypes, mmap, os, sys, threading, time
+memory = mmap.mmap(-1, int(sys.argv[1]) << 20, flags=mmap.MAP_PRIVATE)
+for page in range(0, len(memory), mmap.PAGESIZE):
+    memory[page] = 1
+print("ready", flush=True)
+input()
+"""
+
+TIMED_FORK = FILL + """
+began = time.monotonic()
+if os.fork() == 0:
+    os._exit(0)
+print(time.monotonic() - began, flush=True)
+"""
+
+# Unlike os.fork, a call through ctypes lets the interpreter's other threads run.
+MAPPING_BESIDE_A_FORK = FILL + """
+forker = threading.Thread(target=lambda: ctypes.CDLL(None).fork() or os._exit(0))
+longest, last = 0, time.monotonic()
+forker.start()
+while True:
+    ended = not forker.is_alive()
+    mmap.mmap(-1, 8 << 20, flags=mmap.MAP_PRIVATE).close()
+    longest, last = max(longest, time.monotonic() - last), time.monotonic()
+    if ended:
+        break
+print(longest, flush=True)
+input()
+"""
+
+
+def start_filled(rig, script, mib):
+    program = rig.start([sys.executable, "-c", script, mib], limit="16M")
+    assert next_line(program) == "ready"
+    return program
+
+
+@pytest.mark.known_bug("fork-holds-up-allocations", shows="an allocation waited", depends_on_timing=True)
+def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
+    rig = make_rig(donors=3)
+    program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64)
+    rig.cut(["donor1"], ["donor2"])
+    rig.kill("donor0")
+    rig.await_problem("SINGLE_COPY")
+    rig.outlast_grace()
+    longest = float(ask(program, "fork"))
+    assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
+
+
+@pytest.mark.known_bug("fork-waits-for-a-drain", shows="the fork took", depends_on_timing=True)
+def test_a_fork_does_not_wait_for_a_drain(rig):
+    program = start_filled(rig, TIMED_FORK, 128)
+    for donor in rig.donors:
+        rig.configure(donor, link="100Mbit", inject_link="100Mbit")
+    rig.restart(*rig.donors)
+    rig.await_health()
+    wait_until(lambda: rig.cli("drain", "donor0", "--no-wait", check=False).returncode == 0, what="a drain to begin")
+    seconds = float(ask(program, "fork"))
+    assert seconds < LONGEST_STALL, f"the fork took {seconds:.1f} s"
