@@ -2,13 +2,15 @@
 
 import mmap
 import os
+import random
 import socket
+import time
 
 import pytest
 
 from local_cluster import MiB, execute, wait_until
 from record import resident_bytes
-from runs import reserved_mib, restart_host, stopped_hog
+from runs import next_line, reserved_mib, restart_host, start_host, stopped_hog, tell
 from tenants import TENANT, Tenant, assert_comes_to, assert_keeps
 from users import NOBODY, as_nobody
 
@@ -21,6 +23,22 @@ def test_a_memory_call_leaves_a_reservation_mapped(rig, order):
     restart_host(rig)
     assert_keeps(graph.mib, 32, seconds=0.5)
     graph.do("check")
+
+
+def test_a_kill_during_mprotect_leaves_no_page_mapped_unseen(rig):
+    """A child's discard would pass over such a page."""
+    graph = Tenant(rig, "service", "fill 2", reserve="16M")
+    dice = random.Random(1)
+    for _ in range(40):
+        graph.do("start-sealing")
+        time.sleep(dice.uniform(0.01, 0.03))
+        rig.kill("host0")
+        tell(graph.process, "stop-sealing")
+        assert start_host(rig) is None
+        assert next_line(graph.process) == "0"
+        rig.await_health()
+        assert graph.do("fork-discarder") == 0, "the child read old bytes in a page that it had discarded"
+        graph.do("check")
 
 
 @pytest.mark.parametrize("roles", ["wp", "wv", "wx"])

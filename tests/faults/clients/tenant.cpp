@@ -35,6 +35,25 @@ class Heap {
     void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));
     base_ = checked(mremap(base_, bytes(), bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, place));
   }
+  // Writes every page and makes it read-only, again and again.
+  void start_sealing() {
+    sealer_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        if (protect(PROT_READ | PROT_WRITE) != 0) std::abort();
+        sweep(/*writing=*/true);
+        if (protect(PROT_READ) != 0) std::abort();
+      }
+    });
+  }
+  void stop_sealing() { sealer_ = {}; }
+  // One page at a time. Returns whether all then read as zeros.
+  bool discard() {
+    for (char* page = base_; page < base_ + bytes(); page += kPageBytes) {
+      if (madvise(page, kPageBytes, MADV_DONTNEED) != 0) std::abort();
+      if (*reinterpret_cast<volatile size_t*>(page) != 0) return false;
+    }
+    return true;
+  }
   // The first page that is not mapped.
   size_t read_absent_page() {
     size_t page = 0;
@@ -58,6 +77,7 @@ class Heap {
 
   char* base_ = nullptr;
   size_t pages_ = 0;
+  std::jthread sealer_;
 };
 
 void repeat(auto step) {
@@ -95,6 +115,15 @@ long start_worker(size_t mib) {
   return child;
 }
 
+// Returns the child's wait status.
+long discard_in_child(Heap& heap) {
+  const pid_t child = fork();
+  if (child == 0) _exit(heap.discard() ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status;
+}
+
 // The child takes the orders from now on.
 long hand_over(bool parent_stays) {
   if (fork() == 0) return getpid();
@@ -121,6 +150,12 @@ long obey(Heap& heap, const std::string& line) {
     return static_cast<long>(heap.read_absent_page());
   } else if (order == "protect") {
     return heap.protect(static_cast<int>(number));
+  } else if (order == "start-sealing") {
+    heap.start_sealing();
+  } else if (order == "stop-sealing") {
+    heap.stop_sealing();
+  } else if (order == "fork-discarder") {
+    return discard_in_child(heap);
   } else if (order == "move") {
     heap.move();
   } else if (order == "fork-sleeper" || order == "fork-writer") {

@@ -75,6 +75,10 @@ bool Eviction::settle(Instant now) {
   victims_.clear();
   order.settled.store(issued_, std::memory_order_release);
   busy_ = false;
+  // No sooner: a new daemon would settle the order again, and take every page that it moved for unmapped.
+  for (const Victim& victim : moved) {
+    if (victim.flushed) show_if_reserved(victim.page);
+  }
   return true;
 }
 
@@ -87,10 +91,7 @@ void Eviction::fill_outbox(std::span<const Victim> moved, Instant now) {
       donors |= uint64_t{1} << (copy.donor() % 64);
     by_donors.emplace(donors, victim);
   }
-  for (const auto& [donors, victim] : by_donors) {
-    outbox_.fill(victim.slot, victim.page, now);
-    if (victim.flushed) show_if_reserved(victim.page);
-  }
+  for (const auto& [donors, victim] : by_donors) outbox_.fill(victim.slot, victim.page, now);
 }
 
 // A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.
