@@ -12,13 +12,15 @@ PRELUDE = """
 import signal, threading
 libc = ctypes.CDLL(None)
 start, stretch = ctypes.c_void_p(address.value + size // 2), ctypes.c_size_t(1 << 20)
+"""
+PAUSE = """
 print("ready")
 input()
 """
 
 
-def start_without_daemon(cluster, source, prefix=()):
-    program = cluster.spawn([*prefix, *python(PRELUDE + source)], env=cluster.env())
+def start_without_daemon(cluster, source, prefix=(), setup=""):
+    program = cluster.spawn([*prefix, *python(PRELUDE + setup + PAUSE + source)], env=cluster.env())
     assert program.stdout.readline() == "ready\n"
     cluster.kill("host0")
     print(file=program.stdin, flush=True)
@@ -39,6 +41,18 @@ def assert_sigterm_ends(program):
 @pytest.mark.parametrize("call", ["mlock(start, stretch)", "madvise(start, stretch, 22)"], ids=["mlock", "populate"])
 def test_inside_a_memory_call_that_needs_pages(cluster, call):
     program = start_without_daemon(cluster, f"libc.{call}", cluster.prefix(limit="8M", heap="local"))
+    wait_until(lambda: is_in_a_call(program.pid))
+    assert_sigterm_ends(program)
+
+
+def test_inside_a_fixed_mmap_over_a_local_mapping(cluster):
+    setup = """
+from mmap import MAP_ANONYMOUS, MAP_PRIVATE, MAP_SHARED, PROT_READ
+def map_over(sharing, fixed=0x10):
+    assert libc.mmap(address, ctypes.c_size_t(4096), PROT_READ, sharing | MAP_ANONYMOUS | fixed, -1, None) != -1
+map_over(MAP_SHARED)
+"""
+    program = start_without_daemon(cluster, "map_over(MAP_PRIVATE)", cluster.prefix(limit="8M", heap="local"), setup)
     wait_until(lambda: is_in_a_call(program.pid))
     assert_sigterm_ends(program)
 

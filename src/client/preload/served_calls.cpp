@@ -46,6 +46,13 @@ bool may_wait_for_pages(const SystemCall& call) {
   return call.number == SYS_mlock || call.number == SYS_mlock2 || call.number == SYS_mincore;
 }
 
+// See Arena::take_back.
+bool has_foreign_pages(const Arena& arena, uintptr_t address, size_t bytes) {
+  const std::optional<PageRange> pages = arena.pages_at(address, bytes);
+  return pages &&
+         arena.regions().any_of(*pages, [](const Region& region) { return region.usage.is_foreign(); });
+}
+
 // These two leave the mutex alone for local memory, where a call may block for long on a file.
 
 long handle_mmap(Attachment& attachment, const SystemCall& call) {
@@ -58,6 +65,7 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
     return sys_mmap(address, bytes, protection, flags, fd, offset);
   }
   const std::lock_guard lock(attachment.host.mutex);
+  if (has_foreign_pages(attachment.arena, address, bytes)) stay_killable(attachment);
   return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
 }
 
