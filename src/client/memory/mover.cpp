@@ -4,6 +4,10 @@ namespace farfence::client {
 namespace {
 
 constexpr uint32_t kBufferPages = 128;
+// Part of the library, since a program that has lowered RLIMIT_AS can map nothing. Empty between moves.
+alignas(kPageBytes) constinit std::array<std::byte, bytes_of(kBufferPages)> buffer{};
+
+uintptr_t buffer_page(uint32_t index) { return reinterpret_cast<uintptr_t>(buffer.data()) + bytes_of(index); }
 
 // Visits each run of pages that may hold anything but zeros, an extent at most. `visit` returns how many of
 // them it has dealt with, or a negative errno, which ends the walk.
@@ -32,18 +36,11 @@ bool copy_unless_zeros(uintptr_t from, uintptr_t to) {
 }  // namespace
 
 Mover::Mover(Arena& arena, PageRange source)
-    : arena_(arena),
-      source_(source),
-      buffer_(map_local(bytes_of(kBufferPages))),
-      writes_(arena.hold_writes(source)),
-      vacated_(arena.hold_access({})) {}
+    : arena_(arena), source_(source), writes_(arena.hold_writes(source)), vacated_(arena.hold_access({})) {}
 
-Mover::~Mover() {
-  if (buffer_ >= 0) sys(SYS_munmap, buffer_, bytes_of(kBufferPages));
-}
+Mover::~Mover() { sys(SYS_madvise, buffer.data(), buffer.size(), MADV_DONTNEED); }
 
 long Mover::take_to(PageRange vacant) {
-  if (buffer_ < 0) return buffer_;
   long result = 0;
   {
     const Hold arriving = arena_.hold_access(vacant);
@@ -127,10 +124,9 @@ long Mover::copy(PageRange run, Page to, Users users) {
   // Unlike a touch, this survives a lost page.
   if (arena_.on_pages(SYS_madvise, run, MADV_POPULATE_READ) < 0) return -EFAULT;
   for (uint32_t first = 0, end = 0; first < run.count; first = ++end) {
-    while (end < run.count &&
-           copy_unless_zeros(arena_.address_of(run.first + end), buffer_ + bytes_of(end - first)))
+    while (end < run.count && copy_unless_zeros(arena_.address_of(run.first + end), buffer_page(end - first)))
       ++end;
-    if (end != first) arena_.fill({to + first, end - first}, buffer_);
+    if (end != first) arena_.fill({to + first, end - first}, buffer_page(0));
   }
   vacate_until(run.end(), users);
   arena_.discard(run);  // So that the old pages are neither kept in the cache nor written back.

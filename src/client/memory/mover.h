@@ -36,7 +36,6 @@ class Mover {
 
   Arena& arena_;
   const PageRange source_;
-  const long buffer_;
   Hold writes_;
   Hold vacated_;     // The start of the source, where pages may be gone.
   PageRange taken_;  // Where those pages are.

@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include "support/paged.h"
 
 namespace behaviour {
@@ -21,6 +23,19 @@ TEST_P(Mremap, GrowsByMoving) {
   expect_paged(grown.first(head.size()), 1, head.data());
   expect_paged(grown.last(kMiB), kZeros);
   EXPECT_HOLDS(pages(block, 200, 56), 1);
+}
+
+// Far memory's addresses alone exceed this limit, so no local mapping can be made.
+TEST_P(Mremap, MovesUnderALimitOnAddresses) {
+  const Bytes head = pages(placed_block(1), 0, 200);
+  rlimit before{};
+  must(getrlimit(RLIMIT_AS, &before));
+  const rlimit lowered{.rlim_cur = rlim_t{64} << 30, .rlim_max = before.rlim_max};
+  must(setrlimit(RLIMIT_AS, &lowered));
+  void* const moved = mremap(head.data(), head.size(), 9 * kMiB, MREMAP_MAYMOVE);
+  must(setrlimit(RLIMIT_AS, &before));
+  ASSERT_NE(moved, MAP_FAILED);
+  expect_paged(bytes_at(moved, head.size()), 1, head.data());
 }
 
 TEST_P(Mremap, ShrinksAndGrowsInPlace) {
