@@ -59,7 +59,8 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   peer.name = info.name;
-  peer.unanswered = 0;
+  const bool was_silent = std::exchange(peer.unanswered, 0) > 1;
+  if (std::exchange(peer.identity, info.identity) != info.identity || was_silent) note_arrival(peer);
   peer.digest = info.directory_digest;
   // Whole seconds, so that an idle donor wakes once for many heartbeats.
   peer.due = std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval));
@@ -109,6 +110,16 @@ Directory::Peer* Directory::find_or_add(Address address) {
     return nullptr;
   }
   return &peers_[address];
+}
+
+// Hosts would keep room for a store once for each address that it has had.
+void Directory::note_arrival(const Peer& peer) {
+  bool moved = false;
+  for (auto& [address, other] : peers_) {
+    if (&other != &peer && other.identity == peer.identity)
+      moved |= std::exchange(other.size.configured_extents, 0) != 0;
+  }
+  if (moved) update_listing();
 }
 
 void Directory::list(Peer& peer) {

@@ -54,6 +54,7 @@ class Directory {
  private:
   struct Peer {
     Name name;
+    uint64_t identity = 0;
     wire::DonorSize size;
     bool seed = false;
     bool listed = false;
@@ -63,6 +64,7 @@ class Directory {
   };
 
   Peer* find_or_add(Address address);
+  void note_arrival(const Peer& peer);
   void list(Peer& peer);
   void update_listing();
 

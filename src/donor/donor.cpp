@@ -144,7 +144,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     }
     if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
     sightings_.note(caller, {address, exchange.now, exchange.request.path});
-    progress_.note(caller, beat->unsafe_extents, exchange.now);
+    progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
     others_extents = demand_.note(caller, beat->extents);
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);

@@ -9,7 +9,8 @@
 namespace farfence::donor {
 
 // Which hosts do their own repairs. Being heard proves nothing: a host *copes* while its heartbeats count no
-// unsafe extent, or fewer than ever since its trouble began. Safe for any thread.
+// unsafe extent, or fewer than ever since its trouble began and more repairs. Frees lower the count too.
+// Safe for any thread.
 class HostProgress {
  public:
   // The wait for progress counts from the first call.
@@ -18,16 +19,22 @@ class HostProgress {
     started_ = std::min(started_, now);
   }
 
-  void note(const CallerId& id, uint64_t unsafe_extents, Instant now) {
+  void note(const CallerId& id, uint64_t unsafe_extents, uint64_t repairs, Instant now) {
     if (unsafe_extents == wire::kNotCounted) return;
     const std::lock_guard lock(mutex_);
     Host& host = hosts_[id];
     // The audits that follow this donor's own start are no progress, or one that kept restarting would
     // vouch for a host that is stuck.
-    if (unsafe_extents == 0 || (unsafe_extents < host.least && has_waited(now)))
+    if (unsafe_extents == 0 || (unsafe_extents < host.least && repairs > host.repairs && has_waited(now)))
       host.copes_until = now + wire::kHostAwayAfter;
     if (host.least == 0) host.trouble_known_at = now + kTimeToCount;
-    host.least = now < host.trouble_known_at ? unsafe_extents : std::min(host.least, unsafe_extents);
+    if (now < host.trouble_known_at) {
+      host.least = unsafe_extents;
+      host.repairs = repairs;
+    } else if (unsafe_extents < host.least) {
+      host.least = unsafe_extents;
+      host.repairs = std::max(host.repairs, repairs);
+    }
   }
 
   void forget(const CallerId& id) {
@@ -48,6 +55,7 @@ class HostProgress {
 
   struct Host {
     uint64_t least = 0;
+    uint64_t repairs = 0;  // Until that low. A daemon that restarts counts the same ones again.
     Instant trouble_known_at;
     Instant copes_until;
   };

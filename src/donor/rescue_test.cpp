@@ -168,12 +168,14 @@ class HostProgressTest : public testing::Test {
   // One heartbeat a second.
   HostState after(std::vector<uint64_t> counts, int times = 1) {
     for (; times != 0; --times) {
-      for (const uint64_t count : counts) progress.note({}, count, now += 1s);
+      for (const uint64_t count : counts) progress.note({}, count, repairs += repairs_a_second, now += 1s);
     }
     return progress.state_of({}, now);
   }
 
   Instant now = Instant() + 1h;
+  uint64_t repairs = 0;
+  uint64_t repairs_a_second = 1;
   HostProgress progress;
 };
 
@@ -181,6 +183,12 @@ TEST_F(HostProgressTest, DoingTheSameWorkAgainIsNoProgress) {
   EXPECT_EQ(after({0}, 20), HostState::coping);
   EXPECT_EQ(after({wire::kNotCounted, 90, 40}, 6), HostState::stalled);
   EXPECT_EQ(after({39}), HostState::coping);
+}
+
+TEST_F(HostProgressTest, FreesAreNoProgress) {
+  after({0}, 20);
+  repairs_a_second = 0;
+  EXPECT_EQ(after({90, 89, 88, 87, 86, 85, 84, 83, 82, 81, 80}), HostState::stalled);
 }
 
 TEST_F(HostProgressTest, TheCountMayRiseWhileAFailureIsBeingNoticed) {

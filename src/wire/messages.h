@@ -106,6 +106,7 @@ struct Heartbeat {
   // Hosts: the extents that lack two complete copies, or kNotCounted while the daemon is starting.
   uint64_t unsafe_extents = kNotCounted;
   uint64_t extents = kNotCounted;  // Likewise, all that are committed.
+  uint64_t copies_repaired = 0;    // Since the daemon started.
   uint64_t directory_digest = 0;   // From the last reply. While it matches, the addresses are left out.
 };
 
@@ -133,8 +134,8 @@ constexpr uint32_t digest_of(std::string_view failure_domain) {
 
 // So that a host can keep room back for a donor that it has never heard.
 struct DonorSize {
-  uint32_t configured_extents = 0;  // Zero if it is not known.
-  uint32_t domain_digest = 0;
+  uint32_t configured_extents = 0;  // Zero if the store has moved to another address.
+  uint32_t domain_digest = 0;       // Both are zero if they are not known.
 
   bool operator==(const DonorSize&) const = default;
 };

@@ -1,12 +1,28 @@
 """The room that repair needs exists: hosts keep it back, and operators are told when a step would take it."""
 
+import itertools
+import signal
 import subprocess
+import sys
+import time
 
 import pytest
 
+import store
 from local_cluster import FARFENCE, MiB, execute, wait_until
 from record import PATIENCE
 from test_full_tmpfs import filled, start_writer
+
+HOARDER = """
+import mmap
+pieces = []
+try:
+    while True:
+        pieces.append(mmap.mmap(-1, 4 << 20, flags=mmap.MAP_PRIVATE))
+except OSError:
+    print("refused", flush=True)
+    input()
+"""
 
 
 @pytest.fixture
@@ -36,6 +52,15 @@ def move_stores(rig, directories):
 def take_all(rig, name="recorder", host=0):
     """A recorder that has been granted memory until it was refused."""
     return rig.recorder(name, host, size=1024 * MiB, piece=4 * MiB, roles="w", run_class="latency")
+
+
+def measure_room(rig, name="recorder", host=0):
+    """The bytes that a program is granted."""
+    recorder = take_all(rig, name, host)
+    committed = rig.node(rig.hosts[host])["committed_bytes"]
+    recorder.finish()
+    rig.wait_for(lambda status: status["committed_bytes"] == 0)
+    return committed
 
 
 def await_repair(rig, host="host0"):
@@ -147,21 +172,42 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     await_repair(rig)
 
 
+def test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job(make_rig):
+    rig = make_rig(donors=3, hosts=2, donor_mib=96)
+    before = measure_room(rig, "before", host=1)
+    rig._stop_sampling()  # Asking for the status prompts heartbeats.
+    job = rig.start([sys.executable, "-c", HOARDER])
+    assert job.stdout.readline() == "refused\n"  # So the host has just asked every donor afresh.
+    job.kill()
+    wait_until(lambda: not any(store.holdings(rig.store(donor))["copies"] for donor in rig.donors), PATIENCE)
+    time.sleep(0.5)
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    rig.restart("donor0", empty=True)
+    rig.restart("host1")  # So that it meets the new store at once.
+    rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])] == ["up"] * 3)
+    assert measure_room(rig, "after", host=1) >= before, "less is granted"
+
+
+def test_a_donor_that_has_moved_counts_once(make_rig):
+    rig = make_rig(donors=2, donor_mib=96)
+    before = measure_room(rig, "before")
+    rig.configure("donor1", listen="127.0.1.99:7400")
+    rig.restart("donor1")
+    wait_until(lambda: ("127.0.1.99:7400", "up") in
+               [(view["address"], view["state"]) for view in rig.node("host0").get("donors", [])], PATIENCE)
+    rig.restart("host0")
+    wait_until(lambda: len(rig.node("host0").get("donors", [])) >= 2, PATIENCE)
+    tries = itertools.count()
+    wait_until(lambda: measure_room(rig, f"after{next(tries)}") >= before, 20, what="all the room to be granted")
+
+
 @pytest.mark.known_bug("large-donor-shrinks-the-fleet", shows="less is granted")
 def test_adding_a_large_donor_takes_no_room_away(make_rig):
     rig = make_rig(donors=3, donor_mib=96)
-
-    def granted():
-        recorder = take_all(rig)
-        committed = rig.node("host0")["committed_bytes"]
-        recorder.finish()
-        rig.wait_for(lambda status: status["committed_bytes"] == 0)
-        return committed
-
-    before = granted()
+    before = measure_room(rig)
     rig.add_donor(1536)
     rig.await_health()
-    assert granted() >= before, "less is granted"
+    assert measure_room(rig) >= before, "less is granted"
 
 
 @pytest.mark.known_bug("granted-memory-is-not-backed", shows="writes to granted memory wait")

@@ -32,6 +32,15 @@ print("ready", flush=True)
 input()
 """
 
+# Frees an extent for each line that it reads.
+SHRINKER = """
+import mmap, sys
+pieces = [mmap.mmap(-1, 4 << 20, flags=mmap.MAP_PRIVATE) for _ in range(64)]
+print("ready", flush=True)
+for _ in sys.stdin:
+    pieces.pop().close()
+"""
+
 
 def await_rescue(rig):
     """Until two living donors have the latest version of each page that any of them has, by their stores' bytes.
@@ -149,6 +158,17 @@ def test_a_host_that_is_heard_but_cannot_repair(rig, handicap):
         destroy(rig, "donor0")
         await_rescue(rig)
         destroy(rig, "donor1")
+    rig.verify()
+
+
+def test_frees_do_not_pass_for_repair(make_rig):
+    rig = make_rig(donors=3, donor_mib=1024)
+    rig.clean_recorder(size=48 * MiB)
+    shrinker = rig.start([sys.executable, "-c", SHRINKER], limit="4M")
+    assert shrinker.stdout.readline() == "ready\n"
+    with HANDICAPS["deaf"](rig), repeating(lambda: print(file=shrinker.stdin, flush=True), 1.5):
+        destroy(rig, "donor0")
+        await_rescue(rig)
     rig.verify()
 
 

@@ -122,7 +122,10 @@ class Fleet final : private Trials::Surroundings {
   // donor's generation. Zero until they have, and the process has taken its strays. Then it names the census.
   [[nodiscard]] uint64_t take_census(uint64_t first_ticket, uint64_t request);
 
-  void count_committed(int64_t change) { committed_extents_ += change; }
+  void count_committed(int64_t change) {
+    committed_extents_ += change;
+    if (change < 0) options_.wake();
+  }
   void count_single(int64_t change) { single_extents_ += change; }
 
   // Bounds the repairs that the whole host has under way.
@@ -147,6 +150,7 @@ class Fleet final : private Trials::Surroundings {
     std::map<DonorIndex, Instant> cuts;  // When each other donor last failed to pull from it.
     uint64_t directory_digest = 0;
     uint64_t others_extents = 0;  // As it last said.
+    uint64_t extents_told = 0;    // This host's, in the last heartbeat.
     uint64_t ended_boot = 0;      // The one by which it knew this host.
     bool warned = false;          // That it refuses this host.
     uint64_t last_answered = 0;   // The number of a heartbeat.

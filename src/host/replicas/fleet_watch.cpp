@@ -15,6 +15,7 @@ constexpr Duration kGraceSpread = 250ms;
 // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
 constexpr Duration kRestWithCopies = 2s;
 constexpr Duration kRestWithout = 6s;
+constexpr Duration kRestAfterFrees = 100ms;
 constexpr Duration kLongestRepair = 10min;
 
 }  // namespace
@@ -44,7 +45,12 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   DonorView view = view_[index];
   if (suspected(index)) donor.pulse.hurry(now);
+  // Others keep room for the extents that this host last told of, even after it has stopped.
+  const auto extents = static_cast<uint64_t>(committed_extents_);
+  if (extents < donor.extents_told - donor.extents_told / 8)
+    donor.pulse.hurry(donor.pulse.confirmed_at() + kRestAfterFrees);
   if (now >= donor.pulse.due()) {
+    donor.extents_told = extents;
     donor.pulse.on_sent(++last_request_, now);
     if (view.address != Address{}) {
       outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_request_})
@@ -59,7 +65,8 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
               .settled =
                   record_.donors[index].identity != 0 || now - first_tick_ > wire::kHostAwayAfter ? 1U : 0U,
               .unsafe_extents = unsafe_extents(),
-              .extents = restoring_ ? wire::kNotCounted : static_cast<uint64_t>(committed_extents_),
+              .extents = restoring_ ? wire::kNotCounted : extents,
+              .copies_repaired = copies_repaired_,
               .directory_digest = donor.directory_digest});
     }
   }
@@ -164,8 +171,7 @@ void Fleet::on_directory(size_t count, wire::Reader reader) {
     const Address address = addresses[index];
     if (address == Address{} || aliases_.contains(address)) continue;
     const auto donor = find(address) ? find(address) : add(address);
-    if (!donor || record_.donors[*donor].identity != 0 || sizes.empty() ||
-        sizes[index].configured_extents == 0)
+    if (!donor || record_.donors[*donor].identity != 0 || sizes.empty() || sizes[index] == wire::DonorSize())
       continue;
     DonorView view = view_[*donor];
     view.capacity_extents = sizes[index].configured_extents;
