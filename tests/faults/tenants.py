@@ -24,6 +24,7 @@ class Tenant:
     def do(self, *orders):
         """Returns the last answer."""
         answers = [int(ask(self.process, order)) for order in orders]
+        assert not any(order.startswith("fork") and pid <= 0 for order, pid in zip(orders, answers)), "a fork failed"
         return answers[-1] if answers else None
 
     def mib(self):

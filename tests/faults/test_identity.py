@@ -124,6 +124,17 @@ def test_a_state_may_be_moved_but_not_copied(rig):
     rig.verify()
 
 
+def test_a_state_leaves_its_file_system_after_an_orderly_stop(rig):
+    rig.load()
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    execute(["cp", "--archive", "--sparse=always", rig.state("host0"), rig.memory / "moved"])
+    shutil.rmtree(rig.state("host0"))
+    rig.configure("host0", state_dir=rig.memory / "moved")
+    rig.start_node("host0")
+    rig.await_progress()
+    rig.verify()
+
+
 def test_a_host_with_a_new_address_and_state_can_go_back(rig):
     rig.recorder()
     original, identity = rig.state("host0"), rig.await_up("host0")

@@ -1,4 +1,4 @@
-"""A copy of a host's disk or state that cannot yet be told from the real one."""
+"""A copy of a host's disk or state must be told from the real one."""
 
 import contextlib
 import os
@@ -56,7 +56,6 @@ def test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing(rig):
     rig.verify()
 
 
-@pytest.mark.known_bug("stale-state-is-taken-for-current", shows="served from an old state", depends_on_timing=True)
 def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(rig):
     program = rig.start([sys.executable, "-c", MARKER], limit="8M")
     assert next_line(program) == "ready"

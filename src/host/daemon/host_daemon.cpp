@@ -123,6 +123,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   processes.tend(stop);
   // Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
   await_log();
+  state.note_stop();
   std::_Exit(EXIT_SUCCESS);
 }
 

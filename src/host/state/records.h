@@ -34,9 +34,18 @@ struct DonorRecord {
   std::atomic<uint32_t> capacity_extents;  // As configured.
 };
 
+// Tells the file that a daemon was using from a copy of it.
+struct Custody {
+  uint64_t device = 0;
+  uint64_t inode = 0;  // Zero once the daemon has stopped in order, when a copy is as good.
+
+  bool operator==(const Custody&) const = default;
+};
+
 struct HostRecord {
   std::atomic<uint64_t> format;
   Boot boot;
+  Custody custody;
   LossRecord losses;
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;

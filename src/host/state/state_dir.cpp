@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "crypto/key_file.h"
 
@@ -26,6 +27,12 @@ Result<Fd> lock_directory(const fs::path& path) {
 
 bool is_record(const fs::directory_entry& entry) {
   return entry.path().filename().string().starts_with(kRecordPrefix);
+}
+
+Custody custody_of(const fs::path& state_dir) {
+  struct stat status{};
+  stat((state_dir / kHostRecordName).c_str(), &status);
+  return {.device = status.st_dev, .inode = status.st_ino};
 }
 
 Result<RecordFile> map_record(Fd file) {
@@ -58,8 +65,10 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   if (!host && errno == ENOENT) return std::nullopt;
   uint64_t format = 0;
   FoundState found;
+  Custody custody;
   if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
-      pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0) {
+      pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0 ||
+      pread(host.get(), &custody, sizeof custody, offsetof(HostRecord, custody)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
   if (format == 0) return std::nullopt;
@@ -69,6 +78,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
         "programs and remove that directory",
         state_dir.string(), format, kStateFormat);
   }
+  found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);
   found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), [](const auto& entry) {
     return entry.path().filename() != kHostRecordName;
   });
@@ -100,6 +110,9 @@ Result<StateDir> StateDir::open(const Places& places) {
   FARFENCE_TRY(host);
   if (!back_memory(host->bytes())) return fail("no room for {}", path.string());
   state.host_ = std::move(*host);
+  const Custody custody = custody_of(places.state_dir);
+  state.host().custody.device = custody.device;
+  std::atomic_ref(state.host().custody.inode) = custody.inode;
   state.host().boot = state.succession_.boot;
   state.host().format = kStateFormat;
   FARFENCE_TRY(note_start(places, state.succession_.boot));

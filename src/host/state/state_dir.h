@@ -35,6 +35,9 @@ class StateDir {
   // The same in every incarnation, and another for each host on the machine.
   [[nodiscard]] std::string channel_name() const { return succession_.channel_name; }
 
+  // The daemon's last act. The directory may then be moved to another file system.
+  void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }
+
   // A partition's record has no name, and so vanishes with the daemon, until its process is known.
   [[nodiscard]] Result<RecordFile> new_record() const;
   [[nodiscard]] Result<> name_record(int file, const ClientRecord& client) const;

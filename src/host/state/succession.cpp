@@ -158,6 +158,13 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
         places.state_dir.string(), places.identity_dir.string());
   }
   if (state && last) FARFENCE_TRY(check_is_latest(places, boot, *last));
+  if (state && state->copied_in_use) {
+    return fail(
+        "{} is a copy made in use or after a crash, and may be out of date; go back to the original, or "
+        "end "
+        "its programs and remove it",
+        places.state_dir.string());
+  }
   if (state) FARFENCE_TRY(check_numbers(places, *state, channel_name(key, boot, here)));
 
   if (last && last->boot.id != boot.id && last->boot.salt == boot.salt) {

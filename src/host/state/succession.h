@@ -23,6 +23,7 @@ struct Places {
 struct FoundState {
   Boot boot;
   bool has_records = false;
+  bool copied_in_use = false;
 };
 
 struct Succession {
