@@ -1,4 +1,4 @@
-# A large launcher owned its service's reservation for good
+# A large launcher owned its service's reservation for good (open)
 
 **Found by:** A model, testing 0.4.0.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The first process to grow large enough is the owner until it ends.
 
-**Fix.** An owner yields if it has not filled the reservation, a program that the run started wants frames, and all its threads are in `wait4` or `waitid`. Such a process serves nobody until a child ends, and may then be the owner again. The service has 128 MiB and hits 100%.
+**Tried, and undone.** An owner yielded if it has not filled the reservation, a program that the run started wants frames, and all its threads are in `wait4` or `waitid`. Such a process serves nobody until a child ends, and may then be the owner again. The service has 128 MiB and hits 100%.
 
-**Cost.** The daemon looks twice a second. A program of one thread that is smaller than its reservation, and waits for a large helper, may lose pages meanwhile.
+**Why it was undone.** A model that tested it found that it killed programs. A reserved service in a cgroup called `system()`, and was taken for a launcher. Its helper was given the reservation's frames before the service's pages had left, and the kernel killed one of them, in 4 runs of 4. That was worse than this bug.
 
-**Still open.** A launcher with an event loop or other threads keeps the reservation. By sizes and processor time it looks just like an idle service that has started a large helper, and that service must keep its pages.
+**What it never covered.** A launcher with an event loop or other threads keeps the reservation. By sizes and processor time it looks just like an idle service that has started a large helper, and that service must keep its pages.
 
-**Test.** `test_a_large_launcher_leaves_the_reservation_to_its_service`, in `tests/faults/test_kept_reservations.py`. The expected failure beside it is `test_so_does_a_launcher_that_has_another_thread`.
+**Tests,** expected to fail: `test_a_large_launcher_leaves_the_reservation_to_its_service` and `test_so_does_a_launcher_that_has_another_thread`, in `tests/faults/test_kept_reservations.py`.

@@ -80,15 +80,16 @@ def start_through_launcher(rig, *orders, **terms):
     return run
 
 
+@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
 @pytest.mark.parametrize("limit", [None, "40M"])
 def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
     graph = start_through_launcher(rig, limit=limit)
-    assert_comes_to(graph.mib, 40)
+    assert_comes_to(graph.mib, 40, patience=4)
     restart_host(rig)
     assert_keeps(graph.mib, 40, seconds=1)
 
 
-@pytest.mark.known_bug("busy-launcher-owns-the-reservation", shows="got only")
+@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
 def test_so_does_a_launcher_that_has_another_thread(rig):
     assert_comes_to(start_through_launcher(rig, "serve").mib, 40, patience=4)
 

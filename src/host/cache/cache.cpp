@@ -79,21 +79,6 @@ class OpenRun final : public CacheRun {
     if (part && frames == kUnlimited) run_.rooms.erase(*part);
   }
 
-  [[nodiscard]] std::optional<int> possible_launcher() const override {
-    const std::scoped_lock lock(parts_.books.mutex);
-    if (run_.owner == nullptr || run_.owner->notice.held >= run_.reservation) return std::nullopt;
-    const bool has_rival = std::ranges::any_of(run_.members, [&](const Member& member) {
-      return &member != run_.owner && !member.is_copy() &&
-             (member.demand > member.target || member.notice.held >= enough_to_own(run_.reservation));
-    });
-    return has_rival ? std::optional(run_.owner->pid) : std::nullopt;
-  }
-
-  void pass_over(int pid) override {
-    const std::scoped_lock lock(parts_.books.mutex);
-    if (run_.owner != nullptr && run_.owner->pid == pid) parts_.books.ledger.pass_over_owner(run_);
-  }
-
   Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
                   Instant now) override {
     std::unique_lock steering_lock(parts_.steering_mutex);

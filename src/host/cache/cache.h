@@ -84,12 +84,6 @@ class CacheRun {
   // A second limit, beside the one in its spec. Like that one, it yields to the reservation.
   virtual void confine(Part part, uint64_t frames) = 0;
 
-  // The owner's pid, if it has not filled the reservation, and a program that the run has started could use
-  // it.
-  [[nodiscard]] virtual std::optional<int> possible_launcher() const = 0;
-  // That process only waits for its children, so the reservation is for them.
-  virtual void pass_over(int pid) = 0;
-
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come
   // free. `title` is set once the process owns the reservation. After a restart, the process whose title is

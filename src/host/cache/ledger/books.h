@@ -62,7 +62,6 @@ struct Member {
   std::function<void()> wake;
   Notice notice;
   std::atomic<bool>* title = nullptr;  // Where the next daemon will read that it is its run's owner.
-  bool is_launcher = false;            // It is not to be the owner before some relative has ended.
 
   uint64_t allowance = 0;
   uint64_t target = 0;

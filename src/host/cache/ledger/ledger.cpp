@@ -41,7 +41,7 @@ Member* rightful_owner(RunEntry& run) {
   if (run.reservation == 0 || run.divided) return nullptr;
   if (run.owner != nullptr) return run.owner;
   const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
-    return *member.title || (!member.is_launcher && member.notice.held >= enough_to_own(run.reservation));
+    return *member.title || member.notice.held >= enough_to_own(run.reservation);
   });
   return oldest == run.members.end() ? nullptr : &*oldest;
 }
@@ -211,7 +211,6 @@ void Ledger::take_over(Member& member) {
 
 void Ledger::leave(Member& member) {
   choose_heir(member);
-  for (Member& relative : member.run->members) relative.is_launcher = false;
   set_allowance(member, 0);
   if (member.run->owner == &member) set_owner(*member.run, nullptr);
   if (shared_queue_) shared_queue_->remove(member);
@@ -236,14 +235,6 @@ bool Ledger::may_fork(Member& parent) {
   replan();
   for (Member& member : relatives) cover_debt(member, member.target);
   return is_affordable();
-}
-
-void Ledger::pass_over_owner(RunEntry& run) {
-  run.owner->is_launcher = true;
-  *run.owner->title = false;
-  set_owner(run, nullptr);
-  choose_owner(run);
-  replan();
 }
 
 void Ledger::ask(Member& member, uint64_t frames) {

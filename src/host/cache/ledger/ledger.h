@@ -36,8 +36,6 @@ class Ledger {
   void leave(Member& member);
   [[nodiscard]] bool may_fork(Member& parent);
 
-  void pass_over_owner(RunEntry& run);
-
   void ask(Member& member, uint64_t frames);
   [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
   void give_back(Member& member, uint64_t frames);
