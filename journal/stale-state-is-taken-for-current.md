@@ -1,11 +1,15 @@
-# A stale state is taken for current (open)
+# A state that was copied in use gave wrong pages
 
-**Found** by a model, reading the checks on `state-dir`. The directory is copied while programs run. Later the daemon stops, the original is deleted, and the daemon starts on the copy.
-It serves from the old page tables. In 12 runs, the program read about 4,000 wrong pages 5 times, died of `SIGSEGV` 3 times, and gave no answer within 5 s in the rest.
+**Found by:** a model, reading [the fix for a host's identity](host-identity.md). Another showed it: in 5 runs of 12 a program read about 4,000 wrong pages, and in the others it crashed or hung.
 
-**Cause,** by reading. `check_is_latest` knows a copy by its original still being there, or by a later start. This one has neither sign, so it looks like a move, which is allowed.
-A page that was first written out after the copy has no version in it, and reads as zeros.
+**How it showed.** `state-dir` was copied under a running daemon, the original was deleted, and the daemon was started on the copy.
 
-**Not fixed.** No fix was tried. Each channel could hold a count that its record must match.
+**Cause.** A copy was known only by its original, or by an older incarnation. This one had neither.
 
-**Test.** `test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone` in `tests/faults/test_lookalikes.py` is expected to fail. With a move in place of the copy, it passes.
+**Fix.** A daemon writes its file's device and inode into that file, and clears them when it stops in order. A file that names another is a copy from before such a stop, and is refused.
+
+**Cost.** After a crash, a state cannot be moved to another file system. It can still be renamed.
+
+**What is left,** by reading. A copy that is under way as the daemon stops can pass. So can a stale copy that is written back over the original's own files.
+
+**Tests.** `test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone`, in `tests/faults/test_lookalikes.py`, and `test_a_state_leaves_its_file_system_after_an_orderly_stop`.

@@ -24,7 +24,8 @@ class Tenant:
     def do(self, *orders):
         """Returns the last answer."""
         answers = [int(ask(self.process, order)) for order in orders]
-        assert not any(order.startswith("fork") and pid <= 0 for order, pid in zip(orders, answers)), "a fork failed"
+        for order, answer in zip(orders, answers):
+            assert answer >= 0 or not order.startswith("fork"), "a fork failed"  # To signal -1 would reach everybody.
         return answers[-1] if answers else None
 
     def mib(self):

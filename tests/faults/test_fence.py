@@ -10,7 +10,7 @@ import pytest
 
 from local_cluster import MiB, wait_until
 from record import resident_bytes
-from runs import ask, restart_host, tell
+from runs import ask, restart_host, shell, tell
 from tenants import TENANT, Tenant, anonymous_mib, assert_comes_to, assert_keeps, make_cgroup, samples, service
 
 __all__ = ["make_cgroup"]
@@ -52,6 +52,23 @@ def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_pa
              f"sh -c 'echo $$ > {cgroup.path}/cgroup.procs; exec {TENANT}' > {answers} &")
     wait_until(lambda: answers.exists() and answers.read_text() == "0\n0\n", what="the helper to finish")
     assert_keeps(graph.mib, 60)
+
+
+@pytest.mark.known_bug("helper-owns-reservation-beyond-its-cgroup", shows="was killed", depends_on_timing=True)
+def test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(32), make_rig(cache="256M")
+    script = shell(rig, "script", reserve="48M")
+    helper = f"sh -c 'echo $$ > {cgroup.path}/cgroup.procs; exec {TENANT}'"
+    assert ask(script, f"echo fill 96 | {helper} > /dev/null; echo $?") == "0", "the helper was killed"
+
+
+@pytest.mark.known_bug("second-fork-stalls-a-service", shows="the fork took", depends_on_timing=True)
+def test_a_service_that_has_an_idle_child_forks_again_at_once(make_rig):
+    rig = make_rig(link="100Mbit")
+    graph = Tenant(rig, "service", "fill 40", "fork-sleeper 60000", reserve="44M")
+    began = time.monotonic()
+    graph.do("fork-sleeper 60000")
+    assert time.monotonic() - began < 1, "the fork took over a second"
 
 
 @pytest.mark.known_bug("cgroup-kills", shows="was killed", depends_on_timing=True)
