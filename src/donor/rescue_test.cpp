@@ -47,9 +47,10 @@ class RescueTest : public DonorTest {
     }
   }
 
-  void beat_for(Duration duration, uint64_t unsafe_extents) {
+  void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0) {
     for (const Instant end = now + duration; now < end; run_for(2s))
-      ask(2, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1, .unsafe_extents = unsafe_extents});
+      ask(2, Kind::heartbeat, 0,
+          wire::Heartbeat{.boot = 1, .unsafe_extents = unsafe_extents, .copies_repaired = repaired});
   }
 };
 
@@ -68,9 +69,9 @@ TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
 TEST_F(RescueTest, AHostIsLeftToItselfWhileAnyDonorSeesItCope) {
   hold(0, {9});
   beat_for(60s, 0);
-  for (uint64_t unsafe = 20; unsafe != 0; --unsafe) beat_for(4s, unsafe);
+  for (uint64_t unsafe = 20; unsafe != 0; --unsafe) beat_for(4s, unsafe, 21 - unsafe);
   EXPECT_TRUE(rescues().empty());
-  beat_for(12s, 1);
+  beat_for(12s, 1, 20);
   EXPECT_EQ(count_holders(0, 9), 2);
 }
 
