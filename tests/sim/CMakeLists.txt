@@ -10,7 +10,7 @@ add_executable(simulator main.cpp)
 target_link_libraries(simulator PRIVATE farfence_sim absl::strings)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 add_test(NAME simulator COMMAND simulator 1 $<IF:$<BOOL:${FARFENCE_FUZZ}>,100,500>)  # Sanitized, a seed takes 7 times as long.
-add_test(NAME simulator_sieges COMMAND simulator 1000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,5,40>)
-set_tests_properties(simulator simulator_sieges PROPERTIES LABELS unit)
+add_test(NAME simulator.sieges COMMAND simulator 1000000001 $<IF:$<BOOL:${FARFENCE_FUZZ}>,5,40>)
+set_tests_properties(simulator simulator.sieges PROPERTIES LABELS unit)
 
 farfence_fuzz_test(host_fuzz SOURCES host_fuzz.cpp LIBRARIES farfence_sim)
