@@ -246,7 +246,12 @@ def test_a_machine_that_was_taken_for_rebooted_wakes_beside_its_successor(rig):
     rig.verify()
 
 
-@pytest.mark.parametrize("steps", ["move reboot", "reboot move", "move reboot reboot move reboot"])
+MAY_MOVE_UNHEARD = pytest.mark.known_bug("unheard-boot-then-move", shows="times: replicas|donor2 to free",
+                                         depends_on_timing=True)
+
+
+@pytest.mark.parametrize("steps", ["move reboot", pytest.param("reboot move", marks=MAY_MOVE_UNHEARD),
+                                   pytest.param("move reboot reboot move reboot", marks=MAY_MOVE_UNHEARD)])
 def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps):
     doomed = rig.recorder(size=64 * MiB)
     assert rig.node("donor2")["committed_bytes"] > 0

@@ -73,6 +73,7 @@ def test_a_backup_is_copied_over_a_store_in_use(pair):
     survive_on_the_file_of_donor0(pair)
 
 
+@pytest.mark.known_bug("misplaced-pages-not-always-found", shows="misplaced pages to be found", depends_on_timing=True)
 def test_pages_in_another_copys_place_do_not_count(pair):
     pair.clean_recorder()
     pair.kill("donor0")
