@@ -6,6 +6,8 @@
 
 **Cause.** Each handshake has a thread, so that none delays another.
 
-**Still open.** No fix was built. Waiting for greetings in one thread would not do, since a caller can fall silent after its greeting. The whole handshake would have to be driven by events.
+**Fix.** A `Handshake` takes one step for each message, and never waits for the next. Between steps its socket lies in the door's `epoll` set. Waiting only for greetings in that way would not have done, since a caller can fall silent after its greeting. A caller that has been silent for 30 s is shut down for reading, and so takes the path of one that hung up.
+
+**Cost.** A step that waits for the daemon itself, as for a reservation's frames, still has a thread. A daemon that is stopped now drops the handshakes under way instead of waiting up to 30 s for them, and their callers try again as after a kill.
 
 **Test.** `test_silent_callers_cost_the_daemon_few_threads`, in `tests/faults/test_kept_reservations.py`.

@@ -51,7 +51,9 @@ add_library(farfence_host STATIC
   daemon/arena/nudges.cpp
   daemon/arena/userfault.cpp
   daemon/commands.cpp
-  daemon/door.cpp
+  daemon/door/connection.cpp
+  daemon/door/door.cpp
+  daemon/door/handshake.cpp
   daemon/host_daemon.cpp
   daemon/log_writer.cpp
   daemon/pool_threads.cpp

@@ -113,7 +113,6 @@ def test_by_default_one_user_leaves_another_something_to_reserve(rig):
     execute([*as_nobody(rig, reserve="8M"), "true"], **{**NOBODY, "user": 65533})
 
 
-@pytest.mark.known_bug("silent-connections", shows="threads")
 def test_silent_callers_cost_the_daemon_few_threads(rig):
     def threads():
         return len(os.listdir(f"/proc/{rig.pid('host0')}/task"))

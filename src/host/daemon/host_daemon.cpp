@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
-#include "host/daemon/door.h"
+#include "host/daemon/door/door.h"
 #include "host/daemon/log_writer.h"
 #include "net/address.h"
 #include "net/resolver.h"

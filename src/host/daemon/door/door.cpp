@@ -1,0 +1,146 @@
+#include "host/daemon/door/door.h"
+
+#include <sys/epoll.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+constexpr size_t kHandshakesPerUser = 512;
+constexpr unsigned kMostIdlePorters = 4;
+constexpr Duration kPatience = 30s;
+constexpr std::chrono::milliseconds kLongestSleep = 1s;
+
+bool watch(const Fd& epoll, int socket, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = socket}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket, &event) == 0;
+}
+
+}  // namespace
+
+Result<Fd> Door::listen_at(const std::filesystem::path& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.native().size() >= sizeof address.sun_path) {
+    return fail("the socket's path is over {} bytes: {}", sizeof address.sun_path - 1, path.string());
+  }
+  path.native().copy(address.sun_path, sizeof address.sun_path);
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  if (const Fd probe(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+      connect(probe.get(), name, sizeof address) == 0) {
+    return fail("another host daemon is serving {}", path.string());
+  }
+  std::error_code reported_by_bind;
+  std::filesystem::create_directories(path.parent_path(), reported_by_bind);
+  if (std::filesystem::is_socket(path, reported_by_bind)) unlink(path.c_str());
+  Fd listening(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (bind(listening.get(), name, sizeof address) != 0 || chmod(path.c_str(), 0666) != 0 ||
+      listen(listening.get(), SOMAXCONN) != 0) {
+    return fail_errno("cannot listen at {}", path.string());
+  }
+  return listening;
+}
+
+Result<std::unique_ptr<Door>> Door::open(Fd listening, const Handshake::Parts& host) {
+  auto device = Userfault::open_device();
+  FARFENCE_TRY(device);
+  Fd epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll || !watch(epoll, listening.get(), EPOLLIN)) return fail_errno("cannot wait for callers");
+  std::unique_ptr<Door> door(new Door(std::move(listening), std::move(*device), std::move(epoll), host));
+  if (const std::lock_guard lock(door->mutex_); !door->add_porter()) return fail("cannot start a thread");
+  return door;
+}
+
+Door::Door(Fd socket, Fd device, Fd epoll, const Handshake::Parts& host)
+    : socket_(std::move(socket)),
+      device_(std::move(device)),
+      epoll_(std::move(epoll)),
+      host_(host),
+      clock_(2 * kLongestSleep) {}
+
+// The socket's file stays, which tells a program that starts meanwhile to wait for the next daemon.
+Door::~Door() {
+  std::unique_lock lock(mutex_);
+  closed_ = true;
+  shutdown(socket_.get(), SHUT_RDWR);
+  const auto porters = std::move(porters_);
+  lock.unlock();
+}
+
+bool Door::add_porter() try {
+  porters_.remove_if([](const auto& porter) { return porter.wait_for(0s) == std::future_status::ready; });
+  porters_.push_back(std::async(std::launch::async, [this] { attend(); }));
+  ++idle_porters_;
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+void Door::attend() {
+  pthread_setname_np(pthread_self(), "door");
+  for (;;) {
+    epoll_event event{};
+    const bool woken = epoll_wait(epoll_.get(), &event, 1, kLongestSleep.count()) == 1;
+    std::unique_lock lock(mutex_);
+    if (closed_) return;
+    hang_up_on_the_silent();
+    if (!woken) continue;
+    if (event.data.fd == socket_.get()) {
+      accept_caller(lock);
+      continue;
+    }
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, event.data.fd, nullptr);
+    auto handshake = std::move(awaited_.extract(event.data.fd).mapped().handshake);
+    if (--idle_porters_ == 0) add_porter();  // If that fails, other callers wait for this step.
+    lock.unlock();
+    const bool goes_on = handshake->step();
+    lock.lock();
+    if (goes_on) {
+      await_message(std::move(handshake));
+    } else {
+      users_.erase(users_.find(handshake->connection().user()));
+    }
+    if (idle_porters_ == kMostIdlePorters) return;
+    ++idle_porters_;
+  }
+}
+
+void Door::accept_caller(std::unique_lock<std::mutex>& lock) {
+  Fd accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (!accepted) {
+    if (errno == EAGAIN) return;
+    lock.unlock();
+    std::this_thread::sleep_for(10ms);  // Out of descriptors, until some process ends.
+    return;
+  }
+  host_.waits.on_accepted();
+  Connection connection(std::move(accepted));
+  if (users_.count(connection.user()) >= kHandshakesPerUser) {
+    connection.refuse(Refusal::limit, "too many of your processes are attaching at once");
+    return;
+  }
+  users_.insert(connection.user());
+  await_message(std::make_unique<Handshake>(std::move(connection), host_, device_.get()));
+}
+
+void Door::await_message(std::unique_ptr<Handshake> handshake) {
+  const Connection& connection = handshake->connection();
+  if (!watch(epoll_, connection.socket(), EPOLLIN | EPOLLONESHOT)) {
+    connection.refuse(Refusal::host, "the host daemon cannot wait for another caller");
+    users_.erase(users_.find(connection.user()));
+    return;
+  }
+  awaited_[connection.socket()] = {std::move(handshake), clock_.read(clock_now()) + kPatience};
+}
+
+// Each then comes to a porter, as a caller that has hung up.
+void Door::hang_up_on_the_silent() {
+  const Instant now = clock_.read(clock_now());
+  for (const auto& [socket, awaited] : awaited_) {
+    if (awaited.until < now) shutdown(socket, SHUT_RD);
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,117 @@
+#include "host/daemon/door/handshake.h"
+
+namespace farfence::host {
+namespace {
+
+using channel::Refusal;
+
+Refused blame_host(const std::string& reason) { return {Refusal::host, reason}; }
+Refused blame_client(const std::string& reason) { return {Refusal::invalid, reason}; }
+
+tl::unexpected<Refused> invalid(const std::string& reason) { return tl::unexpected(blame_client(reason)); }
+
+}  // namespace
+
+Handshake::Handshake(Connection connection, const Parts& host, int device)
+    : connection_(std::move(connection)), host_(host), device_(device) {}
+
+Handshake::~Handshake() {
+  if (watched_) host_.waits.end_handshake(*watched_);
+}
+
+bool Handshake::step() {
+  const Outcome outcome =
+      std::visit([this](auto caller) { return proceed(std::move(caller)); }, std::exchange(greeted_, {}));
+  if (!std::holds_alternative<std::monostate>(greeted_)) return true;
+  conclude(outcome);
+  return false;
+}
+
+Handshake::Outcome Handshake::proceed(std::monostate /*before_greeting*/) {
+  channel::Hello hello;
+  std::vector<Fd> unwanted;
+  const bool whole = connection_.receive(hello, unwanted);
+  if (hello.version != channel::kProtocolVersion) {
+    return invalid(fmt::format("the library speaks protocol {}, but the host daemon speaks {}", hello.version,
+                               channel::kProtocolVersion));
+  }
+  if (!whole) return invalid("malformed greeting");
+  if (hello.purpose == channel::Purpose::adopt) return adopt(hello.ticket);
+  if (hello.purpose != channel::Purpose::attach && hello.purpose != channel::Purpose::open_run)
+    return invalid("malformed greeting");
+  return admit(hello);
+}
+
+Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
+  watched_ = host_.waits.begin_handshake({hello.spec.name, connection_.pid(), clock_now()});
+  auto run = host_.admission.join(hello, connection_.user(), connection_.pid());
+  FARFENCE_TRY(run);
+  host_.cgroups.take_in({connection_.pid(), cache_of(*run)});
+  if (hello.purpose == channel::Purpose::open_run) return {};
+  auto link = host_.processes.new_link().map_error(blame_host);
+  FARFENCE_TRY(link);
+  connection_.answer({}, {device_, link->memory.get(), link->doorbell.get()});
+  greeted_ = Newcomer{std::move(*run), std::move(*link)};
+  return {};
+}
+
+Handshake::Outcome Handshake::adopt(uint64_t ticket) {
+  Child child = host_.processes.claim_child(ticket);
+  if (!child) return invalid("this daemon did not see that fork");
+  const auto& origin = child->origin();
+  host_.cgroups.take_in({connection_.pid(), cache_of(origin.run)});
+  connection_.answer({}, {origin.arena->fd(), origin.link.memory.get(), origin.link.doorbell.get()});
+  greeted_ = std::move(child);
+  return {};
+}
+
+Handshake::Outcome Handshake::proceed(Newcomer newcomer) {
+  auto client = receive_readiness().map_error(blame_client);
+  FARFENCE_TRY(client);
+  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
+  return host_.processes
+      .start_new(std::move(newcomer.run), std::move(client->userfaultfd), std::move(newcomer.link),
+                 client->ready.arena_address, connection_.pid())
+      .and_then([&](const auto& process) {
+        return host_.processes.enrol(process, connection_.pid(), std::move(client->evictor), client->ready);
+      })
+      .map_error(blame_host);
+}
+
+Handshake::Outcome Handshake::proceed(const Child& child) {
+  auto client = receive_readiness().map_error(blame_client);
+  FARFENCE_TRY(client);
+  return host_.processes.enrol(child, connection_.pid(), std::move(client->evictor), client->ready)
+      .map_error(blame_host);
+}
+
+Result<Handshake::Readiness> Handshake::receive_readiness() const {
+  channel::Ready ready;
+  std::vector<Fd> descriptors;
+  if (!connection_.receive(ready, descriptors) || descriptors.size() != 2)
+    return fail("the handshake broke off");
+  if (ready.arena_address % kPageBytes != 0) return fail("the arena does not start on a page");
+  FARFENCE_TRY(check_userfaultfd(descriptors[0].get()));
+  return Task::thread_of(connection_.pid(), std::move(descriptors[1])).map([&](Task&& evictor) {
+    return Readiness{ready, std::move(descriptors[0]), std::move(evictor)};
+  });
+}
+
+void Handshake::conclude(const Outcome& outcome) {
+  if (watched_) {
+    if (!outcome && outcome.error().refusal != Refusal::invalid) {
+      host_.refusals.note((*watched_)->run.view(), outcome.error().refusal, outcome.error().reason,
+                          clock_now());
+    }
+    host_.waits.end_handshake(*watched_);
+    watched_.reset();
+  }
+  if (outcome) {
+    connection_.answer({});
+  } else {
+    connection_.refuse(outcome.error().refusal, outcome.error().reason);
+  }
+  host_.processes.premake();
+}
+
+}  // namespace farfence::host
