@@ -8,6 +8,8 @@ add_library(farfence_cache STATIC
   curve/miss_curve.cpp
   curve/return_times.cpp
   ledger/ledger.cpp
+  ledger/ledger_members.cpp
+  ledger/ledger_runs.cpp
   ledger/plan.cpp
   ledger/shared_queue.cpp
   policy/alignment.cpp

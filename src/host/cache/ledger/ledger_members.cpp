@@ -1,0 +1,117 @@
+// How a run's processes come and go, and which of them owns its reservation.
+#include <ranges>
+#include <utility>
+
+#include "host/cache/ledger/ledger.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kForkGrace = 100ms;  // Most children exec sooner than this.
+
+Member* rightful_owner(RunEntry& run) {
+  if (run.reservation == 0 || run.divided) return nullptr;
+  if (run.owner != nullptr) return run.owner;
+  const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
+    return *member.title || member.notice.held >= enough_to_own(run.reservation);
+  });
+  return oldest == run.members.end() ? nullptr : &*oldest;
+}
+
+}  // namespace
+
+Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
+                     std::function<void()> wake, Instant now) {
+  now_ = clock_.read(now);
+  Member& member = run.members.emplace_back();
+  member.run = &run;
+  member.pid = pid;
+  member.title = &title;
+  member.wake = [] {};  // Its partition does not have the account yet.
+  member.shared = inherited;
+  if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
+  member.shared_until = now_ + kForkGrace;
+  member.demand = kWorkingMinimum;
+  member.last_complied = now_;
+  set_allowance(member, kWorkingMinimum);
+  if (shared_queue_) shared_queue_->admit(member, 0, 0, kWorkingMinimum);
+  choose_owner(run);
+  replan();
+  member.wake = std::move(wake);
+  return member;
+}
+
+// Its pages are there, whatever its target, so they get their frames at once.
+void Ledger::take_over(Member& member) {
+  member.earned = kUnlimited;
+  member.valued = member.shared;
+  end_grace(member);
+  cover_debt(member, kUnlimited);
+  replan();
+}
+
+void Ledger::leave(Member& member) {
+  choose_heir(member);
+  set_allowance(member, 0);
+  if (member.run->owner == &member) set_owner(*member.run, nullptr);
+  if (shared_queue_) shared_queue_->remove(member);
+  member.run->members.remove_if([&](const Member& other) { return &other == &member; });
+  replan();
+  hand_out_free_frames();
+}
+
+// A child can copy every page that it inherits, unseen. So a run has one fork's worth of debt at a time,
+// beyond its overdraft. A child that is stopped copies nothing, and may be waiting for its parent.
+bool Ledger::may_fork(Member& parent) {
+  auto relatives = parent.run->members | std::views::filter([&](const Member& member) {
+                     return &member != &parent && !member.stalled;
+                   });
+  const auto is_affordable = [&] {
+    uint64_t owed = 0;
+    for (const Member& member : relatives) owed += member.shared + std::min(member.debt, member.excess());
+    return owed <= overdraft_bound();
+  };
+  if (is_affordable()) return true;
+  for (Member& member : relatives) end_grace(member);
+  replan();
+  for (Member& member : relatives) cover_debt(member, member.target);
+  return is_affordable();
+}
+
+// Not when a member leaves, which all do in turn if the daemon gives up.
+void Ledger::choose_owner(RunEntry& run) {
+  Member* const owner = rightful_owner(run);
+  if (owner == run.owner) return;
+  for (Member& member : run.members) *member.title = &member == owner;
+  set_owner(run, owner);
+}
+
+void Ledger::set_owner(RunEntry& run, Member* owner) {
+  free_ += static_cast<int64_t>(run.charge());
+  run.owner = owner;
+  free_ -= static_cast<int64_t>(run.charge());
+}
+
+void Ledger::end_grace(Member& member) {
+  if (member.shared == 0) return;
+  member.demand += with_slack(member.shared);
+  member.debt += std::exchange(member.shared, 0);
+  member.last_grew = now_;
+}
+
+// When a parent goes, the pages that its largest child has of it are copies no longer.
+void Ledger::choose_heir(const Member& leaver) {
+  const auto held = [](const Member& member) { return member.notice.held.load(); };
+  auto copies = leaver.run->members | std::views::filter([&](const Member& member) {
+                  return &member != &leaver && member.is_copy();
+                });
+  if (copies.empty()) return;
+  Member& heir = *std::ranges::max_element(copies, {}, held);
+  const bool is_parent = !leaver.is_copy() && 2 * held(leaver) >= held(heir);
+  if (!is_parent && leaver.run->members.size() > 2) return;
+  heir.earned = kUnlimited;
+  heir.valued = std::max(heir.valued, std::min(leaver.valued, held(heir)));
+  end_grace(heir);
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,223 @@
+// How runs open and close, and which reservations they are promised.
+#include <ranges>
+#include <utility>
+
+#include "host/cache/ledger/ledger.h"
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kHold = 10s;
+
+double mebibytes(uint64_t frames) { return static_cast<double>(frames) * kPageBytes / (1 << 20); }
+
+// Never reserved, so that other programs can still run.
+uint64_t kept_back(uint64_t frames) { return std::max(frames / 64, 4 * kWorkingMinimum); }
+
+uint64_t limit_in(const channel::RunSpec& spec) {
+  return spec.limit_bytes == 0 ? kUnlimited : frames_in(spec.limit_bytes);
+}
+
+void set_terms(RunEntry& run, const channel::RunSpec& spec) {
+  run.stated_limit = limit_in(spec);
+  run.divided = spec.divide_reservation != 0;
+  run.stated_class = spec.run_class;
+}
+
+bool is_vacant_standing(const RunEntry& run) { return !run.open && run.standing > 0; }
+
+}  // namespace
+
+Result<> Ledger::add_standing(const std::string& name, uint64_t bytes) {
+  if (shared_queue_) return {};
+  if (std::ranges::count(runs_, name, &RunEntry::name) > 0) {
+    return fail("there are two standing reservations named {}", name);
+  }
+  RunEntry run{.name = name, .standing = frames_in(bytes), .open = false, .owed = frames_in(bytes)};
+  FARFENCE_TRY(check_room(run, run.standing));
+  RunEntry& added = runs_.emplace_back(std::move(run));
+  set_reservation(added, added.standing);
+  return {};
+}
+
+Result<RunEntry*> Ledger::open(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
+  RunEntry& run = find_or_add(spec, applicant);
+  if (auto changed = change(run, spec, now); !changed) {
+    run.open = false;
+    if (run.promised() == 0) remove(run);
+    return tl::unexpected(changed.error());
+  }
+  const auto is_users = [&](const RunEntry& other) {
+    return other.is_hold() && other.user == applicant.user;
+  };
+  release_holds([&](const RunEntry& hold) {
+    uint64_t held = 0;
+    for (const RunEntry& other : runs_) held += is_users(other) ? other.reservation : 0;
+    return is_users(hold) && held > frames_in(applicant.may_hold_bytes);
+  });
+  return &run;
+}
+
+RunEntry& Ledger::reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now) {
+  now_ = clock_.read(now);
+  RunEntry& run = find_or_add(spec, applicant);
+  set_terms(run, spec);
+  if (run.standing > 0 || shared_queue_) return run;
+  run.owed = std::min(frames_in(spec.reserve_bytes), run.stated_limit);
+  auto vacant = runs_ | std::views::filter(is_vacant_standing);
+  for (RunEntry& other : vacant) set_reservation(other, 0);
+  gather_what_is_owed(run);
+  for (RunEntry& other : vacant) gather_what_is_owed(other);
+  return run;
+}
+
+Result<> Ledger::change(RunEntry& run, const channel::RunSpec& spec, Instant now) {
+  now_ = clock_.read(now);
+  const uint64_t asked = run.standing > 0 ? run.standing : frames_in(spec.reserve_bytes);
+  const uint64_t reservation = shared_queue_ ? 0 : asked;
+  const uint64_t limit = limit_in(spec);
+  if (limit < kWorkingMinimum) {
+    return fail("a limit must be at least {} KiB", kWorkingMinimum * kPageBytes / 1024);
+  }
+  if (run.standing == 0 && limit < reservation) {
+    return fail("the limit of {:.1f} MiB is below the reservation of {:.1f} MiB", mebibytes(limit),
+                mebibytes(reservation));
+  }
+  const bool is_raised = reservation > run.promised();
+  if (is_raised) FARFENCE_TRY(check_room(run, reservation));
+  set_terms(run, spec);
+  run.refusal.clear();
+  run.owed = std::min(run.owed, reservation);
+  gather(run, is_raised ? reservation : std::min(reservation, run.reservation));
+  return {};
+}
+
+void Ledger::close(RunEntry& run) {
+  FARFENCE_CHECK(run.members.empty());
+  run.open = false;
+  if (run.standing > 0) return;
+  const bool restarted_already = std::ranges::any_of(runs_, [&](const RunEntry& other) {
+    return other.open && other.gathering() && other.name == run.name && other.user == run.user;
+  });
+  if (run.granted == 0 || restarted_already) return remove(run);
+  run.held_until = now_ + kHold;
+  run.owed = 0;
+  set_reservation(run, run.granted);
+}
+
+void Ledger::take_standing(RunEntry& run) {
+  const auto vacant = std::ranges::find_if(
+      runs_, [&](const RunEntry& other) { return is_vacant_standing(other) && other.name == run.name; });
+  if (vacant == runs_.end()) return;
+  move_standing(*vacant, run);
+  remove(*vacant);
+}
+
+void Ledger::give_up_standing(RunEntry& run) {
+  if (run.standing > 0) move_standing(run, runs_.emplace_back(RunEntry{.name = run.name, .open = false}));
+}
+
+// The frames in escrow go with it, so it depends on no neighbour.
+void Ledger::move_standing(RunEntry& from, RunEntry& to) {
+  to.owed = to.standing = std::exchange(from.standing, 0);
+  from.owed = 0;
+  const uint64_t reservation = std::min(to.standing, to.reservation + std::exchange(from.reservation, 0));
+  to.granted += std::exchange(from.granted, 0);
+  to.refusal.clear();
+  to.last_gathered = now_;
+  set_escrow(to, to.escrow + from.escrow);
+  set_escrow(from, 0);
+  choose_owner(from);
+  set_reservation(to, reservation);
+}
+
+uint64_t Ledger::unreserved() const {
+  uint64_t reserved = 0;
+  for (const RunEntry& run : runs_) reserved += with_slack(run.reservation);
+  return frames_ - reserved;
+}
+
+uint64_t Ledger::room_for(const RunEntry& run,
+                          const std::function<uint64_t(const RunEntry&)>& claim_of) const {
+  uint64_t room = frames_ - kept_back(frames_);
+  for (const RunEntry& other : runs_) {
+    if (&other != &run && !other.is_hold()) room = minus_or_zero(room, with_slack(claim_of(other)));
+  }
+  return without_slack(room);
+}
+
+Result<> Ledger::check_room(const RunEntry& run, uint64_t reservation) const {
+  const uint64_t room = room_for(run, &RunEntry::promised);
+  if (reservation <= room) return {};
+  return fail("cannot reserve {:.1f} MiB: only {:.1f} MiB of the {:.1f} MiB cache is left to reserve",
+              mebibytes(reservation), mebibytes(room), mebibytes(frames_));
+}
+
+// A standing reservation, or else the user's hold of that name, or else a new record.
+RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& applicant) {
+  auto run = std::ranges::find_if(runs_, [&](const RunEntry& closed) {
+    return !closed.open && closed.name == spec.name.view() &&
+           (closed.standing > 0 ? applicant.may_take_standing
+                                : closed.user == applicant.user && spec.reserve_bytes > 0);
+  });
+  if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = std::string(spec.name.view())});
+  run->user = applicant.user;
+  run->open = true;
+  run->room = kUnlimited;
+  run->rooms.clear();
+  return *run;
+}
+
+void Ledger::gather(RunEntry& run, uint64_t reservation) {
+  release_holds([&](const RunEntry&) {
+    return with_slack(reservation) + kept_back(frames_) > unreserved() + with_slack(run.reservation);
+  });
+  run.last_gathered = now_;
+  set_reservation(run, reservation);
+}
+
+void Ledger::gather_what_is_owed(RunEntry& run) {
+  if (run.reservation >= run.owed) return;
+  const uint64_t fits = std::min(run.owed, room_for(run, &RunEntry::reservation));
+  if (fits > run.reservation) gather(run, fits);
+}
+
+void Ledger::remove(RunEntry& run) {
+  set_reservation(run, 0);
+  runs_.remove_if([&](const RunEntry& other) { return &other == &run; });
+}
+
+void Ledger::release_holds(const std::function<bool(const RunEntry&)>& wanted) {
+  for (;;) {
+    auto holds =
+        runs_ | std::views::filter([&](const RunEntry& run) { return run.is_hold() && wanted(run); });
+    if (holds.empty()) return;
+    remove(*std::ranges::min_element(holds, {}, &RunEntry::held_until));
+  }
+}
+
+void Ledger::set_reservation(RunEntry& run, uint64_t reservation) {
+  run.reservation = reservation;
+  run.granted = std::min(run.granted, reservation);
+  choose_owner(run);
+  set_escrow(run, std::min(run.escrow, with_slack(reservation)));
+  hand_out_free_frames();
+  replan();
+}
+
+void Ledger::give_up_gathering(RunEntry& run) {
+  std::string holders;
+  for (const RunEntry& other : runs_) {
+    for (const Member& member : other.members) {
+      if (member.stalled && holders.size() < 80)
+        holders += fmt::format(", {} (pid {})", other.name, member.pid);
+    }
+  }
+  run.refusal = fmt::format(
+      "cannot reserve {:.1f} MiB: {:.1f} MiB of it is held by processes that are stopped or whose pages "
+      "cannot leave{}",
+      mebibytes(run.reservation), mebibytes(with_slack(run.reservation) - run.escrow), holders);
+  set_reservation(run, run.granted);
+}
+
+}  // namespace farfence::host
