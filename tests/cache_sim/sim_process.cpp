@@ -12,7 +12,7 @@ constexpr Duration kStreamedPageTime = 1500ns;
 }  // namespace
 
 SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
-    : membership_(run.join(0, inherited, *title_, [] {}, now)), states_(pages), touched_(pages) {
+    : membership_(run.join(0, inherited, *record_, [] {}, now)), states_(pages), touched_(pages) {
   membership_.policy->set_stored_test(
       [this](Page page) { return page < states_.size() && states_[page] == State::remote; });
   std::fill_n(touched_.begin(), inherited, true);

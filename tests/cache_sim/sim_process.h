@@ -37,7 +37,7 @@ class SimProcess {
   void make_room();
   [[nodiscard]] uint64_t free_frames() const;
 
-  std::unique_ptr<std::atomic<bool>> title_ = std::make_unique<std::atomic<bool>>();
+  std::unique_ptr<host::MemberRecord> record_ = std::make_unique<host::MemberRecord>();
   host::Membership membership_;
   std::vector<State> states_;
   std::vector<bool> touched_;

@@ -10,7 +10,7 @@ import pytest
 
 from local_cluster import MiB, wait_until
 from record import resident_bytes
-from runs import ask, restart_host, shell, tell
+from runs import ask, reserved_mib, restart_host, shell, tell
 from tenants import TENANT, Tenant, anonymous_mib, assert_comes_to, assert_keeps, make_cgroup, samples, service
 
 __all__ = ["make_cgroup"]
@@ -54,12 +54,30 @@ def test_a_helpers_cgroup_confines_only_the_helper(make_cgroup, make_rig, tmp_pa
     assert_keeps(graph.mib, 60)
 
 
-@pytest.mark.known_bug("helper-owns-reservation-beyond-its-cgroup", shows="was killed", depends_on_timing=True)
 def test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(32), make_rig(cache="256M")
     script = shell(rig, "script", reserve="48M")
     helper = f"sh -c 'echo $$ > {cgroup.path}/cgroup.procs; exec {TENANT}'"
     assert ask(script, f"echo fill 96 | {helper} > /dev/null; echo $?") == "0", "the helper was killed"
+
+
+def test_such_a_helper_leaves_the_reservation_to_a_service_that_starts_later(make_cgroup, make_rig, tmp_path):
+    cgroup, rig = make_cgroup(40), make_rig(cache="256M")
+    graph, answers = Tenant(rig, "service", reserve="48M"), tmp_path / "answers"
+    graph.do(f"shell (echo fill 96; echo check; sleep 60) | "
+             f"sh -c 'echo $$ > {cgroup.path}/cgroup.procs; exec {TENANT}' > {answers} &")
+    wait_until(lambda: answers.exists() and answers.read_text() == "0\n0\n", what="the helper to finish")
+    graph.do("fill 48")
+    assert_comes_to(lambda: reserved_mib(rig, graph.process), 48)
+
+
+def test_the_heir_of_a_configured_reservation_is_paged_in_a_cgroup_that_is_smaller(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(40), make_rig(cache="256M", reservations="graph=64M")
+    holder, heir = shell(rig, "graph"), Tenant(rig, "graph", "fill 4", cgroup=cgroup)
+    tell(holder, "exit")
+    wait_until(lambda: reserved_mib(rig, heir.process), what="the reservation to pass")
+    assert ask(heir.process, "fill 96") == "0", "the heir was killed"
+    heir.do("check")
 
 
 @pytest.mark.known_bug("second-fork-stalls-a-service", shows="the fork took", depends_on_timing=True)
@@ -117,7 +135,6 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
     assert_keeps(graph.mib, 21, seconds=3)
 
 
-@pytest.mark.known_bug("restart-charges-stopped-children", shows="after the restart", depends_on_timing=True)
 def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
     rig = make_rig(link="1Gbit")
     graph = Tenant(rig, "service", "fill 24", "serve")

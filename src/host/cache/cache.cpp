@@ -73,18 +73,35 @@ class OpenRun final : public CacheRun {
     return holding;
   }
 
-  void confine(Part part, uint64_t frames) override {
+  void confine(Part part, Room room) override {
     const std::scoped_lock lock(parts_.books.mutex);
-    (part ? run_.rooms[*part] : run_.room) = std::max(frames, kWorkingMinimum);
-    if (part && frames == kUnlimited) run_.rooms.erase(*part);
+    room.now = std::max(room.now, kWorkingMinimum);
+    if (!part) {
+      run_.room = room.now;
+    } else if (room == Room()) {
+      run_.rooms.erase(*part);
+    } else {
+      run_.rooms[*part] = room;
+    }
   }
 
-  Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
+  [[nodiscard]] std::optional<int> possible_launcher() const override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    const bool contested = std::ranges::any_of(run_.members, &Member::contests_reservation);
+    return contested ? std::optional(run_.owner->pid) : std::nullopt;
+  }
+
+  void judge_launcher(int pid, bool only_waits) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    if (run_.owner != nullptr && run_.owner->pid == pid) parts_.books.ledger.judge_launcher(run_, only_waits);
+  }
+
+  Membership join(int pid, uint64_t inherited, MemberRecord& record, std::function<void()> wake,
                   Instant now) override {
     std::unique_lock steering_lock(parts_.steering_mutex);
     Member& member = [&]() -> Member& {
       const std::scoped_lock lock(parts_.books.mutex);
-      return parts_.books.ledger.join(run_, pid, inherited, title, std::move(wake), now);
+      return parts_.books.ledger.join(run_, pid, inherited, record, std::move(wake), now);
     }();
 
     auto account = std::make_unique<Account>(
@@ -134,6 +151,11 @@ class HostCache final : public Cache {
     const std::scoped_lock lock(parts_.books.mutex);
     return std::make_unique<OpenRun>(parts_,
                                      parts_.steering.add(parts_.books.ledger.reopen(spec, applicant, now)));
+  }
+
+  void finish_restoring() override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    parts_.books.ledger.finish_restoring();
   }
 
   std::vector<Shortfall> shortfalls() override {

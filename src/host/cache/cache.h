@@ -1,7 +1,6 @@
 // The host's cache: who holds how many frames, and why. Safe for any thread.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -12,6 +11,7 @@
 #include "base/result.h"
 #include "channel/attach.h"
 #include "host/cache/frame_account.h"
+#include "host/cache/member_record.h"
 #include "host/cache/page_policy.h"
 
 namespace farfence::host {
@@ -43,6 +43,16 @@ struct Shortfall {
   std::string name;
   uint64_t promised_bytes = 0;
   uint64_t granted_bytes = 0;
+};
+
+inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
+
+// What memory cgroups leave to a run or a process, in frames.
+struct Room {
+  uint64_t now = kUnlimited;
+  uint64_t at_most = kUnlimited;  // If it were alone there.
+
+  bool operator==(const Room&) const = default;
 };
 
 struct Membership {
@@ -81,14 +91,19 @@ class CacheRun {
   using Part = std::optional<int>;
   [[nodiscard]] virtual Holding holding_of(Part part) const = 0;
   [[nodiscard]] Holding holding() const { return holding_of(std::nullopt); }
-  // A second limit, beside the one in its spec. Like that one, it yields to the reservation.
-  virtual void confine(Part part, uint64_t frames) = 0;
+  // A second limit, beside the one in its spec. Unlike that one, it goes before the reservation.
+  virtual void confine(Part part, Room room) = 0;
+
+  // The owner's pid, if it uses under half of the reservation, and a program that the run has started could
+  // use it.
+  [[nodiscard]] virtual std::optional<int> possible_launcher() const = 0;
+  // If that process only waits for its children, the reservation is for them. Otherwise they are its helpers.
+  virtual void judge_launcher(int pid, bool only_waits) = 0;
 
   // `inherited` frames are already resident, after a fork or a daemon restart; the allowance starts above
   // them. `wake` is called, from any thread and without blocking, when the target changes or frames come
-  // free. `title` is set once the process owns the reservation. After a restart, the process whose title is
-  // set must join first.
-  virtual Membership join(int pid, uint64_t inherited, std::atomic<bool>& title, std::function<void()> wake,
+  // free. After a restart, the process whose record says that it owns the reservation must join first.
+  virtual Membership join(int pid, uint64_t inherited, MemberRecord& record, std::function<void()> wake,
                           Instant now) = 0;
 
   // The miss curve, the quota, and the reasons for the last moves.
@@ -107,6 +122,8 @@ class Cache {
   // What does not fit is owed to it, and granted as soon as there is room.
   virtual std::unique_ptr<CacheRun> reopen_run(const channel::RunSpec& spec, const Applicant& applicant,
                                                Instant now) = 0;
+  // Every process has been taken over, so the frames that are free now are nobody's.
+  virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;

@@ -14,7 +14,11 @@ struct FrameUsage {
   Duration total_stall{};       // Summed over those misses.
 };
 
-enum class Overdraft : uint8_t { within_cache, beyond_cache };
+enum class Overdraft : uint8_t {
+  within_cache,
+  beyond_cache,
+  for_pins  // Beyond the cache too. The pages will not leave, so the run also claims its fair share for them.
+};
 
 // One partition's standing with the host's cache. Called under the partition's lock, on the fault path.
 //

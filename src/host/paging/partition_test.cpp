@@ -95,7 +95,7 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
   channel::Channel& channel_ = *channel_memory_.as<channel::Channel>();
   std::unique_ptr<Cache> cache_ = Cache::create({.bytes = 64 << 20}).value();
   std::unique_ptr<CacheRun> run_ = cache_->open_run({.reserve_bytes = 16 << 20}, {}, now_).value();
-  Membership member_ = run_->join(1, 0, replicas_.record.owns_reservation, [] {}, now_);
+  Membership member_ = run_->join(1, 0, replicas_.record.member, [] {}, now_);
   const PartitionParts parts_{fleet_, link_, terms_,          replicas_,      channel_,
                               *this,  *this, *member_.frames, *member_.policy};
   Lane lane_{*this, 1};

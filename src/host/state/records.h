@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "channel/attach.h"
 #include "crypto/page_seal.h"
+#include "host/cache/member_record.h"
 #include "host/state/boot.h"
 #include "host/state/losses.h"
 #include "wire/messages.h"
@@ -95,7 +96,7 @@ struct PartitionRecord {
   Key key;          // Children of fork inherit the key and the ticket.
   uint64_t ticket;  // A secret from which its extents' tickets derive.
   uint64_t fork;    // Tells it from its relatives. Zero unless it is a child.
-  std::atomic<bool> owns_reservation;
+  MemberRecord member;
   std::atomic<Instant> calm_at;  // No wait that is still going on began before this. Zero until it is known.
   std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;

@@ -18,9 +18,10 @@ constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
 
 class Heap {
  public:
-  void fill(size_t mib, int flags) {
+  void fill(size_t mib, int flags, int more_protection = 0) {
     pages_ = mib * kPagesPerMiB;
     base_ = checked(mmap(nullptr, bytes(), PROT_READ | PROT_WRITE, flags, -1, 0));
+    if (more_protection != 0 && protect(PROT_READ | PROT_WRITE | more_protection) != 0) std::abort();
     sweep(/*writing=*/true);
   }
   void sweep(bool writing) {
@@ -137,6 +138,8 @@ long obey(Heap& heap, const std::string& line) {
   std::istringstream(line) >> order >> number;
   if (order == "fill" || order == "fill-local") {
     heap.fill(number, order == "fill" ? kAnonymous : MAP_SHARED | MAP_ANONYMOUS);
+  } else if (order == "fill-pinned") {
+    heap.fill(number, kAnonymous, PROT_EXEC);
   } else if (order == "serve") {
     repeat([&heap, random = std::minstd_rand(getpid())]() mutable {
       for (int touch = 0; touch < 16; ++touch) heap.touch_any(random);

@@ -33,9 +33,10 @@ Daemon::Daemon(Stage& shared, HostState& state)
   std::vector<Process*> survivors;
   for (const auto& process : host.processes) survivors.push_back(process.get());
   std::ranges::reverse(survivors);  // A real daemon finds them in no particular order.
-  std::ranges::stable_partition(survivors,
-                                [](Process* process) { return process->record->owns_reservation.load(); });
+  std::ranges::stable_partition(
+      survivors, [](Process* process) { return process->record->member.owns_reservation.load(); });
   for (Process* process : survivors) resume(*process, *open_run(process->run), true);
+  cache_->finish_restoring();
   fleet_thread_.wake();
   cache_thread_.wake();
 }

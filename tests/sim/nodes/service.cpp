@@ -12,8 +12,7 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
       run_(run),
       replicas_(std::move(replicas)),
       membership_(run.cache->join(
-          0, process.memory.mapped(), replicas_->record.owns_reservation, [this] { wake_for_upkeep(); },
-          daemon.now())),
+          0, process.memory.mapped(), replicas_->record.member, [this] { wake_for_upkeep(); }, daemon.now())),
       partition_(std::make_unique<host::Partition>(
           host::PartitionParts{daemon.fleet, daemon.link, run.terms, *replicas_, process.channel(), *this,
                                *this, *membership_.frames, *membership_.policy},

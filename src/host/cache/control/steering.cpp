@@ -71,6 +71,7 @@ bool Steering::tick(Instant now) {
   const std::scoped_lock lock(books_.mutex);
   for (const SteeredRun& steered : runs_) {
     steered.run->quota = steered.tenant.quota;
+    steered.run->fair_share = steered.tenant.fair_share;
     for (Account* account : steered.accounts) account->update_member();
   }
   return books_.ledger.tick(now);

@@ -10,13 +10,12 @@
 
 #include "base/geometry.h"
 #include "channel/attach.h"
-#include "host/cache/frame_account.h"
+#include "host/cache/cache.h"
 
 namespace farfence::host {
 
 // Every process gets this much at once, and keeps it: enough for any one instruction or system call.
 inline constexpr uint64_t kWorkingMinimum = 64;
-inline constexpr uint64_t kUnlimited = UINT64_MAX / 4;
 
 constexpr uint64_t minus_or_zero(uint64_t a, uint64_t b) { return a > b ? a - b : 0; }
 
@@ -61,13 +60,18 @@ struct Member {
   int pid = 0;
   std::function<void()> wake;
   Notice notice;
-  std::atomic<bool>* title = nullptr;  // Where the next daemon will read that it is its run's owner.
+  MemberRecord* record = nullptr;
+  uint64_t recorded_debt = 0;  // As it was when it joined.
+  // A launcher has yielded the reservation to a program that it waits for. A helper is not such a program.
+  enum class Role : uint8_t { unknown, launcher, helper } role = Role::unknown;
 
   uint64_t allowance = 0;
   uint64_t target = 0;
   uint64_t reserved = 0;
   uint64_t overdraft = 0;
   Instant last_overdrawn;  // Or tried to.
+  Instant pins_until;      // It has lately been short of frames for pages that cannot leave.
+  bool pinning = false;
 
   // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
   uint64_t shared = 0;
@@ -92,6 +96,8 @@ struct Member {
   [[nodiscard]] uint64_t used() const { return allowance + debt; }
   [[nodiscard]] uint64_t excess() const { return minus_or_zero(used(), target); }
   [[nodiscard]] bool is_copy() const { return earned != kUnlimited; }
+  [[nodiscard]] bool could_hold_reservation() const;
+  [[nodiscard]] bool contests_reservation() const;
 };
 
 // A run's reservation belongs to one member, its owner: the oldest that has made real use of it. Until there
@@ -102,9 +108,9 @@ struct RunEntry {
   bool divided = false;
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
-  uint64_t room = kUnlimited;     // What its memory cgroups leave it.
-  std::map<int, uint64_t> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
-  uint64_t standing = 0;          // From the host's configuration. Such a record outlives its run.
+  uint64_t room = kUnlimited;  // What its memory cgroups leave it.
+  std::map<int, Room> rooms;   // By pid: what is left by cgroups that hold only a part of the run.
+  uint64_t standing = 0;       // From the host's configuration. Such a record outlives its run.
   bool open = true;
   Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
@@ -115,15 +121,20 @@ struct RunEntry {
   Instant last_gathered;
   std::string refusal;
 
-  uint64_t quota = 0;      // By the controller. What the run does not use of it goes to others.
+  uint64_t quota = 0;  // By the controller. What the run does not use of it goes to others.
+  uint64_t fair_share = 0;
   uint64_t allowance = 0;  // Of its members together.
   std::list<Member> members;
   Member* owner = nullptr;
 
   [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room); }
-  [[nodiscard]] uint64_t room_of(const Member& member) const {
+  [[nodiscard]] Room room_of(const Member& member) const {
     const auto own = rooms.find(member.pid);
-    return own == rooms.end() ? kUnlimited : own->second;
+    return own == rooms.end() ? Room() : own->second;
+  }
+  // What the reservation comes to, with its slack, in the cgroups that are charged for it.
+  [[nodiscard]] uint64_t usable_reservation() const {
+    return std::min({with_slack(reservation), room, owner != nullptr ? room_of(*owner).now : kUnlimited});
   }
   [[nodiscard]] uint64_t promised() const { return std::max(reservation, owed); }
   [[nodiscard]] bool latency() const {
@@ -140,5 +151,16 @@ struct RunEntry {
   [[nodiscard]] uint64_t unused_escrow() const { return minus_or_zero(escrow, covered()); }
   [[nodiscard]] uint64_t charge() const { return allowance + unused_escrow(); }
 };
+
+inline bool Member::could_hold_reservation() const {
+  return run->room_of(*this).at_most >= with_slack(run->reservation);
+}
+
+// It may be the service, under a launcher that was large enough to become the owner.
+inline bool Member::contests_reservation() const {
+  return run->owner != nullptr && run->owner != this && 2 * run->owner->notice.held < run->reservation &&
+         role == Role::unknown && !is_copy() && could_hold_reservation() &&
+         (demand > target || notice.held >= enough_to_own(run->reservation));
+}
 
 }  // namespace farfence::host

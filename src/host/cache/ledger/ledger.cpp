@@ -10,10 +10,11 @@ namespace {
 
 constexpr Duration kDemandMemory = 1s;
 constexpr Duration kOverdraftMemory = 1s;
+constexpr Duration kPinMemory = 10s;
 // How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
-constexpr Duration kGatheringTimeout = 2s;  // Without a single frame given up.
+constexpr Duration kGatheringTimeout = 2s;    // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr Duration kLongestTick = 250ms;
 constexpr uint64_t kLeastOverdraft = 2048;
@@ -22,6 +23,15 @@ uint64_t overdraft_of(const RunEntry& run) {
   uint64_t drawn = 0;
   for (const Member& member : run.members) drawn += member.overdraft;
   return drawn;
+}
+
+// In a cgroup, a reservation changes hands only as fast as the launcher's pages leave.
+uint64_t kept_by_launchers(const RunEntry& run) {
+  if (run.room == kUnlimited && run.rooms.empty()) return 0;
+  uint64_t kept = 0;
+  for (const Member& member : run.members)
+    kept += member.role == Member::Role::launcher ? member.excess() : 0;
+  return kept;
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -56,7 +66,9 @@ void Ledger::ask(Member& member, uint64_t frames) {
   }
   cover_debt(member, member.target);
   const uint64_t due = std::min(frames, minus_or_zero(member.target, member.used()));
-  const uint64_t given = std::min(due, within_reach(member));
+  const uint64_t given =
+      std::min({due, within_reach(member),
+                minus_or_zero(member.target, member.used() + kept_by_launchers(*member.run))});
   set_allowance(member, member.allowance + given);
   if (given > 0) member.last_grew = now_;
   member.notice.waiting = given < due;
@@ -66,6 +78,7 @@ void Ledger::ask(Member& member, uint64_t frames) {
 // The cache is overfilled by one run's bound at most. Neighbours make up for what many runs draw beyond that.
 bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   member.last_overdrawn = now_;
+  if (reach == Overdraft::for_pins) member.pins_until = now_ + kPinMemory;
   if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
   if (reach == Overdraft::within_cache && frames > available()) return false;
   member.overdraft += frames;
@@ -162,6 +175,8 @@ void Ledger::cover_debt(Member& member, uint64_t most) {
 
 void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (now >= member.shared_until) end_grace(member);
+  member.record->inherited_debt = member.is_copy() ? member.shared + member.debt : 0;
+  member.pinning = now < member.pins_until;
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;

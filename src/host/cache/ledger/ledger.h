@@ -30,10 +30,12 @@ class Ledger {
   void take_standing(RunEntry& run);
   void give_up_standing(RunEntry& run);
 
-  Member& join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
-               std::function<void()> wake, Instant now);
+  Member& join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& record, std::function<void()> wake,
+               Instant now);
   void take_over(Member& member);
+  void finish_restoring();
   void leave(Member& member);
+  void judge_launcher(RunEntry& run, bool only_waits);
   [[nodiscard]] bool may_fork(Member& parent);
 
   void ask(Member& member, uint64_t frames);

@@ -13,20 +13,23 @@ Member* rightful_owner(RunEntry& run) {
   if (run.reservation == 0 || run.divided) return nullptr;
   if (run.owner != nullptr) return run.owner;
   const auto oldest = std::ranges::find_if(run.members, [&](const Member& member) {
-    return *member.title || member.notice.held >= enough_to_own(run.reservation);
+    return member.record->owns_reservation ||
+           (member.role != Member::Role::launcher && member.could_hold_reservation() &&
+            member.notice.held >= enough_to_own(run.reservation));
   });
   return oldest == run.members.end() ? nullptr : &*oldest;
 }
 
 }  // namespace
 
-Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<bool>& title,
+Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& record,
                      std::function<void()> wake, Instant now) {
   now_ = clock_.read(now);
   Member& member = run.members.emplace_back();
   member.run = &run;
   member.pid = pid;
-  member.title = &title;
+  member.record = &record;
+  member.recorded_debt = std::min(record.inherited_debt.load(), inherited);
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
   if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
@@ -41,23 +44,50 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, std::atomic<boo
   return member;
 }
 
-// Its pages are there, whatever its target, so they get their frames at once.
+// Its pages are there, whatever its target, so those that had frames get them again at once. Its debt gets
+// none before every other process has had its own back.
 void Ledger::take_over(Member& member) {
-  member.earned = kUnlimited;
-  member.valued = member.shared;
+  member.earned = member.recorded_debt == 0 ? kUnlimited : kWorkingMinimum;
+  member.valued = member.shared -= member.recorded_debt;
   end_grace(member);
   cover_debt(member, kUnlimited);
+  member.shared = member.recorded_debt;
+  member.shared_until = kNever;
+  set_allowance(member, member.allowance);
   replan();
+}
+
+void Ledger::finish_restoring() {
+  for (RunEntry& run : runs_) {
+    for (Member& member : run.members) member.shared_until = std::min(member.shared_until, now_ + kForkGrace);
+  }
 }
 
 void Ledger::leave(Member& member) {
   choose_heir(member);
   set_allowance(member, 0);
   if (member.run->owner == &member) set_owner(*member.run, nullptr);
+  for (Member& relative : member.run->members) {
+    if (member.run->owner == nullptr) relative.role = Member::Role::unknown;
+  }
   if (shared_queue_) shared_queue_->remove(member);
   member.run->members.remove_if([&](const Member& other) { return &other == &member; });
   replan();
   hand_out_free_frames();
+}
+
+void Ledger::judge_launcher(RunEntry& run, bool only_waits) {
+  if (!only_waits) {
+    for (Member& member : run.members) {
+      if (member.contests_reservation()) member.role = Member::Role::helper;
+    }
+    return;
+  }
+  run.owner->role = Member::Role::launcher;
+  run.owner->record->owns_reservation = false;
+  set_owner(run, nullptr);
+  choose_owner(run);
+  replan();
 }
 
 // A child can copy every page that it inherits, unseen. So a run has one fork's worth of debt at a time,
@@ -82,7 +112,7 @@ bool Ledger::may_fork(Member& parent) {
 void Ledger::choose_owner(RunEntry& run) {
   Member* const owner = rightful_owner(run);
   if (owner == run.owner) return;
-  for (Member& member : run.members) *member.title = &member == owner;
+  for (Member& member : run.members) member.record->owns_reservation = &member == owner;
   set_owner(run, owner);
 }
 

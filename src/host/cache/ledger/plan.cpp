@@ -10,7 +10,12 @@ namespace {
 enum class Stalls : uint8_t { ignored, honoured };
 
 uint64_t owned_by(const Member& member) {
-  return member.run->owner == &member ? with_slack(member.run->reservation) : 0;
+  return member.run->owner == &member ? member.run->usable_reservation() : 0;
+}
+
+// Pages that cannot leave cause no misses, so the controller sees no use in them.
+uint64_t due_to_pins(const Member& member, Tier tier) {
+  return member.pinning && tier != Tier::window ? member.run->fair_share : 0;
 }
 
 // Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
@@ -32,7 +37,7 @@ class Planner {
       return claim_beyond_reservation(run, tier);
     });
     auto part = parts.begin();
-    for (RunEntry& run : runs_) divide(run, with_slack(run.reservation) + *part++);
+    for (RunEntry& run : runs_) divide(run, run.usable_reservation() + *part++);
   }
 
  private:
@@ -48,26 +53,29 @@ class Planner {
 
   [[nodiscard]] FrameClaim need_of(const Member& member, Tier tier) const {
     if (is_fixed(member)) return {member.allowance, member.allowance};
-    return {kWorkingMinimum,
-            std::min({member.demand, worth_in(tier, member.valued, member.scanning, window_),
-                      tier == Tier::rest ? kUnlimited : member.earned, member.run->room_of(member)})};
+    const uint64_t worth = std::min(worth_in(tier, member.valued, member.scanning, window_),
+                                    tier == Tier::rest ? kUnlimited : member.earned);
+    return {kWorkingMinimum, std::min({member.demand, std::max(worth, due_to_pins(member, tier)),
+                                       member.run->room_of(member).now})};
   }
 
   [[nodiscard]] FrameClaim claim_beyond_reservation(const RunEntry& run, Tier tier) const {
     FrameClaim sum;
+    uint64_t pinned = 0;
     for (const Member& member : run.members) {
       const FrameClaim claim = claim_of(member, tier);
       sum.floor += claim.floor;
       sum.ceiling += claim.ceiling;
+      pinned = std::max(pinned, due_to_pins(member, tier));
     }
     // Forking must not multiply the window.
     uint64_t valued = 0;
     for (const Member& member : run.members)
       valued += std::max(member.valued, run.owner == &member ? run.reservation : 0);
     if (tier == Tier::quota || tier == Tier::reuse)
-      sum.ceiling = std::min(sum.ceiling, with_room_to_grow(valued, window_));
-    if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, run.quota);
-    const uint64_t own = with_slack(run.reservation);
+      sum.ceiling = std::min(sum.ceiling, std::max(with_room_to_grow(valued, window_), pinned));
+    if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, std::max(run.quota, pinned));
+    const uint64_t own = run.usable_reservation();
     // An owner leaves its relatives none of the reservation, so their window lies beyond it.
     if (tier == Tier::window) sum.ceiling = std::min(sum.ceiling, window_ + (run.owner != nullptr ? own : 0));
     return {std::max(minus_or_zero(sum.floor, own), cost_of_dividing(run)),
@@ -88,7 +96,7 @@ class Planner {
     uint64_t* largest = nullptr;
     auto target = targets.begin();
     for (const Member& member : run.members) {
-      if (run.room_of(member) == kUnlimited && (largest == nullptr || *target > *largest)) largest = &*target;
+      if (run.room_of(member) == Room() && (largest == nullptr || *target > *largest)) largest = &*target;
       ++target;
     }
     if (largest != nullptr) *largest += surplus;

@@ -53,8 +53,8 @@ class PartitionPolicyTest : public testing::Test {
   Instant now_{1h};
   std::unique_ptr<Cache> cache_ = *Cache::create({.bytes = 64 << 20});
   std::unique_ptr<CacheRun> run_ = *cache_->open_run({}, {}, now_);
-  std::atomic<bool> title_;
-  Membership member_ = run_->join(0, 0, title_, [] {}, now_);
+  MemberRecord record_;
+  Membership member_ = run_->join(0, 0, record_, [] {}, now_);
   PagePolicy& policy_ = *member_.policy;
   ReadAhead ahead_;
   std::set<Page> mapped_;

@@ -31,6 +31,15 @@ std::string membership_of(int pid) { return cgroup_membership(std::to_string(pid
 
 }  // namespace
 
+void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> holdings) {
+  std::vector<std::reference_wrapper<CacheRun::Holding>> in_turn(holdings.begin(), holdings.end());
+  std::ranges::stable_sort(in_turn, std::greater(), &CacheRun::Holding::held);
+  for (CacheRun::Holding& holding : in_turn) {
+    if (holding.reserved > usable) holding.reserved = 0;
+    usable -= holding.reserved;
+  }
+}
+
 std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holding> holdings) {
   uint64_t taken = 0;
   for (const auto& holding : holdings) taken += in_hand(holding);
@@ -76,7 +85,9 @@ void MemoryCgroups::take_in(const Tenant& tenant) {
     Group& group = group_of(bound);
     if (group.rooms.contains({tenant.run, std::nullopt})) continue;
     const bool is_first = tenant.run->holding().processes == 0;
-    group.rooms.emplace(Occupant{tenant.run, is_first ? CacheRun::Part() : tenant.pid}, 0);
+    if (is_first)
+      std::erase_if(group.rooms, [&](const auto& entry) { return entry.first.run.lock() == tenant.run; });
+    group.rooms.try_emplace({tenant.run, is_first ? CacheRun::Part() : tenant.pid});
     group.due = {};
     entered = true;
   }
@@ -124,7 +135,7 @@ void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
     }
     for (const auto& [group, inside] : places) {
       const bool whole = inside.size() == pids.size();
-      for (const int pid : inside) group->rooms.emplace(Occupant{run, whole ? CacheRun::Part() : pid}, 0);
+      for (const int pid : inside) group->rooms.try_emplace({run, whole ? CacheRun::Part() : pid});
     }
   }
   std::erase_if(groups_, [](const auto& entry) { return entry.second.rooms.empty(); });
@@ -145,9 +156,10 @@ void MemoryCgroups::divide(Group& group, Instant now) {
   const uint64_t room = minus_or_zero(usable_frames(limit), local);
   // A process's outbox can fill with copies of its pages at any moment.
   const uint64_t outboxes = std::min(std::max(processes, uint64_t{1}) * channel::kOutboxSlots, room / 2);
+  drop_reservations_beyond(usable_frames(limit), holdings);
   const std::vector<uint64_t> parts = divide_room(room - outboxes, holdings);
   auto part = parts.begin();
-  for (auto& [occupant, frames] : group.rooms) frames = *part++;
+  for (auto& [occupant, own] : group.rooms) own = {.now = *part++, .at_most = usable_frames(limit)};
 
   const double seconds =
       std::min(static_cast<double>(minus_or_zero(limit, used)) / kFastestBytesPerSecond, 1.0);
@@ -162,13 +174,13 @@ Instant MemoryCgroups::confine_runs(Instant now) {
     if (now >= group.due) divide(group, now);
     due = std::min(due, group.due);
     for (const auto& [occupant, room] : group.rooms) {
-      uint64_t& least = confined_.emplace(occupant, room).first->second;
-      least = std::min(least, room);
-      before.emplace(occupant, kUnlimited);
+      Room& least = confined_[occupant];
+      least = {std::min(least.now, room.now), std::min(least.at_most, room.at_most)};
+      before.try_emplace(occupant);
     }
   }
   for (const auto& [occupant, old] : before) {
-    const uint64_t room = confined_.contains(occupant) ? confined_[occupant] : kUnlimited;
+    const Room room = confined_.contains(occupant) ? confined_[occupant] : Room();
     if (const auto run = occupant.run.lock(); run && room != old) run->confine(occupant.part, room);
   }
   return due;

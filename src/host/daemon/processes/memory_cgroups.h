@@ -38,7 +38,7 @@ class MemoryCgroups {
       return run.owner_before(other.run) || (!other.run.owner_before(run) && part < other.part);
     }
   };
-  using Rooms = std::map<Occupant, uint64_t>;  // In frames.
+  using Rooms = std::map<Occupant, Room>;
 
   // A cgroup that has a limit.
   struct Group {
@@ -69,6 +69,10 @@ struct PlacedReservation {
 
 // Fails if one of its cgroups could not hold it beside the others that are there.
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others);
+
+// A reservation that was granted elsewhere, or under a higher limit, may not fit. Those whose runs hold most
+// stand, and the others count for nothing here.
+void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> holdings);
 
 // How runs divide `room`: by the same tiers as the cache. One that grows gets only frames that none of the
 // others still holds.

@@ -38,5 +38,13 @@ TEST(DivideRoom, AnUnusedReservationIsNotLent) {
   EXPECT_LE(settle({{.reserved = 50'000}, {}}, {0, kRoom})[1].held, kRoom - 50'000);
 }
 
+TEST(DivideRoom, AReservationThatDoesNotFitYieldsToThoseInUse) {
+  std::vector<CacheRun::Holding> runs{{.held = 100, .reserved = 40'000},
+                                      {.held = 30'000, .reserved = 30'000}};
+  drop_reservations_beyond(kRoom, runs);
+  EXPECT_EQ(runs[0].reserved, 0);
+  EXPECT_EQ(runs[1].reserved, 30'000);
+}
+
 }  // namespace
 }  // namespace farfence::host

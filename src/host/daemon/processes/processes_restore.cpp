@@ -20,7 +20,7 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
   // must join before its relatives.
   std::ranges::sort(*survivors, {}, [](const Survivor& survivor) {
     const PartitionRecord& record = survivor.partition();
-    return std::tuple(!survivor.run->terms.latency_class, !record.owns_reservation,
+    return std::tuple(!survivor.run->terms.latency_class, !record.member.owns_reservation,
                       std::count(record.groups_used.begin(), record.groups_used.end(), true));
   });
   for (Survivor& survivor : *survivors) {

@@ -55,7 +55,10 @@ class Runs {
   // those with a configured one go first, and then the oldest. Without a file, nothing is written.
   std::shared_ptr<Run> reopen(const RunRecord& record, std::optional<RunFile> file);
   // Until then no record is removed, so a daemon that fails to start leaves them all.
-  void finish_restoring() { restoring_ = false; }
+  void finish_restoring() {
+    cache_.finish_restoring();
+    restoring_ = false;
+  }
 
   // False if the process holds the run already.
   Result<bool> add_holder(Run& run, ProcessId holder);

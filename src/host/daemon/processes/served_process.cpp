@@ -23,7 +23,7 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
   for (const auto& page : from.link.channel().outbox_pages) inherited += page != 0 ? 1 : 0;
   ServedProcess* const process = self.get();
   self->membership_ = from.run->cache->join(
-      from.pid, inherited, from.replicas->record.owns_reservation, [process] { process->wake_for_upkeep(); },
+      from.pid, inherited, from.replicas->record.member, [process] { process->wake_for_upkeep(); },
       clock_now());
   if (from.taking_over) self->membership_.frames->take_over();
   self->partition_.emplace(PartitionParts{.fleet = host.fleet,

@@ -69,7 +69,7 @@ class LoneProcess : public testing::Test {
   Solitude solitude;
   std::unique_ptr<Cache> cache = Cache::create({.bytes = 64 << 20}).value();
   std::unique_ptr<CacheRun> run = cache->open_run({.reserve_bytes = 16 << 20}, {}, now).value();
-  Membership member = run->join(1, 0, replicas.record.owns_reservation, [] {}, now);
+  Membership member = run->join(1, 0, replicas.record.member, [] {}, now);
   const PartitionParts parts{fleet, link,     terms,          replicas,      channel,
                              space, solitude, *member.frames, *member.policy};
   Lane bulk_lane{solitude, 1};
