@@ -21,13 +21,18 @@ def records(file):
         yield from (record for record in struct.iter_unpack("48xQQ", os.pread(file.fileno(), PAGE, group)) if record[1])
 
 
+def place_of_body(check):
+    """By its copy's check word. Bodies are not used in order, since two threads may race to give a copy one."""
+    group, body = divmod(check & 0xffffff, 64)
+    return BODIES + group * GROUP_BYTES + body * BODY_BYTES
+
+
 def extents(path):
     """By ticket, the latest version of each page, if any has been written. A rescue may lie beside a host's copy."""
     found = {}
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         for ticket, check in records(file):
-            group, body = divmod(check & 0xffffffff, 64)
-            labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, BODIES + group * GROUP_BYTES + body * BODY_BYTES)
+            labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, place_of_body(check))
             if any(labels):
                 versions = memoryview(labels).cast("Q")[::LABEL_BYTES // 8].tolist()
                 found[ticket] = list(map(max, versions, found.get(ticket, versions)))

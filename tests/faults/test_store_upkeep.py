@@ -73,12 +73,11 @@ def test_a_backup_is_copied_over_a_store_in_use(pair):
     survive_on_the_file_of_donor0(pair)
 
 
-@pytest.mark.known_bug("misplaced-pages-not-always-found", shows="misplaced pages to be found", depends_on_timing=True)
 def test_pages_in_another_copys_place_do_not_count(pair):
     pair.clean_recorder()
     pair.kill("donor0")
     with open(pair.store("donor0"), "r+b") as file:
-        places = [store.BODIES + body * store.BODY_BYTES for body in range(8)]
+        places = [store.place_of_body(check) for _, check in store.records(file)]
         places.sort(key=lambda place: int.from_bytes(os.pread(file.fileno(), 8, place), "little"))
         os.pwrite(file.fileno(), os.pread(file.fileno(), store.BODY_BYTES, places[-1]), places[0])
     pair.start_node("donor0")
