@@ -7,8 +7,9 @@ namespace {
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
-// Any more run without a stand-in.
-constexpr size_t kMostHandlers = 128;
+// Any more run without a stand-in. Those at odd places have SIGSYS in their masks, unknown to the kernel.
+constexpr size_t kMostHandlers = 256;
+constexpr bool masks_sigsys(size_t index) { return index % 2 != 0; }
 
 // Only the program's threads come here.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
@@ -16,17 +17,17 @@ constexpr size_t kMostHandlers = 128;
 // Each keeps its stand-in for good. So the kernel's action alone decides what runs, whoever changes or copies
 // it, and whenever.
 constinit std::array<std::atomic<uintptr_t>, kMostHandlers> handlers{};
-// Whether each has ever been set with SIGSYS in its mask.
-constinit std::array<std::atomic<bool>, kMostHandlers> masks_sigsys{};
 
 // The kernel is asked only if there is reason to, since a sandbox may forbid that. A signal that came
 // although it was blocked was let in by a call like sigsuspend, whose mask the context does not show.
 [[gnu::noinline]] void run_handler_at(size_t index, int signal, siginfo_t* info, void* context,
                                       bool called_by_kernel) {
-  const bool may_block_sigsys =
-      !called_by_kernel || masks_sigsys[index] ||
-      (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] & (kSigsysBit | signal_bit(signal))) != 0;
+  const bool may_block_sigsys = !called_by_kernel || (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] &
+                                                      (kSigsysBit | signal_bit(signal))) != 0;
+  const bool was_blocked = seems_blocked;
+  if (called_by_kernel && masks_sigsys(index)) seems_blocked = true;
   run_programs_handler(handlers[index], signal, info, context, may_block_sigsys);
+  if (seems_blocked != was_blocked) seems_blocked = was_blocked;
 }
 
 // The kernel puts the context just above the return address. Another handler that calls this may pass none.
@@ -39,20 +40,25 @@ constexpr auto kStandIns = []<size_t... kIndices>(std::index_sequence<kIndices..
   return std::array<Handler, kMostHandlers>{stand_in<kIndices>...};
 }(std::make_index_sequence<kMostHandlers>());
 
-uintptr_t stand_in_for(uintptr_t handler, uint64_t mask) {
-  if (handler <= SignalAction::kIgnore) return handler;
-  for (size_t index = 0; index < kMostHandlers; ++index) {
-    if (uintptr_t found = 0; handlers[index].compare_exchange_strong(found, handler) || found == handler) {
-      if ((mask & kSigsysBit) != 0) masks_sigsys[index] = true;
-      return reinterpret_cast<uintptr_t>(kStandIns[index]);
-    }
+SignalAction as_for_kernel(SignalAction action) {
+  if (action.handler <= SignalAction::kIgnore) return action;
+  for (size_t index = (action.mask & kSigsysBit) != 0 ? 1 : 0; index < kMostHandlers; index += 2) {
+    uintptr_t found = 0;
+    if (!handlers[index].compare_exchange_strong(found, action.handler) && found != action.handler) continue;
+    action.handler = reinterpret_cast<uintptr_t>(kStandIns[index]);
+    action.mask &= ~kSigsysBit;
+    break;
   }
-  return handler;
+  return action;
 }
 
-uintptr_t handler_behind(uintptr_t installed) {
-  const auto* found = std::ranges::find(kStandIns, reinterpret_cast<Handler>(installed));
-  return found == kStandIns.end() ? installed : handlers[found - kStandIns.begin()].load();
+SignalAction as_for_program(SignalAction action) {
+  const size_t index =
+      std::ranges::find(kStandIns, reinterpret_cast<Handler>(action.handler)) - kStandIns.begin();
+  if (index == kMostHandlers) return action;
+  action.handler = handlers[index];
+  if (masks_sigsys(index)) action.mask |= kSigsysBit;
+  return action;
 }
 
 }  // namespace
@@ -101,12 +107,11 @@ std::optional<long> handle_other_sigaction(const SystemCall& call) {
   SignalAction copy;
   if (wanted != nullptr) {
     if (call.instruction == 0 && !is_readable_whole(wanted)) return std::nullopt;
-    copy = *wanted;
-    copy.handler = stand_in_for(handler_behind(copy.handler), copy.mask);
+    copy = as_for_kernel(as_for_program(*wanted));
     wanted = &copy;
   }
   const long result = sys(SYS_rt_sigaction, call.arguments[0], wanted, previous, call.arguments[3]);
-  if (result == 0 && previous != nullptr) previous->handler = handler_behind(previous->handler);
+  if (result == 0 && previous != nullptr) *previous = as_for_program(*previous);
   return result;
 }
 

@@ -1,7 +1,5 @@
 """A program's filter may kill for calls that the program never makes."""
 
-import signal
-
 import pytest
 
 from local_cluster import BUILD, execute
@@ -9,10 +7,7 @@ from local_cluster import BUILD, execute
 PROGRAM = BUILD / "tests/programs/self_filtering"
 
 
-@pytest.mark.parametrize("case", [
-    "capset", "handler", "fork",
-    pytest.param("blocking_handler", marks=pytest.mark.known_bug("new-calls-hit-seccomp-filters",
-                                                                 shows=f"gave -{signal.SIGSYS:d}"))])
+@pytest.mark.parametrize("case", ["capset", "handler", "fork", "blocking_handler"])
 def test_farfence_makes_none_of_them_either(cluster, case):
     unit = ["prlimit", "--core=0", PROGRAM, "unit"]
     assert execute([*unit, PROGRAM, case], check=False).returncode == 0, "it fails without farfence"
