@@ -33,7 +33,7 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
                            SYS_setgroups, SYS_setresgid, SYS_setresuid})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS})
+  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS, PR_SET_MM})
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
   for (const int number : {SYS_pidfd_getfd, SYS_statx})
     filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
@@ -169,6 +169,9 @@ MaybeFailure Evictor::map_memory(uint32_t own_filters) {
 void Evictor::do_errand() {
   if (errand_.request == kFollowRequest) {
     follower_.follow(*reinterpret_cast<const Identity*>(&errand_.argument));
+  } else if (errand_.request == kLayoutRequest) {
+    const auto* layout = *reinterpret_cast<const prctl_mm_map* const*>(&errand_.argument);
+    sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0);
   } else {
     errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
   }

@@ -5,6 +5,8 @@
 // signal, has a descriptor table of its own, and never touches far memory, malloc or a thread-local.
 #pragma once
 
+#include <sys/prctl.h>
+
 #include <new>
 
 #include "client/evictor/daemon_socket.h"
@@ -34,6 +36,9 @@ class Evictor {
   // Returns once the thread has no privilege that this identity lacks.
   void follow(Identity programs) { control(kFollowRequest, programs); }
 
+  // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
+  void set_layout(const prctl_mm_map* layout) { control(kLayoutRequest, layout); }
+
   // Before the process gets a ring, or a child that shares its memory.
   void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
 
@@ -49,7 +54,9 @@ class Evictor {
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };
 
-  static constexpr unsigned long kFollowRequest = 0;  // No ioctl has this number.
+  // No ioctl of a userfaultfd has these numbers.
+  static constexpr unsigned long kFollowRequest = 0;
+  static constexpr unsigned long kLayoutRequest = 1;
 
   struct Errand {
     unsigned long request = 0;

@@ -6,17 +6,16 @@
 
 namespace farfence::client {
 
-// The program's threads' way to the daemon. They use it only while they hold `mutex`.
+// The program's threads' way to the daemon. They use it only while they hold `mutex`. They do not spin, which
+// needs sched_yield, since a program's own filter may kill for that.
 struct HostLink {
   // Waits for the answer, if need be until a daemon is back. Its value is left in the mailbox.
   farfence_error call(channel::Call call, PageRange pages = {}) {
-    constexpr uint64_t kSpinMicroseconds = 200;  // Most answers come sooner.
     channel::Mailbox& mailbox = evictor.channel().mailbox;
     mailbox.call = call;
     mailbox.pages = pages;
     const uint32_t previous = mailbox.asked.fetch_add(1);
     evictor.ring();
-    spinner.spin_while(mailbox.answered, previous, kSpinMicroseconds);
     while (mailbox.answered == previous) {
       if (!sleep_while(mailbox.answered, previous, &kPatience)) mutex.admit_unhandled_signals();
     }
@@ -26,7 +25,6 @@ struct HostLink {
 
   Mutex mutex;
   Evictor evictor;
-  IdleSpinner spinner;
   RefusalNotices notices;
 };
 

@@ -83,14 +83,15 @@ prctl_mm_map read_layout() {
 
 }  // namespace
 
-void ProgramBreak::tell_kernel(uintptr_t bottom) {
+void ProgramBreak::tell_kernel(Evictor& evictor, uintptr_t bottom) {
   if (layout_.start_brk == 0) layout_ = read_layout();
   layout_.start_brk = bottom;
   layout_.brk = bottom + offset_;
-  sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &layout_, sizeof layout_, 0);
+  evictor.set_layout(&layout_);
 }
 
-long ProgramBreak::move(Arena& arena, uintptr_t address) {
+long ProgramBreak::move(Attachment& attachment, uintptr_t address) {
+  Arena& arena = attachment.arena;
   const uintptr_t bottom = arena.address_of(kFirstPage);
   if (address >= bottom && address <= arena.address_of(kArenaPages)) {
     const Page end = kFirstPage + pages_for(offset_);
@@ -100,7 +101,7 @@ long ProgramBreak::move(Arena& arena, uintptr_t address) {
       shrunk_to_ = new_end;
     }
     if (new_end <= end || grow_break(arena, end, new_end, new_end - shrunk_to_)) offset_ = address - bottom;
-    tell_kernel(bottom);
+    tell_kernel(attachment.host.evictor, bottom);
   }
   return static_cast<long>(bottom + offset_);
 }

@@ -17,10 +17,10 @@ class ProgramBreak {
   static constexpr Page kFirstPage = kArenaPages / 32;  // See placement.h.
 
   // brk. The first call comes before the program starts.
-  long move(Arena& arena, uintptr_t address);
+  long move(Attachment& attachment, uintptr_t address);
 
  private:
-  void tell_kernel(uintptr_t bottom);
+  void tell_kernel(Evictor& evictor, uintptr_t bottom);
 
   size_t offset_ = 0;  // From the first page.
   Page shrunk_to_ = kFirstPage;

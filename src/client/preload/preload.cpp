@@ -43,7 +43,7 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   if (call.number == SYS_mmap) return place_mapping(attachment, call);
   if (call.number == SYS_brk) {
     const std::lock_guard lock(attachment.host.mutex);
-    return program_break.move(attachment.arena, call.arguments[0]);
+    return program_break.move(attachment, call.arguments[0]);
   }
   if (call.number == SYS_mprotect && grows_thread_heap(attachment.arena, call))
     return grow_thread_heap(attachment, call.arguments[0], call.arguments[1]);

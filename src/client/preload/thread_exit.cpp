@@ -10,9 +10,13 @@
 namespace farfence::client {
 namespace {
 
+// As when the program gives a thread a far stack. Other programs are spared a prctl, which they may forbid.
+constinit std::atomic<bool> any_word_was_far = false;
+
+// Zero may stand for a local one.
 uintptr_t tid_word() {
-  uintptr_t word = 0;  // It is far if the program gave the thread a far stack.
-  sys(SYS_prctl, PR_GET_TID_ADDRESS, &word, 0, 0, 0);
+  uintptr_t word = 0;
+  if (any_word_was_far) sys(SYS_prctl, PR_GET_TID_ADDRESS, &word, 0, 0, 0);
   return word;
 }
 
@@ -37,12 +41,14 @@ uintptr_t tid_word() {
 void keep_childs_tid_word(const Arena& arena, SystemCall& call) {
   auto& [flags, stack, parents_word, word, thread_pointer, unused] = call.arguments;
   if ((flags & CLONE_CHILD_CLEARTID) == 0 || !arena.holds(word)) return;
+  any_word_was_far = true;
   if ((flags & CLONE_SETTLS) == 0 || !is_libcs_tid_word(word, thread_pointer)) bring_in_to_stay(arena, word);
   flags = with_mark(flags);
 }
 
 long handle_set_tid_address(const Arena& arena, uintptr_t word) {
   const uintptr_t before = tid_word();
+  if (arena.holds(word)) any_word_was_far = true;
   bring_in_to_stay(arena, word);
   const long self = sys(SYS_set_tid_address, word);
   let_go(arena, before);
