@@ -52,6 +52,24 @@ void await_adoption(HostLink& host, long child, const Birth& birth) {
   }
 }
 
+// The kernel may have merged a real child's signal with this one's, so a child with news gets another.
+void reap_unseen(long child) {
+  sys(SYS_wait4, child, nullptr, __WALL, nullptr);
+  constexpr uint64_t kSigchld = signal_bit(SIGCHLD);
+  constexpr timespec kNoWait{};
+  siginfo_t pending{};
+  if (sys(SYS_rt_sigtimedwait, &kSigchld, &pending, &kNoWait, sizeof kSigchld) != SIGCHLD) return;
+  if (pending.si_pid == child) {
+    SignalAction action;
+    sys(SYS_rt_sigaction, SIGCHLD, nullptr, &action, sizeof action.mask);
+    const int news = (action.flags & SA_NOCLDSTOP) != 0 ? WEXITED : WEXITED | WSTOPPED | WCONTINUED;
+    if (sys(SYS_waitid, P_ALL, 0, &pending, news | WNOHANG | WNOWAIT, nullptr) < 0 || pending.si_pid == 0)
+      return;
+  }
+  // This goes to the whole process, but only a thread that names itself may keep the signal's origin.
+  sys(SYS_rt_sigqueueinfo, sys(SYS_gettid), SIGCHLD, &pending);
+}
+
 // Returns nothing if the child did not adopt its snapshot. The program never learns its pid.
 std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments, Birth& birth) {
   HostLink& host = attachment.host;
@@ -68,7 +86,7 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   if (child > 0) await_adoption(host, child, birth);
   host.call(channel::Call::fork_end);
   if (child < 0 || birth.state == Birth::adopted) return child;
-  sys(SYS_wait4, child, nullptr, __WALL, nullptr);
+  reap_unseen(child);
   return std::nullopt;
 }
 

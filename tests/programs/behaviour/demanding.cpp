@@ -117,6 +117,41 @@ void count_children() {
   }
 }
 
+// From now on each child is made, cannot reach the daemon, and is reaped.
+void hide_the_daemon() { must(chroot("/proc/self/fdinfo")); }
+
+void fail_to_fork_beside_a_listener() {
+  signal(SIGCHLD, [](int) { conclude(false, "SIGCHLD names a child that fork never gave"); });
+  hide_the_daemon();
+  std::thread([] {
+    for (int attempt = 0; attempt < 20; ++attempt) fork_and_reap();
+  }).join();
+}
+
+void fail_to_fork() {
+  sigset_t only_children;
+  sigemptyset(&only_children);
+  sigaddset(&only_children, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &only_children, nullptr);
+  const auto named_after_failure = [&] {
+    if (fork() >= 0) conclude(false, "fork did not fail");
+    siginfo_t signal{};
+    const timespec no_wait{};
+    return sigtimedwait(&only_children, &signal, &no_wait) == SIGCHLD ? signal.si_pid : 0;
+  };
+  const pid_t child = fork();
+  if (must(child) == 0) _exit(0);
+  siginfo_t ended{};
+  must(waitid(P_PID, child, &ended, WEXITED | WNOWAIT));
+  hide_the_daemon();
+  std::thread([&] {
+    if (named_after_failure() != child) conclude(false, "a pending SIGCHLD was swallowed");
+  }).join();
+  if (named_after_failure() != child) conclude(false, "a SIGCHLD that may have been merged was swallowed");
+  must(waitpid(child, nullptr, 0));
+  conclude(named_after_failure() == 0, "SIGCHLD names a child that fork never gave");
+}
+
 void map_inline() {
   constexpr size_t kSize = 96 * kMiB;
   const long address =
@@ -131,6 +166,7 @@ void allocate_under_own_filter() {
   for (const int number : {SYS_prctl, SYS_sched_yield}) filter.add(number, SECCOMP_RET_KILL_PROCESS, {});
   must(filter.install(SECCOMP_RET_ALLOW, 0));
   for (int step = 0; step < 100; ++step) *static_cast<volatile char*>(sbrk(kMiB)) = 1;
+  std::thread([] {}).join();
 }
 
 void signal_every_thread() {
@@ -171,6 +207,7 @@ int main(int /*argc*/, char** argv) {
       {"fork", fork_beside_faults},    {"replace", map_over_local_memory_beside_faults},
       {"copy", copy_between_pages},    {"children", count_children},
       {"inline", map_inline},          {"filter", allocate_under_own_filter},
-      {"signal", signal_every_thread}, {"robust", die_with_own_robust_list}};
+      {"signal", signal_every_thread}, {"robust", die_with_own_robust_list},
+      {"unforked", fail_to_fork},      {"overheard", fail_to_fork_beside_a_listener}};
   programs.at(argv[1])();
 }

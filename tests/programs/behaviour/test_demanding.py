@@ -16,9 +16,11 @@ known_bug = pytest.mark.known_bug
 @pytest.mark.parametrize("program, limit", [
     ("fork", "16M"),
     ("replace", "16M"),
+    ("unforked", "16M"),
+    pytest.param("overheard", "16M", marks=known_bug("phantom-sigchld", shows="never gave", depends_on_timing=True)),
     pytest.param("copy", "256K", marks=known_bug("memcpy-livelock", shows="do not end", depends_on_timing=True)),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
-    pytest.param("filter", "16M", marks=known_bug("own-seccomp-list-kills-malloc", shows="gave -31")),
+    ("filter", "16M"),
     pytest.param("signal", "16M", marks=known_bug("signal-to-every-thread-hangs", shows="does not answer")),
     pytest.param("robust", "1M", marks=known_bug("own-robust-list", shows="its dead owner")),
 ])
@@ -26,7 +28,6 @@ def test_it_runs_as_in_linux(cluster, program, limit):
     cluster.run([DEMANDING, program], limit=limit, timeout=60)
 
 
-@known_bug("phantom-sigchld", shows="fork never gave", depends_on_timing=True)
 def test_a_restart_brings_no_signal_from_an_unknown_child(cluster):
     forker = cluster.spawn([*cluster.prefix(), DEMANDING, "children"], stderr=subprocess.PIPE)
     forker.stdout.readline()
