@@ -20,6 +20,10 @@ uint64_t MemoryBound::bytes() const {
 }
 
 uint64_t MemoryBound::unreclaimable_bytes() const {
+  if (kind == Kind::machine) {
+    const uint64_t kib = number_in(path, "MemTotal:");
+    return (kib - std::min(kib, number_in(path, "MemAvailable:"))) << 10;
+  }
   const auto count = [&](const char* file, std::string_view key = {}) {
     const uint64_t bytes = number_in(path / file, key);
     return bytes == UINT64_MAX ? 0 : bytes;

@@ -16,7 +16,7 @@ struct MemoryBound {
 
   // Reads it afresh. UINT64_MAX if there is no limit just now.
   [[nodiscard]] uint64_t bytes() const;
-  // Of a cgroup: what it holds now, less the files and the like that the kernel would drop at its limit.
+  // What it holds now, less the files and the like that the kernel would drop at its limit.
   [[nodiscard]] uint64_t unreclaimable_bytes() const;
 };
 

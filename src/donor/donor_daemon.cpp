@@ -80,9 +80,10 @@ Result<> check_store(const DonorOptions& options) {
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
   const auto signals = catch_stop_signals();
   FARFENCE_TRY(signals);
-  const auto medium = TmpfsMedium::open(options.store_path, layout::bytes_for(extents_of(options)),
-                                        options.unbacked ? std::vector<MemoryBound>() : memory_bounds())
-                          .map_error(about_store(options));
+  const auto medium =
+      TmpfsMedium::open(options.store_path, layout::bytes_for(extents_of(options)),
+                        options.unbacked ? std::nullopt : std::optional(MemoryBudget(memory_bounds())))
+          .map_error(about_store(options));
   FARFENCE_TRY(medium);
   // It goes round again after a deleted store has been written back.
   while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, **medium, signals->get(), on_ready));

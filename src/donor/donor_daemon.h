@@ -26,7 +26,7 @@ struct DonorOptions {
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
   bool polls = false;     // Whether its urgent thread spins while reads keep coming.
-  bool unbacked = false;  // For tests: grants take no account of the memory that there is.
+  bool unbacked = false;  // For tests: grants set no memory aside.
 };
 
 // With all that it lends written.

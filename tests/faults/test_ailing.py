@@ -86,7 +86,8 @@ def test_a_donor_on_a_slow_link(rig, way):
 
 
 def test_a_donor_whose_tmpfs_is_filled(rig, tmpfs):  # noqa: F811
-    """Its copies are of memory that has yet to be written."""
+    """Its copies are of memory that has yet to be written, and for which none is set aside, as after an upgrade."""
+    rig.configure("donor0", unbacked=True)
     move_to(rig, "donor0", tmpfs, 540, "store")
     program = ("import mmap, time\n"
                "memory = mmap.mmap(-1, 256 << 20, flags=mmap.MAP_PRIVATE)\n"

@@ -1,8 +1,6 @@
-"""Donors that share room note their promises as locks, which another user must not be able to imitate."""
+"""Another user cannot take a donor's room without using memory."""
 
 import time
-
-import pytest
 
 from local_cluster import MiB, wait_until
 from record import await_ok
@@ -15,7 +13,6 @@ input()
 """
 
 
-@pytest.mark.known_bug("any-lock-passes-for-a-claim", shows="memory was refused")
 def test_another_users_lock_on_the_tmpfs_takes_no_room(make_rig):
     rig = make_rig(donors=2, unbacked=True)
     private = rig.memory / "private"
@@ -33,5 +30,5 @@ def test_another_users_lock_on_the_tmpfs_takes_no_room(make_rig):
     locker = rig.spawn(["nsenter", "--target", rig.pid("donor0"), "--mount", "env", "--chdir", private, "setpriv",
                         "--reuid=65534", "--regid=65534", "--clear-groups", "/usr/bin/python3", "-c", LOCKER])
     await_ok(locker, "the lock")
-    time.sleep(1)  # Donors renew their claims four times a second.
+    time.sleep(1)  # Donors review their memory four times a second.
     assert allocates(), "memory was refused"

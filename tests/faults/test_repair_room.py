@@ -210,7 +210,6 @@ def test_adding_a_large_donor_takes_no_room_away(make_rig):
     assert measure_room(rig) >= before, "less is granted"
 
 
-@pytest.mark.known_bug("granted-memory-is-not-backed", shows="writes to granted memory wait")
 def test_granted_memory_can_be_written_after_another_program_has_filled_the_tmpfs(mount_tmpfs, make_rig):
     rig = make_rig(donors=3, donor_mib=192)
     tmpfs = mount_tmpfs(600)

@@ -76,7 +76,7 @@ def confine_donors(make_cluster, cgroup, **options):
 def test_donors_in_one_cgroup_share_its_memory(cgroup, make_cluster):
     cgroup.limit(300)
     cluster = confine_donors(make_cluster, cgroup, donor_size="256M")
-    assert 40 < fill(cluster) < 100
+    assert 40 < fill(cluster) < 128  # Two copies of that, and the daemons, fill the cgroup.
     assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
 
 
@@ -104,19 +104,30 @@ print(all(memory[start:start + 4096] == page for start in range(0, len(memory), 
 """
 
 
-def test_writes_wait_if_the_limit_falls_below_what_was_granted(cgroup, make_cluster):
-    cgroup.limit(1024)
+def occupy(cgroup, path, left_mib):
+    """Has another program in the cgroup take all but so much of its memory."""
+    used = int((cgroup.path / ("memory.usage_in_bytes" if cgroup.is_v1 else "memory.current")).read_text())
+    subprocess.run(["fallocate", "--length", str((600 - left_mib) * MiB - used), path], preexec_fn=cgroup.enter,
+                   check=True)
+
+
+def test_granted_memory_can_be_written_after_another_program_has_filled_the_cgroup(cgroup, place, make_cluster):
+    cgroup.limit(600)
     cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M")
     writer = cluster.start([sys.executable, "-c", LATE_WRITER], limit="16M")
     assert writer.stdout.readline() == "granted\n"
-    cgroup.limit(300)
-    cluster.wait_for(lambda status: status["capacity_bytes"] < 600 * MiB)
+    occupy(cgroup, place / "other", left_mib=48)
     print(file=writer.stdin, flush=True)
-    cluster.wait_for(lambda status: status["hosts"][0]["blocked_reason"])
-    with pytest.raises(subprocess.TimeoutExpired):
-        writer.wait(0.5)
-    cgroup.limit(1024)
+    status = cluster.wait_for(lambda status: writer.poll() is not None or status["problems"], 60)
+    assert all(donor["state"] == "up" for donor in status["donors"]), "a donor was killed"
     assert writer.stdout.readline() == "True\n"
+
+
+def test_memory_that_another_program_in_the_cgroup_has_is_not_granted(cgroup, place, make_cluster):
+    cgroup.limit(600)
+    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M")
+    occupy(cgroup, place / "other", left_mib=200)
+    assert 40 < fill(cluster) < 100
     assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
 
 

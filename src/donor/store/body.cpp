@@ -151,50 +151,130 @@ BodyPool::BodyPool(Medium& medium, const layout::Header& header, uint64_t first_
     : medium_(medium), view_(medium), header_(header), generation_(first_generation) {}
 
 std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_use) {
+  std::vector<bool> kept = in_use;
+  for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
+    if (kept[slot] || !medium_.has_memory(layout::bytes_of(view_.body(slot)).first(kPageBytes))) continue;
+    kept[slot] = true;
+    returned_.push_back(slot);
+  }
+
   std::vector<std::shared_ptr<Body>> bodies(view_.slots());
-  uint32_t run = 0;  // Unused bodies that end at this slot, within its group.
+  uint32_t run = 0;  // Bare slots that end at this one, within its group.
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (in_use[slot]) {
       bodies[slot] = std::make_shared<Body>(*this, slot, /*empty=*/false);
-      continue;
+      doubted_.push_back(bodies[slot]);  // The file may be an earlier release's, or a sparse copy.
     }
-    empty_.push_back(slot);
+    if (kept[slot]) continue;
+    bare_.push_back(slot);
     ++run;
-    if ((slot + 1) % layout::kGroupSlots == 0 || in_use[slot + 1]) {
+    if ((slot + 1) % layout::kGroupSlots == 0 || kept[slot + 1]) {
       medium_.release(std::as_writable_bytes(std::span(&view_.body(slot + 1 - run), run)));
       run = 0;
     }
   }
-  std::ranges::reverse(empty_);
+  std::ranges::reverse(bare_);
   return bodies;
 }
 
 std::shared_ptr<Body> BodyPool::allocate() {
-  reclaim_one();  // Memory in use then never grows while some is waiting to be given up.
   auto slot = take(empty_);
-  while (!slot && reclaim_one()) slot = take(empty_);
-  if (!slot) return nullptr;
+  if (!slot) {
+    const std::lock_guard lock(memory_mutex_);
+    while (!(slot = take(empty_))) {
+      if (!recycle() && !grow()) return nullptr;
+    }
+  }
   auto body = std::make_shared<Body>(*this, *slot, /*empty=*/true);
   return medium_.back(layout::bytes_of(view_.body(*slot).labels)) ? body : nullptr;
 }
 
-bool BodyPool::reclaim_one() {
-  const auto slot = take(returned_);
-  if (!slot) return false;
-  medium_.release(layout::bytes_of(view_.body(*slot)));
-  put(empty_, *slot);
+BodyPool::Provision BodyPool::provide(uint32_t bodies) {
+  constexpr uint32_t kAtOnce = 16;  // A few milliseconds' work.
+  const std::lock_guard lock(memory_mutex_);
+  asked_since_review_ = std::max(asked_since_review_, bodies);
+  wanted_ = std::max(wanted_, bodies);
+  if (full_ || bodies <= held() + kAtOnce) {
+    for (const uint32_t goal = std::min(bodies, held() + kAtOnce); held() < goal && grow();) continue;
+  }
+  return {.bodies = held(), .full = full_ && held() < bodies};
+}
+
+void BodyPool::review(uint32_t bodies) {
+  const std::lock_guard lock(memory_mutex_);
+  wanted_ = std::max(bodies, std::exchange(asked_since_review_, 0));
+  if (full_ && !settle_doubt() && held() < wanted_) grow();
+}
+
+bool BodyPool::tend() {
+  const std::lock_guard lock(memory_mutex_);
+  if ((held() > wanted_ && shrink()) || recycle()) return true;
+  return !full_ && ((held() < wanted_ && grow()) || settle_doubt());
+}
+
+bool BodyPool::falls_short_of(uint32_t bodies) {
+  const std::lock_guard lock(memory_mutex_);
+  return full_ && (held() < bodies || !doubted_.empty());
+}
+
+void BodyPool::doubt(const std::shared_ptr<Body>& body) {
+  const std::lock_guard lock(memory_mutex_);
+  if (doubted_.empty()) doubted_.push_back(body);
+}
+
+bool BodyPool::set_aside(uint32_t slot) {
+  full_ = !medium_.set_aside(layout::bytes_of(view_.body(slot)));
+  return !full_;
+}
+
+bool BodyPool::grow() {
+  if (bare_.empty() || !set_aside(bare_.back())) return false;
+  put(empty_, bare_.back());
+  bare_.pop_back();
   return true;
 }
 
-std::optional<uint32_t> BodyPool::take(std::vector<uint32_t>& slots) {
+bool BodyPool::shrink() {
+  auto slot = take(returned_);
+  if (!slot) slot = take(empty_);
+  if (slot) release(*slot);
+  return slot.has_value();
+}
+
+bool BodyPool::recycle() {
+  const auto slot = take(returned_);
+  if (!slot) return false;
+  const auto labels = layout::bytes_of(view_.body(*slot).labels);
+  if (set_aside(*slot) && medium_.back(labels)) {
+    std::ranges::fill(labels, std::byte{});
+    put(empty_, *slot);
+  } else {
+    release(*slot);
+  }
+  return true;
+}
+
+bool BodyPool::settle_doubt() {
+  if (doubted_.empty()) return false;
+  if (const auto body = doubted_.front().lock(); body && !set_aside(body->slot())) return false;
+  doubted_.pop_front();
+  return true;
+}
+
+void BodyPool::release(uint32_t slot) {
+  medium_.release(layout::bytes_of(view_.body(slot)));
+  bare_.push_back(slot);
+}
+
+std::optional<uint32_t> BodyPool::take(std::deque<uint32_t>& slots) {
   const std::lock_guard lock(slots_mutex_);
   if (slots.empty()) return std::nullopt;
-  const uint32_t slot = slots.back();
-  slots.pop_back();
+  const uint32_t slot = slots.front();
+  slots.pop_front();
   return slot;
 }
 
-void BodyPool::put(std::vector<uint32_t>& slots, uint32_t slot) {
+void BodyPool::put(std::deque<uint32_t>& slots, uint32_t slot) {
   const std::lock_guard lock(slots_mutex_);
   slots.push_back(slot);
 }

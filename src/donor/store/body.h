@@ -2,6 +2,7 @@
 // Everything here is safe for any thread, and no lock is held for longer than one page, or the labels, take.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -72,18 +73,32 @@ class Body {
   uint64_t digest_ = 0;  // Under the first page's lock.
 };
 
-// Hands out empty bodies. Returning one is quick; its memory is given up later, by reclaim_one.
+// Hands out empty bodies, and keeps memory set aside for as many as are wanted, in use or not.
+// Returning one is quick. It is emptied later, or its memory given up, by `tend`.
 class BodyPool {
  public:
   BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation);
 
-  // Called once. Returns the bodies in use, by slot, and empties the rest.
+  // Called once. Returns the bodies in use, by slot. The rest keep memory that was set aside.
   std::vector<std::shared_ptr<Body>> load(const std::vector<bool>& in_use);
 
   // Null if the medium is full.
   std::shared_ptr<Body> allocate();
-  // False if there was nothing to do.
-  bool reclaim_one();
+
+  struct Provision {
+    uint32_t bodies = 0;  // That have memory.
+    bool full = false;    // No more can be had.
+  };
+  // Wants at least so many, until the second review from now. If many are missing, `tend` has to get them.
+  Provision provide(uint32_t bodies);
+  // Wants no more than these, and what was lately asked for.
+  void review(uint32_t bodies);
+  // One step towards what is wanted. False if there was nothing to do.
+  bool tend();
+  // Whether one of so many bodies lacks memory that it cannot get.
+  [[nodiscard]] bool falls_short_of(uint32_t bodies);
+  // Its memory may not all be there.
+  void doubt(const std::shared_ptr<Body>& body);
 
   [[nodiscard]] uint64_t generation() const { return generation_; }
   [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
@@ -93,8 +108,16 @@ class BodyPool {
  private:
   friend class Body;
 
-  std::optional<uint32_t> take(std::vector<uint32_t>& slots);
-  void put(std::vector<uint32_t>& slots, uint32_t slot);
+  std::optional<uint32_t> take(std::deque<uint32_t>& slots);
+  void put(std::deque<uint32_t>& slots, uint32_t slot);
+  // These need memory_mutex_. Each returns whether it did anything.
+  bool set_aside(uint32_t slot);
+  bool grow();
+  bool shrink();
+  bool recycle();
+  bool settle_doubt();
+  void release(uint32_t slot);
+  [[nodiscard]] uint32_t held() const { return view_.slots() - bare_.size(); }
 
   Medium& medium_;
   layout::View view_;
@@ -103,9 +126,16 @@ class BodyPool {
   std::atomic<uint64_t> damaged_pages_ = 0;
   std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.
 
-  std::mutex slots_mutex_;
-  std::vector<uint32_t> empty_;
-  std::vector<uint32_t> returned_;
+  std::mutex memory_mutex_;
+  std::vector<uint32_t> bare_;  // Slots without memory.
+  std::deque<std::weak_ptr<Body>> doubted_;
+  uint32_t wanted_ = 0;
+  uint32_t asked_since_review_ = 0;
+  bool full_ = false;  // At the last try.
+
+  std::mutex slots_mutex_;  // Taken last.
+  std::deque<uint32_t> empty_;
+  std::deque<uint32_t> returned_;
 };
 
 }  // namespace farfence::donor

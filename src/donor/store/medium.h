@@ -13,17 +13,17 @@ class Medium {
 
   // Aligned to a page, as is every range passed below.
   [[nodiscard]] virtual std::span<std::byte> bytes() const = 0;
-  // Puts memory behind a range, which keeps its content. A range is backed before it is written.
+  // Takes all the memory that a range can need, so that no other program can. It keeps its content.
+  [[nodiscard]] virtual bool set_aside(std::span<std::byte> range) = 0;
+  [[nodiscard]] virtual bool has_memory(std::span<std::byte> range) const = 0;
+  // Makes a range ready to be written. It keeps its content. Unless it was set aside, there may be no room.
   [[nodiscard]] virtual bool back(std::span<std::byte> range) = 0;
   // Gives up a range's memory. It then reads as zeros.
   virtual void release(std::span<std::byte> range) = 0;
   // Between the steps of a long copy, which may be on a core that a spinning reader has lent it. False if the
   // core was kept for long, as a busy program would.
   virtual bool offer_core() { return false; }
-  // Lays claim to room for `wanted` bytes in all, backed or not, in place of the last claim.
-  // Returns how much of that can be had.
-  virtual uint64_t claim(uint64_t wanted) = 0;
-  // The most that any claim could get just now. One thread at a time calls this or `claim`.
+  // The most that it could hold just now, were nothing else to use memory.
   virtual uint64_t limit() { return UINT64_MAX; }
 };
 

@@ -164,19 +164,22 @@ uint32_t Store::extents_in(uint64_t bytes) const {
   return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
 }
 
-// Returns how many extents the medium has room for, up to `extents`.
-uint32_t Store::claim(uint32_t extents) {
-  return extents_in(medium_.claim(layout::bytes_used(medium_.bytes().size(), extents)));
-}
-
 void Store::renew_claim() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
+  pool_.review(committed);
   // A medium that was full may have room again.
-  if (capacity_ > lendable_ || (capacity_ < lendable_ && claim(committed + 1) > committed))
+  if (capacity_ > lendable_ ||
+      (capacity_ < lendable_ && (committed >= lendable_ || !pool_.provide(committed + 1).full))) {
     capacity_ = lendable_;
-  short_of_memory_ = claim(committed) < committed;
+  }
+  short_of_memory_ = pool_.falls_short_of(committed);
+}
+
+size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const {
+  const std::shared_lock lock(catalog_mutex_);
+  return std::ranges::count_if(items, [&](const auto& item) { return !catalog_.find({owner, item.copy}); });
 }
 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
@@ -184,18 +187,19 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
   const uint64_t allowed = draining_ ? 0 : lendable_ * ceiling / wire::kFullCeiling;
   const uint32_t committed = committed_extents();
-  const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + items.size());
-  const uint32_t room = claim(wanted);
-  if (room < wanted) {
-    capacity_ = std::min(std::max(room, committed), lendable_);
+  const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
+  const BodyPool::Provision room = pool_.provide(wanted);
+  if (room.full) {
+    capacity_ = std::min(std::max(room.bodies, committed), lendable_);
   } else if (wanted > capacity_) {
     capacity_ = lendable_;  // The medium has room again.
   }
+  const bool more_to_come = !room.full && room.bodies < wanted && wanted > committed;
   for (wire::GrantItem& item : items) {
-    item.status =
-        grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, std::min<uint64_t>(allowed, room));
+    item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item,
+                            std::min<uint64_t>(allowed, room.bodies));
+    if (item.status == Status::no_room && more_to_come) item.status = Status::working;
   }
-  if (committed_extents() < wanted) claim(committed_extents());
 }
 
 Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {
@@ -328,9 +332,13 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
       if (!give_own_body(key, binding.body)) return Status::no_room;
       continue;
     }
-    const std::shared_lock no_cloning(binding.body->writers);
+    std::shared_lock no_cloning(binding.body->writers);
     if (const Binding now = binding_of(key); now.body != binding.body || now.shared) continue;
-    if (!binding.body->back(items[0].offset, items.size())) return Status::no_room;
+    if (!binding.body->back(items[0].offset, items.size())) {
+      no_cloning.unlock();
+      pool_.doubt(binding.body);
+      return Status::no_room;
+    }
     for (size_t i = 0; i < items.size(); ++i)
       binding.body->write(items[i].offset, items[i].version, pages[i]);
     return Status::ok;

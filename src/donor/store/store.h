@@ -59,7 +59,7 @@ class Store {
   [[nodiscard]] std::optional<uint64_t> boot_of(const CallerId& owner) const;
   void forget(const CallerId& owner);
 
-  // Sets each item's status.
+  // Sets each item's status. A copy is granted once memory is set aside for it, and is `working` until then.
   void grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items);
   void free(const CopyKey& key);
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
@@ -98,10 +98,10 @@ class Store {
 
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.
   void scrub_next();
-  bool reclaim_one() { return pool_.reclaim_one(); }
-  // Brings the claim on the medium in line with what is committed.
+  bool reclaim_one() { return pool_.tend(); }
+  // Reads the medium's limit again, and lets go of memory that no copy has lately needed.
   void renew_claim();
-  // At the last renewal, the medium had no room for all that is committed.
+  // At the last review, the medium had no room for all that is committed.
   [[nodiscard]] bool short_of_memory() const { return short_of_memory_; }
 
  private:
@@ -115,7 +115,7 @@ class Store {
   Store(Medium& medium, const Options& options);
 
   [[nodiscard]] uint32_t extents_in(uint64_t bytes) const;
-  uint32_t claim(uint32_t extents);
+  [[nodiscard]] size_t count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const;
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;
   [[nodiscard]] std::vector<wire::Holding> with_digests(const CallerId& owner,

@@ -36,6 +36,11 @@ struct Rig {
     store = Store::open(medium, {kCapacity, starts, starts << 32}).value();
   }
 
+  void settle() const {
+    for (int review = 0; review < 2; ++review) store->renew_claim();
+    while (store->reclaim_one()) continue;
+  }
+
   Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
     wire::GrantItem item{.copy = copy, .clone_of = clone_of};
     store->grant(kHost, {.ticket = 7, .ceiling_millionths = ceiling}, {&item, 1});
@@ -95,6 +100,13 @@ class TmpfsTest : public testing::Test {
   std::unique_ptr<TmpfsMedium> open(const std::string& name = "store") const {
     std::filesystem::create_directory(directory);
     return TmpfsMedium::open(directory / name, layout::bytes_for(kCapacity)).value();
+  }
+
+  // It has room for three copies.
+  [[nodiscard]] bool mount_small() const {
+    std::filesystem::create_directory(directory);
+    return unshare(CLONE_NEWNS) == 0 && mount("", "/", "", MS_REC | MS_PRIVATE, "") == 0 &&
+           mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=16M") == 0;
   }
 
   std::filesystem::path directory = fmt::format("/dev/shm/farfence-store-test-{}", getpid());
@@ -173,7 +185,7 @@ TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
     ASSERT_EQ(rig.read(copy, copy - 1), 0);
     rig.store->free({kHost, copy});
   }
-  EXPECT_TRUE(rig.store->reclaim_one());
+  rig.settle();
   EXPECT_EQ(medium.backed().size(), empty);
 }
 
@@ -402,11 +414,7 @@ TEST_F(TmpfsTest, TruncationUnderARunningDonorOnlyLosesPages) {
 }
 
 TEST_F(TmpfsTest, DonorsOnOneFileSystemDoNotPromiseTheSameRoom) {
-  std::filesystem::create_directory(directory);
-  if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0 ||
-      mount("tmpfs", directory.c_str(), "tmpfs", 0, "size=16M") != 0) {
-    GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
-  }
+  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
   const auto first_medium = open("first");
   const auto second_medium = open("second");
   const Rig first(*first_medium);
@@ -416,25 +424,79 @@ TEST_F(TmpfsTest, DonorsOnOneFileSystemDoNotPromiseTheSameRoom) {
   EXPECT_EQ(second.grant(1), Status::ok);
   EXPECT_EQ(second.grant(2), Status::no_room);
   first.store->free({kHost, 2});
-  first.store->renew_claim();
+  first.settle();
   EXPECT_EQ(second.grant(2), Status::ok);
 
-  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
-  EXPECT_EQ(first.write(1, 0, 1), Status::no_room);
-  std::filesystem::remove(directory / "stranger");
-  EXPECT_EQ(first.write(1, 0, 1), Status::ok);
   umount2(directory.c_str(), MNT_DETACH);
 }
 
-TEST_F(TmpfsTest, AClaimThatGrowsWhileItIsReadCountsOnce) {
-  constexpr uint64_t kClaim = 1000 * kPageBytes;
-  std::filesystem::create_directory(directory);
-  const Ledger reader = Ledger::open(directory).value();
-  const Ledger writer = Ledger::open(directory).value();
-  const std::jthread grower([&](const std::stop_token& stop) {
-    for (uint64_t step = 0; !stop.stop_requested(); ++step) writer.post(kClaim - step % 2 * kPageBytes);
-  });
-  for (int look = 0; look < 100'000; ++look) ASSERT_LE(reader.others_bytes(), kClaim);
+TEST_F(TmpfsTest, WhatWasGrantedCanBeWrittenOnAFullFileSystemEvenAfterARestart) {
+  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
+  const auto medium = open();
+  Rig rig(*medium);
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  rig.grant(2, 1);
+  rig.grant(3);
+  const auto fill_up = [&] {
+    std::ofstream(directory / "stranger", std::ios::app) << std::string(16 << 20, 'x');
+  };
+  fill_up();
+  rig.restart();
+  fill_up();
+  rig.settle();
+  EXPECT_EQ(rig.grant(4), Status::no_room);
+  rig.store->free({kHost, 3});
+  EXPECT_EQ(rig.grant(4), Status::ok);
+  for (const CopyId copy : {1, 2, 4}) {
+    for (uint16_t offset = 0; offset < kExtentPages; ++offset)
+      ASSERT_EQ(rig.write(copy, offset, 2), Status::ok);
+  }
+  rig.settle();
+  EXPECT_FALSE(rig.store->short_of_memory());
+  umount2(directory.c_str(), MNT_DETACH);
+}
+
+TEST_F(TmpfsTest, ASparseStoreGetsItsMemoryOrSaysThatItIsShort) {
+  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
+  {
+    const auto sparse =
+        TmpfsMedium::open(directory / "store", layout::bytes_for(kCapacity), std::nullopt).value();
+    const Rig rig(*sparse);
+    for (const CopyId copy : {1, 2}) rig.grant(copy);
+    rig.write(1, 0, 1);
+  }
+  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
+  const auto medium = open();
+  const Rig rig(*medium);
+  for (int round = 0; round < 2; ++round) rig.settle();
+  EXPECT_TRUE(rig.store->short_of_memory());
+  std::filesystem::remove(directory / "stranger");
+  rig.settle();
+  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
+  EXPECT_FALSE(rig.store->short_of_memory());
+  for (const CopyId copy : {1, 2}) EXPECT_EQ(rig.write(copy, 7, 2), Status::ok);
+  umount2(directory.c_str(), MNT_DETACH);
+}
+
+TEST(Store, ALargeGrantIsAnsweredAtOnceAndGivenAsItsMemoryComes) {
+  constexpr uint32_t kCopies = 100;
+  MemoryMedium medium(kCopies);
+  const auto store = Store::open(medium, {kCopies, 1, 1}).value();
+  store->join(kHost, {.boot = 1}, 1);
+  std::vector<wire::GrantItem> items;
+  while (items.size() < kCopies) items.push_back({.copy = items.size() + 1});
+  const auto count = [&](Status status) {
+    store->grant(kHost, {.ticket = 7, .ceiling_millionths = wire::kFullCeiling}, items);
+    return std::ranges::count(items, status, &wire::GrantItem::status);
+  };
+  medium.room = 60 * sizeof(layout::Body);
+  EXPECT_EQ(count(Status::working), kCopies);
+  store->reclaim_one();
+  EXPECT_EQ(count(Status::ok), 1);
+  while (store->reclaim_one()) continue;
+  EXPECT_EQ(count(Status::ok), 60);
+  EXPECT_EQ(count(Status::no_room), 40);
 }
 
 // The child writes rising versions round the pages of a copy, and keeps moving that copy to a new body.

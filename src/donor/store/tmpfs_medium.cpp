@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "base/directories.h"
+#include "base/linux.h"
 #include "base/time.h"
 #include "donor/store/layout.h"
 
@@ -32,16 +33,6 @@ struct statfs file_system_of(int fd) {
 
 std::filesystem::path directory_of(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
-}
-
-std::filesystem::path file_system_root(const std::filesystem::path& path, dev_t device) {
-  std::error_code error;
-  std::filesystem::path root = std::filesystem::canonical(path, error);
-  for (struct stat above{};
-       root.has_relative_path() && stat(root.parent_path().c_str(), &above) == 0 && above.st_dev == device;) {
-    root = root.parent_path();
-  }
-  return root;
 }
 
 // For the signal handler.
@@ -137,7 +128,7 @@ Result<> TmpfsMedium::check_fit(const std::filesystem::path& path, size_t size) 
 }
 
 Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::path& path, size_t size,
-                                                       const std::vector<MemoryBound>& bounds) {
+                                                       std::optional<MemoryBudget> budget) {
   auto locked = open_locked(path);
   FARFENCE_TRY(locked);
   Fd file = std::move(*locked);
@@ -146,19 +137,39 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) return fail_errno("cannot grow it");
   auto mapping = map_store(file, size);
   FARFENCE_TRY(mapping);
-  auto ledger = Ledger::open(file_system_root(path, status.st_dev));
-  FARFENCE_TRY(ledger);
-  auto memory = MemoryBudget::open(bounds);
-  FARFENCE_TRY(memory);
   return std::unique_ptr<TmpfsMedium>(
-      new TmpfsMedium(std::move(file), std::move(*mapping), std::move(*ledger), std::move(*memory)));
+      new TmpfsMedium(std::move(file), std::move(*mapping), std::move(budget)));
 }
 
-uint64_t TmpfsMedium::used_bytes() const { return stat_of(file_.get()).st_blocks * S_BLKSIZE; }
+bool TmpfsMedium::set_aside(std::span<std::byte> range) {
+  if (!budget_) {
+    const struct statfs file_system = file_system_of(file_.get());
+    return file_system.f_blocks == 0 || file_system.f_bavail * file_system.f_bsize >= range.size();
+  }
+  if (has_memory(range)) return true;
+  const std::lock_guard lock(budget_mutex_);
+  // Past a cgroup's limit, the call would not fail, but have a process killed.
+  if (!budget_->has_room_for(range.size()) ||
+      fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset_of(range), std::ssize(range)) != 0) {
+    return false;
+  }
+  // The page tables count against the limit too.
+  constexpr size_t kBytesOfPageTable = 2 << 20;
+  for (size_t at = 0; at < range.size(); at += kBytesOfPageTable) {
+    if (!back(range.subspan(at, kPageBytes))) return false;
+  }
+  return back(range.last(kPageBytes));
+}
+
+// SEEK_DATA and mincore overlook a page that was allocated, but never touched.
+bool TmpfsMedium::has_memory(std::span<std::byte> range) const {
+  const kernel::CachestatRange asked{static_cast<uint64_t>(offset_of(range)), range.size()};
+  kernel::Cachestat found{};
+  return syscall(kernel::kSysCachestat, file_.get(), &asked, &found, 0) == 0 &&
+         (found.cached + found.evicted) * kPageBytes >= range.size();
+}
 
 bool TmpfsMedium::back(std::span<std::byte> range) {
-  const uint64_t most = most_used_bytes_.load(std::memory_order_relaxed);
-  if (most != UINT64_MAX && used_bytes() + range.size() > most) return false;
   // The first try also fails if the range was cut off the file.
   return back_memory(range) ||
          (ftruncate(file_.get(), static_cast<off_t>(bytes().size())) == 0 && back_memory(range));
@@ -174,8 +185,8 @@ void TmpfsMedium::survive_truncation() const {
 }
 
 void TmpfsMedium::release(std::span<std::byte> range) {
-  FARFENCE_CHECK(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                           range.data() - bytes().data(), static_cast<off_t>(range.size())) == 0);
+  FARFENCE_CHECK(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(range),
+                           std::ssize(range)) == 0);
 }
 
 bool TmpfsMedium::offer_core() {
@@ -185,25 +196,13 @@ bool TmpfsMedium::offer_core() {
 }
 
 uint64_t TmpfsMedium::limit() {
-  const MemoryBudget::Allowance allowance = memory_.refresh();
-  most_used_bytes_ = allowance.usable_bytes;
+  if (!budget_) return UINT64_MAX;
+  const std::lock_guard lock(budget_mutex_);
   const struct statfs file_system = file_system_of(file_.get());
-  // A tmpfs can be mounted without a limit, and an unbacked donor knows none.
-  if (file_system.f_blocks == 0 || allowance.alone_bytes == UINT64_MAX) return allowance.alone_bytes;
-  return std::min<uint64_t>(allowance.alone_bytes, file_system.f_blocks * file_system.f_bsize);
-}
-
-uint64_t TmpfsMedium::claim(uint64_t wanted) { return std::min(claim_tmpfs(wanted), memory_.claim(wanted)); }
-
-// The ledger has only what is promised and not yet used, as the file system counts the rest.
-uint64_t TmpfsMedium::claim_tmpfs(uint64_t wanted) const {
-  const uint64_t used = used_bytes();
-  ledger_.post(wanted - std::min(wanted, used));
-  const uint64_t promised = ledger_.others_bytes();
-  const struct statfs file_system = file_system_of(file_.get());
-  if (file_system.f_blocks == 0) return wanted;
-  const uint64_t available = file_system.f_bavail * file_system.f_bsize;
-  return std::min(wanted, used + available - std::min(available, promised));
+  // A tmpfs can be mounted without a limit.
+  return std::min<uint64_t>(budget_->refresh(), file_system.f_blocks == 0
+                                                    ? UINT64_MAX
+                                                    : file_system.f_blocks * file_system.f_bsize);
 }
 
 bool TmpfsMedium::nameless() const { return stat_of(file_.get()).st_nlink == 0; }

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "base/fd.h"
@@ -13,24 +14,23 @@
 namespace farfence::donor {
 
 // A sparse file on tmpfs, mapped, kept from swap, and locked against other donors.
-//
-// tmpfs cannot set room aside without filling it, so the donors that share one keep a ledger of what each
-// has promised and not yet used. Should another program fill it all the same, `back` fails.
 class TmpfsMedium : public Medium {
  public:
   // Whether a store may be opened there: on tmpfs, and in place of no other file. Changes nothing.
   static Result<> check(const std::filesystem::path& path);
   // Also whether a store of that size would open: its format, room for its tables, and the memory lock.
   static Result<> check_fit(const std::filesystem::path& path, size_t size);
-  // Creates the file, or grows it to `size`. A longer file is mapped whole. Claims stay within `bounds`.
+  // Creates the file, or grows it to `size`. A longer file is mapped whole. What is set aside stays within
+  // the budget. With none, for tests, memory is taken only as pages are written.
   static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size,
-                                                   const std::vector<MemoryBound>& bounds = {});
+                                                   std::optional<MemoryBudget> budget = MemoryBudget({}));
 
   [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
+  bool set_aside(std::span<std::byte> range) override;
+  [[nodiscard]] bool has_memory(std::span<std::byte> range) const override;
   bool back(std::span<std::byte> range) override;
   void release(std::span<std::byte> range) override;
   bool offer_core() override;
-  uint64_t claim(uint64_t wanted) override;
   uint64_t limit() override;
 
   // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
@@ -49,21 +49,15 @@ class TmpfsMedium : public Medium {
   void map_existing(const std::stop_token& stop);
 
  private:
-  TmpfsMedium(Fd file, Mapping mapping, Ledger ledger, MemoryBudget memory)
-      : file_(std::move(file)),
-        mapping_(std::move(mapping)),
-        ledger_(std::move(ledger)),
-        memory_(std::move(memory)) {}
+  TmpfsMedium(Fd file, Mapping mapping, std::optional<MemoryBudget> budget)
+      : file_(std::move(file)), mapping_(std::move(mapping)), budget_(std::move(budget)) {}
 
-  [[nodiscard]] uint64_t used_bytes() const;
-  [[nodiscard]] uint64_t claim_tmpfs(uint64_t wanted) const;
+  [[nodiscard]] off_t offset_of(std::span<std::byte> range) const { return range.data() - bytes().data(); }
 
   Fd file_;
   Mapping mapping_;
-  Ledger ledger_;
-  MemoryBudget memory_;
-  // Set while a memory limit is below what was granted. A write past it is refused, as it would be fatal.
-  std::atomic<uint64_t> most_used_bytes_ = UINT64_MAX;
+  std::mutex budget_mutex_;
+  std::optional<MemoryBudget> budget_;
 };
 
 }  // namespace farfence::donor

@@ -12,6 +12,7 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
 std::optional<Refusal> Commitment::step(Instant now) {
   // A long gap between steps is a pause of this daemon's, and says nothing of the donors.
   waited_ += std::min<Duration>(now - std::exchange(stepped_at_, now).value_or(now), 1s);
+  if (grants_.take_news_of_progress()) waited_ = {};
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
   // donor was heard of while they were on their way.
   if (fleet_.expects_first_word(now)) return std::nullopt;

@@ -89,6 +89,11 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
+    if (answer.status == wire::Status::working) {
+      found->second.sendings = {};
+      found->second.put_off = true;
+      continue;
+    }
     const Pending grant = found->second;
     pending_.erase(found);
     const Extent extent = grant.item.tag;
@@ -96,6 +101,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     if (copy == nullptr || copy->donor() != grant.donor) continue;
     if (answer.status == wire::Status::ok) {
       map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
+      if (grant.put_off) advanced_ = true;
     } else {
       map_.remove(extent, answer.copy);
       fleet_.note_full(grant.donor, grant.ceiling);

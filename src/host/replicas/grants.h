@@ -27,6 +27,8 @@ class Grants {
   void on_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] bool idle() const { return pending_.empty(); }
   [[nodiscard]] size_t pending() const { return pending_.size(); }
+  // Whether, since the last call, a donor that needed time to take the memory has granted some.
+  bool take_news_of_progress() { return std::exchange(advanced_, false); }
 
  private:
   struct Pending {
@@ -35,6 +37,7 @@ class Grants {
     uint32_t ceiling = 0;
     Instant due{};
     Sendings sendings;
+    bool put_off = false;
   };
 
   channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);
@@ -44,6 +47,7 @@ class Grants {
   Fleet& fleet_;
   std::map<wire::CopyId, Pending> pending_;
   Instant due_ = kNever;
+  bool advanced_ = false;
 };
 
 }  // namespace farfence::host
