@@ -6,6 +6,7 @@
 #include "host/paging/calls/fork_stage.h"
 #include "host/paging/kill_notice.h"
 #include "host/paging/miss_times.h"
+#include "host/paging/right_of_way.h"
 #include "host/paging/run_terms.h"
 
 namespace farfence::host {
@@ -74,6 +75,7 @@ struct Context : PartitionParts {
   PageTable table;
   Drops drops{channel.drops, table, policy};
   KillNotice kill_notice{channel.kill_notice, surroundings};
+  RightOfWay right_of_way;
   const PageSealer sealer;
   FrameUsage usage;
   MissTimes miss_times;

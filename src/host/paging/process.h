@@ -56,6 +56,8 @@ class AddressSpace {
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
   virtual void wake(PageRange pages) = 0;
+  // Whether threads are queueing for frames, so that most would only fault again if all were woken.
+  virtual void set_starved(bool /*starved*/) {}
 };
 
 struct ChildRecord {

@@ -49,6 +49,7 @@ class Userfault final : public AddressSpace {
   bool unprotect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
+  void set_starved(bool starved) override { rounds_.suspend(starved); }
 
  private:
   bool read_some_reports(std::vector<Fault>& faults);

@@ -23,6 +23,9 @@ class WakeRounds {
   // The round that will wake the threads whose pages are mapped now, or zero.
   [[nodiscard]] uint64_t current() const { return current_; }
 
+  // While few sleepers get their pages, a round's end would only bring the next backlog, and so on.
+  void suspend(bool suspended) { suspended_.store(suspended, std::memory_order_relaxed); }
+
   // Returns whether to wake every thread now. If there may be `more` reports, the caller must read again.
   bool on_read(std::span<const Fault> faults, bool more) {
     if (!more && backlog_ == 0 && current_ == 0) return false;
@@ -31,7 +34,7 @@ class WakeRounds {
     for (const Fault& fault : faults) threads_.insert(fault.thread);
     const bool crowded = threads_.size() >= kCrowd;
     if (more && backlog_ < kLongestBacklog) {
-      if (current_ == 0 && (crowded || was_crowded_)) current_ = ++rounds_;
+      if (current_ == 0 && (crowded || was_crowded_) && !suspended_) current_ = ++rounds_;
       return false;
     }
     was_crowded_ = crowded;
@@ -45,6 +48,7 @@ class WakeRounds {
   std::atomic<size_t> backlog_ = 0;   // Faults since a read last emptied the queue.
   absl::flat_hash_set<int> threads_;  // Whose they were.
   bool was_crowded_ = false;
+  std::atomic<bool> suspended_ = false;
   uint64_t rounds_ = 0;
   std::atomic<uint64_t> current_ = 0;
 };

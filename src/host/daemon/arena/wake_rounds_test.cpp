@@ -35,6 +35,13 @@ TEST_F(WakeRoundsTest, ACrowdIsWokenWhenItsBacklogEnds) {
   EXPECT_FALSE(read_nothing());
 }
 
+TEST_F(WakeRoundsTest, ACrowdThatQueuesForFramesIsWokenOneByOne) {
+  rounds_.suspend(true);
+  read_backlog(500, 500);
+  EXPECT_EQ(rounds_.current(), 0U);
+  EXPECT_FALSE(read_nothing());
+}
+
 TEST_F(WakeRoundsTest, ABacklogThatNeverEndsStillWakesThem) {
   EXPECT_EQ(read_backlog(3 * WakeRounds::kLongestBacklog, 500), 3);
 }

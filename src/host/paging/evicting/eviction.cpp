@@ -11,7 +11,7 @@ namespace {
 using channel::Action;
 
 // However many pages are stuck, these stay too, so that an instruction that touches several can finish.
-constexpr uint64_t kWorkingPages = 16;
+constexpr uint64_t kWorkingPages = RightOfWay::kTurns * RightOfWay::kPagesEach;
 constexpr size_t kLongestSearch = 8192;
 constexpr Duration kRetryPinned = 100ms;
 constexpr Duration kCostOfRetry = 2us;  // For each page.
@@ -176,6 +176,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
     choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
+    for (const Page page : std::exchange(passed_over_, {})) context_.policy.put_back(page);
     if (!victims_.empty()) {
       issue_victims();
     } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || seeks_clean_pages(now))) {
@@ -183,6 +184,10 @@ Instant Eviction::evict(bool pressed, Instant now) {
     }
   }
   return std::min(retry_pinned_at_, retry_unwritable_at_);
+}
+
+bool Eviction::must_stay(Page page) const {
+  return is_in_call(context_.table.state(page)) || context_.right_of_way.covers(page);
 }
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
@@ -201,8 +206,8 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
       exhausted_ = true;
       return;
     }
-    if (is_in_call(context_.table.state(*page))) {
-      context_.policy.put_back(*page);
+    if (must_stay(*page)) {
+      passed_over_.push_back(*page);
       continue;
     }
     const bool dirty = context_.table.state(*page) == PageState::dirty;
@@ -244,7 +249,7 @@ unsigned Eviction::take_neighbours(Page page, uint64_t count) {
   unsigned steps = 0;
   PageState last = PageState::absent;
   for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
-    const PageState state = context_.table.state(next);
+    const PageState state = must_stay(next) ? PageState::absent : context_.table.state(next);
     if (state == PageState::clean || (state == PageState::dirty && may_write && outbox_.has_room())) {
       context_.policy.forget(next);
       take(next);
@@ -262,7 +267,7 @@ void Eviction::order_probes(Instant now) {
     const auto page = context_.policy.choose_probe(now);
     if (!page) break;
     const PageState state = table.state(*page);
-    if (is_in_call(state) ||
+    if (must_stay(*page) ||
         (state == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty())) {
       context_.policy.keep(*page);
     } else {

@@ -68,6 +68,7 @@ class Eviction {
   void fill_outbox(std::span<const Victim> moved, Instant now);
   void show_if_reserved(Page page);
   void follow_quota();
+  [[nodiscard]] bool must_stay(Page page) const;
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
@@ -86,8 +87,9 @@ class Eviction {
   WriteHabits habits_;
   bool busy_ = false;
   uint32_t issued_ = 0;
-  std::vector<Victim> victims_;  // Of the order under way, as in the channel.
-  bool exhausted_ = false;       // The last search for victims came to the end of what may leave.
+  std::vector<Victim> victims_;    // Of the order under way, as in the channel.
+  bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
+  std::vector<Page> passed_over_;  // During that search.
 
   // Stuck pages. The lists may also name pages that have since moved on.
   std::vector<Page> pinned_;      // Retried on a timer.

@@ -38,16 +38,33 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
-  const bool moved_on = std::erase_if(waiting_, served) != 0;
-  if (moved_on || waiting_.empty()) backoff_.reset();
-  for (const Fault& fault : faults) {
-    if (!served(fault) && std::ranges::count(waiting_, fault) == 0) waiting_.push_back({fault, now});
+  RightOfWay& right_of_way = context_.right_of_way;
+  for (const Fault& fault : faults) right_of_way.note(fault, any_waiting(), now);
+  right_of_way.review(now, [&](Page page) { return is_awaited(page, faults); });
+  size_t moved_on = 0;
+  for (const bool first : {true, false}) {
+    if (first && !right_of_way.any()) continue;
+    const auto goes_now = [&](const Fault& fault) { return right_of_way.covers(fault.page) == first; };
+    moved_on += std::erase_if(waiting_, [&](const Fault& fault) { return goes_now(fault) && served(fault); });
+    if (moved_on != 0 || waiting_.empty()) backoff_.reset();
+    for (const Fault& fault : faults) {
+      if (goes_now(fault) && !served(fault) && std::ranges::count(waiting_, fault) == 0)
+        waiting_.push_back({fault, now});
+    }
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = hopeless_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
+  context_.space.set_starved(starved_);
   serve_hints(now);
   stale_faults_.wake_threads(context_.space);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
+}
+
+bool Faults::is_awaited(Page page, std::span<const Fault> reported) const {
+  const PageState state = context_.table.state(page);
+  return state == PageState::loading || state == PageState::installing ||
+         std::ranges::count(reported, page, &Fault::page) != 0 ||
+         std::ranges::count(waiting_, page, &Fault::page) != 0;
 }
 
 void Faults::study_misses(Instant now) {
@@ -179,7 +196,7 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     refuse(page);
     return true;
   }
-  if (!find_frame(fault.write, now)) return false;
+  if (must_give_way(page, now) || !find_frame(fault.write, now)) return false;
   if (version != 0 && context_.run.latency_class) {
     loader_.demand(page, fault.write, now);
     unstudied_.push_back(fault);
@@ -246,6 +263,16 @@ bool Faults::writes_must_wait() const {
       std::min(overdrawn_by_reads_, allowance - std::min(allowance, context_.frames.target()));
   return table.count(PageState::clean) + table.count(PageState::loading) + context_.free_frames() <=
          std::min(kFramesLeftForReads, allowance / 4) + overdrawn;
+}
+
+// The last free frames are for the threads that have right of way, as long as more keep coming.
+bool Faults::must_give_way(Page page, Instant now) {
+  constexpr Duration kPatience = 20ms;
+  const uint64_t free = context_.free_frames();
+  const bool gives_way = context_.right_of_way.any() && free != 0 && free <= RightOfWay::kPagesEach &&
+                         starved_since_ > now - kPatience && !context_.right_of_way.covers(page);
+  starved_ |= gives_way;
+  return gives_way;
 }
 
 bool Faults::find_frame(bool write, Instant now) {

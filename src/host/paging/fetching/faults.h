@@ -45,8 +45,10 @@ class Faults {
   bool serve_from_outbox(const Fault& fault);
   bool find_frame(bool write, Instant now);
 
+  bool must_give_way(Page page, Instant now);
   void serve_hints(Instant now);
   bool try_serve_guess(Fault guess, Instant now);
+  [[nodiscard]] bool is_awaited(Page page, std::span<const Fault> reported) const;
   [[nodiscard]] bool leave_to_process(const Fault& fault) const;
   [[nodiscard]] bool writes_must_wait() const;
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
