@@ -16,6 +16,9 @@ namespace farfence::admin {
 
 using Json = nlohmann::json;
 
+// What `forget` calls the donors that a host may have missed.
+inline constexpr std::string_view kUnknownDonors = "unknown-donors";
+
 struct Slice {
   uint32_t offset = 0;
   uint32_t total = 0;

@@ -165,7 +165,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .busy = busy_ ? 1U : 0U,
                              .callers_rescues = store_.rescues_entered(caller),
                              .others_extents = others_extents,
-                             .clock = exchange.now};
+                             .clock = exchange.now,
+                             .uptime = progress_.listened_for(exchange.now)};
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
                            .put_all<Address>(listing.addresses)

@@ -19,6 +19,11 @@ class HostProgress {
     started_ = std::min(started_, now);
   }
 
+  [[nodiscard]] Duration listened_for(Instant now) const {
+    const std::lock_guard lock(mutex_);
+    return now - std::min(started_, now);
+  }
+
   void note(const CallerId& id, uint64_t unsafe_extents, uint64_t repairs, Instant now) {
     if (unsafe_extents == wire::kNotCounted) return;
     const std::lock_guard lock(mutex_);

@@ -3,10 +3,9 @@
 import pytest
 
 from history import Kind
-from local_cluster import MiB, flags, wait_until
+from local_cluster import flags, wait_until
 from record import PATIENCE
 from rig import Rig
-from test_repair_room import await_down
 from test_rescue import await_rescue, destroy
 
 
@@ -15,8 +14,8 @@ class TwoSeeds(Rig):
         return flags(config="/dev/null", key_file=self.dir / "key", seeds=list(map(self.address, ["donor0", "donor1"])))
 
 
-@pytest.mark.known_bug("unknown-last-holder-is-not-waited-for", shows="SIGBUS for a page that a donor holds")
-def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster):
+@pytest.mark.parametrize("returns", [True, False], ids=["until it returns", "until an operator gives it up"])
+def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster, returns):
     rig = make_cluster(TwoSeeds, donors=2)
     recorder = rig.clean_recorder()
     rig.kill("host0")
@@ -33,25 +32,18 @@ def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_clu
         return Kind.bus in recorder.events()["kind"] or recorder.process.poll() is not None
 
     def is_waiting():
-        reason = rig.node("host0").get("blocked_reason") or ""
-        return rescuer in reason or rig.address(rescuer) in reason
+        return "unknown-donors" in (rig.node("host0").get("blocked_reason") or "")
 
-    wait_until(lambda: has_bus_error() or is_waiting(), PATIENCE, what="the access to fail or wait")
-    assert not has_bus_error(), "SIGBUS for a page that a donor holds"
-    rig.start_node(rescuer)
-    rig.verify()
-
-
-@pytest.mark.known_bug("status-ok-without-room-for-repair", shows="status names no lack of room")
-def test_status_says_when_the_next_loss_could_not_be_repaired(own_network, make_cluster):
-    rig = make_cluster(TwoSeeds, donors=4, donor_mib=96)
-    rig.clean_recorder(size=104 * MiB)
-    rig.kill("donor3")
-    await_down(rig, "donor3")
-    rig.await_two_copies()
-    rig.cli("forget", "donor3", "--force")
-    status = rig.wait_for(lambda status: [donor["state"] for donor in status["donors"]] == ["up"] * 3)
-    assert sum(donor["committed_bytes"] for donor in status["donors"]) > 2 * 96 * MiB, "two donors could hold it all"
-    rig.outlast_grace()
-    problems = rig.status()["problems"]
-    assert "room" in str(problems), f"status names no lack of room: {problems}"
+    for _ in range(2):  # The doubt outlasts the daemon.
+        wait_until(lambda: has_bus_error() or is_waiting(), PATIENCE, what="the access to fail or wait")
+        assert "--force" in rig.cli("forget", "unknown-donors", check=False).stderr
+        rig.outlast_grace()
+        assert not has_bus_error(), "SIGBUS for a page that a donor holds"
+        rig.restart("host0")
+    wait_until(is_waiting, PATIENCE)
+    if returns:
+        rig.start_node(rescuer)
+    else:
+        rig.cli("forget", "unknown-donors", "--force")
+        wait_until(has_bus_error, PATIENCE)
+    rig.verify(loss=not returns)

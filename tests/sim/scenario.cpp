@@ -185,6 +185,7 @@ class Scenario {
 
   // Until an operator says so, pages that it alone might hold are waited for.
   void forget_dead_donor() {
+    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget_unknown_donors();
     const DonorNode* dead = mischief_.dead_donor();
     if (dead == nullptr) return;
     for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget(dead->name(), dead->address());

@@ -140,10 +140,22 @@ Result<> await_silence(Fleet& fleet, std::vector<Node> donors, const Node& host)
   return {};
 }
 
+Result<int> forget_unknown_donors(const Settings& settings, Fleet& fleet, const Survey& survey) {
+  if (!settings.flag("force"))
+    return fail("pages that only a stopped donor has would be lost. If every donor is running, add --force");
+  if (no_seed_answers(survey)) return fail("no seed answers; see `farfence status`");
+  const auto missed = fleet.tell_all(survey.hosts, {{"command", "forget-unknown"}});
+  say("Hosts no longer wait for donors that they have not heard of.");
+  if (!missed.empty()) complain("not told: " + some_of(missed));
+  return 0;
+}
+
 Result<int> forget(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
   Survey survey = fleet->survey();
+  if (call.settings.get("NODE") == admin::kUnknownDonors)
+    return forget_unknown_donors(call.settings, *fleet, survey);
   std::vector<Node> nodes = survey.hosts;
   nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
   const auto found = find_node(nodes, call.settings.get("NODE"), "host or donor");

@@ -124,7 +124,7 @@ void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) 
   for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
 }
 
-Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors) {
+Json why_blocked(const PartitionReport& report, std::span<const DonorReport> donors, bool unknown_donors) {
   std::vector<std::string> absent;
   for (const DonorReport& donor : donors) {
     if (!donor.view.up() && donor.view.health != Health::gone) absent.push_back(label_of(donor));
@@ -134,6 +134,12 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
         "no donor that holds them can be reached, so reads of some pages wait until {} can be asked, or is "
         "forgotten",
         fmt::join(absent, ", "));
+  }
+  if (report.pages_in_doubt && unknown_donors) {
+    return fmt::format(
+        "reads of some pages wait for a donor that may have joined while this host was out of touch, since "
+        "all others have restarted; start it, or if there is none, run `farfence forget --force {}`",
+        admin::kUnknownDonors);
   }
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
   if (report.donor_out_of_memory) {
@@ -163,6 +169,11 @@ Json forget(Fleet& fleet, const std::string& name, Address address) {
 Json Commands::operator()(const Json& request) const {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status();
+  if (command == "forget-unknown") {
+    std::ignore = hear_from_donors();
+    fleet_.forget_unknown_donors();
+    return {{"forgotten", true}};
+  }
   if (command == "forget") {
     std::ignore = hear_from_donors();
     const auto address = net::parse_address(request.at("address").get<std::string>());
@@ -227,7 +238,7 @@ Json Commands::status() const {
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
-  status["blocked_reason"] = why_blocked(total, donors);
+  status["blocked_reason"] = why_blocked(total, donors, fleet_.may_have_unknown_donors());
   if (access(options_.socket_path.c_str(), F_OK) != 0)
     status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
   status.update(describe(waits_.longest_attaching(), clock_now()));

@@ -123,6 +123,16 @@ bool Fleet::forget(std::string_view name, Address address) {
   return found;
 }
 
+bool Fleet::may_have_unknown_donors() const {
+  const std::lock_guard lock(mutex_);
+  return blind_spell_.lasts();
+}
+
+void Fleet::forget_unknown_donors() {
+  const std::lock_guard lock(mutex_);
+  blind_spell_.end(last_tick_);
+}
+
 uint32_t Fleet::ceiling(Claim claim) const {
   const std::lock_guard lock(mutex_);
   return ceiling_for(view_, claim);
@@ -276,7 +286,7 @@ uint64_t Fleet::take_census(uint64_t first_ticket, uint64_t request) {
     if (view_[donor].health != Health::gone) complete &= donors_[donor].copies.has_listed_since(census);
   }
   if (!complete) options_.wake();
-  return complete ? census : 0;
+  return complete && !blind_spell_.lasts() ? census : 0;
 }
 
 uint32_t Fleet::unsafe_extents() const {

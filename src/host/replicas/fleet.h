@@ -9,6 +9,7 @@
 
 #include "host/replicas/absences.h"
 #include "host/replicas/balance.h"
+#include "host/replicas/blind_spell.h"
 #include "host/replicas/copy_register.h"
 #include "host/replicas/trials.h"
 
@@ -87,6 +88,9 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] bool expects_first_word(Instant now) const;
   // False if no such donor is known, or it is up. A donor of that name at another address stays.
   bool forget(std::string_view name, Address address);
+  // See BlindSpell. No census is complete meanwhile.
+  [[nodiscard]] bool may_have_unknown_donors() const;
+  void forget_unknown_donors();
 
   [[nodiscard]] uint32_t ceiling(Claim claim) const;
   // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
@@ -143,6 +147,10 @@ class Fleet final : private Trials::Surroundings {
   uint64_t next_fork() { return ++record_.last_fork; }
 
  private:
+  // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
+  static constexpr Duration kRestWithCopies = 2s;
+  static constexpr Duration kRestWithout = 6s;
+
   struct Donor {
     Pulse pulse;
     Absences absences;
@@ -210,6 +218,7 @@ class Fleet final : private Trials::Surroundings {
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
   uint64_t last_upheaval_ = 0;  // The last request before a donor was found to have lost something.
+  BlindSpell blind_spell_{record_.informed_at, kRestWithCopies};
   std::vector<Move> moves_;
   Instant next_balance_{};
   uint64_t last_request_ = 0;  // Its id.

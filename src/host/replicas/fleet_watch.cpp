@@ -12,9 +12,6 @@ namespace {
 constexpr Duration kGrace = wire::kDonorDownAfter;
 // Hosts add a part of this, each its own, or all their sync requests would reach the donors in one burst.
 constexpr Duration kGraceSpread = 250ms;
-// Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
-constexpr Duration kRestWithCopies = 2s;
-constexpr Duration kRestWithout = 6s;
 constexpr Duration kRestAfterFrees = 100ms;
 constexpr Duration kLongestRepair = 10min;
 
@@ -28,6 +25,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     last_tick_ = now;
     watching_ = !restoring_;
     if (trials_.cut_off()) cut_off_at_ = now;
+    blind_spell_.on_tick(unsafe_extents() == 0, now);
     try_aliases();
     for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
     for (size_t donor = 0; donor < view_.size(); ++donor) {
@@ -139,6 +137,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info) != asked) return;
 
   if (trials_.cut_off()) cut_off_at_ = now;
+  blind_spell_.on_answer(info->uptime, now);
   trials_.set_busy(asked, info->busy != 0);
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,

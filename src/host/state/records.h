@@ -51,6 +51,7 @@ struct HostRecord {
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;
+  std::atomic<Instant> informed_at;  // See BlindSpell. Zero until a donor first answers.
   std::atomic<uint32_t> donor_count;
   std::array<DonorRecord, kMaxDonors> donors;
 };
@@ -98,6 +99,9 @@ struct PartitionRecord {
   uint64_t fork;    // Tells it from its relatives. Zero unless it is a child.
   MemberRecord member;
   std::atomic<Instant> calm_at;  // No wait that is still going on began before this. Zero until it is known.
+  // These two show up a file that was overwritten by a backup: this one, or the host's.
+  std::atomic<uint64_t> version_changes;  // Never below the channel's count.
+  std::atomic<wire::Version> latest_version;
   std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
   std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
