@@ -240,6 +240,7 @@ struct Channel {
   Nudges nudges;
   KillNotice kill_notice;
   alignas(64) Statistics statistics;
+  alignas(64) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;
   // By the daemon: the page is mapped; and a write to it would not fault either.

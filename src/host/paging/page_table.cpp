@@ -51,6 +51,11 @@ void PageTable::set_version(Page page, wire::Version version) {
   if (!written(extent_of(page))) record_.extents[extent_of(page)].written = true;
   record_.versions[page].store(version == kLostVersion ? before | kLostMark : version,
                                std::memory_order_release);
+  if (version != kLostVersion && version > record_.latest_version)
+    record_.latest_version.store(version, std::memory_order_release);
+  const uint64_t changes = record_.version_changes + 1;
+  record_.version_changes.store(changes, std::memory_order_release);
+  channel_.version_changes.store(changes, std::memory_order_release);
   lost_ += int{version == kLostVersion} - int{before == kLostVersion};
 }
 
@@ -83,6 +88,7 @@ void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) con
 void PageTable::copy_versions(Extent extent, PartitionRecord& child) const {
   if (!written(extent)) return;
   child.extents[extent].written = true;
+  child.latest_version = record_.latest_version.load();
   for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
     child.versions[page].store(record_.versions[page], std::memory_order_relaxed);
   }

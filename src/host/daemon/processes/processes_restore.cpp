@@ -58,6 +58,12 @@ Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
           "earlier daemon, or end the process",
           client.pid, client.channel_version, channel::kProtocolVersion);
     }
+    if (record.mapping.as<PartitionRecord>()->latest_version > state_.host().last_version) {
+      return fail(
+          "the host's file in state-dir is older than the page table of process {}; bring the right one "
+          "back, or end the programs and remove that directory",
+          client.pid);
+    }
     survivors.push_back({std::move(record), std::move(**evictor)});
   }
   return survivors;
@@ -97,9 +103,14 @@ Result<> Processes::take_over(Survivor survivor) {
   FARFENCE_TRY(retaken);
   auto replicas =
       std::make_unique<Replicas>(std::move(record.mapping), std::move(record.file), services_.fleet);
-  if (!*retaken) {
+  // The process can write to its channel, so this must cost no other process anything.
+  const bool stale =
+      *retaken && (*retaken)->link.channel().version_changes > replicas->record.version_changes;
+  if (!*retaken || stale) {
     if (!evictor.is_ending()) {
-      spdlog::warn("giving up process {}: it has closed or replaced its evictor's descriptors", client.pid);
+      spdlog::warn("giving up process {}: {}", client.pid,
+                   stale ? "its page table has been overwritten by an old copy"
+                         : "it has closed or replaced its evictor's descriptors");
       send_signal(evictor.pidfd, SIGKILL);
     }
     bury(*replicas);
