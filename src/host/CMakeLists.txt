@@ -61,6 +61,7 @@ add_library(farfence_host STATIC
   daemon/processes/admission.cpp
   daemon/processes/client.cpp
   daemon/processes/ended_counts.cpp
+  daemon/processes/launchers.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/without_evictor.cpp
   daemon/processes/processes.cpp

@@ -362,6 +362,13 @@ TEST_F(LedgerTest, AnOverdraftWithinTheCacheTakesOnlyFreeFrames) {
   EXPECT_GT(total_allowance(), kFrames);
 }
 
+TEST_F(LedgerTest, AnOverdraftWithinTheCacheStaysWithinTheCgroup) {
+  const auto run = open(spec("service"));
+  run->confine(std::nullopt, {.now = 256, .at_most = 256});
+  host::FrameAccount& account = start(run, 1).process.account();
+  while (account.overdraw(32, host::Overdraft::within_cache)) ASSERT_LE(account.allowance(), 256);
+}
+
 TEST_F(LedgerTest, WithoutTheFenceTheFasterMisserTakesAReservedServicesFrames) {
   for (const bool fence : {true, false}) {
     restart({.fence = fence});

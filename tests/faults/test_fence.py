@@ -8,9 +8,9 @@ import time
 
 import pytest
 
-from local_cluster import MiB, wait_until
+from local_cluster import MiB, execute, wait_until
 from record import resident_bytes
-from runs import ask, reserved_mib, restart_host, shell, tell
+from runs import ask, reserved_mib, restart_host, shell, start_host, tell
 from tenants import TENANT, Tenant, anonymous_mib, assert_comes_to, assert_keeps, make_cgroup, samples, service
 
 __all__ = ["make_cgroup"]
@@ -78,6 +78,31 @@ def test_the_heir_of_a_configured_reservation_is_paged_in_a_cgroup_that_is_small
     wait_until(lambda: reserved_mib(rig, heir.process), what="the reservation to pass")
     assert ask(heir.process, "fill 96") == "0", "the heir was killed"
     heir.do("check")
+
+
+def test_so_is_a_service_whose_configured_reservation_is_raised_beyond_its_cgroup(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(40), make_rig(cache="256M", reservations="graph=8M")
+    graph = Tenant(rig, "graph", "fill 96", cgroup=cgroup)
+    checked = execute(rig.command_of("host0", check_config=True, reservations="graph=64M"), check=False)
+    assert checked.returncode == 2 and "does not fit the program's cgroup" in checked.stderr
+    rig.kill("host0")
+    assert start_host(rig, reservations="graph=64M") is None
+    rig.await_problem("RESERVATION_SHORT")
+    assert ask(graph.process, "check") == "0", "the service was killed"
+
+
+def test_a_launcher_and_its_service_do_not_overfill_their_cgroup(make_cgroup, make_rig):
+    """The launcher's pages leave far more slowly than the service could take their place."""
+    cgroup, rig = make_cgroup(128), make_rig(cache="256M", link="500Mbit")
+    run = Tenant(rig, "service", "fill 44", reserve="100M", cgroup=cgroup)
+    wait_until(lambda: reserved_mib(rig, run.process) == 100)
+    run.do(f"shell echo 0; exec {TENANT}")
+    run.pid = run.do("pid")
+    run.do("fill 40")
+    wait_until(lambda: reserved_mib(rig, run.process) == 0, what="the launcher to yield")
+    assert ask(run.process, "fill 100") == "0", "the service was killed"
+    assert_comes_to(run.mib, 100)
+    assert run.process.poll() is None, "the launcher was killed"
 
 
 @pytest.mark.known_bug("second-fork-stalls-a-service", shows="the fork took", depends_on_timing=True)
@@ -159,6 +184,14 @@ def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_ri
     [written] = [each["pages_written"] for each in rig.partitions() if each["pid"] == child]
     assert written < 1000, f"the child had to write {written} pages first"
     assert resident_bytes(child) > 8 * MiB
+
+
+def test_a_new_run_may_pin_most_of_its_fair_share_beside_a_busy_neighbour(rig):
+    neighbour = Tenant(rig, "neighbour", "fill 80", "serve", "serve")
+    assert_comes_to(neighbour.mib, 56)
+    pinner = Tenant(rig, "pinner", **{"class": "latency"})
+    assert ask(pinner.process, "fill-pinned 24") == "0", "it was killed"
+    assert_keeps(pinner.mib, 24, seconds=1)
 
 
 def test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_service(rig):

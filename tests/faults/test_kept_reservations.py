@@ -80,16 +80,15 @@ def start_through_launcher(rig, *orders, **terms):
     return run
 
 
-@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
 @pytest.mark.parametrize("limit", [None, "40M"])
 def test_a_large_launcher_leaves_the_reservation_to_its_service(rig, limit):
     graph = start_through_launcher(rig, limit=limit)
-    assert_comes_to(graph.mib, 40, patience=4)
+    assert_comes_to(graph.mib, 40)
     restart_host(rig)
     assert_keeps(graph.mib, 40, seconds=1)
 
 
-@pytest.mark.known_bug("launcher-owns-the-reservation", shows="got only")
+@pytest.mark.known_bug("busy-launcher-owns-the-reservation", shows="got only")
 def test_so_does_a_launcher_that_has_another_thread(rig):
     assert_comes_to(start_through_launcher(rig, "serve").mib, 40, patience=4)
 
@@ -97,6 +96,22 @@ def test_so_does_a_launcher_that_has_another_thread(rig):
 def test_a_service_that_waits_for_a_large_helper_in_one_thread_stays_the_owner(rig):
     graph = Tenant(rig, "service", "fill 18", "serve", reserve="40M")
     graph.do(f"shell echo 0; exec {TENANT}", "fill 64", "serve")
+    assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
+
+
+def test_a_service_that_uses_most_of_its_reservation_keeps_it_while_it_waits_for_a_helper(rig):
+    graph = Tenant(rig, "service", "fill 24", reserve="40M")
+    graph.do(f"shell echo 0; exec {TENANT}", "fill 64", "serve")
+    assert_keeps(graph.mib, 24, seconds=1.5)
+
+
+def test_a_helper_in_the_background_does_not_get_it_when_the_service_waits_for_another(rig, tmp_path):
+    graph = Tenant(rig, "service", "fill 18", reserve="40M")
+    answers = tmp_path / "answers"
+    graph.do(f"shell (echo fill 64; echo serve; sleep 60) | {TENANT} > {answers} &")
+    wait_until(lambda: answers.exists() and answers.read_text() == "0\n0\n", what="the helper to start")
+    assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=2)
+    tell(graph.process, "shell sleep 60")
     assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
 
 

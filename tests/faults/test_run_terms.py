@@ -103,6 +103,14 @@ def test_a_reservation_can_move_into_the_configuration_while_its_service_runs(ri
     assert rig.status()["health"] == "ok"
 
 
+def test_a_run_that_loses_its_configured_reservation_gets_no_larger_one_of_its_own(make_rig):
+    rig = make_rig(reservations="graph=8M")
+    shell(rig, "older", reserve="32M")
+    shell(rig, "graph", reserve="56M")
+    restart_host(rig, reservations="other=4M")
+    assert (terms_of(rig, "older")[0], terms_of(rig, "graph")[0]) == (32, 8)
+
+
 def test_a_process_is_served_though_its_runs_record_is_gone(rig):
     recorder = rig.recorder().do("work")
     rig.pause("host0")

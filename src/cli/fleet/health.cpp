@@ -264,8 +264,10 @@ void check_reservations(const Survey& survey, Problems& problems) {
   if (shortfalls.empty()) return;
   problems.push_back(
       {"RESERVATION_SHORT", "warn", "reservations not met: " + some_of(shortfalls),
-       "The host was restarted with too little cache for all. Each gets the rest as soon as there is room.",
-       "End a reserved run, lower one with `farfence set`, or restart the host with more `cache`."});
+       "The host was restarted with too little cache for all, or a program's memory cgroup is too small. "
+       "Each gets the rest as soon as there is room.",
+       "End a reserved run, lower one with `farfence set`, raise the cgroup's limit, or restart the host "
+       "with more `cache`."});
 }
 
 Problems problems_in(const Survey& survey) {

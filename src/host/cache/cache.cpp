@@ -77,7 +77,7 @@ class OpenRun final : public CacheRun {
     const std::scoped_lock lock(parts_.books.mutex);
     room.now = std::max(room.now, kWorkingMinimum);
     if (!part) {
-      run_.room = room.now;
+      run_.room = room;
     } else if (room == Room()) {
       run_.rooms.erase(*part);
     } else {
@@ -162,8 +162,12 @@ class HostCache final : public Cache {
     const std::scoped_lock lock(parts_.books.mutex);
     std::vector<Shortfall> found;
     for (const RunEntry& run : parts_.books.ledger.runs()) {
-      if (run.granted < run.owed)
+      if (run.is_too_large_for_cgroups()) {
+        found.push_back(
+            {run.name, run.promised() * kPageBytes, without_slack(run.usable_reservation()) * kPageBytes});
+      } else if (run.granted < run.owed) {
         found.push_back({run.name, run.owed * kPageBytes, run.granted * kPageBytes});
+      }
     }
     return found;
   }

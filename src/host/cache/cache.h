@@ -38,7 +38,7 @@ struct Applicant {
   bool may_take_standing = true;         // If there is one of its name that no run has.
 };
 
-// A reservation for which the settings of a restart have left too little room.
+// A reservation for which a cgroup, or the settings of a restart, have left too little room.
 struct Shortfall {
   std::string name;
   uint64_t promised_bytes = 0;

@@ -13,6 +13,7 @@
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
 #include "host/daemon/log_writer.h"
+#include "host/daemon/processes/launchers.h"
 #include "net/address.h"
 #include "net/resolver.h"
 
@@ -109,6 +110,9 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {
     return cgroups.tick([&] { return tenants_of(processes); }, clock_now());
   });
+  Bell launchers_bell;
+  const auto launcher_watcher = keep_ticking("launchers", launchers_bell, -1,
+                                             [&] { return pass_over_launchers(processes, clock_now()); });
   const auto door = Door::open(std::move(*socket), {admission, processes, cgroups, waits, runs.refusals()});
   FARFENCE_TRY(door);
   runs.finish_restoring();

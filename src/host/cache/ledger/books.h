@@ -108,9 +108,9 @@ struct RunEntry {
   bool divided = false;
   channel::Class stated_class = channel::Class::unstated;
   uint64_t stated_limit = kUnlimited;
-  uint64_t room = kUnlimited;  // What its memory cgroups leave it.
-  std::map<int, Room> rooms;   // By pid: what is left by cgroups that hold only a part of the run.
-  uint64_t standing = 0;       // From the host's configuration. Such a record outlives its run.
+  Room room;                  // What its memory cgroups leave it.
+  std::map<int, Room> rooms;  // By pid: what is left by cgroups that hold only a part of the run.
+  uint64_t standing = 0;      // From the host's configuration. Such a record outlives its run.
   bool open = true;
   Instant held_until;  // Any other closed run is a hold: it keeps its reservation for a restart until then.
 
@@ -127,14 +127,18 @@ struct RunEntry {
   std::list<Member> members;
   Member* owner = nullptr;
 
-  [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room); }
+  [[nodiscard]] uint64_t limit() const { return std::min(stated_limit, room.now); }
   [[nodiscard]] Room room_of(const Member& member) const {
     const auto own = rooms.find(member.pid);
     return own == rooms.end() ? Room() : own->second;
   }
   // What the reservation comes to, with its slack, in the cgroups that are charged for it.
   [[nodiscard]] uint64_t usable_reservation() const {
-    return std::min({with_slack(reservation), room, owner != nullptr ? room_of(*owner).now : kUnlimited});
+    return std::min({with_slack(reservation), room.now, owner != nullptr ? room_of(*owner).now : kUnlimited});
+  }
+  [[nodiscard]] bool is_too_large_for_cgroups() const {
+    return std::min(room.at_most, owner != nullptr ? room_of(*owner).at_most : kUnlimited) <
+           with_slack(granted);
   }
   [[nodiscard]] uint64_t promised() const { return std::max(reservation, owed); }
   [[nodiscard]] bool latency() const {

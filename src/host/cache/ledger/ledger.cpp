@@ -27,11 +27,17 @@ uint64_t overdraft_of(const RunEntry& run) {
 
 // In a cgroup, a reservation changes hands only as fast as the launcher's pages leave.
 uint64_t kept_by_launchers(const RunEntry& run) {
-  if (run.room == kUnlimited && run.rooms.empty()) return 0;
+  if (run.room == Room() && run.rooms.empty()) return 0;
   uint64_t kept = 0;
   for (const Member& member : run.members)
     kept += member.role == Member::Role::launcher ? member.excess() : 0;
   return kept;
+}
+
+uint64_t left_in_cgroups(const Member& member) {
+  const RunEntry& run = *member.run;
+  return std::min(minus_or_zero(run.room.now, run.allowance),
+                  minus_or_zero(run.room_of(member).now, member.used()));
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -80,7 +86,8 @@ bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   member.last_overdrawn = now_;
   if (reach == Overdraft::for_pins) member.pins_until = now_ + kPinMemory;
   if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
-  if (reach == Overdraft::within_cache && frames > available()) return false;
+  if (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member)))
+    return false;
   member.overdraft += frames;
   uint64_t drawn = 0;
   for (const RunEntry& run : runs_) drawn += overdraft_of(run);

@@ -163,7 +163,7 @@ RunEntry& Ledger::find_or_add(const channel::RunSpec& spec, const Applicant& app
   if (run == runs_.end()) run = runs_.insert(run, RunEntry{.name = std::string(spec.name.view())});
   run->user = applicant.user;
   run->open = true;
-  run->room = kUnlimited;
+  run->room = {};
   run->rooms.clear();
   return *run;
 }

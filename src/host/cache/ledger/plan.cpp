@@ -88,7 +88,8 @@ class Planner {
     uint64_t wanted = 0;
     for (const Member& member : run.members)
       wanted += &member != run.owner ? need_of(member, Tier::window).ceiling : 0;
-    return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)), run.room);
+    return std::min(std::max(run.stated_limit, owned_by(*run.owner) + std::min(wanted, window_)),
+                    run.room.now);
   }
 
   // To the largest member that no cgroup of its own confines.

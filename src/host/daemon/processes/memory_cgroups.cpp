@@ -92,6 +92,7 @@ void MemoryCgroups::take_in(const Tenant& tenant) {
     entered = true;
   }
   if (!entered) return;
+  arrivals_.insert(tenant.pid);
   confine_runs(clock_now());
   wake_();
 }
@@ -115,17 +116,21 @@ MemoryCgroups::Group& MemoryCgroups::group_of(const MemoryBound& bound) {
   return groups_.try_emplace(bound.path, Group{.bound = bound}).first->second;
 }
 
-// A run that is not listed may still be attaching, so it stays where it was admitted.
+// A run or a newcomer that is not listed may still be attaching, so it stays where it was admitted.
 void MemoryCgroups::survey(const std::vector<Tenant>& tenants) {
   const std::lock_guard lock(mutex_);
   limits_.clear();
   std::map<std::shared_ptr<CacheRun>, std::vector<int>> runs;
-  for (const Tenant& tenant : tenants) runs[tenant.run].push_back(tenant.pid);
+  std::set<int> attaching = std::exchange(arrivals_, {});
+  for (const Tenant& tenant : tenants) {
+    runs[tenant.run].push_back(tenant.pid);
+    attaching.erase(tenant.pid);
+  }
   for (auto& [path, group] : groups_) {
     group.due = {};
     std::erase_if(group.rooms, [&](const auto& entry) {
       const auto run = entry.first.run.lock();
-      return !run || runs.contains(run);
+      return !run || (runs.contains(run) && !attaching.contains(entry.first.part.value_or(0)));
     });
   }
   for (const auto& [run, pids] : runs) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "base/memory_limit.h"
@@ -58,6 +59,7 @@ class MemoryCgroups {
   std::map<std::string, std::vector<MemoryBound>> limits_;  // By membership, since the last survey.
   std::map<std::filesystem::path, Group> groups_;
   Rooms confined_;
+  std::set<int> arrivals_;  // Taken in since the last survey.
   Instant next_survey_;
 };
 

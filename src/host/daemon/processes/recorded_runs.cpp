@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "host/daemon/processes/memory_cgroups.h"
 
 namespace farfence::host {
 namespace {
@@ -50,6 +51,12 @@ Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, co
   runs.finish_restoring();
   runs.tend();
   (*cache)->tick(clock_now());
+  for (const auto& run : reopened) {
+    const CacheRun::Holding holding = run->cache->holding();
+    if (!holding.standing) continue;
+    if (const Result<> fits = check_fits_cgroups({run->record.founder.pid, holding.reserved}, {}); !fits)
+      return fail("'{}' is running, and {}", run->record.spec.name.view(), fits.error());
+  }
   const std::vector<Shortfall> shortfalls = (*cache)->shortfalls();
   if (shortfalls.empty()) return {};
   return fail(

@@ -82,7 +82,11 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
 }
 
 void Runs::rewrite(Run& run) const {
-  run.record.has_standing = run.cache->holding().standing;
+  const CacheRun::Holding holding = run.cache->holding();
+  run.record.has_standing = holding.standing;
+  // It falls back on its own if the configured one is removed, and nobody has judged more than this.
+  if (uint64_t& own = run.record.spec.reserve_bytes; holding.standing)
+    own = std::min(own, holding.promised * kPageBytes);
   if (const auto& file = runs_.at(run.record.token).file) file->rewrite(run.record);
 }
 
