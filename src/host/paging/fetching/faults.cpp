@@ -293,8 +293,8 @@ bool Faults::find_frame(bool write, Instant now) {
   const bool incurable = for_good || starved_long;
   if (!context_.frozen() && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
       !(write && eviction_.short_of_replicas())) {
-    if (context_.frames.overdraw(kOverdraftStep,
-                                 incurable ? Overdraft::beyond_cache : Overdraft::within_cache)) {
+    const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
+    if (context_.frames.overdraw(kOverdraftStep, for_good ? Overdraft::for_pins : reach)) {
       if (eviction_.short_of_replicas()) overdrawn_by_reads_ += kOverdraftStep;
       if (context_.free_frames() != 0) return true;
     }
