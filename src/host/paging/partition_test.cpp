@@ -46,6 +46,19 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
     reads_.clear();
     return 3;
   }
+  void flush(Partition& partition, size_t dirty_pages) {
+    channel_.mailbox.call = channel::Call::flush;
+    channel_.mailbox.pages = {0, first_page_of(kExtents)};
+    ++channel_.mailbox.asked;
+    partition.maintain(lane_, now_);
+    for (channel::OrderedPage& page : std::span(channel_.order.pages).first(dirty_pages)) {
+      channel_.outbox[page.slot][0] = std::byte{1};
+      page.outcome = channel::Outcome::gone;
+    }
+    channel_.order.done = channel_.order.issued.load();
+    writes_.clear();
+    for (size_t turn = 0; turn < dirty_pages; ++turn) partition.maintain(lane_, now_);
+  }
   void miss(Partition& partition, Page page) { partition.serve({{Fault{.page = page}}}, lane_, now_); }
 
   Installed install(PageRange pages, const std::byte* /*contents*/, bool /*writable*/) override {
@@ -106,20 +119,31 @@ TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyShareTheirDonors) {
   for (Extent extent = 0; extent < kExtents; ++extent)
     dirty.push_back({.pages = {first_page_of(extent), 1}, .dirty = true});
   Partition partition(parts_, dirty, false, now_);
-  channel_.mailbox.call = channel::Call::flush;
-  channel_.mailbox.pages = {0, first_page_of(kExtents)};
-  ++channel_.mailbox.asked;
-  partition.maintain(lane_, now_);
-  for (channel::OrderedPage& page : std::span(channel_.order.pages).first(kExtents)) {
-    channel_.outbox[page.slot][0] = std::byte{1};
-    page.outcome = channel::Outcome::gone;
-  }
-  channel_.order.done = channel_.order.issued.load();
-  writes_.clear();
-  for (Extent turn = 0; turn < kExtents; ++turn) partition.maintain(lane_, now_);
+  flush(partition, kExtents);
 
   ASSERT_EQ(writes_.size(), 2 * kDonors);  // Each message goes to two.
   for (const Request& write : writes_) EXPECT_EQ(write.items.size(), kExtents / kDonors);
+}
+
+TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {
+  ExtentMap& map = replicas_.map;
+  const auto add = [&](CopyRef copy) {
+    map.add(0, copy);
+    map.set_granted(0, copy.id, false);
+  };
+  map.remove(0, map.copies(0).back().id());
+  add({.id = wire::kFirstRescue, .donor = 1});
+  Partition partition(parts_, {{ResidentRun{.pages = {0, 1}, .dirty = true}}}, false, now_);
+  flush(partition, 1);
+  ASSERT_EQ(std::exchange(writes_, {}).size(), 2);
+
+  const CopyRef fresh = fleet_.new_copy_on(2);
+  add(fresh);
+  map.set_complete(0, wire::kFirstRescue, false);  // Or repair would drop the third copy.
+  for (Duration later{}; later < resend_write_after({}); later += 1ms)
+    partition.maintain(lane_, now_ + later);
+  EXPECT_EQ(std::ranges::count(writes_, fresh.id, [](const Request& write) { return write.items[0].copy; }),
+            1);
 }
 
 TEST_F(PartitionTest, AServiceAsksAtOnceForAPageThatIsQueuedAndForItsNeighbours) {

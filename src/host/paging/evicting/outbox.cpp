@@ -178,9 +178,7 @@ void Outbox::redirect(Instant now) {
     const Slot& slot = slots_[posting.slot];
     if (!is_live(posting)) continue;
     if (now - slot.sent_at < kRedirectAfter) break;
-    const auto is_new = [&](const Copy& copy) { return copy.id() > slot.newest_target; };
-    if (std::ranges::any_of(settle(posting.slot), is_new))
-      post(queued_, posting.slot, Slot::Stage::queued, now);
+    if (slot.has_new_target(settle(posting.slot))) post(queued_, posting.slot, Slot::Stage::queued, now);
   }
 }
 
@@ -206,8 +204,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     Copies missing = settle(index);
     if (missing.empty()) continue;
     if (!shipment.items.empty() && !same_donors(missing, shipment.items.front().to)) break;
-    const wire::CopyId newest_target = std::ranges::max(missing, {}, &Copy::id).id();
-    if (newest_target > slot.newest_target) slot.sendings = {};
+    if (slot.has_new_target(missing)) slot.sendings = {};
     most = std::min(most, slot.sendings.next_pages(longest));
     if (shipment.items.size() >= most) break;
 
@@ -224,7 +221,8 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
     slot.sent_at = now;
     slot.socket = &lane.sender;
     slot.sendings.add(now);
-    slot.newest_target = newest_target;
+    slot.targets = {};
+    std::ranges::transform(missing, slot.targets.begin(), &Copy::id);
     ++slot.readers;
     post(sent_, index, Slot::Stage::sent,
          now + resend_write_again_after(now - slot.first_sent_at, round_trip_));

@@ -86,9 +86,14 @@ class Outbox {
     Instant sent_at{};
     Sendings sendings;  // Since it last got a new target.
     const Sender* socket = nullptr;
-    wire::CopyId newest_target = 0;  // Of its last sending.
-    uint64_t posting = 0;            // Tells its current place in a queue from earlier ones.
+    std::array<wire::CopyId, kMaxCopies> targets{};  // Of its last sending.
+    uint64_t posting = 0;                            // Tells its current place in a queue from earlier ones.
     std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
+
+    [[nodiscard]] bool has_new_target(const Copies& missing) const {
+      return std::ranges::any_of(
+          missing, [&](const Copy& copy) { return std::ranges::count(targets, copy.id()) == 0; });
+    }
   };
   struct Posting {
     uint32_t slot;
