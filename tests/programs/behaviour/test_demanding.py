@@ -18,7 +18,7 @@ known_bug = pytest.mark.known_bug
     ("replace", "16M"),
     ("unforked", "16M"),
     pytest.param("overheard", "16M", marks=known_bug("phantom-sigchld", shows="never gave", depends_on_timing=True)),
-    pytest.param("copy", "256K", marks=known_bug("memcpy-livelock", shows="do not end", depends_on_timing=True)),
+    ("copy", "256K"),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
     ("filter", "16M"),
     pytest.param("signal", "16M", marks=known_bug("signal-to-every-thread-hangs", shows="does not answer")),
