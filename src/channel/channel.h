@@ -189,6 +189,13 @@ struct KillNotice {
   FixedText<320> reason;
 };
 
+// By the daemon, for a successor that finds the address space and no record of it.
+struct Members {
+  uint64_t evictor_inode = 0;  // Of its pidfd, so never reused. Zero until the process is served.
+  int32_t evictor_tid = 0;
+  int32_t pid = 0;
+};
+
 // By the daemon.
 struct Statistics {
   std::atomic<uint64_t> misses;  // Pages that a thread had to wait for from a donor, hinted or not.
@@ -239,6 +246,7 @@ struct Channel {
   Previews previews;
   Nudges nudges;
   KillNotice kill_notice;
+  Members members;
   alignas(64) Statistics statistics;
   alignas(64) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
