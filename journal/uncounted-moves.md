@@ -18,6 +18,9 @@ against forced compaction were all counted, so the unit test acts the kernel's p
 
 `tests/scale/test_ageing.py` ages a writing program's pages from another process for 5 s. On 6.18.44 it failed on the build before the
 fix, and passed on the fixed one. We could not repeat that failure: on today's build with only the guard taken out, it passed 24 runs
-on one core and 2 on three, all on 6.18.44. So it is no sure detector, and the unit test is what holds the guard in place.
+on one core and 2 on three, all on 6.18.44. So it is no sure detector.
+
+Migration is the sure trigger: a move that meets a page in mid-migration must be repeated. `MovePages.CountsEveryPageThatLeavesWhileTheKernelMigratesThem` has a second thread call `mbind` without pause.
+On Debian's 6.18.9, under QEMU, it failed 5 runs of 5 without the guard, each within 0.5 s, and passed 5 of 5 with it. On 7.3 it passes either way.
 
 A second run of 300 hosts lost no page, but only 7 of them had 6.18.44, so that says little.

@@ -52,6 +52,6 @@ add_dependencies(farfence_launch farfence-preload)
 
 farfence_unit_test(client_test
   SOURCES evictor/held/kernel_held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp
-          memory/shortcuts_test.cpp
+          memory/shortcuts_test.cpp os/move_pages_test.cpp
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp
   LIBRARIES farfence_base farfence_client farfence_detours farfence_door farfence_invitation Zydis)

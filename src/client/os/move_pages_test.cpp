@@ -1,0 +1,48 @@
+// On the real kernel. Only one that can leave a move uncounted, such as Linux 6.18, puts the guard to the
+// test.
+#include "client/os/move_pages.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <linux/mempolicy.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/fd.h"
+#include "base/time.h"
+
+namespace farfence::client {
+namespace {
+
+TEST(MovePages, CountsEveryPageThatLeavesWhileTheKernelMigratesThem) {
+  constexpr size_t kPages = 64;
+  constexpr size_t kBytes = kPages * kPageBytes;
+  const Fd userfaultfd(static_cast<int>(sys(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  const auto control = [&](unsigned long call, auto request) {
+    return sys(SYS_ioctl, userfaultfd.get(), call, &request);
+  };
+  const uintptr_t from = map_local(kBytes, {MADV_NOHUGEPAGE});
+  const uintptr_t to = map_local(kBytes, {MADV_NOHUGEPAGE});
+  ASSERT_EQ(control(UFFDIO_API, uffdio_api{.api = UFFD_API, .features = kernel::kUffdFeatureMove}), 0);
+  ASSERT_EQ(control(UFFDIO_REGISTER, uffdio_register{.range = {to, kBytes}, .mode = UFFDIO_REGISTER_MODE_WP}),
+            0);
+  const auto move = [&](kernel::UffdioMove& request) {
+    return sys(SYS_ioctl, userfaultfd.get(), kernel::kUffdioMove, &request);
+  };
+
+  const std::jthread migrator([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) raw_system_call(SYS_mbind, {from, kBytes, MPOL_LOCAL, 0, 0, MPOL_MF_MOVE});
+  });
+  for (const Instant end = clock_now() + 2s; clock_now() < end;) {
+    std::memset(reinterpret_cast<void*>(from), 1, kBytes);
+    for (size_t offset = 0; offset < kBytes; offset += kPageBytes) {
+      const Moved moved = move_pages(to + offset, from + offset, 1, move);
+      ASSERT_EQ(presence_of(from + offset), moved.pages == 0 ? 1 : 0) << "the move ended with " << moved.stop;
+    }
+    sys(SYS_madvise, to, kBytes, MADV_DONTNEED);
+  }
+}
+
+}  // namespace
+}  // namespace farfence::client
