@@ -3,8 +3,10 @@
 #include <linux/mempolicy.h>
 
 #include <numeric>
+#include <utility>
 
 #include "client/evictor/staying_pages.h"
+#include "client/os/kernel_files.h"
 
 namespace farfence::client {
 namespace {
@@ -56,7 +58,8 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   if (staging < 0) return kernel_failure("map the staging area", staging);
   staging_ = staging;
   if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
-  kernel_held_pages_.open();  // Last, as it can do without its descriptors.
+  kernel_held_pages_.open();  // These two are last, as the thread can do without their descriptors.
+  own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
   return std::nullopt;
 }
 
@@ -227,14 +230,22 @@ bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
                           KernelHeldPages::any_among(address, bytes) == Answer::no;
   raw_system_call(SYS_mbind, {address, bytes, MPOL_DEFAULT});  // The test's policy has split the mapping.
   size_t copied = 0;
-  for (; unwritable && copied < bytes && presence_of(address + copied) == 1; copied += kPageBytes)
-    copy_page(reinterpret_cast<void*>(staged + copied), address + copied);
+  while (unwritable && copied < bytes && read_page(staged + copied, address + copied)) copied += kPageBytes;
   if (copied == bytes) {
     empty_or_trap(address, bytes);
   } else if (set_write_protection(pages, 0) < 0) {
     __builtin_trap();  // They would pass for clean with the next daemon.
   }
   return copied == bytes;
+}
+
+// Whatever its protection.
+bool PageRemover::read_page(uintptr_t to, uintptr_t from) const {
+  if (presence_of(from) != 1) return false;
+  if (sys(SYS_madvise, from, kPageBytes, MADV_POPULATE_READ) < 0)
+    return std::cmp_equal(sys(SYS_pread64, own_memory_, to, kPageBytes, from), kPageBytes);
+  copy_page(reinterpret_cast<void*>(to), from);
+  return true;
 }
 
 long PageRemover::set_write_protection(PageRange pages, uint64_t mode) const {

@@ -33,7 +33,7 @@ class PageRemover {
   // a page lies beyond the end of its heap, and is inaccessible except in the call that moves that end past
   // it.
   PageMarks& unreachable_zeros() { return unreachable_zeros_; }
-  // Pages that are readable, and neither writable nor locked. They are copied and dropped, which is slow.
+  // Pages that are neither writable nor locked. They are copied and dropped, which is slow.
   PageMarks& read_only_pages() { return read_only_pages_; }
   KernelHeldPages& kernel_held_pages() { return kernel_held_pages_; }
 
@@ -52,6 +52,7 @@ class PageRemover {
   [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
   uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
+  [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
   void settle(size_t staged_count);
   void return_held(size_t first, size_t end);
@@ -60,6 +61,7 @@ class PageRemover {
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
   long own_pidfd_ = -1;
+  long own_memory_ = -1;
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
