@@ -6,6 +6,7 @@ import time
 
 import store
 from local_cluster import GiB, MiB
+from test_rescue import repeating
 
 # One page of each extent, so that many extents take little memory.
 SPARSE = """
@@ -91,3 +92,13 @@ def test_a_donor_that_runs_for_a_moment_every_two_seconds_is_replaced(make_rig):
         stop.set()
         stutterer.join()
     rig.verify()
+
+
+def test_a_donor_that_restarts_before_its_audit_can_end_is_replaced(make_rig):
+    rig = make_rig(donors=3, donor_mib=8192, unbacked=True, latency="2ms")
+    program = start_sparse(rig, 4 * GiB)
+    with repeating(lambda: rig.restart("donor0"), 2):
+        rig.await_problem("SINGLE_COPY")
+        rig.await_two_copies()
+    check(program)
+    rig.await_health()

@@ -22,15 +22,18 @@ enum class Ailment : uint8_t {
   slow,
   lossy,  // It passes trials, but writes or grants do not reach it.
   out_of_memory,
-  mute,  // It answers nothing on its bulk port, so it counts as silent, and then as down.
+  restarting,  // More often than its copies can be audited.
+  mute,        // It answers nothing on its bulk port, so it counts as silent, and then as down.
 };
 
 constexpr std::string_view describe(Ailment ailment) {
   constexpr std::array kWords{
-      "sound", "far slower than its peers: check its link and its processor",
+      "sound",
+      "far slower than its peers: check its link and its processor",
       "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
       "member",
       "out of memory: something else has filled its tmpfs, or its memory limit has fallen",
+      "restarting again and again: read its log",
       "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
   return kWords[static_cast<size_t>(ailment)];
 }

@@ -194,6 +194,7 @@ class Fleet final : private Trials::Surroundings {
     return record_.donors[donor].name.view();
   }
   void update(DonorIndex donor, const DonorView& view) override;
+  [[nodiscard]] bool all_extents_safe() const override { return single_extents_ == 0; }
   uint64_t next_request() override { return ++last_request_; }
   void wake() override { options_.wake(); }
 

@@ -64,6 +64,8 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
   judge_work(index, now);
+  donor.restarts.note(view.generation, fleet_.all_extents_safe(), now);
+  if (donor.restarts.too_frequent(now) && !view.ailing()) convict(index, Ailment::restarting, now);
   if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
     donor.trial.reset();
     return kNever;
@@ -257,7 +259,7 @@ void Trials::acquit(DonorIndex index, Instant now) {
   // No work may be left on a donor that was avoided, to show it up again.
   const Duration rest = kRestWhenSound + Duration(random_() % kRestWhenSound.count());
   donor.rest(now, view_[index].avoided() ? kRestWhenAiling : rest);
-  announce(index, Ailment::none, now);
+  announce(index, donor.restarts.too_frequent(now) ? Ailment::restarting : Ailment::none, now);
 }
 
 void Trials::convict(DonorIndex index, Ailment ailment, Instant now) {

@@ -9,6 +9,7 @@
 #include "host/replicas/donor_trial.h"
 #include "host/replicas/donor_view.h"
 #include "host/replicas/pulse.h"
+#include "host/replicas/restarts.h"
 
 namespace farfence::host {
 
@@ -27,6 +28,7 @@ class Trials {
     virtual Pulse& pulse_of(DonorIndex donor) = 0;
     [[nodiscard]] virtual std::string_view name_of(DonorIndex donor) const = 0;
     virtual void update(DonorIndex donor, const DonorView& view) = 0;
+    [[nodiscard]] virtual bool all_extents_safe() const = 0;
     virtual uint64_t next_request() = 0;
     virtual void wake() = 0;
   };
@@ -65,6 +67,7 @@ class Trials {
     Instant lost_repeat_at{};
     int lapses = 0;  // The times that its work belied its trials, each soon after the last.
     Instant lapsed_at{};
+    Restarts restarts;
 
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
