@@ -16,7 +16,11 @@ constexpr uint32_t kHearsayAttempts = 6;
 
 }  // namespace
 
-Directory::Directory(Address self, std::span<const Address> seeds) : self_(self) {
+Directory::Directory(Address self, std::span<const Address> seeds, std::span<const Address> remembered)
+    : self_(self) {
+  for (const Address address : remembered) {
+    if (Peer* peer = find_or_add(address)) peer->remembered = true;
+  }
   for (const Address seed : seeds) add_seed(seed);
   update_listing();
 }
@@ -39,6 +43,17 @@ std::vector<Directory::Entry> Directory::entries() const {
     if (peer.listed) entries.push_back({address, peer.name});
   }
   return entries;
+}
+
+std::vector<Address> Directory::worth_remembering() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Address> addresses;
+  for (const auto& [address, peer] : peers_) {
+    if (peer.listed || peer.remembered) addresses.push_back(address);
+  }
+  // Only so many are kept, and one that has never answered this process may be gone for good.
+  std::ranges::stable_partition(addresses, [&](Address address) { return peers_.at(address).listed; });
+  return addresses;
 }
 
 void Directory::on_heartbeat(const Entry& from, Instant now) {
@@ -85,7 +100,8 @@ std::vector<Directory::Call> Directory::take_due(Instant now) {
   if (now < next_due_) return calls;
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return !peer.seed && !peer.listed && peer.unanswered >= kHearsayAttempts && peer.due <= now;
+    return !peer.seed && !peer.listed && !peer.remembered && peer.unanswered >= kHearsayAttempts &&
+           peer.due <= now;
   });
   next_due_ = kNever;
   for (auto& [address, peer] : peers_) {

@@ -34,12 +34,15 @@ class Directory {
     uint64_t their_digest = 0;
   };
 
-  Directory(Address self, std::span<const Address> seeds);
+  // Those that an earlier process knew are called until they answer, or are forgotten.
+  Directory(Address self, std::span<const Address> seeds, std::span<const Address> remembered = {});
 
   // Without the addresses if they are those of `known_digest`.
   [[nodiscard]] Listing listing(uint64_t known_digest) const;
   // The listed donors other than this one.
   [[nodiscard]] std::vector<Entry> entries() const;
+  // For the next process.
+  [[nodiscard]] std::vector<Address> worth_remembering() const;
 
   void add_seed(Address address);
   void on_heartbeat(const Entry& from, Instant now);
@@ -58,6 +61,7 @@ class Directory {
     wire::DonorSize size;
     bool seed = false;
     bool listed = false;
+    bool remembered = false;
     uint32_t unanswered = 0;
     uint64_t digest = 0;
     Instant due{};

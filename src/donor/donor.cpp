@@ -77,7 +77,7 @@ Donor::Donor(DonorConfig config, Store& store)
       store_(store),
       inbound_(static_cast<double>(config_.link_bits_per_second) / 8),
       outbound_(static_cast<double>(config_.link_bits_per_second) / 8),
-      directory_(config_.address, config_.seeds),
+      directory_(config_.address, config_.seeds, store.peers()),
       syncer_(store, inbound_) {}
 
 bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder) {
@@ -300,7 +300,7 @@ Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
   const Instant rescue_due = rescuer_.tick(now, sender);
   const Instant sync_due = pull(now, sender, responder);
   if (now >= upkeep_due_) keep_up(now);
-  if (store_.reclaim_one()) return now;
+  if (store_.tend_memory()) return now;
   return std::min({sync_due, rescue_due, directory_.next_due(), upkeep_due_});
 }
 
@@ -320,7 +320,8 @@ void Donor::keep_up(Instant now) {
   upkeep_due_ = now + kUpkeepInterval;
   inbound_.tick(now);
   outbound_.tick(now);
-  store_.renew_claim();
+  store_.review_memory();
+  store_.set_peers(directory_.worth_remembering());
   store_.scrub_next();
 }
 

@@ -9,8 +9,8 @@
 namespace farfence::donor {
 
 // Which hosts do their own repairs. Being heard proves nothing: a host *copes* while its heartbeats count no
-// unsafe extent, or fewer than ever since its trouble began and more repairs. Frees lower the count too.
-// Safe for any thread.
+// unsafe extent, or fewer than ever since its trouble began and more repairs, at a pace that will end it in
+// time. Frees lower the count too. Safe for any thread.
 class HostProgress {
  public:
   // The wait for progress counts from the first call.
@@ -30,11 +30,12 @@ class HostProgress {
     Host& host = hosts_[id];
     // The audits that follow this donor's own start are no progress, or one that kept restarting would
     // vouch for a host that is stuck.
-    if (unsafe_extents == 0 || (unsafe_extents < host.least && repairs > host.repairs && has_waited(now)))
+    const bool advances = unsafe_extents < host.least && repairs > host.repairs && has_waited(now);
+    if (unsafe_extents == 0 || (advances && is_on_time(host, unsafe_extents, now)))
       host.copes_until = now + wire::kHostAwayAfter;
     if (host.least == 0) host.trouble_known_at = now + kTimeToCount;
     if (now < host.trouble_known_at) {
-      host.least = unsafe_extents;
+      host.first = host.least = unsafe_extents;
       host.repairs = repairs;
     } else if (unsafe_extents < host.least) {
       host.least = unsafe_extents;
@@ -57,13 +58,23 @@ class HostProgress {
  private:
   // The count rises for a while, as one process after another notices a failure.
   static constexpr Duration kTimeToCount = wire::kDonorDownAfter;
+  // A host may take the first to get going, and must then keep a pace that ends within the second.
+  static constexpr Duration kTimeToStart = 30s;
+  static constexpr Duration kTimeToRepair = 7min;
 
   struct Host {
+    uint64_t first = 0;  // The count when its trouble was known.
     uint64_t least = 0;
     uint64_t repairs = 0;  // Until that low. A daemon that restarts counts the same ones again.
     Instant trouble_known_at;
     Instant copes_until;
   };
+
+  static bool is_on_time(const Host& host, uint64_t unsafe_extents, Instant now) {
+    const double time_used =
+        std::chrono::duration<double>(now - host.trouble_known_at - kTimeToStart) / kTimeToRepair;
+    return static_cast<double>(unsafe_extents) <= static_cast<double>(host.first) * (1 - time_used);
+  }
 
   [[nodiscard]] bool has_waited(Instant now) const { return started_ <= now - wire::kHostAwayAfter; }
 

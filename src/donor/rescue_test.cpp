@@ -66,12 +66,39 @@ TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   EXPECT_EQ(read(rescues()[0].first, rescues()[0].second, 0).version, 9);
 }
 
+TEST_F(RescueTest, ADonorThatKnowsAnEarlierBootTakesOneAndKeepsItWhenTheHostReturns) {
+  const auto reboot_at = [&](uint32_t node) {
+    ask(node, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2, .ended_boot = 1});
+  };
+  nodes[1]->dead = true;
+  hold(2, {}, 2 * kExtent);
+  reboot_at(0);
+  hold(0, {9});
+  run_for(60s);
+  ASSERT_EQ(rescues().size(), 1);
+  reboot_at(2);
+  EXPECT_EQ(nodes[2]->store->count_copies(caller), 1);
+  EXPECT_EQ(read(2, rescues().at(0).second, 0).version, 9);
+}
+
 TEST_F(RescueTest, AHostIsLeftToItselfWhileAnyDonorSeesItCope) {
   hold(0, {9});
   beat_for(60s, 0);
   for (uint64_t unsafe = 20; unsafe != 0; --unsafe) beat_for(4s, unsafe, 21 - unsafe);
   EXPECT_TRUE(rescues().empty());
   beat_for(12s, 1, 20);
+  EXPECT_EQ(count_holders(0, 9), 2);
+}
+
+TEST_F(RescueTest, AHostIsLeftToItselfOnlyAtAPaceThatEndsWithinTenMinutes) {
+  hold(0, {9});
+  const auto repair_for = [&](Duration time, uint64_t each_beat) {
+    beat_for(20s, 0);
+    for (uint64_t done = 0; time > 0s; time -= 2s, done += each_beat) beat_for(2s, 3000 - done, done);
+  };
+  repair_for(6min, 15);  // All of it would take 400 s.
+  EXPECT_TRUE(rescues().empty());
+  repair_for(2min, 5);
   EXPECT_EQ(count_holders(0, 9), 2);
 }
 

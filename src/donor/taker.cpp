@@ -16,14 +16,13 @@ int64_t room_for_rescues(const Store& store) {
   return capacity - std::max<int64_t>(capacity / kKeptFreeOneIn, 1) - store.committed_extents();
 }
 
-uint32_t Taker::room_for(const wire::Absentee& host) const {
-  const bool takes = !store_.draining() && store_.boot_of(host.id).value_or(host.boot) == host.boot;
-  return takes ? static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0)) : 0;
+uint32_t Taker::room() const {
+  return store_.draining() ? 0 : static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0));
 }
 
 wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
   return {.failure_domain = failure_domain_,
-          .room_extents = room_for(host),
+          .room_extents = room(),
           .host = progress_.state_of(host.id, now),
           .pages_pulled = syncer_.pages_pulled()};
 }
@@ -32,7 +31,7 @@ wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& off
                               Instant now) {
   wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
   const bool welcome = progress_.state_of(host.id, now) != wire::HostState::coping;
-  if (welcome && offer.wants_rescue != 0 && room_for(host) != 0) store_.add_rescue(host, offer.ticket);
+  if (welcome && offer.wants_rescue != 0 && room() != 0) store_.add_rescue(host, offer.ticket);
 
   wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};
   sync.sources[0] = {.address = source, .copy = offer.copy};
@@ -51,8 +50,7 @@ wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& off
     }
   }
   answer.lacking = bits_of(lacking);
-  if (welcome && store_.boot_of(host.id) == host.boot && std::ranges::max(sync.wanted) != 0)
-    answer.pulling = syncer_.top_up(host.id, sync) ? 1 : 0;
+  if (welcome && std::ranges::max(sync.wanted) != 0) answer.pulling = syncer_.top_up(host.id, sync) ? 1 : 0;
   return answer;
 }
 

@@ -13,8 +13,9 @@ import numpy as np
 import pytest
 
 import store
-from local_cluster import MiB, wait_until
+from local_cluster import MiB, flags, wait_until
 from record import PATIENCE
+from rig import Rig
 from test_ailing import rules
 
 # The least time between two losses. It is otherwise what the rescue takes, which is about 15 s.
@@ -191,6 +192,39 @@ def test_the_only_other_donor_has_a_copy_that_lacks_pages(make_rig, new_copy):
         rig.kill("host0")
         rig.heal()
     await_rescue(rig)
+
+
+class OneSeed(Rig):
+    def _fleet_flags(self):
+        return flags(config="/dev/null", key_file=self.dir / "key", seeds=[self.address("donor0")])
+
+
+def test_donors_that_restart_after_their_only_seed_is_lost_find_each_other(own_network, make_cluster):
+    rig = make_cluster(OneSeed, donors=3)
+    rig.clean_recorder(size=48 * MiB)
+    rig.outlast_grace()  # The seed introduces them within a second.
+    rig.kill("host0")
+    destroy(rig, "donor0")
+    rig.restart("donor1", "donor2")
+    await_rescue(rig)
+
+
+def test_a_donor_that_missed_the_hosts_reboot_takes_rescues(make_rig):
+    rig = make_rig(donors=3)
+    earlier = rig.clean_recorder("earlier")
+    rig.kill("donor2")
+    earlier.finish()
+    rig.restart("host0", empty=True)
+    wait_until(lambda: [view["state"] for view in rig.node("host0").get("donors", [])].count("up") == 2)
+    rig.clean_recorder(size=48 * MiB)
+    rig.kill("host0")
+    rig.start_node("donor2")
+    destroy(rig, "donor0")
+    await_rescue(rig)
+    destroy(rig, "donor1")
+    for node in "donor0", "donor1", "host0":
+        rig.start_node(node)
+    rig.verify()
 
 
 def test_a_donor_that_keeps_restarting_holds_up_no_rescue(rig):

@@ -62,8 +62,10 @@ bool Catalog::adopt(uint32_t slot) {
   const layout::CopyRecord& record = view_.copy(slot);
   if (record.check == 0 || record.check != layout::check_of(record, record.body())) return false;
   Owner& owner = owners_[record.owner];
-  if (!owner.slot && owner.copies.empty()) owner.record = {.id = record.owner, .boot = record.boot};
-  if (record.boot != owner.record.boot || owner.copies.contains(record.copy)) return false;
+  const bool is_rescue = wire::is_rescue(record.copy);  // They sort last, and may be of any boot.
+  if (!owner.slot && (owner.copies.empty() || (!is_rescue && wire::is_rescue(owner.copies.begin()->first))))
+    owner.record = {.id = record.owner, .boot = record.boot};
+  if ((record.boot != owner.record.boot && !is_rescue) || owner.copies.contains(record.copy)) return false;
   enter(owner, record.copy, {.slot = slot, .ticket = record.ticket});
   return true;
 }
@@ -103,7 +105,7 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
   Owner& owner = owners_[record.id];
   if (record.boot != owner.record.boot) {  // First, since the next start could not tell which is the later.
-    remove_copies(owner);
+    keep_only_rescues(owner);
     erase_record(owner);
   }
   const uint32_t slot = pop(free_owner_slots_);
@@ -117,7 +119,7 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
 void Catalog::remove_owner(const CallerId& id) {
   auto node = owners_.extract(id);
   if (!node) return;
-  remove_copies(node.mapped());
+  for (const auto& [copy_id, copy] : node.mapped().copies) erase_record(copy);
   erase_record(node.mapped());
 }
 
@@ -163,10 +165,11 @@ void Catalog::erase_record(Owner& owner) {
   free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
 }
 
-void Catalog::remove_copies(Owner& owner) {
-  for (const auto& [id, copy] : owner.copies) erase_record(copy);
-  owner.copies.clear();
-  owner.by_ticket.clear();
+void Catalog::keep_only_rescues(Owner& owner) {
+  const auto rescues = owner.copies.lower_bound(wire::kFirstRescue);
+  std::for_each(owner.copies.begin(), rescues, [&](const auto& entry) { erase_record(entry.second); });
+  owner.copies.erase(owner.copies.begin(), rescues);
+  absl::erase_if(owner.by_ticket, [](const auto& entry) { return !wire::is_rescue(entry.second); });
 }
 
 }  // namespace farfence::donor

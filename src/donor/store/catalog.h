@@ -45,7 +45,8 @@ class Catalog {
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
-  // A change of `boot` removes the owner's copies. False if the table of owners is full.
+  // A change of `boot` removes the owner's copies, but for rescues, which may be the new boot's. False if the
+  // table of owners is full.
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
   void remove_owner(const CallerId& id);
 
@@ -62,7 +63,7 @@ class Catalog {
   void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);
-  void remove_copies(Owner& owner);
+  void keep_only_rescues(Owner& owner);
 
   layout::View view_;
   Tables& tables_;

@@ -5,6 +5,7 @@
 namespace farfence::donor::layout {
 
 static_assert(sizeof(OwnerRecord) == 128 && sizeof(CopyRecord) == 64 && sizeof(PageLabel) == 32);
+static_assert(offsetof(Front, spare_header) == kPageBytes / 2);
 static_assert(sizeof(Body) % kPageBytes == 0 && sizeof(Group) % kPageBytes == 0);
 
 namespace {
@@ -25,6 +26,8 @@ Result<> check_format(const Header& header) {
 }
 
 uint64_t check_of(const Header& header) { return hash_fields(header, 0); }
+
+uint64_t check_of(const Peers& peers) { return hash_fields(peers, 0); }
 
 uint64_t check_of(const OwnerRecord& record) { return hash_fields(record, 0); }
 

@@ -70,8 +70,15 @@ struct Body {
 
 inline constexpr uint32_t kMaxOwners = 4096;
 
+// Some of the other donors, for a start at which no seed answers. The rest of the addresses are zero.
+struct Peers {
+  std::array<Address, 120> addresses{};
+  uint64_t check = 0;
+};
+
 struct Front {
   alignas(kPageBytes) Header header;
+  alignas(kPageBytes / 4) Peers peers;
   alignas(kPageBytes / 2) Header spare_header;
   alignas(kPageBytes) std::array<OwnerRecord, kMaxOwners> owners;
 };
@@ -99,6 +106,7 @@ constexpr uint64_t bytes_used(size_t medium_bytes, uint32_t extents) {
 
 // The check word that a record should have. Never zero.
 uint64_t check_of(const Header& header);
+uint64_t check_of(const Peers& peers);
 uint64_t check_of(const OwnerRecord& record);
 uint64_t check_of(const CopyRecord& record, uint32_t body);
 

@@ -26,7 +26,7 @@ void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
   {
     const std::lock_guard lock(catalog_mutex_);
     const auto* known = catalog_.find(host.id);
-    if (known == nullptr || known->record.boot != host.boot) return;
+    if (known == nullptr) return;
     if (known->record.rescue_salt == 0 &&
         !put_salt(catalog_, known->record, Dice(generation(), ++salts_drawn_).next() | 1)) {
       return;

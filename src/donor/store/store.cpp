@@ -91,7 +91,7 @@ Store::Store(Medium& medium, const Options& options)
       pool_(medium, front_.header, options.first_generation),
       tables_(medium),
       catalog_(medium, tables_, pool_) {
-  renew_claim();
+  review_memory();
 }
 
 uint32_t Store::committed_extents() const {
@@ -105,6 +105,22 @@ void Store::set_draining(bool draining) {
   for (layout::Header* header : {&front_.spare_header, &front_.header})
     tables_.write(header->draining, draining ? layout::kDraining : 0);
   draining_ = draining;
+}
+
+std::vector<Address> Store::peers() const {
+  const std::shared_lock lock(catalog_mutex_);
+  const layout::Peers peers = front_.peers;
+  if (peers.check != layout::check_of(peers)) return {};
+  return {peers.addresses.begin(), std::ranges::find(peers.addresses, Address{})};
+}
+
+void Store::set_peers(std::span<const Address> addresses) {
+  layout::Peers record;
+  addresses = addresses.first(std::min(addresses.size(), record.addresses.size()));
+  if (std::ranges::equal(addresses, peers())) return;
+  std::ranges::copy(addresses, record.addresses.begin());
+  const std::lock_guard lock(catalog_mutex_);
+  tables_.write(front_.peers, record, layout::check_of(record));
 }
 
 Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation, bool heard) {
@@ -164,7 +180,7 @@ uint32_t Store::extents_in(uint64_t bytes) const {
   return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
 }
 
-void Store::renew_claim() {
+void Store::review_memory() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));

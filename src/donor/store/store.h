@@ -48,6 +48,9 @@ class Store {
   [[nodiscard]] uint32_t committed_extents() const;
   [[nodiscard]] bool draining() const { return draining_; }
   void set_draining(bool draining);
+  // Other donors' addresses, as many as fit. A kill during a change loses them.
+  [[nodiscard]] std::vector<Address> peers() const;
+  void set_peers(std::span<const Address> addresses);
 
   // Another boot takes the place of the known one, whose copies are freed, only if it names it and has the
   // same home. The home may differ if the known one is not `heard`, and either has no copy, or ended after
@@ -64,8 +67,8 @@ class Store {
   void free(const CopyKey& key);
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const;
 
-  // Adds an empty one, unless a rescue has that ticket, there is no room, or the host is known by another
-  // boot.
+  // Adds an empty one, unless a rescue has that ticket, or there is no room. The host may be known by another
+  // boot. Only it can tell which is the later, so rescues outlast a boot, until it frees them.
   void add_rescue(const wire::Absentee& host, uint64_t ticket);
   // Call it after listing, and before the owner can have the list.
   void note_rescues_listed(const CallerId& owner);
@@ -98,9 +101,9 @@ class Store {
 
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.
   void scrub_next();
-  bool reclaim_one() { return pool_.tend(); }
+  bool tend_memory() { return pool_.tend(); }
   // Reads the medium's limit again, and lets go of memory that no copy has lately needed.
-  void renew_claim();
+  void review_memory();
   // At the last review, the medium had no room for all that is committed.
   [[nodiscard]] bool short_of_memory() const { return short_of_memory_; }
 

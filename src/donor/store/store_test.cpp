@@ -37,8 +37,8 @@ struct Rig {
   }
 
   void settle() const {
-    for (int review = 0; review < 2; ++review) store->renew_claim();
-    while (store->reclaim_one()) continue;
+    for (int review = 0; review < 2; ++review) store->review_memory();
+    while (store->tend_memory()) continue;
   }
 
   Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
@@ -148,7 +148,7 @@ TEST_F(StoreTest, AFullMediumRefusesGrantsAndWritesUntilItHasRoom) {
   medium.room = 0;
   EXPECT_EQ(rig.write(1, 0, 1), Status::no_room);
   medium.room = UINT64_MAX;
-  rig.store->renew_claim();
+  rig.store->review_memory();
   EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
   EXPECT_EQ(rig.write(1, 0, 1), Status::ok);
 }
@@ -314,6 +314,19 @@ TEST_F(StoreTest, APageInAnotherBodyIsDamageAfterARestartToo) {
   rig.restart();
   const std::array<Version, kExtentPages> wanted{1};
   EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
+}
+
+TEST_F(StoreTest, ARescueOutlastsABootAndDoesNotSpeakForALostOwnersRecord) {
+  rig.grant(1);
+  rig.store->add_rescue({.id = kHost, .boot = 2}, 8);
+  ASSERT_EQ(rig.store->join(kHost, {.home = 7, .boot = 2, .ended_boot = 1}, 1), Status::ok);
+  rig.grant(2);
+  for (const bool record_lost : {false, true}) {
+    if (record_lost) view.front().owners = {};
+    rig.restart();
+    EXPECT_EQ(rig.store->count_copies(kHost), 2);
+    EXPECT_EQ(rig.store->boot_of(kHost), 2);
+  }
 }
 
 TEST_F(StoreTest, CopiesOutliveTheirOwnersRecord) {
@@ -492,9 +505,9 @@ TEST(Store, ALargeGrantIsAnsweredAtOnceAndGivenAsItsMemoryComes) {
   };
   medium.room = 60 * sizeof(layout::Body);
   EXPECT_EQ(count(Status::working), kCopies);
-  store->reclaim_one();
+  store->tend_memory();
   EXPECT_EQ(count(Status::ok), 1);
-  while (store->reclaim_one()) continue;
+  while (store->tend_memory()) continue;
   EXPECT_EQ(count(Status::ok), 60);
   EXPECT_EQ(count(Status::no_room), 40);
 }

@@ -134,12 +134,14 @@ class Store {
     return {};
   }
   static std::array<wire::Version, kExtentPages> versions(const CopyKey& /*key*/) { return {}; }
+  static std::vector<Address> peers() { return {}; }
+  static void set_peers(std::span<const Address> /*addresses*/) {}
   static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
   static void scrub_next() {}
-  static bool reclaim_one() { return false; }
-  static void renew_claim() {}
+  static bool tend_memory() { return false; }
+  static void review_memory() {}
   static bool short_of_memory() { return false; }
 
  private:
