@@ -111,6 +111,30 @@ def test_a_run_that_loses_its_configured_reservation_gets_no_larger_one_of_its_o
     assert (terms_of(rig, "older")[0], terms_of(rig, "graph")[0]) == (32, 8)
 
 
+def test_the_check_leaves_a_configured_reservation_with_a_service_that_has_detached(make_rig):
+    rig = make_rig(reservations="graph=16M")
+    service = shell(rig, "graph")
+    ask(service, f"{holding(16)} & exit")
+    service.wait()
+    wait_until(lambda: any(each["resident_bytes"] >= 16 << 20 for each in rig.partitions()))
+    shell(rig, "graph", reserve="12M")
+    checked = execute(rig.command_of("host0", check_config=True, cache="24M"), check=False)
+    assert checked.returncode == 2 and "would get only" in checked.stderr
+
+
+def test_a_child_that_attaches_after_its_run_has_ended_has_the_terms_that_set_gave(rig):
+    """As one of posix_spawn may, which has only the environment."""
+    founder = shell(rig, "job", limit="8M")
+    rig.cli("set", "job", "--limit=32M")
+    with open(f"/proc/{founder.pid}/environ") as variables:
+        environment = dict(each.split("=", 1) for each in variables.read().split("\0") if each)
+    tell(founder, "exit")
+    founder.wait()
+    wait_until(lambda: rig.cli("explain", "job", check=False).returncode != 0, what="the run to end")
+    assert ask(rig.spawn(["/bin/cat"], env=environment), "served") == "served"
+    assert terms_of(rig, "job")[1] == 32
+
+
 def test_a_process_is_served_though_its_runs_record_is_gone(rig):
     recorder = rig.recorder().do("work")
     rig.pause("host0")

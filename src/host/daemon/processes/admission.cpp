@@ -50,6 +50,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hell
 tl::expected<std::shared_ptr<Run>, Refused> Admission::open(RunRecord record) {
   const std::lock_guard lock(judging_);
   if (auto run = runs_.find(record.token)) return run;
+  record.spec = runs_.last_terms(record.token).value_or(record.spec);
   const StandingReservation* standing = runs_.standing_for(record.spec.name.view());
   if (standing != nullptr && !standing->allows(record.owner)) {
     return refuse(Refusal::limit,

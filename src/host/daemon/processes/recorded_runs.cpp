@@ -47,6 +47,8 @@ Result<> check_room_for_recorded_runs(const std::filesystem::path& state_dir, co
     if (!record || (holders.empty() && !Task::find(record->founder).value_or(std::nullopt))) continue;
     reopened.push_back(runs.reopen(*record, std::nullopt));
     for (const ProcessId holder : holders) FARFENCE_TRY(runs.add_holder(*reopened.back(), holder));
+    // These runs hold no pages, so one that has detached would seem spent.
+    if (record->has_standing) FARFENCE_TRY(runs.add_holder(*reopened.back(), record->founder));
   }
   runs.finish_restoring();
   runs.tend();

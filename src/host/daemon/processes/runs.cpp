@@ -67,7 +67,7 @@ std::shared_ptr<Run> Runs::enter(const RunRecord& record, std::unique_ptr<CacheR
   apply(*run, record.spec);
   const uint64_t number = file ? file->number() : last_number_ + 1;
   last_number_ = std::max(last_number_, number);
-  runs_[record.token] = {.run = run, .number = number, .file = std::move(file)};
+  runs_[record.token] = {.run = run, .number = number, .file = std::move(file), .terms = record.spec};
   return run;
 }
 
@@ -81,13 +81,15 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
       spec.commit_limit_bytes == 0 ? UINT64_MAX : spec.commit_limit_bytes / kExtentBytes;
 }
 
-void Runs::rewrite(Run& run) const {
+void Runs::rewrite(Run& run) {
   const CacheRun::Holding holding = run.cache->holding();
   run.record.has_standing = holding.standing;
   // It falls back on its own if the configured one is removed, and nobody has judged more than this.
   if (uint64_t& own = run.record.spec.reserve_bytes; holding.standing)
     own = std::min(own, holding.promised * kPageBytes);
-  if (const auto& file = runs_.at(run.record.token).file) file->rewrite(run.record);
+  Entry& entry = runs_.at(run.record.token);
+  entry.terms = run.record.spec;
+  if (entry.file) entry.file->rewrite(run.record);
 }
 
 Result<bool> Runs::add_holder(Run& run, ProcessId holder) {
@@ -112,12 +114,22 @@ void Runs::tend() {
 }
 
 void Runs::forget_ended() {
-  std::erase_if(runs_, [](const auto& by_token) {
+  constexpr size_t kEndedRemembered = 1024;
+  std::erase_if(runs_, [&](const auto& by_token) {
     const Entry& entry = by_token.second;
     if (!entry.run.expired()) return false;
     if (entry.file) entry.file->remove();
+    if (entry.terms.outlasts_exec != 0) ended_.emplace_front(by_token.first, entry.terms);
     return true;
   });
+  if (ended_.size() > kEndedRemembered) ended_.resize(kEndedRemembered);
+}
+
+std::optional<channel::RunSpec> Runs::last_terms(const channel::RunToken& token) {
+  const std::lock_guard lock(mutex_);
+  forget_ended();
+  const auto ended = std::ranges::find(ended_, token, &decltype(ended_)::value_type::first);
+  return ended == ended_.end() ? std::nullopt : std::optional(ended->second);
 }
 
 void Runs::pass_on(const StandingReservation& standing) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -74,6 +75,9 @@ class Runs {
   [[nodiscard]] std::shared_ptr<Run> find(const channel::RunToken& token) const;
   [[nodiscard]] std::vector<std::shared_ptr<Run>> all() const;
   [[nodiscard]] channel::RunSpec spec_of(const Run& run) const;
+  // A child of posix_spawn may attach only after the rest of its run has ended, with the terms that the run
+  // began with. These are the ones that it ended with.
+  [[nodiscard]] std::optional<channel::RunSpec> last_terms(const channel::RunToken& token);
   [[nodiscard]] RefusalLog& refusals() { return refusals_; }
   [[nodiscard]] const Losses& losses() const { return losses_; }
 
@@ -82,13 +86,14 @@ class Runs {
     std::weak_ptr<Run> run;
     uint64_t number = 0;
     std::optional<RunFile> file;
+    channel::RunSpec terms;  // As last recorded.
   };
 
   // These need the lock.
   std::shared_ptr<Run> enter(const RunRecord& record, std::unique_ptr<CacheRun> cache,
                              std::optional<RunFile> file);
   void apply(Run& run, const channel::RunSpec& spec) const;
-  void rewrite(Run& run) const;
+  void rewrite(Run& run);
   void forget_ended();
   void pass_on(const StandingReservation& standing);
   [[nodiscard]] std::vector<std::shared_ptr<Run>> oldest_first(std::string_view name) const;
@@ -103,6 +108,7 @@ class Runs {
   std::atomic<bool> restoring_ = true;
   mutable std::mutex mutex_;
   std::map<channel::RunToken, Entry> runs_;
+  std::deque<std::pair<channel::RunToken, channel::RunSpec>> ended_;  // The latest first.
   uint64_t last_number_ = 0;
 };
 
