@@ -254,6 +254,8 @@ struct Channel {
   // By the daemon: the page is mapped; and a write to it would not fault either.
   alignas(kPageBytes) PageBits resident;
   alignas(kPageBytes) PageBits unprotected;
+  // By the daemon: a child of fork inherited the page dirty, and it may be write-protected all the same.
+  alignas(kPageBytes) PageBits guarded;
   // By the daemon: the page may hold something. Set before it is installed, and cleared once it is discarded.
   alignas(kPageBytes) PageBits used;
   // By the process: the page is far, allocated, and writable. Only such pages are made dirty ahead of need.
