@@ -234,6 +234,23 @@ void check_names(const Survey& survey, Problems& problems) {
                       "Give each its own `name`, and restart it."});
 }
 
+// Hosts know a donor by its store, and take a second one for another address of the first.
+void check_stores(const Survey& survey, Problems& problems) {
+  std::map<std::string, std::set<std::string>> names;
+  for (const Node& donor : survey.donors) {
+    if (donor.status && donor.status->contains("identity"))
+      names[donor.status->at("identity")].insert(donor.name);
+  }
+  for (const auto& [identity, twins] : names) {
+    if (twins.size() < 2) continue;
+    problems.push_back(
+        {"STORE_SHARED", "warn",
+         "these donors run on copies of one store: " + some_of({twins.begin(), twins.end()}),
+         "Hosts use only one of them, so the fleet has less room and fewer failure domains than it shows.",
+         "Stop the one that was given the copy, remove its store, and start it again."});
+  }
+}
+
 // A refused program has often ended by now, so a refusal stays a problem for a while.
 void check_refusals(const Survey& survey, Problems& problems) {
   constexpr double kSecondsShown = 60;
@@ -286,6 +303,7 @@ Problems problems_in(const Survey& survey) {
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);
+  check_stores(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;
 }
