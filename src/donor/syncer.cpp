@@ -174,12 +174,15 @@ bool Syncer::audit_next(Responder& responder) {
   if (!job) return true;
 
   lock.unlock();
+  const bool cleared = store_.forget_foreign_pages(job->key.owner, job->sync);
   // Conclusive here means that nothing is lacking, or that there is nobody to ask.
   const Outcome audit =
       outcome_of(job->key, job->id, job->sync, has_source(job->sync) ? PageSet() : PageSet().set());
   lock.lock();
   if (job->dropped) return true;
-  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
+  if (!cleared) {
+    drop_job(job->key);  // The host asks again.
+  } else if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
     finish(*job, audit, responder);
   } else {
     queued_[static_cast<size_t>(job->sync.rank)].push_back(job);
@@ -302,10 +305,12 @@ void Syncer::take_pages(const Pull& pull, uint64_t generation, wire::Reader rest
   for (size_t i = 0; i < items.size(); ++i) {
     const uint16_t offset = pull.offsets[i];
     if (items[i].offset != offset || items[i].copy != job.source.copy) return;
-    if (may_deny && is_denial(items[i].status)) job.denied.set(offset);
+    const bool foreign = items[i].status == Status::ok && job.sync.is_foreign(offset, items[i].version);
+    if (may_deny && (foreign || is_denial(items[i].status))) job.denied.set(offset);
     if (items[i].status != Status::ok) continue;
     if (items[i].version < job.sync.wanted[offset]) return;
-    writes.push_back({.copy = job.key.copy, .version = items[i].version, .offset = offset});
+    // No store takes a page of version zero.
+    writes.push_back({.copy = job.key.copy, .version = foreign ? 0 : items[i].version, .offset = offset});
   }
   if (job.dropped || writes.size() != pages.size()) return;
   if (job.path && !store_.joined(job.key.owner, job.incarnation)) return;

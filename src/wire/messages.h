@@ -97,7 +97,7 @@ struct Heartbeat {
   Role role{};
   uint32_t home = 0;  // This and the next four are for hosts. See host/state/boot.h.
   uint64_t boot = 0;
-  // As the donor named it in a refusal. Its copies are freed. No late heartbeat can name a later boot.
+  // As the donor named it in a refusal. Its copies are shelved. No late heartbeat can name a later boot.
   uint64_t ended_boot = 0;
   uint64_t ended_before = 0;  // The first incarnation that it never reached, or zero if that is not known.
   // Not zero if the daemon has run for a while, or has been let in before. A boot that is still heard may
@@ -272,7 +272,14 @@ struct Sync {
   SyncRank rank = SyncRank::repair;  // A repeat may change it.
   uint32_t unused = 0;
   std::array<SyncSource, kMaxSources> sources{};
+  Version last_version = 0;  // The host's, when it noted `wanted`. Zero in a donor's own sync.
   std::array<Version, kExtentPages> wanted{};
+
+  // Such a page is later than the one wanted, but was not written here since. It is another copy's, as a
+  // backup of a store in use can have it.
+  [[nodiscard]] bool is_foreign(uint32_t offset, Version held) const {
+    return wanted[offset] != 0 && held > wanted[offset] && held <= last_version;
+  }
 };
 
 struct SyncResult {

@@ -10,8 +10,10 @@ import pytest
 
 from local_cluster import MiB, execute, wait_until
 from rig import Rig
+from runs import start_host
 
 MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
+PRODUCT_UUID = "/sys/class/dmi/id/product_uuid"
 
 
 class Machines(Rig):
@@ -33,6 +35,8 @@ class Machines(Rig):
         for path in paths:
             stand_in = self.dir / uuid.uuid4().hex
             stand_in.write_text(stand_in.name)
+            if path == PRODUCT_UUID:  # Not every machine has one.
+                mounts += f"mount -t tmpfs none /sys/class && install -D /dev/null {path} && "
             mounts += f"mount --bind {stand_in} {path} && "
         return ["unshare", "--mount", "sh", "-c", mounts + 'exec "$@"', "sh"]
 
@@ -185,12 +189,13 @@ def test_clones_of_a_disk_are_hosts_of_their_own(rig, away):
     rig.verify()
 
 
-def test_another_machine_at_the_same_address_frees_nothing(rig):
+@pytest.mark.parametrize("other_id", [MACHINE_ID, PRODUCT_UUID], ids=["machine id", "product UUID"])
+def test_another_machine_at_the_same_address_frees_nothing(rig, other_id):
     rig.recorder()
     disk, state = rig.disk("host0"), rig.state("host0")
     rig.kill("host0")
     rig.configure("host0", identity_dir=rig.image_of("host0"), state_dir=rig.memory / "elsewhere")
-    rig.start_under(rig.with_new(MACHINE_ID, KERNEL_BOOT), "host0")
+    rig.start_under(rig.with_new(other_id, KERNEL_BOOT), "host0")
     rig.wait_for(lambda status: {host["state"] for host in status["hosts"]} == {"up", "down"})
     rig.kill("host0")
     rig.configure("host0", identity_dir=disk, state_dir=state)
@@ -246,12 +251,29 @@ def test_a_machine_that_was_taken_for_rebooted_wakes_beside_its_successor(rig):
     rig.verify()
 
 
-MAY_MOVE_UNHEARD = pytest.mark.known_bug("unheard-boot-then-move", shows="times: replicas|donor2 to free",
-                                         depends_on_timing=True)
+@pytest.mark.parametrize("steps", [["reboot", "move"], ["move", "reboot"]], ids=" ".join)
+def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
+    """They have heard the first daemon a moment ago, and never the second."""
+    doomed = rig.recorder()
+    rig.kill("host0")
+    doomed.kill()
+    rig.cut(["host0"], rig.donors)
+    for step in steps:
+        if step == "move":
+            rig.configure("host0", listen=f"{rig.ip('host0')}:7401")
+        else:
+            shutil.rmtree(rig.state("host0"))
+        if step == steps[-1]:
+            rig.heal()
+        assert start_host(rig) is None
+        if step != steps[-1]:
+            rig.kill("host0")
+    rig.recorder()
+    assert "refuses this host" not in rig.logs()["host0"]
+    rig.verify()
 
 
-@pytest.mark.parametrize("steps", ["move reboot", pytest.param("reboot move", marks=MAY_MOVE_UNHEARD),
-                                   pytest.param("move reboot reboot move reboot", marks=MAY_MOVE_UNHEARD)])
+@pytest.mark.parametrize("steps", ["move reboot", "reboot move", "move reboot reboot move reboot"])
 def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps):
     doomed = rig.recorder(size=64 * MiB)
     assert rig.node("donor2")["committed_bytes"] > 0

@@ -4,11 +4,13 @@ import contextlib
 import os
 import select
 import shutil
+import signal
 import sys
 
 import pytest
 
-from local_cluster import execute, wait_until
+import store
+from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from runs import ask, next_line, start_host
 from test_identity import KERNEL_BOOT, Machines
@@ -35,24 +37,68 @@ def rig(own_network, make_cluster):
     return make_cluster(Machines, donors=3)
 
 
-@pytest.mark.known_bug("twin-passes-for-a-reboot", shows="a living program's copies were freed")
-def test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing(rig):
-    rig.clean_recorder()
+@contextlib.contextmanager
+def twin_in_place_of_host0(rig):
+    """It has the same disk, ids and address, so it passes for a reboot."""
     disk, state = rig.disk("host0"), rig.state("host0")
     rig.kill("host0")
     rig.configure("host0", identity_dir=rig.image_of("host0"), state_dir=rig.memory / "elsewhere")
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0")
-
-    def is_told_apart():
-        status = rig.status()
-        return len(status["hosts"]) == 2 or "HOST_REFUSED" in str(status["problems"])
-
-    wait_until(lambda: not count_copies(rig) or is_told_apart(), PATIENCE, what="donors to judge the second machine")
-    rig.outlast_grace()
-    assert count_copies(rig), "a living program's copies were freed"
+    rig.await_committed(0)
+    yield
     rig.kill("host0")
     rig.configure("host0", identity_dir=disk, state_dir=state)
     rig.start_node("host0")
+
+
+@pytest.mark.parametrize("busy", [False, True], ids=["idle", "with a program, while donors restart"])
+def test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing(rig, busy):
+    rig.clean_recorder()
+    with twin_in_place_of_host0(rig):
+        if busy:
+            twins_program = rig.recorder()
+            rig.restart(*rig.donors)
+            twins_program.do("sweep").kill()
+        rig.outlast_grace()
+        assert count_copies(rig), "a living program's copies were freed"
+    rig.verify()
+
+
+@pytest.mark.known_bug("twin-passes-for-a-reboot", shows="a living program's copies were freed")
+def test_a_twin_that_needs_all_the_room_frees_nothing(own_network, make_cluster):
+    rig = make_cluster(Machines, donors=2, donor_mib=64)
+    rig.clean_recorder(size=48 * MiB)
+    held = set(store.extents(rig.store("donor0")))
+    with twin_in_place_of_host0(rig):
+        rig.recorder(size=48 * MiB).kill()
+        assert held <= set(store.extents(rig.store("donor0"))), "a living program's copies were freed"
+    rig.verify()
+
+
+def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
+    """They cannot reach the donors from there, and are then given their own."""
+    rig.kill("host0")
+    rig.cut(["host0"], rig.donors)
+    clones = []
+    for _ in range(2):
+        clones.append(rig.add_host(cache="16M"))
+        rig.kill(clones[-1])
+        rig.configure(clones[-1], identity_dir=rig.image_of("host0"), state_dir=rig.memory / clones[-1],
+                      listen=rig.address("host0"))
+        rig.start_under(rig.with_new(KERNEL_BOOT), clones[-1])
+        wait_until(lambda: f"listens on {rig.address('host0')}" in rig.logs()[clones[-1]])
+        rig.kill(clones[-1])
+        rig.configure(clones[-1], listen=rig.address(clones[-1]))
+    rig.heal()
+    rig.start_node("host1")
+    rig.await_up("host1")
+    rig.recorder(host=1)
+    rig.kill("host1")
+    rig.restart(*rig.donors)
+    rig.start_node("host2")
+    assert rig.address("host2") in str(rig.await_problem("HOST_REFUSED")["problems"])
+    rig.kill("host2")
+    rig.start_node("host1")
     rig.verify()
 
 
@@ -72,3 +118,24 @@ def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(
         os.write(program.stdin.fileno(), b"read\n")
     outcome = next_line(program) if select.select([program.stdout], [], [], 5)[0] else "no answer"
     assert outcome == RIGHT, f"served from an old state: {outcome}"
+
+
+@pytest.mark.parametrize("files", ["*", "host"])
+def test_an_old_state_that_is_written_over_the_original_is_not_served(rig, files):
+    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+    assert next_line(program) == "ready"
+    original, copy = rig.state("host0"), rig.memory / "backup"
+    assert ask(program, "write") == RIGHT
+    execute(["cp", "--archive", "--sparse=always", original, copy])
+    assert ask(program, "write") == RIGHT
+    rig.kill("host0")
+    execute(["cp", "--archive", "--sparse=always", *copy.glob(files), original])
+    if files == "host":
+        assert start_host(rig) == 1, "served from an old state"
+        assert "is older than" in rig.logs()["host0"].splitlines()[-1]
+        return
+    assert start_host(rig) is None
+    assert "an old copy" in rig.logs()["host0"], "served from an old state"
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+    rig.recorder()
+    rig.verify()

@@ -86,6 +86,15 @@ Version Body::version_locked(uint32_t offset) {
   return read_locked(offset, page);
 }
 
+void Body::forget(uint32_t offset, Version version) {
+  const std::lock_guard lock(lock_of(offset));
+  if (data_.labels[offset].version != version) return;
+  layout::store_in_order(data_.labels[offset].version, 0);
+  marks_[offset] = kAbsent;
+  digest_is_stale_ = true;
+  ++pool_.damaged_pages_;
+}
+
 void Body::forget_replaced_pages() {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const std::lock_guard lock(lock_of(offset));

@@ -31,6 +31,12 @@ class Body {
   // Skips the checksum of a page that this process has already seen intact under the same label.
   wire::Version version(uint32_t offset);
 
+  // Unchecked.
+  [[nodiscard]] wire::Version labelled_version(uint32_t offset) const {
+    return std::atomic_ref(data_.labels[offset].version).load();
+  }
+  // As damaged, if it still has that version.
+  void forget(uint32_t offset, wire::Version version);
   // Those whose labels somebody else has changed. No later process could tell.
   void forget_replaced_pages();
 

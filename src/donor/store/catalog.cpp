@@ -49,13 +49,15 @@ void Catalog::load_copies(BodyPool& pool) {
     }
   }
   const auto bodies = pool.load(in_use);
+  const auto attach_found = [&](const CopyKey& key, uint64_t boot, Copy& copy) {
+    const uint32_t body = view_.copy(copy.slot).body();
+    // The body is past the end if the file was cut.
+    attach(key, boot, copy, body < bodies.size() ? bodies[body] : nullptr);
+  };
   for (auto& [id, owner] : owners_) {
-    for (auto& [copy_id, copy] : owner.copies) {
-      const uint32_t body = view_.copy(copy.slot).body();
-      // The body is past the end if the file was cut.
-      attach({id, copy_id}, copy, body < bodies.size() ? bodies[body] : nullptr);
-    }
+    for (auto& [copy_id, copy] : owner.copies) attach_found({id, copy_id}, owner.record.boot, copy);
   }
+  for (auto& [key, boot, copy] : shelf_) attach_found(key, boot, copy);
 }
 
 bool Catalog::adopt(uint32_t slot) {
@@ -65,8 +67,13 @@ bool Catalog::adopt(uint32_t slot) {
   const bool is_rescue = wire::is_rescue(record.copy);  // They sort last, and may be of any boot.
   if (!owner.slot && (owner.copies.empty() || (!is_rescue && wire::is_rescue(owner.copies.begin()->first))))
     owner.record = {.id = record.owner, .boot = record.boot};
-  if ((record.boot != owner.record.boot && !is_rescue) || owner.copies.contains(record.copy)) return false;
-  enter(owner, record.copy, {.slot = slot, .ticket = record.ticket});
+  const Copy copy{.slot = slot, .ticket = record.ticket};
+  if (record.boot != owner.record.boot && !is_rescue) {
+    shelf_.push_back({{record.owner, record.copy}, record.boot, copy});
+    return true;
+  }
+  if (owner.copies.contains(record.copy)) return false;
+  enter(owner, record.copy, copy);
   return true;
 }
 
@@ -104,8 +111,9 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   // The last slot is kept for replacing a record.
   if (free_owner_slots_.size() < (known != nullptr && known->slot ? 1U : 2U)) return false;
   Owner& owner = owners_[record.id];
-  if (record.boot != owner.record.boot) {  // First, since the next start could not tell which is the later.
-    keep_only_rescues(owner);
+  const bool other_boot = record.boot != owner.record.boot;
+  if (other_boot) {  // First, since the next start could not tell which is the later.
+    shelve_copies(owner);
     erase_record(owner);
   }
   const uint32_t slot = pop(free_owner_slots_);
@@ -113,6 +121,7 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   erase_record(owner);
   owner.record = record;
   owner.slot = slot;
+  if (other_boot) unshelve_copies(owner);
   return true;
 }
 
@@ -120,17 +129,26 @@ void Catalog::remove_owner(const CallerId& id) {
   auto node = owners_.extract(id);
   if (!node) return;
   for (const auto& [copy_id, copy] : node.mapped().copies) erase_record(copy);
+  std::erase_if(shelf_, [&](const Shelved& shelved) {
+    if (shelved.key.owner == id) erase_record(shelved.copy);
+    return shelved.key.owner == id;
+  });
   erase_record(node.mapped());
+}
+
+void Catalog::trim_shelf(uint32_t most) {
+  for (; shelf_.size() > most; shelf_.pop_front()) erase_record(shelf_.front().copy);
 }
 
 void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
   Owner& owner = owners_.at(key.owner);
   Copy& copy = enter(owner, key.copy, {.slot = pop(free_copy_slots_), .ticket = ticket});
-  attach(key, copy, std::move(body));
+  attach(key, owner.record.boot, copy, std::move(body));
 }
 
 void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body) {
-  attach(key, owners_.at(key.owner).copies.at(key.copy), std::move(body));
+  Owner& owner = owners_.at(key.owner);
+  attach(key, owner.record.boot, owner.copies.at(key.copy), std::move(body));
 }
 
 void Catalog::remove_copy(const CopyKey& key) {
@@ -143,9 +161,8 @@ void Catalog::remove_copy(const CopyKey& key) {
 }
 
 // The record lets go of the old body before the pool can hand that out again.
-void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body) {
-  const layout::CopyRecord record{
-      .owner = key.owner, .boot = owners_.at(key.owner).record.boot, .copy = key.copy, .ticket = copy.ticket};
+void Catalog::attach(const CopyKey& key, uint64_t boot, Copy& copy, std::shared_ptr<Body> body) {
+  const layout::CopyRecord record{.owner = key.owner, .boot = boot, .copy = key.copy, .ticket = copy.ticket};
   tables_.write(view_.copy(copy.slot), record,
                 layout::check_of(record, body ? body->slot() : layout::kNoBody));
   if (copy.body) --copy.body->copies;
@@ -165,11 +182,25 @@ void Catalog::erase_record(Owner& owner) {
   free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
 }
 
-void Catalog::keep_only_rescues(Owner& owner) {
+// Their records name their boot, so nothing in the medium changes.
+void Catalog::shelve_copies(Owner& owner) {
   const auto rescues = owner.copies.lower_bound(wire::kFirstRescue);
-  std::for_each(owner.copies.begin(), rescues, [&](const auto& entry) { erase_record(entry.second); });
+  for (const auto& [id, copy] : std::ranges::subrange(owner.copies.begin(), rescues))
+    shelf_.push_back({{owner.record.id, id}, owner.record.boot, copy});
   owner.copies.erase(owner.copies.begin(), rescues);
   absl::erase_if(owner.by_ticket, [](const auto& entry) { return !wire::is_rescue(entry.second); });
+}
+
+void Catalog::unshelve_copies(Owner& owner) {
+  std::erase_if(shelf_, [&](const Shelved& shelved) {
+    if (shelved.key.owner != owner.record.id || shelved.boot != owner.record.boot) return false;
+    if (owner.copies.contains(shelved.key.copy)) {
+      erase_record(shelved.copy);
+    } else {
+      enter(owner, shelved.key.copy, shelved.copy);
+    }
+    return true;
+  });
 }
 
 }  // namespace farfence::donor

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <map>
 
 #include "donor/store/body.h"
@@ -41,14 +42,21 @@ class Catalog {
   [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] const Owner* find(const CallerId& id) const;
   [[nodiscard]] const Copy* find(const CopyKey& key) const;
-  [[nodiscard]] uint32_t copy_count() const { return view_.slots() - free_copy_slots_.size(); }
+  [[nodiscard]] uint32_t copy_count() const {
+    return view_.slots() - free_copy_slots_.size() - shelf_.size();
+  }
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
-  // A change of `boot` removes the owner's copies, but for rescues, which may be the new boot's. False if the
-  // table of owners is full.
+  // A change of `boot` shelves the owner's copies, but for rescues, which may be the new boot's. It brings
+  // back the new boot's. False if the table of owners is full.
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
   void remove_owner(const CallerId& id);
+
+  // The *shelf* has the copies of boots that were taken for ended, which a twin machine can bring about.
+  [[nodiscard]] uint32_t shelved_count() const { return shelf_.size(); }
+  // Removes the oldest.
+  void trim_shelf(uint32_t most);
 
   // The owner is known, the copy is not, and there are fewer copies than the capacity.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
@@ -56,18 +64,26 @@ class Catalog {
   void remove_copy(const CopyKey& key);
 
  private:
+  struct Shelved {
+    CopyKey key;
+    uint64_t boot = 0;
+    Copy copy;
+  };
+
   void load_owners();
   void load_copies(BodyPool& pool);
   bool adopt(uint32_t slot);
   static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
-  void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
+  void attach(const CopyKey& key, uint64_t boot, Copy& copy, std::shared_ptr<Body> body);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);
-  void keep_only_rescues(Owner& owner);
+  void shelve_copies(Owner& owner);
+  void unshelve_copies(Owner& owner);
 
   layout::View view_;
   Tables& tables_;
   std::map<CallerId, Owner> owners_;
+  std::deque<Shelved> shelf_;
   std::vector<uint32_t> free_owner_slots_;
   std::vector<uint32_t> free_copy_slots_;
 };

@@ -126,15 +126,16 @@ void Store::set_peers(std::span<const Address> addresses) {
 Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation, bool heard) {
   if (incarnation > UINT32_MAX) return Status::malformed;
   if (joined(owner, incarnation) && boot_of(owner) == beat.boot) return Status::ok;
+  const std::lock_guard no_grants(granting_);
   const std::lock_guard lock(catalog_mutex_);
   const auto* known = catalog_.find(owner);
   if (known != nullptr && known->record.boot != beat.boot) {
     const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
-    if (elsewhere && heard) return Status::other_home;
     if (beat.settled != 0 && heard && !known->copies.empty()) return Status::other_home;
     if (beat.ended_boot != known->record.boot) return Status::other_boot;
     const bool missed_a_move = known->record.incarnation < beat.ended_before;
-    if (elsewhere && !missed_a_move && !known->copies.empty()) return Status::other_home;
+    if (elsewhere && !missed_a_move && (heard || !known->copies.empty())) return Status::other_home;
+    if (beat.settled != 0) pool_.note_loss();  // It may count on copies that have since left the shelf.
   } else if (known != nullptr && incarnation < known->record.incarnation) {
     return Status::not_joined;
   }
@@ -180,11 +181,30 @@ uint32_t Store::extents_in(uint64_t bytes) const {
   return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
 }
 
+// Leaves on the shelf what fits beside so many copies, and returns how many that is.
+uint32_t Store::shelve_within(uint32_t bodies, uint32_t copies) {
+  if (const std::shared_lock lock(catalog_mutex_); catalog_.shelved_count() == 0) return 0;
+  const std::lock_guard lock(catalog_mutex_);
+  catalog_.trim_shelf(bodies - std::min(bodies, copies));
+  return catalog_.shelved_count();
+}
+
+// The shelf gives way to them.
+BodyPool::Provision Store::provide(uint32_t copies) {
+  uint32_t shelved = shelve_within(lendable_, copies);
+  const BodyPool::Provision room = pool_.provide(copies + shelved);
+  if (room.full) shelved = shelve_within(room.bodies, copies);
+  const uint32_t bodies = room.bodies - std::min(room.bodies, shelved);
+  return {.bodies = bodies, .full = room.full && bodies < copies};
+}
+
 void Store::review_memory() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
-  pool_.review(committed);
+  const uint32_t held = committed + shelve_within(lendable_, committed);
+  pool_.review(held);
+  if (held > committed && pool_.falls_short_of(held)) shelve_within(held - 1, committed);
   // A medium that was full may have room again.
   if (capacity_ > lendable_ ||
       (capacity_ < lendable_ && (committed >= lendable_ || !pool_.provide(committed + 1).full))) {
@@ -204,7 +224,7 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint64_t allowed = draining_ ? 0 : lendable_ * ceiling / wire::kFullCeiling;
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
-  const BodyPool::Provision room = pool_.provide(wanted);
+  const BodyPool::Provision room = provide(wanted);
   if (room.full) {
     capacity_ = std::min(std::max(room.bodies, committed), lendable_);
   } else if (wanted > capacity_) {
@@ -398,6 +418,26 @@ std::optional<PageSet> Store::lacking(const CopyKey& key,
     if (generation() != began_in) static_cast<void>(versions(key));
     if (binding_of(key).body == binding.body) return lacking;
   }
+}
+
+bool Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
+  const CopyKey key{owner, sync.copy};
+  for (uint32_t offset = 0; offset < kExtentPages;) {
+    {
+      const std::shared_lock lock(catalog_mutex_);
+      const auto* copy = catalog_.find(key);
+      if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return true;
+      const wire::Version held = copy->body->labelled_version(offset);
+      const bool foreign = sync.is_foreign(offset, held);
+      if (!foreign || copy->body->copies == 1) {
+        if (foreign) copy->body->forget(offset, held);
+        ++offset;
+        continue;
+      }
+    }
+    if (!separate(key)) return false;  // It may be a clone's page.
+  }
+  return true;
 }
 
 std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) const {

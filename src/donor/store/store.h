@@ -52,9 +52,9 @@ class Store {
   [[nodiscard]] std::vector<Address> peers() const;
   void set_peers(std::span<const Address> addresses);
 
-  // Another boot takes the place of the known one, whose copies are freed, only if it names it and has the
-  // same home. The home may differ if the known one is not `heard`, and either has no copy, or ended after
-  // it last joined. One that has copies and is heard gives way only to a daemon that has not settled.
+  // Another boot takes the place of the known one, whose copies are shelved, only if it names it and has the
+  // same home. The home may differ if the known one ended after it last joined, or has no copy and is not
+  // `heard`. One that has copies and is heard gives way only to a daemon that has not settled.
   wire::Status join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation,
                     bool heard = false);
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
@@ -93,6 +93,9 @@ class Store {
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
                                                std::span<const wire::Version, kExtentPages> wanted) const;
 
+  // Forgets the pages that the sync shows to be another copy's. False if the medium is too full for that.
+  [[nodiscard]] bool forget_foreign_pages(const CallerId& owner, const wire::Sync& sync);
+
   // Of the intact pages.
   [[nodiscard]] std::array<wire::Version, kExtentPages> versions(const CopyKey& key) const;
 
@@ -118,6 +121,8 @@ class Store {
   Store(Medium& medium, const Options& options);
 
   [[nodiscard]] uint32_t extents_in(uint64_t bytes) const;
+  uint32_t shelve_within(uint32_t bodies, uint32_t copies);
+  BodyPool::Provision provide(uint32_t copies);
   [[nodiscard]] size_t count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const;
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;

@@ -215,12 +215,48 @@ TEST_F(StoreTest, ABootEndsOnlyWhenItsSuccessorAtTheSameHomeNamesIt) {
 TEST_F(StoreTest, ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd) {
   rig.grant(1);
   const wire::Heartbeat successor{.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 2};
-  EXPECT_EQ(rig.store->join(kHost, successor, 9, /*heard=*/true), Status::other_home);
   EXPECT_EQ(rig.store->join(kHost, {.home = 7, .boot = 1}, 2), Status::ok);
   EXPECT_EQ(rig.store->join(kHost, successor, 9), Status::other_home);
-  EXPECT_EQ(rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 3}, 9),
-            Status::ok);
+  EXPECT_EQ(
+      rig.store->join(kHost, {.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 3}, 9, /*heard=*/true),
+      Status::ok);
   EXPECT_EQ(rig.store->committed_extents(), 0);
+}
+
+TEST_F(StoreTest, AnEndedBootsCopiesStayUntilTheirRoomIsNeeded) {
+  for (CopyId copy = 1; copy <= 3; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 0, copy);
+  }
+  rig.store->join(kHost, {.home = 7, .boot = 2, .ended_boot = 1}, 1);
+  for (CopyId copy = 1; copy <= kCapacity - 2; ++copy) {
+    EXPECT_EQ(rig.grant(copy), Status::ok);
+    EXPECT_EQ(rig.read(copy, 0), 0);
+    EXPECT_EQ(rig.write(copy, 0, 9), Status::ok);
+  }
+  rig.restart();
+  const uint64_t before = rig.store->generation();
+  rig.store->join(kHost, {.home = 7, .boot = 1, .ended_boot = 2, .settled = 1}, 1);
+  EXPECT_NE(rig.store->generation(), before);
+  EXPECT_EQ((std::array{rig.read(1, 0), rig.read(2, 0), rig.read(3, 0)}), (std::array<Version, 3>{0, 2, 3}));
+
+  rig.store->forget(kHost);
+  rig.store->join(kHost, {.home = 7, .boot = 2}, 1);
+  EXPECT_EQ(rig.store->committed_extents(), 0);
+}
+
+TEST_F(StoreTest, ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone) {
+  rig.grant(1);
+  for (uint16_t offset = 0; offset < 4; ++offset) rig.write(1, offset, 5 + offset);
+  rig.grant(2, 1);
+  wire::Sync sync{.copy = 1, .ticket = 9, .last_version = 7, .wanted = {5, 5, 0, 5}};
+  EXPECT_TRUE(rig.store->forget_foreign_pages(kHost, sync));
+  EXPECT_EQ(rig.read(1, 1), 6);  // That was for another extent.
+  sync.ticket = 7;
+  EXPECT_TRUE(rig.store->forget_foreign_pages(kHost, sync));
+  EXPECT_EQ((std::array{rig.read(1, 0), rig.read(1, 1), rig.read(1, 2), rig.read(1, 3)}),
+            (std::array<Version, 4>{5, 0, 7, 8}));
+  EXPECT_EQ(rig.read(2, 1), 6);
 }
 
 TEST_F(StoreTest, PagesFromABackupDoNotPassForALaterCopysAfterAStop) {

@@ -203,7 +203,8 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
     const DonorView& donor = map_.view()[copy.donor()];
     return wire::SyncSource{.address = donor.address, .copy = copy.id(), .generation = donor.generation};
   });
-  sync.id = own_part_of(fleet_.next_version());  // Never repeated, even by the next daemon.
+  sync.request.last_version = fleet_.next_version();
+  sync.id = own_part_of(sync.request.last_version);  // Never repeated, even by the next daemon.
   sync.started = sync.due = now;
 }
 

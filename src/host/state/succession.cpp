@@ -22,6 +22,7 @@ constexpr std::string_view kLastStartName = "last-start";
 // Where and when a daemon started.
 struct Site {
   Name machine;
+  Key hardware{};  // A hash of the firmware's id for the machine, which no disk image carries.
   Name kernel_boot;
   Address listen;
   FixedText<PATH_MAX> state_dir;
@@ -39,7 +40,9 @@ Bytes bytes_in(const T& value) {
 }
 
 Site site_of(const Places& places) {
+  const std::string product = word_in("/sys/class/dmi/id/product_uuid");
   return {.machine = Name::from(word_in("/etc/machine-id")),
+          .hardware = derive_key({}, "hardware", {std::as_bytes(std::span(product))}),
           .kernel_boot = Name::from(word_in("/proc/sys/kernel/random/boot_id")),
           .listen = places.listen,
           .state_dir = FixedText<PATH_MAX>::from(fs::weakly_canonical(places.state_dir).native())};
@@ -47,8 +50,10 @@ Site site_of(const Places& places) {
 
 uint32_t home_of(const Site& site) {
   uint32_t home = 0;
-  std::memcpy(&home, derive_key({}, "home", {bytes_in(site.machine), bytes_in(site.listen)}).data(),
-              sizeof home);
+  std::memcpy(
+      &home,
+      derive_key({}, "home", {bytes_in(site.machine), bytes_in(site.hardware), bytes_in(site.listen)}).data(),
+      sizeof home);
   return home | 1;
 }
 
@@ -137,6 +142,7 @@ std::string_view why_out_of_sight(const LastStart& last, const Site& here) {
   if (last.site.kernel_boot == here.kernel_boot && !sees_into(last.boot.pid_namespace))
     return "in a pid namespace that cannot be seen from this one";
   if (last.site.machine != here.machine) return "on a machine with another /etc/machine-id";
+  if (last.site.hardware != here.hardware) return "on a machine with another product UUID";
   if (last.site.listen != here.listen) return "at another address";
   return {};
 }

@@ -124,6 +124,7 @@ class Store {
   }
 
   // No operator, no upkeep and no absent host are modelled.
+  static bool forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) { return true; }
   static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return 0; }
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
