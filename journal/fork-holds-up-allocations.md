@@ -1,9 +1,13 @@
-# A fork holds up other threads' allocations (open)
+# A fork held up other threads' allocations
 
-**Found** earlier, and shown again by a model that tested 0.4.0. One thread forks while its process's pages are being repaired. Another thread's `mmap` waits as long as the `fork` does: 10 s in the test, where the repair is cut off.
+**Found** earlier, and shown again by a model that tested 0.4.0. One thread forks while its process's pages are being repaired. Another thread's `mmap` waited as long as the `fork` did: 10 s in the test, where the repair is cut off.
 
-**Cause,** inferred. `fork` holds the client's one mutex and mailbox while the daemon waits for every extent to have two copies.
+**Cause.** `fork` held the client's one mutex and mailbox while the daemon waited for every extent to have two copies. libc and the program's allocator held every lock of `malloc` too.
 
-**Not fixed.** No fix was tried. The wait could come before the mutex is taken.
+**Fix.** The wait comes first, with nothing held. The process asks `fork_look` every 2 ms, which hastens the repair and answers at once. The preloaded library replaces `fork` for this, since the system call comes after `malloc`'s locks are taken. `RepairWait` has the one rule for how long to wait, for this call and for `fork_begin`.
 
-**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair` in `tests/faults/test_slow_forks.py` is expected to fail. With no fault, it passes.
+**Rejected.** Not to wait at all, and give the child clones of only the copies that are up. If the missing donor is merely restarting, and the other then dies, the parent keeps every page and the child loses all of its own.
+
+**Cost.** Two more calls to the daemon for each `fork`. Other threads still wait if a donor fails in the moment after the last look, while copies move off a donor that has no room for their clones, and under a lock that the program itself holds, such as Python's.
+
+**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair` in `tests/faults/test_slow_forks.py`, which calls both `mmap` and `malloc`.

@@ -69,6 +69,9 @@ enum class Call : uint32_t {
   fork_begin,
   fork_end,  // Drops the snapshot, unless a child has adopted it.
   take_in,   // The process has put pages here by itself, while it holds all access. They are dirty.
+  // Hastens the repairs that fork_begin would wait for, and answers at once, with 1 while any is left. It is
+  // refused as fork_begin would be, if it is repeated for as long as that would wait.
+  fork_look,
 };
 
 enum class Refusal : uint32_t {

@@ -7,6 +7,7 @@ add_library(farfence_pager STATIC
   paging/calls/calls.cpp
   paging/calls/calls_refusals.cpp
   paging/calls/drops.cpp
+  paging/calls/repair_wait.cpp
   paging/calls/snapshot.cpp
   paging/evicting/eviction.cpp
   paging/evicting/outbox.cpp

@@ -2,8 +2,6 @@
 
 import sys
 
-import pytest
-
 from local_cluster import wait_until
 from runs import ask, next_line
 from test_ailing import LONGEST_STALL
@@ -26,12 +24,15 @@ print(time.monotonic() - began, flush=True)
 
 # Unlike os.fork, a call through ctypes lets the interpreter's other threads run.
 MAPPING_BESIDE_A_FORK = FILL + """
-forker = threading.Thread(target=lambda: ctypes.CDLL(None).fork() or os._exit(0))
+libc = ctypes.CDLL(None)
+libc.malloc.restype = ctypes.c_void_p
+forker = threading.Thread(target=lambda: libc.fork() or os._exit(0))
 longest, last = 0, time.monotonic()
 forker.start()
 while True:
     ended = not forker.is_alive()
     mmap.mmap(-1, 8 << 20, flags=mmap.MAP_PRIVATE).close()
+    libc.free(ctypes.c_void_p(libc.malloc(1 << 16)))
     longest, last = max(longest, time.monotonic() - last), time.monotonic()
     if ended:
         break
@@ -46,7 +47,6 @@ def start_filled(rig, script, mib):
     return program
 
 
-@pytest.mark.known_bug("fork-holds-up-allocations", shows="an allocation waited", depends_on_timing=True)
 def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
     rig = make_rig(donors=3)
     program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64)
@@ -58,7 +58,6 @@ def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
     assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
 
 
-@pytest.mark.known_bug("fork-waits-for-a-drain", shows="the fork took", depends_on_timing=True)
 def test_a_fork_does_not_wait_for_a_drain(rig):
     program = start_filled(rig, TIMED_FORK, 128)
     for donor in rig.donors:

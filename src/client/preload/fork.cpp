@@ -120,6 +120,16 @@ long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
 
 }  // namespace
 
+bool await_repairs(Attachment& attachment) {
+  constexpr timespec kBetweenLooks{.tv_nsec = 2'000'000};
+  if (current_attachment() == nullptr || !attachment.is_own_process()) return true;
+  for (;; sys(SYS_nanosleep, &kBetweenLooks, nullptr)) {
+    const std::lock_guard lock(attachment.host.mutex);
+    if (attachment.host.call(channel::Call::fork_look) != FARFENCE_OK) return false;
+    if (attachment.host.evictor.channel().mailbox.value == 0) return true;
+  }
+}
+
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   Arguments arguments = call.number == SYS_fork ? Arguments{SIGCHLD} : call.arguments;
   if ((arguments[0] & CLONE_VM) != 0) {
@@ -131,6 +141,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   }
   // Such a child could not be awaited, or could not run this code.
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
+  if (!await_repairs(attachment)) return -ENOMEM;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const std::lock_guard lock(attachment.host.mutex);

@@ -1,5 +1,6 @@
 // Fork
 //
+// 0. fork_look, until no repair is awaited. Meanwhile nothing is held that other threads need.
 // 1. fork_begin: the daemon stops orders and commits a snapshot, or refuses, and fork fails with ENOMEM.
 // 2. The real fork, the only time at which children inherit the arena. The kernel hands the child's
 //    userfaultfd to the daemon alone, which serves the child's faults from its first instruction.
@@ -17,6 +18,9 @@
 #include "client/os/libc_detours.h"
 
 namespace farfence::client {
+
+// Step 0. Returns false if the fork must fail.
+bool await_repairs(Attachment& attachment);
 
 // For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);

@@ -9,6 +9,7 @@
 
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
+#include "client/preload/fork.h"
 #include "client/preload/heaps.h"
 #include "client/preload/identity_calls.h"
 #include "client/preload/nudges.h"
@@ -29,6 +30,7 @@ constinit bool heap_is_far = false;
 constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
+constinit decltype(&fork) next_fork = nullptr;
 
 bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   const uintptr_t last_byte = call.arguments[0] + call.arguments[1] - 1;
@@ -126,6 +128,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   farfence_process_5.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
+  next_fork = reinterpret_cast<decltype(&fork)>(dlsym(RTLD_NEXT, "fork"));
   find_identity_functions();
 }
 
@@ -136,6 +139,14 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
 extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
   using namespace farfence::client;
   return next_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad);
+}
+
+// By the time of the system call, libc and the program's allocator have taken every lock of malloc.
+extern "C" [[gnu::visibility("default")]] pid_t fork() noexcept {
+  using namespace farfence::client;
+  if (await_repairs(*own_attachment)) return next_fork();
+  errno = ENOMEM;
+  return -1;
 }
 
 extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, stack_t* old) noexcept {

@@ -221,7 +221,9 @@ size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
   const std::lock_guard lock(granting_);
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
-  const uint64_t allowed = draining_ ? 0 : lendable_ * ceiling / wire::kFullCeiling;
+  // A clone can lie only beside its original, and leaves a draining donor as that does.
+  const bool open = !draining_ || std::ranges::all_of(items, &wire::GrantItem::clone_of);
+  const uint64_t allowed = open ? lendable_ * ceiling / wire::kFullCeiling : 0;
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
   const BodyPool::Provision room = provide(wanted);

@@ -151,11 +151,16 @@ void Partition::maintain(Lane& lane, Instant now) {
 // threads, or if the clones need attention, which nothing gives them. The process then tries again.
 Instant Partition::review_fork(Instant now) {
   constexpr Duration kLongestFreeze = 1s;
+  constexpr Duration kLongestHoldOnDrain = 5s;  // The kernel itself may take a second over a large fork.
   if (calls_.in_progress() || !context_.frozen()) return kNever;
   Snapshot& snapshot = *calls_.snapshot();
   if (now < snapshot.frozen_at() + kLongestFreeze) return snapshot.frozen_at() + kLongestFreeze;
-  if (faults_.starved_since() < now - kLongestFreeze || !snapshot.clones_are_sound()) calls_.abandon_fork();
-  return kNever;
+  const Instant drain_due = snapshot.frozen_at() + kLongestHoldOnDrain;
+  if (faults_.starved_since() < now - kLongestFreeze || !snapshot.clones_are_safe() ||
+      (now >= drain_due && snapshot.clones_hold_up_a_drain())) {
+    calls_.abandon_fork();
+  }
+  return now < drain_due ? drain_due : kNever;
 }
 
 // One turn each way, if the link's pace allows. Returns when the next is due.

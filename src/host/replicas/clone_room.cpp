@@ -59,8 +59,7 @@ bool CloneRoom::plan() {
     for (const DonorIndex donor : holders.back().second) ++fleet[donor].committed_extents;
   }
   const auto overfull = [&](DonorIndex donor) {
-    return fleet[donor].draining ||
-           fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
+    return fleet[donor].committed_extents > extents_allowed(fleet[donor], ceiling_) + 1;
   };
 
   // One copy of each extent, then the other, so that an extent's two moves are far apart.

@@ -52,7 +52,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;
   if (*verdict != Refusal::none) mailbox.reason = decltype(mailbox.reason)::from(reason);
-  mailbox.value = snapshot_ ? snapshot_->ticket() : call_->value;
+  mailbox.value = call_->value;
   mailbox.answered.store(call_->number, std::memory_order_release);
   context_.answer_to_announce = true;
   call_.reset();
@@ -85,6 +85,8 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return flush(call);
     case Kind::take_in:
       return take_in(call.pages);
+    case Kind::fork_look:
+      return look_before_fork(call, now);
     case Kind::fork_begin:
       return begin_fork(call, outgoing, now);
     case Kind::fork_end:
@@ -211,6 +213,16 @@ Calls::Verdict Calls::take_in(PageRange pages) {
   return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
+Refusal Calls::look_before_fork(Call& call, Instant now) {
+  constexpr Duration kLongestBetweenLooks = 1s;  // After that, the process has been stopped or has given up.
+  if (now - std::exchange(looked_at_, now) > kLongestBetweenLooks || !repair_wait_)
+    repair_wait_.emplace(context_.map, repair_, now);
+  const Verdict verdict = repair_wait_->step(now);
+  if (verdict) repair_wait_.reset();
+  call.value = verdict ? 0 : 1;
+  return verdict.value_or(Refusal::none);
+}
+
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.begun && !context_.frames.may_fork()) return std::nullopt;
   if (!std::exchange(call.begun, true)) {
@@ -227,6 +239,7 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
       return refuse(call, Refusal::host, kNoRoomForState);
     }
   }
+  call.value = snapshot_->ticket();
   const Verdict verdict = snapshot_->step(outgoing, now);
   if (verdict && verdict != Refusal::none) snapshot_.reset();
   return verdict;

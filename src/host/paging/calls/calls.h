@@ -46,6 +46,7 @@ class Calls {
   Verdict discard(Call& call);
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
+  channel::Refusal look_before_fork(Call& call, Instant now);
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
   void release(PageRange pages);
   bool forget(Page page);
@@ -65,6 +66,8 @@ class Calls {
   std::optional<Call> call_;
   Backoff backoff_{1ms};
   std::optional<Commitment> commitment_;
+  std::optional<RepairWait> repair_wait_;  // Kept from one fork_look to the next.
+  Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
   uint64_t charged_ = 0;  // Extents that count against the run.
 };

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "host/replicas/commitment.h"
-
 namespace farfence::host {
 
 using channel::Refusal;
@@ -29,10 +27,9 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
       loader_(loader),
       outbox_(outbox),
       eviction_(eviction),
-      repair_(repair),
       child_(std::move(child)),
       claim_(claim),
-      hopeful_at_(now) {
+      repair_wait_(context.map, repair, now) {
   stage_ = ForkStage::repairing;
   child_.replicas->record.key = context.replicas.record.key;
   child_.replicas->record.ticket = context.replicas.record.ticket;
@@ -52,13 +49,9 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     if (room_) {
       if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
       room_.reset();
-      hopeful_at_ = now;
+      repair_wait_.renew_hope(now);
     }
-    if (!hasten_repair()) {
-      if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
-      const bool hopeless = now - hopeful_at_ > Commitment::kPatience || is_stranded(now);
-      return hopeless ? std::optional(Refusal::replicas) : std::nullopt;
-    }
+    if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
     stage_ = ForkStage::draining;
     drain_until_ = now + kLongestDrain;
   }
@@ -96,46 +89,24 @@ ExtentTotals Snapshot::clone_totals() {
   return child_.replicas->map.totals();
 }
 
-bool Snapshot::clones_are_sound() {
+bool Snapshot::clones_are_safe() {
+  ExtentMap& clones = child_.replicas->map;
+  clones.refresh();
+  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) { return clones.safe(extent); });
+}
+
+bool Snapshot::clones_hold_up_a_drain() {
   ExtentMap& clones = child_.replicas->map;
   clones.refresh();
   const auto is_leaving = [&](const Copy& clone) { return clones.view()[clone.donor()].draining; };
-  return std::ranges::all_of(clones.open_extents(), [&](Extent extent) {
-    return clones.safe(extent) && std::ranges::none_of(clones.copies(extent), is_leaving);
+  return std::ranges::any_of(clones.open_extents(), [&](Extent extent) {
+    return std::ranges::any_of(clones.copies(extent), is_leaving);
   });
 }
 
 bool Snapshot::all_safe() const {
   const ExtentMap& map = context_.map;
   return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
-}
-
-// Puts a few extents at a time ahead of other repairs, and returns whether all are safe.
-bool Snapshot::hasten_repair() {
-  constexpr size_t kHastenedAtOnce = 16;
-  ExtentMap& map = context_.map;
-  const auto safe = [&](Extent extent) { return map.safe(extent); };
-  const auto hastened = [&] {
-    return std::ranges::subrange(unsafe_.begin(),
-                                 unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
-  };
-  const auto done = std::ranges::remove_if(hastened(), safe);
-  unsafe_.erase(done.begin(), done.end());
-  if (unsafe_.empty()) std::ranges::remove_copy_if(map.open_extents(), std::back_inserter(unsafe_), safe);
-  for (const Extent extent : hastened()) map.note_waiter(extent, ExtentMap::Waiter::read);
-  return unsafe_.empty();
-}
-
-// Whether repair has long found no donor that can reach an extent's source.
-bool Snapshot::is_stranded(Instant now) {
-  constexpr Duration kTimeForDetours = 10s;
-  const Extent extent = unsafe_.front();
-  if (std::ranges::none_of(context_.map.copies(extent), &Copy::failed_pulls)) {
-    stranded_.second = kNever;
-  } else if (stranded_.first != extent || stranded_.second == kNever) {
-    stranded_ = {extent, now};
-  }
-  return stranded_.second < now - kTimeForDetours;
 }
 
 // Other processes may take the room that is made, but not for ever.
@@ -172,7 +143,7 @@ void Snapshot::start_cloning() {
 }
 
 void Snapshot::start_again(Instant now) {
-  hopeful_at_ = now;
+  repair_wait_.renew_hope(now);
   child_.replicas->release_all();
   stage_ = ForkStage::repairing;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
+#include "host/paging/calls/repair_wait.h"
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
 #include "host/replicas/clone_room.h"
@@ -42,18 +42,16 @@ class Snapshot {
 
   // Zero unless the fork is frozen.
   [[nodiscard]] ExtentTotals clone_totals();
-  // These two are for a fork that is frozen.
+  // These three are for a fork that is frozen.
   [[nodiscard]] Instant frozen_at() const { return frozen_at_; }
-  // Each extent has two complete clones, and none is on a donor that drains.
-  [[nodiscard]] bool clones_are_sound();
+  [[nodiscard]] bool clones_are_safe();
+  [[nodiscard]] bool clones_hold_up_a_drain();
 
   // The kernel has reported a fork. Nothing, unless it is the one prepared for.
   std::optional<Inheritance> hand_over();
 
  private:
   [[nodiscard]] bool all_safe() const;
-  [[nodiscard]] bool hasten_repair();
-  [[nodiscard]] bool is_stranded(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
   void start_again(Instant now);
@@ -62,13 +60,10 @@ class Snapshot {
   Loader& loader_;
   const Outbox& outbox_;
   Eviction& eviction_;
-  const Repair& repair_;
   ChildRecord child_;
   Claim claim_;
   ForkStage& stage_ = context_.fork;
-  std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe since.
-  Instant hopeful_at_;         // When repair last had somewhere to copy to.
-  std::pair<Extent, Instant> stranded_{0, kNever};  // The first of them, and since when, if its pulls fail.
+  RepairWait repair_wait_;
   Instant drain_until_{};
   Instant frozen_at_{};
   std::vector<UnwrittenPage> unwritten_;

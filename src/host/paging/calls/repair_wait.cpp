@@ -1,0 +1,45 @@
+#include "host/paging/calls/repair_wait.h"
+
+#include <algorithm>
+
+#include "host/replicas/commitment.h"
+
+namespace farfence::host {
+
+using channel::Refusal;
+
+std::optional<Refusal> RepairWait::step(Instant now) {
+  if (hasten_repair()) return Refusal::none;
+  if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
+  const bool hopeless = now - hopeful_at_ > Commitment::kPatience || is_stranded(now);
+  return hopeless ? std::optional(Refusal::replicas) : std::nullopt;
+}
+
+// Puts a few extents at a time ahead of other repairs, and returns whether all are safe.
+bool RepairWait::hasten_repair() {
+  constexpr size_t kHastenedAtOnce = 16;
+  const auto safe = [&](Extent extent) { return map_.safe(extent) || !map_.open_extents().contains(extent); };
+  const auto hastened = [&] {
+    return std::ranges::subrange(unsafe_.begin(),
+                                 unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
+  };
+  const auto done = std::ranges::remove_if(hastened(), safe);
+  unsafe_.erase(done.begin(), done.end());
+  if (unsafe_.empty()) std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
+  for (const Extent extent : hastened()) map_.note_waiter(extent, ExtentMap::Waiter::read);
+  return unsafe_.empty();
+}
+
+// Whether repair has long found no donor that can reach an extent's source.
+bool RepairWait::is_stranded(Instant now) {
+  constexpr Duration kTimeForDetours = 10s;
+  const Extent extent = unsafe_.front();
+  if (std::ranges::none_of(map_.copies(extent), &Copy::failed_pulls)) {
+    stranded_.second = kNever;
+  } else if (stranded_.first != extent || stranded_.second == kNever) {
+    stranded_ = {extent, now};
+  }
+  return stranded_.second < now - kTimeForDetours;
+}
+
+}  // namespace farfence::host
