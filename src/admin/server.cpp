@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/thread_room.h"
 #include "net/waiter.h"
 #include "wire/codec.h"
 #include "wire/messages.h"
@@ -58,6 +59,7 @@ const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, co
     jobs_.erase(oldest);
   }
   try {
+    require_room_for_thread();
     jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, text)});
   } catch (const std::system_error&) {
     std::promise<std::string> reply;  // Out of threads, perhaps for good. Other clients wait meanwhile.

@@ -4,6 +4,7 @@
 
 #include "base/scheduling.h"
 #include "base/spinner.h"
+#include "base/thread_room.h"
 #include "donor/commands.h"
 #include "net/waiter.h"
 
@@ -161,7 +162,9 @@ void Server::summon(size_t index) try {
   if (stopping_) return;
   bulk.wanted = true;
   bulk.summoned.notify_one();
-  if (!bulk.thread.joinable()) bulk.thread = std::jthread([this, index] { serve_bulk(index); });
+  if (bulk.thread.joinable()) return;
+  require_room_for_thread();
+  bulk.thread = std::jthread([this, index] { serve_bulk(index); });
 } catch (const std::system_error&) {
   if (index == 0) throw;  // Out of threads. It makes do with those that it has.
 }

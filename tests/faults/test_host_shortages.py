@@ -5,6 +5,7 @@ import resource
 import select
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -42,7 +43,7 @@ def has_output(process):
 
 def forbid_more_mappings(pid, spare_mib):
     mapped = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * 4096
-    resource.prlimit(pid, resource.RLIMIT_AS, (mapped + spare_mib * MiB, resource.RLIM_INFINITY))
+    resource.prlimit(pid, resource.RLIMIT_AS, (mapped + int(spare_mib * MiB), resource.RLIM_INFINITY))
 
 
 def test_a_restart_short_of_descriptors_kills_nobody(rig):
@@ -89,6 +90,17 @@ def test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest(rig
     forbid_more_mappings(rig.pid("host0"), spare_mib=32)
     refused = rig.run(["true"], check=False, timeout=20)
     assert refused.returncode == 126 and "cannot map" in refused.stderr
+    recorder.await_progress()
+    rig.verify()
+
+
+def test_a_daemon_starts_no_thread_in_the_last_of_its_address_space(rig):
+    recorder = rig.recorder().do("work")
+    for _ in range(6):
+        forbid_more_mappings(rig.pid("host0"), spare_mib=8 + 1 / 256)  # A stack and its guard page.
+        with ThreadPoolExecutor() as callers:
+            runs = list(callers.map(lambda _: rig.run(["true"], check=False, timeout=20), range(8)))
+        assert [run.stderr for run in runs if run.returncode != 0 and "cannot map" not in run.stderr] == []
     recorder.await_progress()
     rig.verify()
 

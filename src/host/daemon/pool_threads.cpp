@@ -8,6 +8,7 @@
 #include "base/proc_files.h"
 #include "base/scheduling.h"
 #include "base/spinner.h"
+#include "base/thread_room.h"
 
 namespace farfence::host {
 namespace {
@@ -31,6 +32,7 @@ class PoolThreads::Thread final : public Worker {
   [[nodiscard]] bool can_start_in(const Pool& pool) const { return &pool == &pool_ && !running_; }
   Result<> start() try {
     thread_ = {};
+    require_room_for_thread();
     auto port = owner_.caller_.open_port();
     FARFENCE_TRY(port);
     auto bell = std::make_unique<Bell>();

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "base/thread_room.h"
+
 namespace farfence::host {
 namespace {
 
@@ -71,6 +73,7 @@ Door::~Door() {
 
 bool Door::add_porter() try {
   porters_.remove_if([](const auto& porter) { return porter.wait_for(0s) == std::future_status::ready; });
+  require_room_for_thread();
   porters_.push_back(std::async(std::launch::async, [this] { attend(); }));
   ++idle_porters_;
   return true;

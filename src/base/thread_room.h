@@ -1,0 +1,18 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <system_error>
+
+namespace farfence {
+
+// Call before starting a thread that the daemon can do without. One that starts in the last of the address
+// space gets no heap from malloc, and its first allocations end the process. Throws as a failed start does.
+inline void require_room_for_thread() {
+  constexpr size_t kBytes = 160 << 20;  // A stack of 8 MiB, and twice a heap's 64 while malloc aligns it.
+  void* const room = mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (room == MAP_FAILED) throw std::system_error(errno, std::generic_category());
+  munmap(room, kBytes);
+}
+
+}  // namespace farfence
