@@ -90,7 +90,6 @@ def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
         cluster.up()
 
 
-@pytest.mark.known_bug("threaded-orphan-waits", shows="the orphan to end")
 def test_the_next_daemon_kills_an_orphan_that_has_threads(cluster):
     parent = cluster.start([UNSERVED, "pair"])
     child = int(parent.stdout.readline())
@@ -127,6 +126,21 @@ def test_the_next_daemon_spares_a_child_whose_parent_lives(cluster):
     time.sleep(1.5)
     print(file=parent.stdin, flush=True)
     assert parent.stdout.read() == "text: far\n"
+
+
+def test_the_next_daemon_spares_a_process_that_only_looks_like_an_orphan(cluster):
+    """It has one thread, memory under a userfaultfd of its own, and a copy of the channel of an ended process."""
+    program = cluster.start([UNSERVED, "address"])
+    program.stdout.readline()
+    maps = Path(f"/proc/{program.pid}/maps").read_text().splitlines()
+    channel = next(line.split()[0] for line in maps if "/memfd:farfence" in line)
+    lookalike = cluster.spawn([UNSERVED, "lookalike", f"/proc/{program.pid}/map_files/{channel}"])
+    assert lookalike.stdout.readline()
+    program.kill()
+    program.wait()
+    cluster.restart("host0")
+    time.sleep(2)
+    assert lookalike.poll() is None, "it was killed"
 
 
 def test_a_filter_may_kill_for_io_uring(cluster):

@@ -7,6 +7,8 @@
 //   unserved pair    the same, but it has a second thread
 //   unserved address no child; it prints the text's address, and waits
 //   unserved threads no child, but many threads that print the text, and may outlast the evictor
+//   unserved lookalike FILE  no far memory, but this file and a large range under a userfaultfd
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -20,6 +22,8 @@
 #include <string_view>
 #include <thread>
 
+#include "base/geometry.h"
+#include "base/linux.h"
 #include "client/memory/window.h"
 #include "client/os/kernel.h"
 #include "support/memory.h"
@@ -76,11 +80,25 @@ int print_text_beside_a_thread(void* /*unused*/) {
   for (;;) pause();
 }
 
+int look_like_an_orphan(const char* channel) {
+  using farfence::client::sys_mmap;
+  must(sys_mmap(0, kMiB, PROT_READ, MAP_SHARED, must(open(channel, O_RDONLY))));
+  const uintptr_t range = must(sys_mmap(0, farfence::kArenaBytes, PROT_NONE, farfence::client::kAnonymous));
+  const long userfaultfd = must(sys(SYS_userfaultfd, UFFD_USER_MODE_ONLY));
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register registration{.range = {range, kPage}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  must(sys(SYS_ioctl, userfaultfd, UFFDIO_API, &api));
+  must(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &registration));
+  announce_and_await_line();
+  return 0;
+}
+
 }  // namespace
 }  // namespace behaviour
 
 int main(int /*argc*/, char** argv) {
   using namespace behaviour;
+  if (std::string_view(argv[1]) == "lookalike") return look_like_an_orphan(argv[2]);
   const Bytes page = map_apart(kPage);
   text = std::strcpy(reinterpret_cast<char*>(page.data()), "far");
   const Bytes other = map(kBeyondLimit);

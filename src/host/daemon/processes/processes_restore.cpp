@@ -31,11 +31,7 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
     on_taken_over(pid, run);
   }
   restoring_ = false;
-  evictor_search_ =
-      std::jthread(kill_processes_without_evictor, state_.channel_name(), [this](uint64_t inode) {
-        return std::ranges::any_of(list(),
-                                   [&](const auto& one) { return one->origin().link.inode() == inode; });
-      });
+  evictor_search_ = std::jthread(kill_processes_without_evictor, state_.channel_name());
   return {};
 }
 

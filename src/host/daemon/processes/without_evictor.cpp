@@ -4,51 +4,90 @@
 
 #include <algorithm>
 #include <fstream>
-#include <sstream>
 #include <thread>
 
-#include "base/geometry.h"
 #include "base/process.h"
+#include "host/daemon/processes/client.h"
 #include "host/daemon/processes/unserved_arenas.h"
 
 namespace farfence::host {
 namespace {
 
-// The channel's inode, if the process has an arena and no evictor, as it has from its handshake on.
-std::optional<uint64_t> channel_of_lone_thread(int pid, std::string_view channel_name) {
-  const std::filesystem::path directory = fmt::format("/proc/{}", pid);
-  constexpr uintmax_t kLinksWithOneThread = 3;
-  std::error_code unreadable;
-  uint64_t pages = 0;
-  std::ifstream(directory / "statm") >> pages;
-  if (pages < kArenaPages || hard_link_count(directory / "task", unreadable) != kLinksWithOneThread)
-    return {};
+namespace fs = std::filesystem;
 
-  const std::string ending = fmt::format(" /memfd:{} (deleted)", channel_name);
-  std::optional<uint64_t> inode;
-  bool registered = false;  // A fork during another thread's attach can inherit the channel, but not that.
-  std::ifstream mappings(directory / "smaps");
-  for (std::string line, skipped; std::getline(mappings, line);) {
-    registered |= line.starts_with("VmFlags:") && line.find(" um ") != std::string::npos;
-    if (line.ends_with(ending))
-      std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> inode.emplace();
+// The folder of one of its threads that has not ended, if its address space is large enough for an arena.
+std::optional<fs::path> thread_with_arena(int pid) {
+  std::error_code ended;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), ended), end; thread != end;
+       thread.increment(ended)) {
+    uint64_t pages = 0;
+    std::ifstream(thread->path() / "statm") >> pages;
+    if (pages != 0) return pages >= kArenaPages ? std::optional(thread->path()) : std::nullopt;
   }
-  return registered ? inode : std::nullopt;
+  return std::nullopt;
+}
+
+// The lines of `maps` or `smaps` that name a channel. With `own_only`, which needs `smaps`, they leave out
+// one that was inherited, as by a fork during another thread's attach.
+std::vector<std::string> channel_mappings(const fs::path& table, std::string_view name, bool own_only) {
+  const std::string ending = fmt::format(" /memfd:{} (deleted)", name);
+  std::vector<std::string> found;
+  std::ifstream lines(table);
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.ends_with(ending)) continue;
+    std::string flags;
+    while (own_only && !flags.starts_with("VmFlags:") && std::getline(lines, flags)) {
+    }
+    if (!own_only || flags.find(" dc ") != std::string::npos) found.push_back(line);
+  }
+  return found;
+}
+
+channel::Members read_members(const fs::path& thread, const std::string& mapping) {
+  const Fd memory(open((thread / "mem").c_str(), O_RDONLY | O_CLOEXEC));
+  const auto address =
+      static_cast<off_t>(std::stoull(mapping, nullptr, 16) + offsetof(channel::Channel, members));
+  channel::Members members;
+  return std::cmp_equal(pread(memory.get(), &members, sizeof members, address), sizeof members)
+             ? members
+             : channel::Members{};
+}
+
+bool evictor_has_ended(const channel::Members& members) {
+  if (members.evictor_inode == 0) return false;
+  const auto evictor =
+      Task::find({.inode = members.evictor_inode, .pid = members.evictor_tid}, kernel::kPidfdThread);
+  return evictor && (!*evictor || (*evictor)->is_ending());
+}
+
+bool waits_for_a_page(const fs::path& thread) {
+  std::string function;
+  std::ifstream(thread / "wchan") >> function;
+  return function == "handle_userfault";
+}
+
+// The evictor's own process may be in exec, which ends that thread first. Since a failed attach unmaps its
+// channel before its thread ends, the mapping is confirmed last.
+bool is_orphan(int pid, std::string_view channel_name) {
+  const std::optional<fs::path> thread = thread_with_arena(pid);
+  if (!thread) return false;
+  return std::ranges::any_of(
+      channel_mappings(*thread / "maps", channel_name, false), [&](const auto& mapping) {
+        const channel::Members members = read_members(*thread, mapping);
+        return evictor_has_ended(members) && (pid != members.pid || waits_for_a_page(*thread)) &&
+               std::ranges::count(channel_mappings(*thread / "smaps", channel_name, true), mapping) != 0;
+      });
 }
 
 }  // namespace
 
-void kill_processes_without_evictor(std::string_view channel_name,
-                                    const std::function<bool(uint64_t inode)>& is_served) {
-  const auto is_unserved = [&](int pid) {
-    const std::optional<uint64_t> inode = channel_of_lone_thread(pid, channel_name);
-    return inode && !is_served(*inode);
-  };
-  std::vector<int> suspects;
-  std::ranges::copy_if(all_process_ids(), std::back_inserter(suspects), is_unserved);
-  if (suspects.empty()) return;
-  std::this_thread::sleep_for(kTimeToLeave);  // A process passes through this state in exec.
-  kill_unserved(suspects, is_unserved);
+void kill_processes_without_evictor(std::string_view channel_name) {
+  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_name); };
+  std::vector<int> orphans;
+  std::ranges::copy_if(all_process_ids(), std::back_inserter(orphans), is_unserved);
+  if (orphans.empty()) return;
+  std::this_thread::sleep_for(kTimeToLeave);
+  kill_unserved(orphans, is_unserved);
 }
 
 }  // namespace farfence::host
