@@ -75,7 +75,12 @@ Threads can have a table of descriptors of their own. `kcmp` finds those, but co
 whenever anyone mounted FUSE. So `unshare`, `close_range` and `clone` tell us too, and an error is a no. That leaves a library program
 which may not call `kcmp`, and made such a table inline or before it attached. An independent reading also found ublk's servers, which we had missed.
 
+## On a real NFS mount
+
+`tests/guest/test_direct_reads.py` cuts the server off during a direct read, and sweeps the cache meanwhile. On Debian's 6.12.124 under QEMU, with the `mbind` test taken out, the read reported success and
+its data was lost, both with the mount in sight and in another namespace. With the test, both reads were right.
+
 ## What is untested
 
-No NFS, Ceph or Lustre server was at hand, and the kernel had no TLS or ublk, so those signs are tested on imitations. The real cure is in the kernel,
+No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk, so those signs are tested on imitations. A driver that holds pages and shows none of the signs would still lose its read, though we know of none. The real cure is in the kernel,
 which is turning these references into pins one by one.
