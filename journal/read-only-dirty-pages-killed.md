@@ -11,6 +11,7 @@ We rejected making the mapping writable for a moment, since a write barrier woul
 
 **Cost.** One `mbind` test for each run of such pages, so `mprotect` still flushes first. A racing thread can read an inaccessible page during that one flush.
 
-**Still open.** A page that I/O has pinned while it is made `PROT_NONE` stays until it is accessible again, or freed. `test_pages_that_were_pinned_when_they_became_inaccessible_leave` is expected to fail.
+**Pages that were pinned as they became `PROT_NONE`** missed that flush, and at first stayed for good. They are now marked too, and the evictor reads them through its `/proc/PID/mem`, which it opens as it starts.
+That costs a descriptor, and a system call for each read-only page that it copies. They still stay in a process that cannot open that file, such as a child forked after `setuid`, or on a kernel that does not let it override protection.
 
-**Tests.** `Mprotect.CodeLeavesOnceItIsNotWritable`, `Mlock.PagesLeaveOnceUnlockedThoughNotWritable` and `IoUring.ReadOnlyBufferLeavesOnlyOnceItIsUnpinned` in `tests/programs/behaviour`.
+**Tests.** `Mprotect.CodeLeavesOnceItIsNotWritable`, `Mlock.PagesLeaveOnceUnlockedThoughNotWritable`, `Unpinned.InaccessiblePagesLeave` and `IoUring.ReadOnlyBufferLeavesOnlyOnceItIsUnpinned` in `tests/programs/behaviour`.

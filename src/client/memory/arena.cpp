@@ -85,8 +85,10 @@ void Arena::unmap(PageRange pages) {
   has_guards_ = true;
   long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall);
   if (result == -EINVAL) result = on_pages(SYS_mprotect, hole, PROT_NONE);  // Linux 6.12 has no guard marks.
-  if (result < 0)
-    stop_program({"cannot unmap far memory (is vm.max_map_count too low?): ", cause_of(result)});
+  if (result == 0) return;
+  // With no mapping to spare, a touch of the freed pages can still be made to raise SIGBUS.
+  kernel::UffdioPoison poison{.range = {address_of(pages.first), bytes_of(pages.count)}};
+  host_.evictor.control(kernel::kUffdioPoison, poison);
 }
 
 // The old mapping stays in place, so that threads wait there.
@@ -123,7 +125,7 @@ farfence_error Arena::protect(PageRange pages, int protection) {
 }
 
 // The kernel moves only writable pages. A dirty page that is read-only leaves slowly, and one that is not
-// even readable cannot leave.
+// even readable only if the process may open its /proc/PID/mem.
 void Arena::prepare_for_no_writing(PageRange pages, int protection) {
   if (regions_.any_of(pages, [](const Region& region) { return is_writable(region.usage); })) {
     mark_writable(pages, false);
@@ -154,7 +156,10 @@ void Arena::discard(PageRange pages) {
   regions_.for_each(pages, [&](Region region) {
     if (!region.usage.backed || region.usage.unreachable_zeros) return;
     region.usage.backed = region.usage.protection != PROT_NONE;
-    if (!region.usage.backed) regions_.assign(region.pages, region.usage);
+    if (!region.usage.backed) {
+      host_.evictor.read_only_pages().unmark(region.pages);
+      regions_.assign(region.pages, region.usage);
+    }
     commitment_.empty(region.pages);
   });
 }
@@ -162,6 +167,7 @@ void Arena::discard(PageRange pages) {
 bool Arena::fill_ahead(PageRange pages) {
   if (commitment_.back(pages) != FARFENCE_OK) return false;
   set_flag(pages, &Usage::backed, true);
+  host_.evictor.read_only_pages().unmark(pages);
   if (!host_.evictor.unreachable_zeros().mark(pages)) return false;
   set_flag(pages, &Usage::unreachable_zeros, true);
   mark_writable(pages, true);
@@ -307,6 +313,7 @@ void Arena::replace(PageRange pages, Usage usage) {
     if (old.usage.locked) on_pages(SYS_munlock, old.pages);
     if (has_guards_ && old.usage.is_free() && !usage.is_free()) {
       on_pages(SYS_madvise, old.pages, kernel::kMadvGuardRemove);
+      on_pages(SYS_madvise, old.pages, MADV_DONTNEED);  // Or the poison that stands in for them.
       held_anything = true;  // After a late fault there, the daemon would take the mark for a page.
     }
     if (old.usage.is_foreign()) take_back(old.pages, usage.protection);
@@ -358,7 +365,10 @@ long Arena::enrol(uintptr_t address, size_t bytes) {
 void Arena::mark_protection(PageRange pages) {
   regions_.for_each(pages, [&](const Region& region) {
     if (is_writable(region.usage)) return mark_writable(region.pages, true);
-    if ((region.usage.protection & PROT_READ) != 0 && !region.usage.locked)
+    // An inaccessible page is still dirty if it was pinned at its flush.
+    const bool readable = (region.usage.protection & PROT_READ) != 0;
+    if (!region.usage.locked &&
+        (readable || (region.usage.backed && may_be_dirty(host_.evictor.channel(), region.pages))))
       host_.evictor.read_only_pages().mark(region.pages);
   });
 }

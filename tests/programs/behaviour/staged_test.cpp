@@ -149,6 +149,30 @@ TEST(Unpinned, InaccessiblePagesLeave) {
   must(syscall(SYS_io_uring_register, ring, IORING_UNREGISTER_BUFFERS, nullptr, 0));
   for (int round = 0; round < 8; ++round) press();
   EXPECT_LT(resident_pages(block), page_count(block)) << "none has left";
+  protect(block, PROT_READ);
+  EXPECT_HOLDS(block, 1);
+}
+
+// Linux needs one mapping for each hole, and far memory two.
+TEST(Holes, FortyThousandCanBeMadeAndFilled) {
+  constexpr size_t kHoles = 40'000;
+  const Bytes block = map(2 * kHoles * kPage);
+  const Bytes last = block.last(kMiB);
+  fill(last, 1);
+  for (size_t hole = 0; hole < kHoles; ++hole) unmap(pages(block, 2 * hole));
+  for (size_t hole = 0; hole < page_count(last); hole += 2) {
+    EXPECT_EQ(access(reinterpret_cast<const char*>(pages(last, hole).data()), F_OK) < 0 ? errno : 0, EFAULT);
+    ASSERT_HOLDS(pages(last, hole + 1), 1);
+    const Bytes page = pages(last, hole);
+    ASSERT_EQ(
+        mmap(page.data(), kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+        page.data());
+    ASSERT_EQ(std::ranges::count(page, std::byte{}), kPage);
+    fill(page, 1);
+  }
+  unmap(block.first(block.size() - last.size()));
+  press();
+  EXPECT_HOLDS(last, 1);
 }
 
 TEST(Sandbox, AFilterThatForbidsMbindIsRefusedOrHarmless) {

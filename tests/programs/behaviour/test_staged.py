@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BUILD, MiB
-from machines import after, faking
+from machines import LINUX_6_12, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -89,9 +89,13 @@ def test_a_program_is_told_why_it_is_killed(cluster, tmp_path):
     assert program.returncode == -signal.SIGKILL
 
 
-@pytest.mark.known_bug("inaccessible-pinned-pages-stay", shows="none has left")
 def test_pages_that_were_pinned_when_they_became_inaccessible_leave(cluster, tmp_path):
     assert_passes(start(cluster, "Unpinned.*", tmp_path))
+
+
+@pytest.mark.skipif(int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530, reason="the limit has been raised")
+def test_holes_beyond_the_limit_on_mappings_without_guard_marks(cluster, tmp_path):
+    assert_passes(start(cluster, "Holes.*", tmp_path, machine=LINUX_6_12))
 
 
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")
