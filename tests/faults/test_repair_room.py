@@ -113,6 +113,19 @@ def test_a_drain_leaves_the_room_to_repair_a_later_loss(make_rig):
     rig.cli("drain", "donor0")
 
 
+def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):
+    rig = make_rig(donors=4, donor_mib=96)
+    rig.clean_recorder(size=104 * MiB)
+    rig.await_health()
+    rig.kill("donor3")
+    await_down(rig, "donor3")
+    rig.await_two_copies()
+    rig.cli("forget", "donor3", "--force")
+    rig.await_problem("NO_REPAIR_ROOM")
+    rig.add_donor(96)
+    rig.wait_for(lambda status: "NO_REPAIR_ROOM" not in str(status["problems"]))
+
+
 def test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move(make_rig):
     rig = make_rig(donors=5, donor_mib=96)
     rig.clean_recorder(size=104 * MiB)
@@ -205,9 +218,13 @@ def test_a_donor_that_has_moved_counts_once(make_rig):
 def test_adding_a_large_donor_takes_no_room_away(make_rig):
     rig = make_rig(donors=3, donor_mib=96)
     before = measure_room(rig)
-    rig.add_donor(1536)
+    large = rig.add_donor(1536)
     rig.await_health()
-    assert measure_room(rig) >= before, "less is granted"
+    take_all(rig, "after")
+    assert rig.node("host0")["committed_bytes"] >= before, "less is granted"
+    rig.kill(large)
+    await_down(rig, large)
+    await_repair(rig)
 
 
 def test_granted_memory_can_be_written_after_another_program_has_filled_the_tmpfs(mount_tmpfs, make_rig):

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/fleet/objections.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -216,6 +217,14 @@ void check_donors(const Survey& survey, Problems& problems) {
   }
 }
 
+void check_room(const Survey& survey, Problems& problems) {
+  const auto donors = irreplaceable_donors(survey);
+  if (donors.empty()) return;
+  problems.push_back({"NO_REPAIR_ROOM", "warn", "no room to repair the loss of " + some_of(donors),
+                      "After such a loss, pages would keep one copy, and writes to them would wait.",
+                      "Add a donor, bring one back, or end programs."});
+}
+
 // A node that is down may have been replaced under its name, so only those that answer count.
 void check_names(const Survey& survey, Problems& problems) {
   std::vector<std::string> shared;
@@ -298,6 +307,7 @@ Problems problems_in(const Survey& survey) {
   check_hosts(survey, problems);
   check_refused_hosts(survey, problems);
   check_donors(survey, problems);
+  check_room(survey, problems);
   check_refusals(survey, problems);
   check_reservations(survey, problems);
   check_work(survey, problems);

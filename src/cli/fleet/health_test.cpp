@@ -54,6 +54,16 @@ TEST_F(Health, AllIsWell) {
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
 }
 
+TEST_F(Health, AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies) {
+  host()["committed_bytes"] = 10 * kExtentBytes;
+  EXPECT_EQ(verdict(), "ok");
+  donor(2)["capacity_bytes"] = 9 * kExtentBytes;
+  EXPECT_EQ(verdict(), "warn NO_REPAIR_ROOM");
+  EXPECT_EQ(irreplaceable_donors(survey), (std::vector<std::string>{"d0 (4 MiB short)", "d1 (4 MiB short)"}));
+  survey.donors.pop_back();  // No room helps one domain.
+  EXPECT_TRUE(irreplaceable_donors(survey).empty());
+}
+
 TEST_F(Health, ASilentHostIsNeitherHealthyNorFullyReplicated) {
   survey.hosts[0].status = fail("no answer");
   EXPECT_EQ(verdict(), "error HOST_DOWN");

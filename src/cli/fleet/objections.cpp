@@ -35,16 +35,31 @@ void object_to_ailing_partners(const Survey& survey, const Node& donor,
   }
 }
 
-// Why `donors` cannot hold two copies of `bytes`, if they cannot. A failure domain takes only one of the two.
-std::optional<std::string> shortage_among(const std::vector<Node>& donors, uint64_t bytes,
-                                          const std::function<uint64_t(const Node&)>& room_on) {
-  if (failure_domains_of(donors) < 2) return "are in fewer than two failure domains";
-  std::map<std::string, uint64_t> domains;
+using RoomByDomain = std::map<std::string, uint64_t>;
+using RoomOn = std::function<uint64_t(const Node&)>;
+
+uint64_t capacity_of(const Node& donor) { return count_of(donor, "capacity_bytes"); }
+
+RoomByDomain room_by_domain(const std::vector<Node>& donors, const RoomOn& room_on) {
+  RoomByDomain domains;
   for (const Node& donor : donors) domains[donor.status->at("failure_domain")] += room_on(donor);
-  uint64_t room = 0;
-  for (const auto& [name, capacity] : domains) room += std::min(capacity, bytes);
-  if (room >= 2 * bytes) return std::nullopt;
-  return fmt::format("are {} short of room for its copies", format_size(2 * bytes - room));
+  return domains;
+}
+
+// For two copies of `bytes`. A failure domain takes only one of the two.
+uint64_t room_lacking(const RoomByDomain& domains, uint64_t bytes) {
+  uint64_t lacking = 2 * bytes;
+  for (const auto& [name, room] : domains) lacking -= std::min({lacking, room, bytes});
+  return lacking;
+}
+
+// Why `donors` cannot hold two copies of `bytes`, if they cannot.
+std::optional<std::string> shortage_among(const std::vector<Node>& donors, uint64_t bytes,
+                                          const RoomOn& room_on) {
+  if (failure_domains_of(donors) < 2) return "are in fewer than two failure domains";
+  const uint64_t lacking = room_lacking(room_by_domain(donors, room_on), bytes);
+  if (lacking == 0) return std::nullopt;
+  return fmt::format("are {} short of room for its copies", format_size(lacking));
 }
 
 // What `host` says of `donor`. Empty if it has never heard it.
@@ -80,7 +95,6 @@ uint64_t far_memory_in(const Survey& survey) {
 
 void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
   const auto others = takers_besides(survey, donor);
-  const auto capacity_of = [](const Node& other) { return count_of(other, "capacity_bytes"); };
   if (const auto shortage = shortage_among(others, far_memory_in(survey), capacity_of))
     return objections.push_back("the other donors that take pages " + *shortage);
   for (const Node& host : survey.hosts) {
@@ -109,6 +123,23 @@ void object_to_spending_repair_room(const Survey& survey, const Node& donor,
 }
 
 }  // namespace
+
+// Donors' loads include third copies that are about to go, so the hosts' word is better if all give it.
+std::vector<std::string> irreplaceable_donors(const Survey& survey) {
+  const uint64_t bytes =
+      silent_among(survey.hosts).empty() ? total_of(survey.hosts, "committed_bytes") : far_memory_in(survey);
+  const auto donors = accepting_donors(survey);
+  const RoomByDomain all = room_by_domain(donors, capacity_of);
+  std::vector<std::string> names;
+  for (const Node& donor : donors) {
+    RoomByDomain rest = all;
+    const auto own = rest.find(donor.status->at("failure_domain"));
+    if ((own->second -= capacity_of(donor)) == 0) rest.erase(own);
+    if (const uint64_t lacking = room_lacking(rest, bytes); lacking != 0 && rest.size() >= 2)
+      names.push_back(fmt::format("{} ({} short)", donor.name, format_size(lacking)));
+  }
+  return names;
+}
 
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;

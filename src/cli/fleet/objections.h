@@ -5,6 +5,8 @@
 
 namespace farfence::cli {
 
+// The donors after whose loss two failure domains would be left, but too little room for two copies.
+std::vector<std::string> irreplaceable_donors(const Survey& survey);
 // Why stopping `donor` now would make pages unavailable or block writes. Empty if it would not.
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor);
 // Why the other donors cannot take over the copies of `donor`.
