@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
+
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
@@ -42,6 +44,14 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   return server.run(**caller, stop_fd);
 }
 
+void keep_stocked(Store& store, TmpfsMedium& medium, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  for (std::condition_variable_any rest; !stop.stop_requested();) {
+    if (!store.stock_up(medium.free_bytes())) rest.wait_for(lock, stop, 250ms, [] { return false; });
+  }
+}
+
 auto about_store(const DonorOptions& options) {
   return [&](const std::string& cause) {
     return fmt::format("cannot use the store {}: {}", options.store_path.string(), cause);
@@ -60,6 +70,7 @@ Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int si
     pthread_setname_np(pthread_self(), "donor-map");
     set_precedence(Precedence::ordinary);
     medium.map_existing(stop);
+    if (!options.unbacked) keep_stocked(**store, medium, stop);
   });
   StoreWatch watch(options.store_path, medium, **store, signal_fd);
   FARFENCE_TRY(serve(options, **store, watch.halt_fd(), on_ready));

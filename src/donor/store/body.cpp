@@ -60,7 +60,9 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
   if (mark == kAbsent) return 0;             // Nobody counts on a page here.
   for (auto& word : seen_intact_) word = 0;  // Damage seldom stops at one page.
   ++pool_.damaged_pages_;
-  pool_.note_loss();
+  // Since the start, no audit has vouched for a page that was never checked. Were all copies audited again
+  // for each such find, the time to mend a store would grow with the square of its size.
+  if (mark != kUnseen) pool_.note_loss();
   return 0;
 }
 
@@ -183,15 +185,16 @@ std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_us
     }
   }
   std::ranges::reverse(bare_);
+  held_ = view_.slots() - bare_.size();
   return bodies;
 }
 
 std::shared_ptr<Body> BodyPool::allocate() {
   auto slot = take(empty_);
   if (!slot) {
-    const std::lock_guard lock(memory_mutex_);
+    Lock lock(memory_mutex_);
     while (!(slot = take(empty_))) {
-      if (!recycle() && !grow()) return nullptr;
+      if (!recycle(lock) && !grow(lock)) return nullptr;
     }
   }
   auto body = std::make_shared<Body>(*this, *slot, /*empty=*/true);
@@ -199,79 +202,108 @@ std::shared_ptr<Body> BodyPool::allocate() {
 }
 
 BodyPool::Provision BodyPool::provide(uint32_t bodies) {
-  constexpr uint32_t kAtOnce = 16;  // A few milliseconds' work.
-  const std::lock_guard lock(memory_mutex_);
+  constexpr uint32_t kAtOnce = 4;  // Each takes up to 3 ms.
+  Lock lock(memory_mutex_);
   asked_since_review_ = std::max(asked_since_review_, bodies);
   wanted_ = std::max(wanted_, bodies);
-  if (full_ || bodies <= held() + kAtOnce) {
-    for (const uint32_t goal = std::min(bodies, held() + kAtOnce); held() < goal && grow();) continue;
+  if (full_ || bodies <= held_ + kAtOnce) {
+    for (const uint32_t goal = std::min(bodies, held_ + kAtOnce); held_ < goal && grow(lock);) continue;
   }
-  return {.bodies = held(), .full = full_ && held() < bodies};
+  return {.bodies = held_, .full = full_ && held_ < bodies};
 }
 
 void BodyPool::review(uint32_t bodies) {
-  const std::lock_guard lock(memory_mutex_);
+  Lock lock(memory_mutex_);
   wanted_ = std::max(bodies, std::exchange(asked_since_review_, 0));
-  if (full_ && !settle_doubt() && held() < wanted_) grow();
+  if (full_ && !settle_doubt(lock) && held_ < wanted_) grow(lock);
 }
 
 bool BodyPool::tend() {
-  const std::lock_guard lock(memory_mutex_);
-  if ((held() > wanted_ && shrink()) || recycle()) return true;
-  return !full_ && ((held() < wanted_ && grow()) || settle_doubt());
+  Lock lock(memory_mutex_);
+  if ((held_ > std::max(wanted_, stock_) && shrink(lock)) || recycle(lock)) return true;
+  return !full_ && ((held_ < wanted_ && grow(lock)) || settle_doubt(lock));
 }
 
 bool BodyPool::falls_short_of(uint32_t bodies) {
-  const std::lock_guard lock(memory_mutex_);
-  return full_ && (held() < bodies || !doubted_.empty());
+  const Lock lock(memory_mutex_);
+  return full_ && (held_ < bodies || !doubted_.empty());
 }
 
 void BodyPool::doubt(const std::shared_ptr<Body>& body) {
-  const std::lock_guard lock(memory_mutex_);
+  const Lock lock(memory_mutex_);
   if (doubted_.empty()) doubted_.push_back(body);
 }
 
-bool BodyPool::set_aside(uint32_t slot) {
-  full_ = !medium_.set_aside(layout::bytes_of(view_.body(slot)));
-  return !full_;
+bool BodyPool::stock_up(uint32_t most) {
+  Lock lock(memory_mutex_);
+  stock_ = std::min(most, 2 * in_use());
+  return held_ < stock_ && !full_ && grow(lock);
 }
 
-bool BodyPool::grow() {
-  if (bare_.empty() || !set_aside(bare_.back())) return false;
-  put(empty_, bare_.back());
+uint32_t BodyPool::bodies_with_memory() {
+  const Lock lock(memory_mutex_);
+  return held_;
+}
+
+uint32_t BodyPool::in_use() {
+  const std::lock_guard lock(slots_mutex_);
+  return held_ - empty_.size() - returned_.size();
+}
+
+bool BodyPool::set_aside(uint32_t slot, Lock& lock) {
+  lock.unlock();
+  const bool done = medium_.set_aside(layout::bytes_of(view_.body(slot)));
+  lock.lock();
+  full_ = !done;
+  return done;
+}
+
+bool BodyPool::grow(Lock& lock) {
+  if (bare_.empty()) return false;
+  const uint32_t slot = bare_.back();
   bare_.pop_back();
+  if (!set_aside(slot, lock)) {
+    bare_.push_back(slot);
+    return false;
+  }
+  ++held_;
+  put(empty_, slot);
   return true;
 }
 
-bool BodyPool::shrink() {
+bool BodyPool::shrink(Lock& lock) {
   auto slot = take(returned_);
   if (!slot) slot = take(empty_);
-  if (slot) release(*slot);
+  if (slot) release(*slot, lock);
   return slot.has_value();
 }
 
-bool BodyPool::recycle() {
+// The lock is kept, so that a writer never finds the last body on its way from one list to the other.
+bool BodyPool::recycle(Lock& lock) {
   const auto slot = take(returned_);
   if (!slot) return false;
-  const auto labels = layout::bytes_of(view_.body(*slot).labels);
-  if (set_aside(*slot) && medium_.back(labels)) {
-    std::ranges::fill(labels, std::byte{});
+  layout::Body& body = view_.body(*slot);
+  if (medium_.set_aside(layout::bytes_of(body)) && medium_.back(layout::bytes_of(body.labels))) {
+    body.labels = {};
     put(empty_, *slot);
   } else {
-    release(*slot);
+    release(*slot, lock);
   }
   return true;
 }
 
-bool BodyPool::settle_doubt() {
+bool BodyPool::settle_doubt(Lock& lock) {
   if (doubted_.empty()) return false;
-  if (const auto body = doubted_.front().lock(); body && !set_aside(body->slot())) return false;
+  if (const auto body = doubted_.front().lock(); body && !set_aside(body->slot(), lock)) return false;
   doubted_.pop_front();
   return true;
 }
 
-void BodyPool::release(uint32_t slot) {
+void BodyPool::release(uint32_t slot, Lock& lock) {
+  --held_;
+  lock.unlock();
   medium_.release(layout::bytes_of(view_.body(slot)));
+  lock.lock();
   bare_.push_back(slot);
 }
 

@@ -101,6 +101,9 @@ class BodyPool {
   void review(uint32_t bodies);
   // One step towards what is wanted. False if there was nothing to do.
   bool tend();
+  // One step towards an empty body for each that is in use, up to `most` in all.
+  bool stock_up(uint32_t most);
+  [[nodiscard]] uint32_t bodies_with_memory();
   // Whether one of so many bodies lacks memory that it cannot get.
   [[nodiscard]] bool falls_short_of(uint32_t bodies);
   // Its memory may not all be there.
@@ -116,14 +119,15 @@ class BodyPool {
 
   std::optional<uint32_t> take(std::deque<uint32_t>& slots);
   void put(std::deque<uint32_t>& slots, uint32_t slot);
-  // These need memory_mutex_. Each returns whether it did anything.
-  bool set_aside(uint32_t slot);
-  bool grow();
-  bool shrink();
-  bool recycle();
-  bool settle_doubt();
-  void release(uint32_t slot);
-  [[nodiscard]] uint32_t held() const { return view_.slots() - bare_.size(); }
+  // These need memory_mutex_, and most let go of it while the medium works.
+  using Lock = std::unique_lock<std::mutex>;
+  bool set_aside(uint32_t slot, Lock& lock);
+  bool grow(Lock& lock);
+  bool shrink(Lock& lock);
+  bool recycle(Lock& lock);
+  bool settle_doubt(Lock& lock);
+  void release(uint32_t slot, Lock& lock);
+  uint32_t in_use();
 
   Medium& medium_;
   layout::View view_;
@@ -135,7 +139,9 @@ class BodyPool {
   std::mutex memory_mutex_;
   std::vector<uint32_t> bare_;  // Slots without memory.
   std::deque<std::weak_ptr<Body>> doubted_;
+  uint32_t held_ = 0;  // Slots with it.
   uint32_t wanted_ = 0;
+  uint32_t stock_ = 0;
   uint32_t asked_since_review_ = 0;
   bool full_ = false;  // At the last try.
 

@@ -35,11 +35,13 @@ uint64_t MemoryBudget::refresh() {
   return largest;
 }
 
-bool MemoryBudget::has_room_for(uint64_t bytes) const {
-  return std::ranges::all_of(levels_, [&](const Level& level) {
-    return level.limit_bytes == UINT64_MAX ||
-           level.bound.unreclaimable_bytes() + bytes + kLeftFreeBytes <= level.limit_bytes;
-  });
+uint64_t MemoryBudget::free_bytes() const {
+  uint64_t free = UINT64_MAX;
+  for (const auto& [bound, limit] : levels_) {
+    if (limit != UINT64_MAX)
+      free = std::min(free, limit - std::min(limit, bound.unreclaimable_bytes() + kLeftFreeBytes));
+  }
+  return free;
 }
 
 }  // namespace farfence::donor

@@ -18,7 +18,7 @@ class MemoryBudget {
   // Reads the limits again. Returns the largest store, were nothing else under them.
   uint64_t refresh();
   // Beside all that is in use now, by any program.
-  [[nodiscard]] bool has_room_for(uint64_t bytes) const;
+  [[nodiscard]] uint64_t free_bytes() const;
 
  private:
   struct Level {

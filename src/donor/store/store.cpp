@@ -213,6 +213,12 @@ void Store::review_memory() {
   short_of_memory_ = pool_.falls_short_of(committed);
 }
 
+bool Store::stock_up(uint64_t free_bytes) {
+  const uint32_t capacity = capacity_;
+  const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() >= capacity;
+  return pool_.stock_up(ample && !draining_ ? capacity : 0);
+}
+
 size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const {
   const std::shared_lock lock(catalog_mutex_);
   return std::ranges::count_if(items, [&](const auto& item) { return !catalog_.find({owner, item.copy}); });
@@ -464,7 +470,7 @@ void Store::scrub_next() {
 
 void Store::prepare_to_close() {
   mend_tables();
-  if (generation() == opened_in_) return;
+  if (generation() == opened_in_ && damaged_pages() == 0) return;
   const std::shared_lock lock(catalog_mutex_);
   for (const auto& owner : catalog_.owners()) {
     for (const auto& [id, copy] : owner.second.copies) {

@@ -162,6 +162,32 @@ TEST_F(StoreTest, ItsCapacityRisesBeforeItGrantsMore) {
   EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
 }
 
+TEST_F(StoreTest, ItStocksUpForAForkOnlyWhileMemoryIsAmple) {
+  const auto bodies_with_memory = [&](uint64_t free_bytes) {
+    while (rig.store->stock_up(free_bytes)) continue;
+    rig.settle();
+    return std::ranges::count_if(view.groups()[0].bodies, [&](layout::Body& body) {
+      return medium.has_memory(layout::bytes_of(body));
+    });
+  };
+  for (const CopyId copy : {1, 2, 3}) rig.grant(copy);
+  for (const CopyId copy : {1, 2}) rig.write(copy, 0, 1);
+  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), 4);
+  EXPECT_EQ(bodies_with_memory(sizeof(layout::Body)), 3);
+}
+
+TEST_F(StoreTest, DamageThatNoAuditCanHaveMissedCallsForNoOther) {
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  view.body(0).pages[0][9] ^= std::byte{1};
+  rig.restart();
+  const uint64_t generation = rig.store->generation();
+  const std::array<Version, kExtentPages> wanted{1};
+  EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
+  EXPECT_EQ(rig.store->damaged_pages(), 1);
+  EXPECT_EQ(rig.store->generation(), generation);
+}
+
 TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
   rig.grant(1);
   rig.write(1, 0, 1);

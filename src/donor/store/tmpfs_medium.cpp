@@ -141,15 +141,19 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
       new TmpfsMedium(std::move(file), std::move(*mapping), std::move(budget)));
 }
 
-bool TmpfsMedium::set_aside(std::span<std::byte> range) {
-  if (!budget_) {
-    const struct statfs file_system = file_system_of(file_.get());
-    return file_system.f_blocks == 0 || file_system.f_bavail * file_system.f_bsize >= range.size();
-  }
-  if (has_memory(range)) return true;
+uint64_t TmpfsMedium::free_bytes() {
+  const struct statfs file_system = file_system_of(file_.get());
+  const uint64_t on_tmpfs =
+      file_system.f_blocks == 0 ? UINT64_MAX : file_system.f_bavail * file_system.f_bsize;
   const std::lock_guard lock(budget_mutex_);
+  return budget_ ? std::min(on_tmpfs, budget_->free_bytes()) : on_tmpfs;
+}
+
+bool TmpfsMedium::set_aside(std::span<std::byte> range) {
+  if (!budget_) return free_bytes() >= range.size();
+  if (has_memory(range)) return true;
   // Past a cgroup's limit, the call would not fail, but have a process killed.
-  if (!budget_->has_room_for(range.size()) ||
+  if (free_bytes() < range.size() ||
       fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset_of(range), std::ssize(range)) != 0) {
     return false;
   }

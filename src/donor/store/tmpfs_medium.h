@@ -32,6 +32,8 @@ class TmpfsMedium : public Medium {
   void release(std::span<std::byte> range) override;
   bool offer_core() override;
   uint64_t limit() override;
+  // What it could take now, beside all that any program has.
+  [[nodiscard]] uint64_t free_bytes();
 
   // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
   // is for one medium at a time.
