@@ -1,11 +1,13 @@
-# After a restart, a suspended forker takes a service's frames (open)
+# After a restart, a suspended forker took a service's frames
 
 **Found by:** a model, testing [debts](debts.md). 0.4.0 did the same without a restart.
 
-**How it shows.** A job with forked children is suspended, and the host daemon restarts. An unreserved service beside it fell from 100% hits to 12%.
+**How it showed.** A job with forked children was suspended, and the host daemon restarted. An unreserved service beside it fell from 100% hits to 12%.
 
-**Cause,** as read. A new daemon does not know which pages were debt. It gives frames to whoever it takes over first, and the stopped children cannot give them back.
+**Cause.** A new daemon did not know which pages were debt. It gave frames to whoever it took over first, and the stopped children could not give them back.
 
-**No fix has been built.** The record could keep each process's debt.
+**Fix.** A child's record has its debt, as of the last tick. That stays debt, and gets no frame before every process has been taken over.
 
-**Test,** expected to fail: `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/test_fence.py`.
+**Cost.** One word in the record. A child in debt evicts nothing for it until the takeover ends.
+
+**Test.** `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/test_fence.py`.

@@ -11,7 +11,7 @@ import pytest
 from local_cluster import MiB, execute, wait_until
 from record import resident_bytes
 from runs import next_line, reserved_mib, restart_host, start_host, stopped_hog, tell
-from tenants import TENANT, Tenant, assert_comes_to, assert_keeps
+from tenants import TENANT, Tenant, assert_comes_to, assert_keeps, samples
 from users import NOBODY, as_nobody
 
 
@@ -61,9 +61,20 @@ def test_many_workers_have_the_whole_of_a_divided_reservation(rig):
     assert_comes_to(start_workers(rig, 16, 8), 48, patience=3)
 
 
+def settled(measure):
+    wait_until(lambda: len(set(samples(measure, 0.5))) == 1, what="pages to stop leaving")
+    return measure()
+
+
+@pytest.mark.known_bug("divided-reservation-moves-ahead-of-use", shows="they hold only", depends_on_timing=True)
+def test_so_have_a_few_whose_needs_have_just_changed(rig):
+    held = settled(start_workers(rig, 3, 24))
+    assert held >= 48, f"they hold only {held:.1f} MiB"
+
+
 def test_a_divided_reservation_stays_mapped_through_restarts(rig):
     held = start_workers(rig, 3, 24)
-    before = min(held(), 48)
+    before = min(settled(held), 48)
     for _ in range(3):
         restart_host(rig)
         assert_keeps(held, before - 1, seconds=0.5)
