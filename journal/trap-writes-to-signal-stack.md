@@ -7,6 +7,8 @@ signal stack is shared with another thread or has been reused. The kernel writes
 |---|---|
 | No `SA_ONSTACK` | The frame would overflow a goroutine's or coroutine's stack, which is the commoner case. The flag is the whole process's |
 | Keep our stack installed, and move the program's handlers to theirs | A second signal would overwrite the first one's frame on ours |
+| The same with `SS_AUTODISARM`, so that a second signal stays on their stack | Every handler disarms it, and one that jumps away leaves it so. A second stack overflow would then kill a program that recovers from them |
+| Install their stack only once they have an `SA_ONSTACK` handler | It would pass the test and help nobody: a program sets a signal stack for such a handler, usually one for crashes |
 | Copy the frame away at once | The bytes are overwritten by then |
 
 None of these was built. Calls through libc or `syscall` raise no signal, and are safe.

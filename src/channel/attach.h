@@ -63,7 +63,7 @@ struct Ready {
   int32_t userfaultfd = -1;
   int32_t channel = -1;
   int32_t doorbell = -1;
-  int32_t unused = 0;
+  int32_t is_alone = 0;  // Nonzero outside a run. See removals.h.
 };
 
 struct Answer {

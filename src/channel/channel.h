@@ -14,6 +14,7 @@
 
 #include "base/geometry.h"
 #include "base/text.h"
+#include "channel/removals.h"
 
 namespace farfence::channel {
 
@@ -245,6 +246,7 @@ struct Channel {
   Mailbox mailbox;
   Drops drops;
   Holds holds;
+  Removals removals;
   Hints hints;
   Previews previews;
   Nudges nudges;

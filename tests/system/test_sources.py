@@ -13,7 +13,7 @@ from local_cluster import ROOT
 # The constant that numbers each format, and the headers that lay it out. The constant is in the first.
 FORMATS = {
     "wire": ("kProtocolVersion", ["net/envelope.h", "net/handshake.h", "wire/messages.h"]),
-    "channel": ("kProtocolVersion", ["channel/attach.h", "channel/channel.h"]),
+    "channel": ("kProtocolVersion", ["channel/attach.h", "channel/channel.h", "channel/removals.h"]),
     "state": ("kStateFormat", ["host/state/records.h", "host/state/boot.h", "host/state/run_file.h",
                                "channel/attach.h"]),
     "store": ("kFormatVersion", ["donor/store/layout.h"]),

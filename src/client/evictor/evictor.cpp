@@ -43,6 +43,10 @@ MaybeFailure confine_this_thread() {
   return failure_if_negative("confine the evictor thread", filter.install(failing_with(EPERM), 0));
 }
 
+int make_userfaultfd(int device) {
+  return static_cast<int>(sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
+}
+
 // The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
 bool is_for_this_process(int userfaultfd) {
   const auto hole = static_cast<uintptr_t>(sys_mmap(0, 2 * kPageBytes, PROT_NONE, kAnonymous));
@@ -126,11 +130,14 @@ MaybeFailure Evictor::join_daemon() {
   ready_.userfaultfd = received[0];
   ready_.channel = received[1];
   ready_.doorbell = received[2];
+  std::optional<int> second_userfaultfd;
   if (invitation_.hello.purpose == channel::Purpose::attach) {
-    ready_.userfaultfd =
-        static_cast<int>(sys(SYS_ioctl, received[0], USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
+    ready_.is_alone = has_run_filter() ? 0 : 1;
+    ready_.userfaultfd = make_userfaultfd(received[0]);
+    if (ready_.is_alone != 0) second_userfaultfd = make_userfaultfd(received[0]);
     sys(SYS_close, received[0]);
-    if (ready_.userfaultfd < 0) return kernel_failure("make a userfaultfd", ready_.userfaultfd);
+    if (const int result = std::min(ready_.userfaultfd, second_userfaultfd.value_or(0)); result < 0)
+      return kernel_failure("make a userfaultfd", result);
   } else if (!is_for_this_process(ready_.userfaultfd)) {
     return Failure{FARFENCE_ERROR_SYSTEM,
                    Message({"another thread forked by an inline call at the same moment"})};
@@ -151,7 +158,7 @@ MaybeFailure Evictor::join_daemon() {
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
   if (auto failure = socket.await_answer()) return failure;
-  if (auto failure = remover_.register_staging()) return failure;
+  if (auto failure = remover_.register_staging(second_userfaultfd)) return failure;
   if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;
   return confine_this_thread();

@@ -42,6 +42,16 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
   if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
 }
 
+template <typename Remove>
+void as_ordered(channel::Removals& removals, PageRange pages, Remove remove) {
+  constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
+  removals.ordered = pages;
+  remove();
+  for (const uint32_t judging = removals.judging; judging % 2 != 0 && removals.judging == judging;)
+    sleep_while(removals.judging, judging, &kNap);
+  removals.ordered = PageRange{};
+}
+
 }  // namespace
 
 MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters) {
@@ -63,11 +73,16 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   return std::nullopt;
 }
 
-MaybeFailure PageRemover::register_staging() const {
+MaybeFailure PageRemover::register_staging(std::optional<int> new_userfaultfd) {
+  stagings_userfaultfd_ = new_userfaultfd.value_or(userfaultfd_);
+  uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
+  if (const long result = new_userfaultfd ? sys(SYS_ioctl, *new_userfaultfd, UFFDIO_API, &api) : 0;
+      result < 0)
+    return kernel_failure("set up the staging area's userfaultfd", result);
   // A move's destination must be registered. With write-protect alone, nothing here can ever wait.
   uffdio_register registration{.range = {staging_, kStagingBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
   return failure_if_negative("register the staging area",
-                             sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &registration));
+                             sys(SYS_ioctl, stagings_userfaultfd_, UFFDIO_REGISTER, &registration));
 }
 
 void PageRemover::close() {
@@ -84,7 +99,8 @@ void PageRemover::carry_out(channel::Channel& channel) {
   for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
     const uintptr_t address = address_of(step.pages.first);
     const size_t bytes = bytes_of(step.pages.count);
-    if (step.action == Action::discard) return empty_or_trap(address, bytes);
+    if (step.action == Action::discard)
+      return as_ordered(channel.removals, step.pages, [&] { empty_or_trap(address, bytes); });
 
     const Pages pages = remaining.first(step.pages.count);
     remaining = remaining.subspan(pages.size());
@@ -105,6 +121,7 @@ void PageRemover::carry_out(channel::Channel& channel) {
     const channel::OrderedPage& page = *staged_[i].ordered;
     if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
   }
+  if (channel.removals.reported) return drop_by_moving(channel.removals, drop_count, staged_count);
   drop(drop_count, staged_count * kPageBytes);
 }
 
@@ -145,8 +162,9 @@ void PageRemover::return_held(size_t first, size_t end) {
 }
 
 Moved PageRemover::move_run(uintptr_t to, uintptr_t from, size_t pages) const {
+  const int destinations = to - staging_ >= kStagingBytes ? userfaultfd_ : stagings_userfaultfd_;
   return move_pages(to, from, pages, [&](kernel::UffdioMove& request) {
-    return sys(SYS_ioctl, userfaultfd_, kernel::kUffdioMove, &request);
+    return sys(SYS_ioctl, destinations, kernel::kUffdioMove, &request);
   });
 }
 
@@ -170,6 +188,22 @@ void PageRemover::drop(size_t range_count, size_t staged_bytes) {
     ++next;
   }
   if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
+}
+
+// What the kernel will not move, such as a pinned page, is dropped the slow way.
+void PageRemover::drop_by_moving(channel::Removals& removals, size_t range_count, size_t staged_count) {
+  for (size_t i = 0; i < range_count; ++i) {
+    const Pages pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes);
+    const auto address = reinterpret_cast<uintptr_t>(drops_[i].iov_base);
+    const size_t moved = move_run(staged_at(staged_count), address, pages.size()).pages;
+    report(pages.first(moved), Outcome::gone);
+    staged_count += moved;
+    const PageRange rest{static_cast<Page>(((address - arena_) / kPageBytes) + moved),
+                         static_cast<uint32_t>(pages.size() - moved)};
+    if (rest.count != 0)
+      as_ordered(removals, rest, [&] { drop_range(address_of(rest.first), pages.subspan(moved)); });
+  }
+  if (staged_count != 0) empty_or_trap(staging_, staged_count * kPageBytes);
 }
 
 void PageRemover::move(Page first, uintptr_t staged, Pages pages) {

@@ -16,8 +16,8 @@ namespace farfence::client {
 class PageRemover {
  public:
   MaybeFailure open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters);
-  // Once the userfaultfd has been enabled.
-  [[nodiscard]] MaybeFailure register_staging() const;
+  // Once the userfaultfd has been enabled. If that one reports removals, the staging area needs a new one.
+  [[nodiscard]] MaybeFailure register_staging(std::optional<int> new_userfaultfd = {});
   // After open, if the thread has failed.
   void close();
 
@@ -48,6 +48,7 @@ class PageRemover {
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
   void drop(size_t range_count, size_t staged_bytes);
+  void drop_by_moving(channel::Removals& removals, size_t range_count, size_t staged_count);
   void move(Page first, uintptr_t staged, Pages pages);
   [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
   uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
@@ -60,6 +61,7 @@ class PageRemover {
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
   int userfaultfd_ = -1;
+  int stagings_userfaultfd_ = -1;
   long own_pidfd_ = -1;
   long own_memory_ = -1;
   PageMarks unreachable_zeros_;

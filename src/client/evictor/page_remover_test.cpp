@@ -53,6 +53,8 @@ class PageRemoverTest : public testing::Test {
     return report;
   }
 
+  void report_removals() { channel_.as<channel::Channel>()->removals.reported = true; }
+
   [[nodiscard]] std::string contents() const {
     std::string text;
     for (Page i = 0; i < kPages; ++i) text += *page(i) == 0 ? '.' : *page(i);
@@ -76,6 +78,15 @@ TEST_F(PageRemoverTest, ALockedPageStopsNoOtherDrop) {
   lock(3);
   EXPECT_EQ(carry_out({{Action::drop, {0, 1}}, {Action::drop, {2, 3}}, {Action::drop, {6, 2}}}), "..=...");
   EXPECT_EQ(contents(), ".b.d.f..");
+}
+
+TEST_F(PageRemoverTest, DropsByMovingAroundLockedAndAbsentPages) {
+  report_removals();
+  lock(2);
+  ASSERT_EQ(madvise(page(4), kPageBytes, MADV_DONTNEED), 0);
+  EXPECT_EQ(carry_out({{Action::drop, {0, 6}}, {Action::move, {7, 1}}}), "..=...h");
+  EXPECT_EQ(carry_out({{Action::move, {6, 1}}}).front(), 'g');
+  EXPECT_EQ(contents(), "..c.....");
 }
 
 TEST_F(PageRemoverTest, MovesAroundLockedAndReadOnlyPages) {

@@ -72,6 +72,7 @@ uint32_t drop(channel::Channel& channel, uintptr_t arena_address, PageRange page
 // The pages are unmapped, not overwritten with zeros: a pipe or a device may still be reading them.
 bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange pages) {
   return all_used_runs(channel, pages, [&](PageRange run) {
+    if (channel.removals.reported) return false;
     const auto unmap = [&](uint32_t resident) {
       const uintptr_t address = arena_address + bytes_of(run.first);
       const bool gone =

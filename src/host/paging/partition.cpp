@@ -99,6 +99,11 @@ std::optional<Inheritance> Partition::on_fork() {
   return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
 }
 
+void Partition::kill(std::string_view reason, Instant now) {
+  const Lock lock(mutex_);
+  context_.kill_notice.give(reason, now);
+}
+
 void Partition::maintain(Lane& lane, Instant now) {
   Lock lock(mutex_);
   upkeep_asked_ = false;

@@ -54,6 +54,8 @@ class Partition final : private StoredPages {
   // The caller has read the kernel's report of a fork, and has done nothing else since.
   // Nothing, unless the process prepared for it.
   std::optional<Inheritance> on_fork();
+  // Has the process told why, and then killed.
+  void kill(std::string_view reason, Instant now);
 
   // These four take no lock. The first two say when to call serve and maintain again.
   [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import os
+import signal
 import socket
 import subprocess
 
@@ -37,8 +38,13 @@ def test_a_ring_taken_from_another_process_is_refused(cluster, ring, heap):
     assert subprocess.check_output(argv, input=ring[1], timeout=60) == b"Permission denied\n"
 
 
-@pytest.mark.known_bug("ring-madvise", shows="^wrong bytes|gave -7")
+def test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents(cluster):
+    outcome = execute([PROGRAM], env=cluster.env(), check=False)
+    assert (outcome.returncode, outcome.stdout) == (-signal.SIGKILL, "")
+    assert "discarded far memory through io_uring" in outcome.stderr
+
+
+@pytest.mark.known_bug("ring-madvise", shows="gave -9")
 def test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all(cluster):
-    """Absent pages keep their contents, and resident ones raise SIGBUS."""
     outcome = execute([PROGRAM], env=cluster.env()).stdout.strip()
     assert outcome in map(os.strerror, [0, errno.EPERM, errno.EACCES]), outcome

@@ -1,6 +1,7 @@
 // What a program may do with far memory: little with the library alone, and all under `farfence run`.
 #include <fcntl.h>
 #include <liburing.h>
+#include <linux/mempolicy.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -37,6 +38,17 @@ TEST_F(Alone, SigsysIsTheProgramsOwn) {
   client::SignalAction action;
   ASSERT_EQ(client::sys(SYS_rt_sigaction, SIGSYS, nullptr, &action, sizeof action.mask), 0);
   EXPECT_EQ(action.handler, client::SignalAction::kDefault);
+}
+
+// No move spans two mappings, so the evictor has to discard these pages, and the kernel reports each piece.
+TEST_F(Alone, TheEvictorsOwnDiscardsAreNoBreach) {
+  const Region region = filled_region(1);
+  constexpr size_t kPiece = 16 * kPage;
+  for (size_t offset = 0; offset < region.size(); offset += 2 * kPiece)
+    ASSERT_EQ(inline_call(SYS_mbind, region.data() + offset, kPiece, MPOL_LOCAL), 0);
+  for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(holds(words(region), 1));
+  region.discard(0, region.size());
+  EXPECT_TRUE(holds(words(region), 0));
 }
 
 TEST_F(Alone, OtherMemoryCallsFailAndChangeNothing) {

@@ -34,14 +34,21 @@ Result<Fd> Userfault::open_device() {
 }
 
 // A report of mremap needs only to be read. Without that feature, a mapping that moves is no longer served.
-Result<> Userfault::enable(int fd) {
+Result<> Userfault::enable(int fd, bool report_removals) {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_THREAD_ID |
                              kernel::kUffdFeatureMove | kernel::kUffdFeaturePoison};
+  if (report_removals) api.features |= UFFD_FEATURE_EVENT_REMOVE;
   if (ioctl(fd, UFFDIO_API, &api) != 0) {
     return fail_errno("cannot set up userfaultfd; the host needs CAP_SYS_PTRACE and Linux 6.12 or later");
   }
   return {};
+}
+
+void Userfault::set_channel(channel::Channel* channel) {
+  previews_ = channel != nullptr ? &channel->previews : nullptr;
+  removals_.reset();
+  if (channel != nullptr && channel->removals.reported) removals_.emplace(channel->removals, arena_);
 }
 
 // The kernel reports a fork or a move only when no fault is left to report, and takes no page until then. A
@@ -58,9 +65,13 @@ bool Userfault::read_reports(std::vector<Fault>& faults) {
 
 bool Userfault::read_some_reports(std::vector<Fault>& faults) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
-  std::array<uffd_msg, 8> messages;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
-  const ssize_t size = read(fd_.get(), messages.data(), sizeof messages);
-  for (const uffd_msg& message : std::span(messages).first(size > 0 ? size / sizeof(uffd_msg) : 0)) {
+  std::array<uffd_msg, 8> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
+  const auto read_messages = [&] {
+    const ssize_t size = read(fd_.get(), buffer.data(), sizeof buffer);
+    return std::span<const uffd_msg>(buffer).first(size > 0 ? size / sizeof(uffd_msg) : 0);
+  };
+  const auto messages = removals_ ? removals_->read_and_judge(read_messages) : read_messages();
+  for (const uffd_msg& message : messages) {
     if (message.event == UFFD_EVENT_FORK)
       on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
     const auto& fault = message.arg.pagefault;
@@ -71,7 +82,7 @@ bool Userfault::read_some_reports(std::vector<Fault>& faults) {
                       .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                       .thread = static_cast<int>(fault.feat.ptid)});
   }
-  return std::cmp_equal(size, sizeof messages);
+  return messages.size() == buffer.size();
 }
 
 // Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and
@@ -131,6 +142,8 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
+  const RemovalWatch::Leave leave = removals_ ? removals_->leave_to_map() : RemovalWatch::Leave();
+  if (removals_ && !leave) return {.stop = Stop::refused};
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
   const uint64_t round = rounds_.current();
   const Installed installed = copy_in(

@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/fd.h"
+#include "host/daemon/arena/removal_watch.h"
 #include "host/daemon/arena/wake_rounds.h"
 #include "host/paging/process.h"
 
@@ -21,10 +23,10 @@ class Userfault final : public AddressSpace {
   // Whoever holds it can make a userfaultfd, whatever vm.unprivileged_userfaultfd says.
   static Result<Fd> open_device();
   // The handshake that a new descriptor needs. The fork event makes it a privileged one.
-  static Result<> enable(int fd);
+  static Result<> enable(int fd, bool report_removals = false);
 
   // While no worker visits.
-  void set_previews(channel::Previews* previews) { previews_ = previews; }
+  void set_channel(channel::Channel* channel);
   void set_fork_handler(ForkHandler handler) { on_fork_ = std::move(handler); }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
@@ -37,6 +39,9 @@ class Userfault final : public AddressSpace {
   // Appends a few faults, gives forks to the handler, and returns whether there may be more. It blocks if the
   // client has cleared O_NONBLOCK; a descriptor made by fork refuses RWF_NOWAIT.
   bool read_reports(std::vector<Fault>& faults);
+
+  // From then on no page is mapped, and the process must be killed.
+  [[nodiscard]] bool saw_unordered_removal() const { return removals_ && removals_->saw_unordered(); }
 
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const { return probe() != ESRCH; }
@@ -64,6 +69,7 @@ class Userfault final : public AddressSpace {
   std::atomic<uint64_t> expected_fork_ = 0;
   std::atomic<bool> held_back_ = false;  // The kernel has refused a page until an event is read.
   channel::Previews* previews_ = nullptr;
+  std::optional<RemovalWatch> removals_;
   WakeRounds rounds_;
 };
 

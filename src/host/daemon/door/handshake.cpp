@@ -68,7 +68,9 @@ Handshake::Outcome Handshake::adopt(uint64_t ticket) {
 Handshake::Outcome Handshake::proceed(Newcomer newcomer) {
   auto client = receive_readiness().map_error(blame_client);
   FARFENCE_TRY(client);
-  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get()).map_error(blame_host));
+  const bool is_alone = client->ready.is_alone != 0;
+  newcomer.link.channel().removals.reported = is_alone;
+  FARFENCE_TRY(Userfault::enable(client->userfaultfd.get(), is_alone).map_error(blame_host));
   return host_.processes
       .start_new(std::move(newcomer.run), std::move(client->userfaultfd), std::move(newcomer.link),
                  client->ready.arena_address, connection_.pid())

@@ -11,7 +11,7 @@ namespace farfence::host {
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
-  origin_.arena->set_previews(&origin_.link.channel().previews);
+  origin_.arena->set_channel(&origin_.link.channel());
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
@@ -88,6 +88,13 @@ void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
 
 bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
   const bool more = signalled && origin_.arena->read_reports(faults);
+  if (origin_.arena->saw_unordered_removal()) {
+    partition_->kill(
+        "it discarded far memory through io_uring: use farfence_discard, or `farfence run --heap local`",
+        now);
+    faults.clear();
+    return more;
+  }
   last_faults_.note(faults);
   for (const Fault& fault : faults) nudges_.on_sleeping_fault(fault.thread, now);
   nudges_.read_faults(faults, now);

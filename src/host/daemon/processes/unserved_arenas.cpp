@@ -27,7 +27,7 @@ void refuse_faults(Userfault& arena) {
 
 void UnservedArenas::add(std::shared_ptr<Userfault> arena, int owner) {
   if (!arena->address_space_lives()) return;
-  arena->set_previews(nullptr);  // They have gone with the partition.
+  arena->set_channel(nullptr);  // It has gone with the partition.
   arena->set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
