@@ -1,10 +1,12 @@
-# Adding a much larger donor leaves less room (open)
+# Adding a much larger donor left less room
 
-**Found** by a model, testing 0.4.0. Three donors of 512 MiB granted 496 MiB. With a fourth of 8 GiB they granted 144 MiB. The rest is refused explicitly, and nothing is lost.
+**Found** by a model, testing 0.4.0. Three donors of 512 MiB granted 496 MiB. With a fourth of 8 GiB they granted 144 MiB. The rest was refused explicitly, and nothing was lost.
 
-**Cause.** The ceiling is one fraction for all donors, and assumes that the largest fills to it. That donor cannot, since each of its copies needs a partner on a small one.
+**Cause.** The ceiling was one fraction for all donors, low enough that the others could absorb the largest when it was filled to that fraction.
 
-**Not fixed, and no fix was built.** Counting a donor as no larger than the other domains together would raise this ceiling from 11% to 40%, which need not bring back 496 MiB.
-A cure needs a ceiling for each donor. Until then, set a large donor's `size` near that of the others.
+**Fix.** A ceiling also names a size beyond which a donor's room does not count. Hosts try the four next largest sizes, and take the one that admits most, if that is clearly more.
+A donor that is treated as smaller than it is can still be absorbed, and repair may use all of it. Counting it as no larger than the other domains together was rejected on paper: it need not have brought back 496 MiB.
 
-**Test.** `test_adding_a_large_donor_takes_no_room_away` in `tests/faults/test_repair_room.py` is expected to fail.
+**Cost.** A fleet of unequal donors works out up to five ceilings for each allocation. Most of the large donor stays unused, as it must.
+
+**Tests.** `test_adding_a_large_donor_takes_no_room_away` in `tests/faults/test_repair_room.py`, which then kills the large donor, and `AFarLargerDonorDoesNotLowerWhatIsAdmitted`.

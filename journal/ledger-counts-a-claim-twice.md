@@ -11,3 +11,5 @@ tmpfs, for up to 250 ms, which errs towards refusing.
 **Cost.** None.
 
 **Tests.** `AClaimThatGrowsWhileItIsReadCountsOnce` in `src/donor/store/store_test.cpp`.
+
+The ledger and this test went when [grants began to take their memory](granted-memory-is-not-backed.md).

@@ -36,9 +36,27 @@ def staying(donors):
     return [donor for donor in donors if not donor["draining"]]
 
 
+def safe_fill(donors, present):
+    """A donor that is down or draining may leave or return."""
+    return min(map(absorbable_fill, (donors, present, staying(donors), staying(present))))
+
+
+def as_counted(donors, present):
+    """Both lists, with the largest donors cut down to a lesser one's size if the fleet then admits clearly more."""
+    def admitted(fleet):
+        domains = list(map(sum, by_domain(staying(fleet[1]), lambda donor: donor["capacity"])))
+        return min(sum(domains) / 2, sum(domains[1:])) * safe_fill(*fleet)
+
+    best = donors, present
+    for size in sorted({donor["capacity"] for donor in donors}, reverse=True)[1:5]:
+        cut = [[{**donor, "capacity": min(donor["capacity"], size)} for donor in each] for each in (donors, present)]
+        best = cut if admitted(cut) > 1.01 * admitted(best) else best
+    return best
+
+
 def ceiling(donors, present):
-    """A donor that is down or draining may leave or return. If some are over the fill, the rest stay below it."""
-    fill = min(map(absorbable_fill, (donors, present, staying(donors), staying(present))))
+    """If some are over the safe fill, the rest stay below it."""
+    fill = safe_fill(donors, present)
 
     def stays_within(level):
         def excess(donor):
@@ -52,6 +70,7 @@ def ceiling(donors, present):
 
 def extents_that_fit(donors, present, family, batch):
     """The largest parent that could fork, were its own copies placed at best. A clone lies beside its original."""
+    donors, present = as_counted(donors, present)
     level = ceiling(donors, present) * (BATCH_SHARE if batch else 1)
 
     def pairs(donor):

@@ -214,7 +214,6 @@ def test_a_donor_that_has_moved_counts_once(make_rig):
     wait_until(lambda: measure_room(rig, f"after{next(tries)}") >= before, 20, what="all the room to be granted")
 
 
-@pytest.mark.known_bug("large-donor-shrinks-the-fleet", shows="less is granted")
 def test_adding_a_large_donor_takes_no_room_away(make_rig):
     rig = make_rig(donors=3, donor_mib=96)
     before = measure_room(rig)

@@ -234,20 +234,15 @@ void BodyPool::doubt(const std::shared_ptr<Body>& body) {
   if (doubted_.empty()) doubted_.push_back(body);
 }
 
-bool BodyPool::stock_up(uint32_t most) {
+bool BodyPool::stock_up(uint32_t bodies) {
   Lock lock(memory_mutex_);
-  stock_ = std::min(most, 2 * in_use());
+  stock_ = bodies;
   return held_ < stock_ && !full_ && grow(lock);
 }
 
 uint32_t BodyPool::bodies_with_memory() {
   const Lock lock(memory_mutex_);
   return held_;
-}
-
-uint32_t BodyPool::in_use() {
-  const std::lock_guard lock(slots_mutex_);
-  return held_ - empty_.size() - returned_.size();
 }
 
 bool BodyPool::set_aside(uint32_t slot, Lock& lock) {

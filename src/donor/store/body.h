@@ -101,8 +101,8 @@ class BodyPool {
   void review(uint32_t bodies);
   // One step towards what is wanted. False if there was nothing to do.
   bool tend();
-  // One step towards an empty body for each that is in use, up to `most` in all.
-  bool stock_up(uint32_t most);
+  // Keeps memory for so many, wanted or not, and takes one step towards that.
+  bool stock_up(uint32_t bodies);
   [[nodiscard]] uint32_t bodies_with_memory();
   // Whether one of so many bodies lacks memory that it cannot get.
   [[nodiscard]] bool falls_short_of(uint32_t bodies);
@@ -127,7 +127,6 @@ class BodyPool {
   bool recycle(Lock& lock);
   bool settle_doubt(Lock& lock);
   void release(uint32_t slot, Lock& lock);
-  uint32_t in_use();
 
   Medium& medium_;
   layout::View view_;

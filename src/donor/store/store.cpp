@@ -216,7 +216,7 @@ void Store::review_memory() {
 bool Store::stock_up(uint64_t free_bytes) {
   const uint32_t capacity = capacity_;
   const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() >= capacity;
-  return pool_.stock_up(ample && !draining_ ? capacity : 0);
+  return pool_.stock_up(ample && !draining_ ? std::min(capacity, 2 * committed_extents()) : 0);
 }
 
 size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const {

@@ -102,8 +102,8 @@ class Store {
   // For the next start, which has only the medium to go by. After any damage, it reads every label.
   void prepare_to_close();
 
-  // Takes some memory ahead of need, so that a fork or a repair of all that is written would not wait for it.
-  // It gives that up if `free_bytes` are too few for all that the store may lend. False if it took none.
+  // Takes some memory ahead of need, so that a fork or a repair of all that is committed would not wait for
+  // it. It gives that up if `free_bytes` are too few for all that the store may lend. False if it took none.
   bool stock_up(uint64_t free_bytes);
 
   // Upkeep, for one thread. Each takes about as long as it does to read one copy.

@@ -171,8 +171,7 @@ TEST_F(StoreTest, ItStocksUpForAForkOnlyWhileMemoryIsAmple) {
     });
   };
   for (const CopyId copy : {1, 2, 3}) rig.grant(copy);
-  for (const CopyId copy : {1, 2}) rig.write(copy, 0, 1);
-  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), 4);
+  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), 6);
   EXPECT_EQ(bodies_with_memory(sizeof(layout::Body)), 3);
 }
 

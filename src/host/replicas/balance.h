@@ -14,7 +14,7 @@ namespace farfence::host {
 // Leave to move one copy off a donor.
 struct Move {
   DonorIndex from = 0;
-  uint32_t ceiling = 0;
+  Ceiling ceiling;
 };
 
 inline constexpr Duration kBalanceRound = 1s;

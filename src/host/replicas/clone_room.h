@@ -39,7 +39,7 @@ class CloneRoom {
   Instant progress_at_;
   Instant asked_at_;
   Health awaited_ = Health::up;
-  uint32_t ceiling_ = 0;
+  Ceiling ceiling_;
   std::deque<Relocation> planned_;
   std::vector<Extent> moving_;
 };

@@ -43,7 +43,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
 }
 
 Refusal Commitment::place_missing(Instant now) {
-  const uint32_t ceiling = fleet_.ceiling(claim_);
+  const Ceiling ceiling = fleet_.ceiling(claim_);
   const bool first_placing = !extents_.empty() && !map_.open_extents().contains(extents_.front());
   for (const Extent extent : extents_) {
     map_.open(extent);
@@ -61,7 +61,7 @@ Refusal Commitment::place_missing(Instant now) {
   return first_placing && !fleet_.leaves_room_for_repair(extents_.size()) ? Refusal::capacity : Refusal::none;
 }
 
-void Commitment::replace_late_grant(Extent extent, uint32_t ceiling, Instant now) {
+void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now) {
   const Copies copies = map_.copies(extent);
   const auto late = std::ranges::find_if(
       copies, [&](const Copy& copy) { return !copy.granted && map_.view()[copy.donor()].avoided(); });

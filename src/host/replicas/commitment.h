@@ -24,7 +24,7 @@ class Commitment {
 
  private:
   channel::Refusal place_missing(Instant now);
-  void replace_late_grant(Extent extent, uint32_t ceiling, Instant now);
+  void replace_late_grant(Extent extent, Ceiling ceiling, Instant now);
 
   ExtentMap& map_;
   Grants& grants_;

@@ -133,7 +133,7 @@ void Fleet::forget_unknown_donors() {
   blind_spell_.end(last_tick_);
 }
 
-uint32_t Fleet::ceiling(Claim claim) const {
+Ceiling Fleet::ceiling(Claim claim) const {
   const std::lock_guard lock(mutex_);
   return ceiling_for(view_, claim);
 }
@@ -207,7 +207,7 @@ void Fleet::count_release(DonorIndex donor) {
   options_.wake();
 }
 
-void Fleet::note_full(DonorIndex donor, uint32_t ceiling) {
+void Fleet::note_full(DonorIndex donor, Ceiling ceiling) {
   const std::lock_guard lock(mutex_);
   DonorView& view = view_[donor];
   view.committed_extents = std::max(view.committed_extents, extents_allowed(view, ceiling));

@@ -92,7 +92,7 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] bool may_have_unknown_donors() const;
   void forget_unknown_donors();
 
-  [[nodiscard]] uint32_t ceiling(Claim claim) const;
+  [[nodiscard]] Ceiling ceiling(Claim claim) const;
   // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
   [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
   // A new copy is this host's until it is released, even if its grant is never asked for.
@@ -105,7 +105,7 @@ class Fleet final : private Trials::Surroundings {
   void part_with(CopyRef copy, const Keepers& keepers);
   // For one that donors may have filled and counted on. If it exists, it comes back as a stray.
   void disown(CopyRef copy);
-  void note_full(DonorIndex donor, uint32_t ceiling);
+  void note_full(DonorIndex donor, Ceiling ceiling);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);
   [[nodiscard]] std::vector<DonorIndex> cut_off_from(DonorIndex source, Instant now);

@@ -24,6 +24,7 @@ struct FakeDonor {
   bool alive = true;
   bool firewalled = false;
   bool busy = false;
+  bool draining = false;
   bool finishes_syncs = true;
   int syncs = 0;             // That it was asked for.
   int frees = 0;             // That had not expired.
@@ -70,6 +71,7 @@ class FleetTest : public testing::Test, Sender {
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
                                 .committed_extents = donor.committed,
+                                .draining = donor.draining ? 1U : 0U,
                                 .busy = donor.busy ? 1U : 0U,
                                 .callers_rescues = rescues,
                                 .clock = now_});
@@ -91,7 +93,7 @@ class FleetTest : public testing::Test, Sender {
   void step() {
     fleet_.tick(*this, now_);
     replicas_.map.refresh();
-    repair_.run(outgoing_, now_);
+    if (repairs_run_) repair_.run(outgoing_, now_);
     replicas_.grants.send(outgoing_, now_);
     outgoing_.flush(*this);
     now_ += 500us;
@@ -136,7 +138,7 @@ class FleetTest : public testing::Test, Sender {
   }
   double ceiling_after(Duration time) {
     run_for(time);
-    return static_cast<double>(fleet_.ceiling(Claim::latency)) / wire::kFullCeiling;
+    return static_cast<double>(fleet_.ceiling(Claim::latency).millionths) / wire::kFullCeiling;
   }
 
   std::array<FakeDonor, 3> donors_;
@@ -147,6 +149,7 @@ class FleetTest : public testing::Test, Sender {
                {.incarnation = 1, .seeds = {{1, 0}, {1, 1}, {1, 2}}, .wake = [] {}}};
   Replicas replicas_{Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet_};
   OnePage page_;
+  bool repairs_run_ = true;
   Repair repair_{replicas_.map, replicas_.grants, fleet_, page_};
   Outgoing outgoing_{1};
 };
@@ -396,6 +399,34 @@ TEST_F(FleetTest, ADonorThatReturnsIsAuditedWithoutWaitingForItsReplacement) {
   EXPECT_TRUE(run_until([&] { return absent.syncs != 0; }, 300ms));
 }
 
+// A job that was counted twice would never be given back, and no balancing would start again.
+TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
+  constexpr Extent kExtents = 8000;
+  for (FakeDonor& donor : donors_) donor.capacity = 4 * kExtents;
+  run_for(1s);
+  Commitment commitment = commit(kExtents);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  run_for(100ms);
+  page_.lost = true;  // So every sync succeeds.
+  repairs_run_ = false;
+  donors_[0].committed = 2 * kExtents;
+  ASSERT_TRUE(run_until([&] { return !fleet_.moves().empty(); }, 10s));
+  while (fleet_.moves().size() > 6) ASSERT_TRUE(fleet_.claim_move(0));
+
+  for (Extent extent = 0; extent < kExtents; ++extent) replicas_.record.extents[extent].written = true;
+  donors_[0].committed = 0;
+  donors_[1].draining = true;
+  fleet_.suspect(1);
+  ASSERT_TRUE(run_until([&] { return replicas_.map.view()[1].draining; }, 10ms));
+  for (Extent extent = 0; extent <= 8; ++extent)  // As many as may be repaired at once.
+    replicas_.map.set_complete(extent, replicas_.map.copies(extent)[0].id(), false);
+  repairs_run_ = true;
+  run_for(20s);
+  int jobs = 0;
+  while (fleet_.begin_repair()) ++jobs;
+  EXPECT_EQ(jobs, 16);
+}
+
 TEST(Placement, OfTwoDomainsOneThatHasLostCopiesKeepsItsRoomForTheNextRepair) {
   const auto donor = [](uint32_t domain, uint32_t capacity, uint32_t committed) {
     return DonorView{
@@ -403,6 +434,27 @@ TEST(Placement, OfTwoDomainsOneThatHasLostCopiesKeepsItsRoomForTheNextRepair) {
   };
   EXPECT_TRUE(has_room_for_partners({donor(0, 8, 1), donor(0, 6, 2), donor(1, 12, 3), donor(1, 11, 3)}));
   EXPECT_FALSE(has_room_for_partners({donor(0, 8, 2), donor(0, 6, 2), donor(1, 12, 4), donor(1, 11, 3)}));
+}
+
+TEST(Placement, AFarLargerDonorDoesNotLowerWhatIsAdmitted) {
+  for (const size_t equals : {2, 3, 4, 40}) {
+    FleetView fleet;
+    const auto add = [&](uint32_t capacity) {
+      fleet.push_back({.domain = static_cast<uint32_t>(fleet.size()),
+                       .health = Health::up,
+                       .capacity_extents = capacity});
+    };
+    while (fleet.size() < equals) add(120);
+    const uint64_t before = extents_within_ceiling(fleet);
+    add(12000);
+    EXPECT_GE(extents_within_ceiling(fleet), before) << equals;
+    uint64_t copies = 0;
+    for (const DonorView& donor : fleet) copies += extents_allowed(donor, ceiling_for(fleet, Claim::latency));
+    EXPECT_LE(
+        std::min(copies, 2 * (copies - extents_allowed(fleet.back(), ceiling_for(fleet, Claim::latency)))),
+        equals * 120)
+        << "the others could not take its copies";
+  }
 }
 
 TEST(Balance, ALateDonorStartsNoMoveAmongTheOthers) {

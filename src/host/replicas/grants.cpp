@@ -2,11 +2,11 @@
 
 namespace farfence::host {
 
-channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now) {
+channel::Refusal Grants::add_copy(Extent extent, const Copy* partner, Ceiling ceiling, Instant now) {
   return place(extent, partner, {.ceiling = ceiling}, now);
 }
 
-channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, uint32_t ceiling, Instant now) {
+channel::Refusal Grants::add_spare_copy(Extent extent, const Copy& partner, Ceiling ceiling, Instant now) {
   return place(extent, &partner, {.ceiling = ceiling, .sound_only = true}, now);
 }
 
@@ -26,11 +26,11 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
   return channel::Refusal::none;
 }
 
-void Grants::add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling) {
+void Grants::add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling) {
   ask(extent, fleet_.new_copy_on(donor), ceiling, 0);
 }
 
-void Grants::add_clone(Extent extent, const Copy& original, uint32_t ceiling) {
+void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
   ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
 }
 
@@ -43,7 +43,7 @@ void Grants::confirm(Extent extent, const Copy& copy) {
   due_ = {};
 }
 
-void Grants::ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of) {
+void Grants::ask(Extent extent, CopyRef copy, Ceiling ceiling, wire::CopyId clone_of) {
   map_.add(extent, copy);
   pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = clone_of, .tag = extent},
                        .donor = static_cast<DonorIndex>(copy.donor),
@@ -68,7 +68,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     if (now < grant.due) continue;
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
-    batches[{grant.donor, grant.ceiling}].push_back(grant.item);
+    batches[{grant.donor, grant.ceiling.on(map_.view()[grant.donor])}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
   for (const auto& [key, items] : batches) {

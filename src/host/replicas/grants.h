@@ -14,12 +14,12 @@ class Grants {
   Grants(ExtentMap& map, Fleet& fleet) : map_(map), fleet_(fleet) {}
 
   // Adds a copy that pairs with `partner`, on a donor of the fleet's choosing.
-  channel::Refusal add_copy(Extent extent, const Copy* partner, uint32_t ceiling, Instant now);
+  channel::Refusal add_copy(Extent extent, const Copy* partner, Ceiling ceiling, Instant now);
   // The same for an extent that can do without it, so only on a sound donor.
-  channel::Refusal add_spare_copy(Extent extent, const Copy& partner, uint32_t ceiling, Instant now);
-  void add_copy_on(Extent extent, DonorIndex donor, uint32_t ceiling);
+  channel::Refusal add_spare_copy(Extent extent, const Copy& partner, Ceiling ceiling, Instant now);
+  void add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling);
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
-  void add_clone(Extent extent, const Copy& original, uint32_t ceiling);
+  void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
   void confirm(Extent extent, const Copy& copy);
 
@@ -34,14 +34,14 @@ class Grants {
   struct Pending {
     wire::GrantItem item;
     DonorIndex donor = 0;
-    uint32_t ceiling = 0;
+    Ceiling ceiling;
     Instant due{};
     Sendings sendings;
     bool put_off = false;
   };
 
   channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);
-  void ask(Extent extent, CopyRef copy, uint32_t ceiling, wire::CopyId clone_of);
+  void ask(Extent extent, CopyRef copy, Ceiling ceiling, wire::CopyId clone_of);
 
   ExtentMap& map_;
   Fleet& fleet_;

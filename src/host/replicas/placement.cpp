@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 namespace farfence::host {
 namespace {
@@ -61,6 +62,47 @@ double safe_fill(const FleetView& fleet) {
   return fill;
 }
 
+FleetView cut_down_to(FleetView fleet, uint32_t largest_size) {
+  for (DonorView& donor : fleet) donor.capacity_extents = std::min(donor.capacity_extents, largest_size);
+  return fleet;
+}
+
+// At two copies each, in different domains, with every donor at the safe fill.
+double extents_admitted(const FleetView& fleet) {
+  std::map<uint32_t, double> domains;
+  double total = 0;
+  double widest = 0;
+  for (const DonorView& donor : fleet) {
+    if (donor.health > Health::silent || donor.draining) continue;
+    total += donor.capacity_extents;
+    widest = std::max(widest, domains[donor.domain] += donor.capacity_extents);
+  }
+  return std::min(total / 2, total - widest) * safe_fill(fleet);
+}
+
+// The others must be able to absorb the largest donor, so one that is far larger would hold them all down.
+// It counts as no larger than one of the next few, if the fleet then admits more.
+uint32_t largest_useful_size(const FleetView& fleet) {
+  constexpr size_t kSizesTried = 4;
+  constexpr double kClearlyMore = 1.01;
+  std::set<uint32_t, std::greater<>> sizes;
+  for (const DonorView& donor : fleet) {
+    if (donor.health != Health::gone && donor.capacity_extents != 0) sizes.insert(donor.capacity_extents);
+  }
+  uint32_t best = UINT32_MAX;
+  if (sizes.size() < 2) return best;
+  double most = extents_admitted(fleet);
+  sizes.erase(sizes.begin());
+  for (size_t tried = 0; tried < kSizesTried && !sizes.empty(); ++tried) {
+    const uint32_t size = sizes.extract(sizes.begin()).value();
+    if (const double admitted = extents_admitted(cut_down_to(fleet, size)); admitted > kClearlyMore * most) {
+      most = admitted;
+      best = size;
+    }
+  }
+  return best;
+}
+
 // With every donor filled to at least `level`: whether the fleet is within `fill` as a whole, and without any
 // one domain.
 bool stays_within(const FleetView& fleet, double level, double fill) {
@@ -91,26 +133,34 @@ double level_within(const FleetView& fleet, double fill) {
 
 }  // namespace
 
-uint32_t extents_allowed(const DonorView& donor, uint32_t ceiling) {
-  return static_cast<uint32_t>(uint64_t{donor.capacity_extents} * ceiling / wire::kFullCeiling);
+uint32_t Ceiling::on(const DonorView& donor) const {
+  if (donor.capacity_extents <= largest_size) return millionths;
+  return static_cast<uint32_t>(uint64_t{millionths} * largest_size / donor.capacity_extents);
 }
 
-bool has_room(const DonorView& donor, uint32_t ceiling) {
+uint32_t extents_allowed(const DonorView& donor, Ceiling ceiling) {
+  return static_cast<uint32_t>(uint64_t{donor.capacity_extents} * ceiling.on(donor) / wire::kFullCeiling);
+}
+
+bool has_room(const DonorView& donor, Ceiling ceiling) {
   return donor.committed_extents < extents_allowed(donor, ceiling);
 }
 
-uint32_t ceiling_for(const FleetView& fleet, Claim claim) {
+Ceiling ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
-  return static_cast<uint32_t>(level_within(fleet, safe_fill(fleet)) *
-                               (claim == Claim::batch ? kBatchShare : 1) * wire::kFullCeiling);
+  const uint32_t largest_size = largest_useful_size(fleet);
+  const FleetView counted = cut_down_to(fleet, largest_size);
+  const double part = level_within(counted, safe_fill(counted)) * (claim == Claim::batch ? kBatchShare : 1);
+  return {static_cast<uint32_t>(part * wire::kFullCeiling), largest_size};
 }
 
 uint64_t extents_within_ceiling(const FleetView& fleet) {
+  const FleetView counted = cut_down_to(fleet, largest_useful_size(fleet));
   double total = 0;
-  for (const DonorView& donor : fleet) {
+  for (const DonorView& donor : counted) {
     if (donor.health <= Health::silent && !donor.draining) total += donor.capacity_extents;
   }
-  return static_cast<uint64_t>(std::lround(total * safe_fill(fleet)) / 2);
+  return static_cast<uint64_t>(std::lround(total * safe_fill(counted)) / 2);
 }
 
 bool has_room_for_partners(const FleetView& fleet) {

@@ -120,7 +120,7 @@ std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
 }
 
 void Snapshot::start_cloning() {
-  const uint32_t ceiling = context_.fleet.ceiling(claim_);
+  const Ceiling ceiling = context_.fleet.ceiling(claim_);
   Replicas& child = *child_.replicas;
   // Afresh for each attempt, or a late clone from an earlier one could pass for a copy of the child's.
   child.record.fork = context_.fleet.next_fork();
