@@ -24,9 +24,12 @@ void add_counters(PartitionReport& sum, const PartitionReport& one) {
 
 }  // namespace
 
+bool EndedCounts::Entry::is_kept(Instant now) const { return !run.expired() || now - latest < kKeptFor; }
+
 void EndedCounts::add(const std::string& name, const std::shared_ptr<Run>& run, const PartitionReport& last,
                       Instant now) {
   Entry& entry = by_name_[name];
+  if (!entry.is_kept(now)) entry = {};
   add_counters(entry.counts, last);
   entry.run = run;
   entry.latest = now;
@@ -41,7 +44,7 @@ void EndedCounts::add(const std::string& name, const std::shared_ptr<Run>& run, 
 EndedCounts::ByName EndedCounts::read(Instant now) const {
   ByName counts;
   for (const auto& [name, entry] : by_name_) {
-    if (!entry.run.expired() || now - entry.latest < kKeptFor) counts[name] = entry.counts;
+    if (entry.is_kept(now)) counts[name] = entry.counts;
   }
   return counts;
 }

@@ -24,6 +24,8 @@ class EndedCounts {
     PartitionReport counts;
     std::weak_ptr<Run> run;
     Instant latest;
+
+    [[nodiscard]] bool is_kept(Instant now) const;
   };
 
   std::map<std::string, Entry> by_name_;
