@@ -83,6 +83,7 @@ enum class Refusal : uint32_t {
   reservation,  // The frames for a reservation cannot be had.
   invalid,
   host,  // The daemon is out of some resource of its own.
+  busy,  // Too many of the user's processes are attaching. The caller tries again.
 };
 
 struct Mailbox {

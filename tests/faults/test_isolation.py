@@ -1,9 +1,13 @@
 """What local users and other hosts cannot do. src/net/security_test.cpp covers the wire."""
 
+import contextlib
 import os
 import select
 import socket
 import struct
+import subprocess
+
+import pytest
 
 from local_cluster import FARFENCE, MiB, execute, farfence, flags, wait_until
 from record import Recorder
@@ -83,6 +87,16 @@ def test_a_pause_of_the_daemon_breaks_off_no_handshake(rig):
         rig.pause("host0")
         rig.resume("host0")
         assert not select.select([caller], [], [], 0.5)[0]
+
+
+def test_a_program_waits_its_turn_behind_a_burst_of_its_users(rig):
+    with contextlib.ExitStack() as burst:
+        for _ in range(512):  # As many as one user may have under way.
+            burst.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)).connect(str(rig.socket()))
+        late = rig.start(["true"], name="late")
+        with pytest.raises(subprocess.TimeoutExpired):
+            late.wait(timeout=1)
+    assert late.wait(timeout=30) == 0
 
 
 def test_bad_and_idle_callers_do_not_shut_the_door(rig):

@@ -1,5 +1,7 @@
 #include "client/evictor/daemon_socket.h"
 
+#include <utility>
+
 namespace farfence::client {
 namespace {
 
@@ -60,6 +62,14 @@ DaemonSocket::~DaemonSocket() {
 }
 
 MaybeFailure DaemonSocket::greet(const Invitation& invitation, std::span<int> received) {
+  for (;; sys(SYS_nanosleep, &kPatience, nullptr)) {
+    MaybeFailure failure = greet_once(invitation, received);
+    if (!std::exchange(daemon_busy_, false)) return failure;
+    sys(SYS_close, fd_);
+  }
+}
+
+MaybeFailure DaemonSocket::greet_once(const Invitation& invitation, std::span<int> received) {
   fd_ = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
   if (fd_ < 0) return kernel_failure("make a socket", fd_);
   const long result = sys_uninterrupted(SYS_connect, fd_, &invitation.socket, sizeof invitation.socket);
@@ -81,10 +91,13 @@ void DaemonSocket::say(std::span<const std::byte> message, std::span<const int> 
 MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
   channel::Answer answer;
   Packet in(&answer, sizeof answer, received.size());
-  const long result = sent_ < 0 ? sent_ : sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC);
-  if (result == 0 || result == -EPIPE || result == -ECONNRESET) {
+  const auto receive = [&] { return sys_uninterrupted(SYS_recvmsg, fd_, &in.header, MSG_CMSG_CLOEXEC); };
+  const long result = sent_ < 0 ? sent_ : receive();
+  const bool unheard = result == -EPIPE || result == -ECONNRESET;
+  if (unheard) receive();  // A busy daemon answers and hangs up without listening.
+  daemon_busy_ = answer.refusal == channel::Refusal::busy;
+  if (result == 0 || unheard)
     return Failure{FARFENCE_ERROR_UNREACHABLE, Message({"the host daemon hung up"})};
-  }
   if (result < 0) return kernel_failure("talk to the host daemon", result);
   if (answer.refusal != channel::Refusal::none) {
     return Failure{error_of(answer.refusal), Message({"the host daemon refuses: ", answer.reason.view()})};

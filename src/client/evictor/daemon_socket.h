@@ -34,10 +34,12 @@ class DaemonSocket {
   MaybeFailure await_answer(std::span<int> received = {});
 
  private:
+  MaybeFailure greet_once(const Invitation& invitation, std::span<int> received);
   void say(std::span<const std::byte> message, std::span<const int> descriptors);
 
   long fd_ = -1;
   long sent_ = 0;  // As sendmsg returned it.
+  bool daemon_busy_ = false;
 };
 
 }  // namespace farfence::client

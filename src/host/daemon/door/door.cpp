@@ -121,7 +121,7 @@ void Door::accept_caller(std::unique_lock<std::mutex>& lock) {
   host_.waits.on_accepted();
   Connection connection(std::move(accepted));
   if (users_.count(connection.user()) >= kHandshakesPerUser) {
-    connection.refuse(Refusal::limit, "too many of your processes are attaching at once");
+    connection.refuse(Refusal::busy, {});
     return;
   }
   users_.insert(connection.user());
