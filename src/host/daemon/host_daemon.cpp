@@ -89,11 +89,12 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   });
   auto recorded = recorded_runs(options.state_dir);
   FARFENCE_TRY(recorded);
+  // A process may fork as soon as it is taken over, and its child must find the socket.
+  auto socket = Door::listen_at(options.socket_path);
+  FARFENCE_TRY(socket);
   FARFENCE_TRY(processes.restore(std::move(*recorded), [&](int pid, const std::shared_ptr<Run>& run) {
     cgroups.take_in({pid, cache_of(run)});
   }));
-  auto socket = Door::listen_at(options.socket_path);  // A host that answers operators counts as ready.
-  FARFENCE_TRY(socket);
 
   WaitWatch waits(processes, socket->get());
   const auto operators =

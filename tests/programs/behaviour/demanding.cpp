@@ -117,6 +117,15 @@ void count_children() {
   }
 }
 
+// At the end of its input. The first child is the namespace's init, so the fork cannot be repeated.
+void fork_into_new_namespace() {
+  must(unshare(CLONE_NEWPID));
+  must(write(STDOUT_FILENO, "\n", 1));
+  char unused = 0;
+  must(read(STDIN_FILENO, &unused, 1));
+  conclude(fork_and_reap() > 0, "fork failed");
+}
+
 // From now on each child is made, cannot reach the daemon, and is reaped.
 void hide_the_daemon() { must(chroot("/proc/self/fdinfo")); }
 
@@ -203,11 +212,16 @@ void die_with_own_robust_list() {
 
 int main(int /*argc*/, char** argv) {
   using namespace behaviour;
-  const std::map<std::string, void (*)()> programs{
-      {"fork", fork_beside_faults},    {"replace", map_over_local_memory_beside_faults},
-      {"copy", copy_between_pages},    {"children", count_children},
-      {"inline", map_inline},          {"filter", allocate_under_own_filter},
-      {"signal", signal_every_thread}, {"robust", die_with_own_robust_list},
-      {"unforked", fail_to_fork},      {"overheard", fail_to_fork_beside_a_listener}};
+  const std::map<std::string, void (*)()> programs{{"fork", fork_beside_faults},
+                                                   {"replace", map_over_local_memory_beside_faults},
+                                                   {"copy", copy_between_pages},
+                                                   {"children", count_children},
+                                                   {"inline", map_inline},
+                                                   {"filter", allocate_under_own_filter},
+                                                   {"signal", signal_every_thread},
+                                                   {"robust", die_with_own_robust_list},
+                                                   {"namespace", fork_into_new_namespace},
+                                                   {"unforked", fail_to_fork},
+                                                   {"overheard", fail_to_fork_beside_a_listener}};
   programs.at(argv[1])();
 }

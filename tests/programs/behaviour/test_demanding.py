@@ -39,6 +39,18 @@ def test_a_restart_brings_no_signal_from_an_unknown_child(cluster):
     assert forker.returncode == 0, complaint
 
 
+def test_a_fork_into_a_new_namespace_outlasts_an_outage(cluster):
+    """The first process is taken over, and forks, long before the last."""
+    forkers = [cluster.spawn([*cluster.prefix(), DEMANDING, "namespace"]) for _ in range(30)]
+    for forker in forkers:
+        forker.stdout.readline()
+    cluster.kill("host0")
+    for forker in forkers:
+        forker.stdin.close()
+    cluster.up()
+    assert {forker.wait(timeout=60) for forker in forkers} == {0}
+
+
 @pytest.mark.skipif(find_library("mimalloc") != "libmimalloc.so.2", reason="needs mimalloc 2")
 @known_bug("mimalloc-disowns-its-blocks", shows="disowns")
 def test_mimalloc_knows_its_own_blocks(cluster):
