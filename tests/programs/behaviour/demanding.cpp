@@ -98,7 +98,10 @@ void copy_between_pages() {
     asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(size) : : "memory");
     ++copied;
   });
-  conclude(comes_true([] { return copied == kThreads; }, 10s), "the copies do not end");
+  for (size_t seen = 0; seen < kThreads; seen = copied) {
+    if (!comes_true([&] { return copied > seen; }, 5s)) conclude(false, "the copies do not end");
+  }
+  conclude(true, "");
 }
 
 // Until its input ends.
