@@ -10,9 +10,8 @@
 
 **Cost.** A run that has no frames for its children forks only as fast as each child writes its inheritance back, calls `exec` or exits. Other threads' memory calls wait with the `fork`.
 
-**Still open.** One child can exceed the limit and overdraft by the parent's resident pages, until it has written them back. Children that are stopped are not waited for, since they may be waiting for the parent, so several can do so together once they continue. Two fixes were weighed and not built:
+**A second fix.** That still let one child exceed the limit and overdraft by a whole heap. Its copies are now [bounded](guarded-pages.md), and a fork waits only for real memory.
 
-- Protecting the inherited pages would show each copy. But a new daemon tells clean pages by that protection, so it would drop dirty ones.
-- Having the parent write its pages back before any `fork` would cost a service seconds for a child that only calls `exec`.
+**Still open** (`parent-rewrites-outgrow-the-overdraft`). A parent that rewrites its heap leaves the old pages with its child, until that has written them back. To stop that, a service's writes to its own reservation would have to wait.
 
-**Test.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit`, in `tests/faults/test_fence.py`. The expected failure beside it is `test_a_forked_worker_stays_within_the_limit_and_overdraft`.
+**Tests.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit` and `test_a_forked_worker_stays_within_the_limit_and_overdraft`, in `tests/faults/test_fence.py`. The expected failure is `test_so_does_a_parent_that_rewrites_its_heap`.

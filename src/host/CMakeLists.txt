@@ -17,6 +17,7 @@ add_library(farfence_pager STATIC
   paging/fetching/loader.cpp
   paging/fetching/loader_ahead.cpp
   paging/fetching/prefetch.cpp
+  paging/inherited_pages.cpp
   paging/page_table.cpp
   paging/partition.cpp
   pools/pool.cpp

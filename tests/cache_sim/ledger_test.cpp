@@ -339,10 +339,11 @@ TEST_F(LedgerTest, ForkWaitsOnlyForRunningChildrenThatTheRunCannotAfford) {
     run_for(1s);
     Reader& child = start(run, 4000, parent.process.held());
     child.stopped = true;
-    EXPECT_EQ(parent.process.account().may_fork(), limit == 0);
-    EXPECT_TRUE(child.process.account().may_fork());
+    EXPECT_TRUE(parent.process.account().may_fork(100));
+    EXPECT_EQ(parent.process.account().may_fork(4000), limit == 0);
+    EXPECT_TRUE(child.process.account().may_fork(0));
     run_for(700ms);
-    EXPECT_TRUE(parent.process.account().may_fork());
+    EXPECT_TRUE(parent.process.account().may_fork(4000));
   }
 }
 

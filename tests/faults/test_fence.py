@@ -105,7 +105,6 @@ def test_a_launcher_and_its_service_do_not_overfill_their_cgroup(make_cgroup, ma
     assert run.process.poll() is None, "the launcher was killed"
 
 
-@pytest.mark.known_bug("second-fork-stalls-a-service", shows="the fork took", depends_on_timing=True)
 def test_a_service_that_has_an_idle_child_forks_again_at_once(make_rig):
     rig = make_rig(link="100Mbit")
     graph = Tenant(rig, "service", "fill 40", "fork-sleeper 60000", reserve="44M")
@@ -134,12 +133,18 @@ def test_forked_workers_hold_at_most_one_heap_beyond_their_limit(make_cgroup, ma
     assert peak <= 32 + 8 + 24 + 4, f"the run held {peak:.0f} MiB"
 
 
-@pytest.mark.known_bug("one-fork-outgrows-the-overdraft", shows="the run held")
 def test_a_forked_worker_stays_within_the_limit_and_overdraft(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(1024), make_rig(link="200Mbit")
     Tenant(rig, "pool", "fill 44", "fork-writer 60000", cgroup=cgroup, limit="48M")
     peak = max(samples(lambda: anonymous_mib(cgroup), 2))
     assert peak <= 48 + 8 + 4, f"the run held {peak:.0f} MiB"
+
+
+@pytest.mark.known_bug("parent-rewrites-outgrow-the-overdraft", shows="the run held", depends_on_timing=True)
+def test_so_does_a_parent_that_rewrites_its_heap(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(1024), make_rig(link="200Mbit")
+    Tenant(rig, "pool", "fill 44", "fork-sleeper 60000", "write", cgroup=cgroup, limit="48M")
+    assert (held := anonymous_mib(cgroup)) <= 48 + 8 + 4, f"the run held {held:.0f} MiB"
 
 
 def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):

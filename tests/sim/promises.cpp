@@ -11,8 +11,8 @@ constexpr Duration kRegainWithin = 100ms;
 
 // Whether only the donors can have the page's latest contents for good.
 bool rests_on_donors(const Process& process, Page page) {
-  return process.latest[page] != 0 && process.memory[page].state != Frame::State::writable &&
-         !process.in_outbox.contains(page) && !process.beyond_saving[page];
+  return process.latest[page] != 0 && !process.memory[page].dirty() && !process.in_outbox.contains(page) &&
+         !process.beyond_saving[page];
 }
 
 bool holds(const DonorNode& donor, const donor::layout::Body& body, const PageSealer& sealer,
@@ -227,7 +227,7 @@ void Promises::on_stopped(const Process& process, std::string_view reason) const
 void Promises::before_eviction(Process& process, Page page, channel::Action action) {
   if (!covers(process)) return;
   const Frame& frame = process.memory[page];
-  require(action == channel::Action::move ? frame.mapped() : frame.state != Frame::State::writable,
+  require(action == channel::Action::move ? frame.mapped() : !frame.dirty(),
           "two copies: page {} of {} is ordered out in the wrong way", page, process.name);
   const Watch& watch = watches_[{process.name, host_of(process).state().incarnation}];
   if (!watch.reservation_in_hand || !process.is_owner || process.program->is_flushing()) return;

@@ -28,9 +28,14 @@ void Account::give_back(uint64_t frames) {
   books_.ledger.give_back(member_, frames);
 }
 
-bool Account::may_fork() {
+bool Account::may_fork(uint64_t changes) {
   const std::scoped_lock lock(books_.mutex);
-  return books_.ledger.may_fork(member_);
+  return books_.ledger.may_fork(member_, changes);
+}
+
+void Account::end_grace() {
+  const std::scoped_lock lock(books_.mutex);
+  books_.ledger.back_inheritance(member_);
 }
 
 void Account::take_over() {

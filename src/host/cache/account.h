@@ -30,6 +30,8 @@ class Account final : public FrameAccount {
   ~Account() override;
 
   [[nodiscard]] uint64_t allowance() const override { return member_.notice.allowance; }
+  [[nodiscard]] uint64_t backed() const override { return member_.notice.backed; }
+  [[nodiscard]] uint64_t loose_copies() const override { return books_.ledger.loose_copies(); }
   [[nodiscard]] uint64_t held() const override { return member_.notice.held; }
   [[nodiscard]] uint64_t target() const override { return member_.notice.target; }
   [[nodiscard]] uint64_t reserved() const override { return member_.notice.reserved; }
@@ -37,7 +39,8 @@ class Account final : public FrameAccount {
   void ask(uint64_t frames) override;
   bool overdraw(uint64_t frames, Overdraft reach) override;
   void give_back(uint64_t frames) override;
-  bool may_fork() override;
+  bool may_fork(uint64_t changes) override;
+  void end_grace() override;
   void take_over() override;
   void set_pid(int pid) override;
   void report(const FrameUsage& usage) override;

@@ -30,6 +30,10 @@ class FrameAccount {
 
   // Frames in hand. Falls only through give_back.
   [[nodiscard]] virtual uint64_t allowance() const = 0;
+  // Those of them that the cache has set aside. The rest are a parent's pages, or an overdraft.
+  [[nodiscard]] virtual uint64_t backed() const = 0;
+  // How many more of its inherited pages a child may have copied.
+  [[nodiscard]] virtual uint64_t loose_copies() const = 0;
   // Frames in use, as last reported, less any that have been given back since.
   [[nodiscard]] virtual uint64_t held() const = 0;
   // The quota that the controller wants.
@@ -49,8 +53,11 @@ class FrameAccount {
   [[nodiscard]] virtual bool overdraw(uint64_t frames, Overdraft reach) = 0;
   virtual void give_back(uint64_t frames) = 0;
 
-  // False while the run's children hold more than it has frames for, and are giving them up.
-  [[nodiscard]] virtual bool may_fork() = 0;
+  // False while the run's children hold more pages that nobody shares than its overdraft, and are giving them
+  // up. `changes` rises at least by one for each page that this process copies or brings in.
+  [[nodiscard]] virtual bool may_fork(uint64_t changes) = 0;
+  // A new child is copying its pages, and so needs frames for them now.
+  virtual void end_grace() = 0;
   // The pages that it joined with are its own, from an earlier daemon, and not a parent's.
   virtual void take_over() = 0;
   // A child of fork joins before its number is known.

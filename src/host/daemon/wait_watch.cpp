@@ -4,6 +4,7 @@
 
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "host/daemon/fault_counts.h"
 
 namespace farfence::host {
 namespace {
@@ -19,18 +20,6 @@ bool has_sleepers(const Userfault& arena) {
 bool is_stopped(int pid) {
   const std::string state = word_in(fmt::format("/proc/{}/status", pid), "State:");
   return state == "T" || state == "t";
-}
-
-// The kernel counts a fault only once it is over, however often it was tried.
-uint64_t faults_completed(const std::string& task) {
-  const std::string stat = text_in(task + "/stat");
-  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-  std::string skipped;
-  uint64_t minor = 0;
-  uint64_t major = 0;
-  for (int field = 3; field < 10; ++field) fields >> skipped;  // As numbered in proc_pid_stat(5).
-  fields >> minor >> skipped >> major;
-  return minor + major;
 }
 
 }  // namespace

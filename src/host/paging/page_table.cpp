@@ -5,7 +5,10 @@
 namespace farfence::host {
 
 PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
-    : record_(replicas.record), map_(replicas.map), channel_(channel) {
+    : inherited(channel, replicas.record.fork != 0),
+      record_(replicas.record),
+      map_(replicas.map),
+      channel_(channel) {
   for (const Extent extent : replicas.map.open_extents()) {
     if (!written(extent)) continue;
     for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
@@ -21,6 +24,7 @@ void PageTable::set_state(Page page, PageState state) {
   ++counts_[static_cast<size_t>(state)];
   held_by_extent_.as<uint16_t>()[extent_of(page)] +=
       int{state != PageState::absent} - int{before != PageState::absent};
+  inherited.on_change(page, before, state);
   if (before == PageState::absent && state != before) mark_used(page);
   // The process takes a resident page that is not unprotected for a clean one, so the order matters.
   if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
 #include "host/replicas/repair.h"
 
@@ -74,6 +75,8 @@ class PageTable {
   // Adds the extent's mapped pages. None may be under an order or in a call.
   void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
   void copy_versions(Extent extent, PartitionRecord& child) const;
+
+  InheritedPages inherited;
 
  private:
   PartitionRecord& record_;

@@ -21,11 +21,14 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
   if (taking_over) eviction_.restore();
   restore_outbox(now);
+  InheritedPages& inherited = context_.table.inherited;
   for (const auto& [pages, dirty] : resident) {
     for (Page page = pages.first; page < pages.end(); ++page) {
-      if (!taking_over || is_far(context_.channel, page)) adopt(page, dirty);
+      if (!taking_over || is_far(context_.channel, page)) adopt(page, dirty || inherited.is_guarded(page));
     }
   }
+  if (!taking_over) inherited.guard(resident, context_.space, context_.frames);
+  inherited.start_counting();
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
   publish(now);

@@ -65,6 +65,7 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
     return {.pages = pages.count};
   }
   bool unprotect(PageRange /*pages*/) override { return true; }
+  bool protect(PageRange /*pages*/) override { return true; }
   bool poison(Page /*page*/) override { return false; }
   void wake(PageRange /*pages*/) override {}
   void wake_for_faults() override {}

@@ -50,8 +50,10 @@ class AddressSpace {
   // Maps pages, write-protected unless `writable`, and wakes the threads that wait for those mapped.
   virtual Installed install(PageRange pages, const std::byte* contents, bool writable) = 0;
   // Lets pages be written, and wakes their waiters. Protection is never put back, so the kernel's own
-  // protection bit always tells whether a mapped page is clean.
+  // protection bit tells whether a mapped page is clean, unless the channel has it as `guarded`.
   [[nodiscard]] virtual bool unprotect(PageRange pages) = 0;
+  // Only for guarded pages. False if it stopped at a mapping that is not far.
+  [[nodiscard]] virtual bool protect(PageRange pages) = 0;
   // Makes an absent page raise SIGBUS until it is discarded. False, and no effect, if it is mapped.
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
@@ -78,6 +80,8 @@ class Surroundings {
 
   // Some process has ended whose copies may not have been released yet.
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
+  // As the kernel counts them, with its copies on write.
+  [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
   virtual Result<ChildRecord> expect_child() = 0;
   // While a child is expected: from now on, only one thread at a time is in the partition.
   [[nodiscard]] virtual bool has_one_visitor() { return true; }

@@ -36,6 +36,11 @@ class Heap {
     void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));
     base_ = checked(mremap(base_, bytes(), bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, place));
   }
+  void shrink(size_t mib) {
+    const size_t kept = mib * kPagesPerMiB;
+    if (munmap(base_ + kept * kPageBytes, (pages_ - kept) * kPageBytes) != 0) std::abort();
+    pages_ = kept;
+  }
   // Writes every page and makes it read-only, again and again.
   void start_sealing() {
     sealer_ = std::jthread([this](const std::stop_token& stop) {
@@ -96,6 +101,22 @@ long start_child(Heap& heap, bool writes, long lifetime) {
   _exit(0);
 }
 
+// After so many milliseconds the child rewrites every page, checks them, and ends.
+long start_late_writer(Heap& heap, long delay) {
+  if (const pid_t child = fork(); child != 0) return child;
+  std::this_thread::sleep_for(std::chrono::milliseconds(delay));
+  heap.rewrite_newest_first();
+  heap.sweep(/*writing=*/false);
+  _exit(0);
+}
+
+// Waits for every child, and returns how many failed.
+long reap() {
+  long failures = 0;
+  for (int status = 0; wait(&status) > 0;) failures += status != 0 ? 1 : 0;
+  return failures;
+}
+
 // Returns once the child has filled memory of its own, and read it at random. It then sleeps.
 long start_worker(size_t mib) {
   std::array<int, 2> done{};
@@ -147,8 +168,14 @@ long obey(Heap& heap, const std::string& line) {
     });
   } else if (order == "scan" || order == "rewrite") {
     repeat([&heap, writing = order == "rewrite"] { heap.sweep(writing); });
-  } else if (order == "check") {
-    heap.sweep(/*writing=*/false);
+  } else if (order == "check" || order == "write") {
+    heap.sweep(order == "write");
+  } else if (order == "shrink") {
+    heap.shrink(number);
+  } else if (order == "fork-late-writer") {
+    return start_late_writer(heap, number);
+  } else if (order == "reap") {
+    return reap();
   } else if (order == "miss") {
     return static_cast<long>(heap.read_absent_page());
   } else if (order == "protect") {

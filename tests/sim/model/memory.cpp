@@ -73,6 +73,16 @@ bool Memory::unprotect(PageRange pages) {
   return true;
 }
 
+bool Memory::protect(PageRange pages) {
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    Frame& frame = frames_.at(page);
+    if (frame.state != State::writable) continue;
+    frame.state = State::write_protected;
+    frame.was_writable = true;
+  }
+  return true;
+}
+
 bool Memory::poison(Page page) {
   if (forking || page >= kPages || frames_[page].state != State::absent) return false;
   frames_[page].state = State::poisoned;

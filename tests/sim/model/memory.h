@@ -24,9 +24,11 @@ struct Frame {
   Word word = 0;
   State state = State::absent;
   bool pinned = false;
-  bool read_only = false;  // Its mapping. A page cannot be moved out of one.
+  bool was_writable = false;  // It has been write-protected since.
+  bool read_only = false;     // Its mapping. A page cannot be moved out of one.
 
   [[nodiscard]] bool mapped() const { return state >= State::write_protected; }
+  [[nodiscard]] bool dirty() const { return state == State::writable || was_writable; }
 };
 
 class Memory final : public host::AddressSpace {
@@ -46,6 +48,7 @@ class Memory final : public host::AddressSpace {
   [[nodiscard]] std::vector<host::ResidentRun> resident() const;
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
+  bool protect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 

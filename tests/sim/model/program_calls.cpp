@@ -155,7 +155,7 @@ void Program::freeze(PageRange pages) {
   ask(Kind::flush, pages, [this, pages, &holds](Refusal) {
     const bool all_clean = process_.channel().mailbox.value == 0;
     for (Page page = pages.first; all_clean && page < pages.end(); ++page) {
-      require(process_.memory[page].state != Frame::State::writable,
+      require(!process_.memory[page].dirty(),
               "latest write: page {} of {} can be written while it is held and copied", page, process_.name);
     }
     holds.writes[0] = PageRange{};

@@ -100,6 +100,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
+  bool protect(PageRange pages) override { return process_.memory.protect(pages); }
   bool poison(Page page) override;
   void wake(PageRange pages) override;
 

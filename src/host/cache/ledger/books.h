@@ -44,6 +44,7 @@ constexpr uint64_t enough_to_own(uint64_t reservation) {
 // What a partition and the ledger tell each other without the lock.
 struct Notice {
   std::atomic<uint64_t> allowance;
+  std::atomic<uint64_t> backed;
   std::atomic<uint64_t> target;
   std::atomic<uint64_t> reserved;
   std::atomic<uint64_t> held;   // As it last reported.
@@ -79,6 +80,8 @@ struct Member {
   // Pages for which the cache has set no frame aside: inherited ones, once their grace is over, and an
   // overdraft of a full cache. They count against its own target, and against no neighbour's.
   uint64_t debt = 0;
+  uint64_t changes = 0;           // Its own part of its run's.
+  uint64_t changes_at_birth = 0;  // Its run's.
 
   bool scanning = false;
   uint64_t valued = 0;  // Resident pages that may be used again, as opposed to a scan's leavings.
@@ -124,6 +127,7 @@ struct RunEntry {
   uint64_t quota = 0;  // By the controller. What the run does not use of it goes to others.
   uint64_t fair_share = 0;
   uint64_t allowance = 0;  // Of its members together.
+  uint64_t changes = 0;  // Pages that its parents had copied or brought in, by the time of their last forks.
   std::list<Member> members;
   Member* owner = nullptr;
 

@@ -169,6 +169,7 @@ void Ledger::set_allowance(Member& member, uint64_t allowance) {
   run.allowance += allowance - member.allowance;
   member.allowance = allowance;
   free_ -= static_cast<int64_t>(run.charge());
+  member.notice.backed = allowance;
   member.notice.allowance = member.used() + member.shared;
 }
 

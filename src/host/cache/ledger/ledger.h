@@ -36,7 +36,8 @@ class Ledger {
   void finish_restoring();
   void leave(Member& member);
   void judge_launcher(RunEntry& run, bool only_waits);
-  [[nodiscard]] bool may_fork(Member& parent);
+  [[nodiscard]] bool may_fork(Member& parent, uint64_t changes);
+  void back_inheritance(Member& child);
 
   void ask(Member& member, uint64_t frames);
   [[nodiscard]] bool overdraw(Member& member, uint64_t frames, Overdraft reach);
@@ -48,6 +49,9 @@ class Ledger {
   bool tick(Instant now);
 
   [[nodiscard]] uint64_t frames() const { return frames_; }
+  [[nodiscard]] uint64_t loose_copies() const {
+    return std::clamp<uint64_t>(frames_ / 16, kWorkingMinimum, 1024);
+  }
   [[nodiscard]] bool fenced() const { return !shared_queue_; }
   [[nodiscard]] bool is_full() const { return available() < frames_ / 16; }
   [[nodiscard]] std::list<RunEntry>& runs() { return runs_; }

@@ -32,6 +32,7 @@ Member& Ledger::join(RunEntry& run, int pid, uint64_t inherited, MemberRecord& r
   member.recorded_debt = std::min(record.inherited_debt.load(), inherited);
   member.wake = [] {};  // Its partition does not have the account yet.
   member.shared = inherited;
+  member.changes_at_birth = run.changes;
   if (inherited > 0 && run.members.size() > 1) member.earned = kWorkingMinimum;
   member.shared_until = now_ + kForkGrace;
   member.demand = kWorkingMinimum;
@@ -53,6 +54,7 @@ void Ledger::take_over(Member& member) {
   cover_debt(member, kUnlimited);
   member.shared = member.recorded_debt;
   member.shared_until = kNever;
+  member.changes_at_birth = 0;
   set_allowance(member, member.allowance);
   replan();
 }
@@ -90,15 +92,21 @@ void Ledger::judge_launcher(RunEntry& run, bool only_waits) {
   replan();
 }
 
-// A child can copy every page that it inherits, unseen. So a run has one fork's worth of debt at a time,
-// beyond its overdraft. A child that is stopped copies nothing, and may be waiting for its parent.
-bool Ledger::may_fork(Member& parent) {
-  auto relatives = parent.run->members | std::views::filter([&](const Member& member) {
+// A child's debt is real memory as far as it has copied those pages, which is bounded, or its parent has
+// replaced them. A child that is stopped may be waiting for its parent.
+bool Ledger::may_fork(Member& parent, uint64_t changes) {
+  RunEntry& run = *parent.run;
+  run.changes += minus_or_zero(changes, parent.changes);
+  parent.changes = std::max(parent.changes, changes);
+  auto relatives = run.members | std::views::filter([&](const Member& member) {
                      return &member != &parent && !member.stalled;
                    });
   const auto is_affordable = [&] {
     uint64_t owed = 0;
-    for (const Member& member : relatives) owed += member.shared + std::min(member.debt, member.excess());
+    for (const Member& member : relatives) {
+      owed += std::min(member.shared + std::min(member.debt, member.excess()),
+                       loose_copies() + run.changes - member.changes_at_birth);
+    }
     return owed <= overdraft_bound();
   };
   if (is_affordable()) return true;
@@ -106,6 +114,13 @@ bool Ledger::may_fork(Member& parent) {
   replan();
   for (Member& member : relatives) cover_debt(member, member.target);
   return is_affordable();
+}
+
+void Ledger::back_inheritance(Member& child) {
+  if (child.shared == 0 || child.shared_until == kNever) return;
+  end_grace(child);
+  replan();
+  cover_debt(child, child.target);
 }
 
 // Not when a member leaves, which all do in turn if the daemon gives up.

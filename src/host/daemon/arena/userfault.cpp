@@ -183,6 +183,12 @@ bool Userfault::unprotect(PageRange pages) {
   return true;
 }
 
+bool Userfault::protect(PageRange pages) {
+  uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+  return ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0;
+}
+
 bool Userfault::poison(Page page) {
   kernel::UffdioPoison request{.range = {address_of(page), kPageBytes}};
   return ioctl(fd_.get(), kernel::kUffdioPoison, &request) == 0;

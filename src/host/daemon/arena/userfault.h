@@ -52,6 +52,7 @@ class Userfault final : public AddressSpace {
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
+  bool protect(PageRange pages) override;
   bool poison(Page page) override;
   void wake(PageRange pages) override;
   void set_starved(bool starved) override { rounds_.suspend(starved); }

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/process.h"
+#include "host/daemon/fault_counts.h"
 #include "host/daemon/log_writer.h"
 
 namespace farfence::host {
@@ -61,6 +62,8 @@ void ServedProcess::set_process(int pid, Fd pidfd) {
   membership_.frames->set_pid(pid);
   ended_ = false;
 }
+
+uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::format("/proc/{}", pid_.load())); }
 
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();

@@ -91,6 +91,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
+  [[nodiscard]] uint64_t page_faults() const override;
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 
   HostServices& host_;

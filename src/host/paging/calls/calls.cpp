@@ -224,7 +224,9 @@ Refusal Calls::look_before_fork(Call& call, Instant now) {
 }
 
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
-  if (!call.begun && !context_.frames.may_fork()) return std::nullopt;
+  if (!call.begun &&
+      !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
+    return std::nullopt;
   if (!std::exchange(call.begun, true)) {
     snapshot_.reset();
     if (const Result<> allowed = check_limits(charged_); charged_ != 0 && !allowed)

@@ -157,6 +157,7 @@ void Eviction::follow_quota() {
 
 Instant Eviction::evict(bool pressed, Instant now) {
   follow_quota();
+  context_.table.inherited.review(context_.table, context_.frames);
   // However slow a pass that frees nothing, a fault that waits must see its end.
   if (now >= retry_pinned_at_ && in_vain_ && (busy_ || pressed)) {
     retry_pinned_at_ = now + kRetryPinned;
@@ -179,7 +180,7 @@ Instant Eviction::evict(bool pressed, Instant now) {
     for (const Page page : std::exchange(passed_over_, {})) context_.policy.put_back(page);
     if (!victims_.empty()) {
       issue_victims();
-    } else if (!exhausted_ && wanted != 0 && (outbox_.has_room() || seeks_clean_pages(now))) {
+    } else if (!exhausted_ && wanted != 0 && (may_move_more() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
     }
   }
@@ -190,18 +191,31 @@ bool Eviction::must_stay(Page page) const {
   return is_in_call(context_.table.state(page)) || context_.right_of_way.covers(page);
 }
 
+bool Eviction::may_move_more() const {
+  return outbox_.has_room() && context_.table.inherited.may_move_more(context_.table, context_.frames);
+}
+
+std::optional<Page> Eviction::next_victim() {
+  InheritedPages& inherited = context_.table.inherited;
+  if (context_.table.queued() <= kWorkingPages) return std::nullopt;
+  const auto copy =
+      inherited.has_many_copies(context_.frames) ? inherited.next_copy(context_.table) : std::nullopt;
+  if (!copy || must_stay(*copy)) return context_.policy.choose_victim();
+  context_.policy.forget(*copy);
+  return copy;
+}
+
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool clean_only = seeks_clean_pages(now);
-  const bool by_block = leaves_by_block();
+  const bool by_block = leaves_by_block() && !context_.table.inherited.has_many_copies(context_.frames);
   const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
     if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
-    if (!outbox_.has_room() && !clean_only) return;
-    const auto page =
-        context_.table.queued() > kWorkingPages ? context_.policy.choose_victim() : std::nullopt;
+    if (!may_move_more() && !clean_only) return;
+    const auto page = next_victim();
     if (!page) {
       exhausted_ = true;
       return;
@@ -250,7 +264,7 @@ unsigned Eviction::take_neighbours(Page page, uint64_t count) {
   PageState last = PageState::absent;
   for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
     const PageState state = must_stay(next) ? PageState::absent : context_.table.state(next);
-    if (state == PageState::clean || (state == PageState::dirty && may_write && outbox_.has_room())) {
+    if (state == PageState::clean || (state == PageState::dirty && may_write && may_move_more())) {
       context_.policy.forget(next);
       take(next);
       steps += state != last ? 1 : 0;
@@ -299,6 +313,9 @@ void Eviction::issue_victims() {
     ++step.pages.count;
     order.steps.at(steps - 1) = step;
     order.pages[index] = {.slot = victim.slot, .outcome = {}};
+  }
+  for (const channel::Step& each : std::span(order.steps).first(steps)) {
+    if (each.action == Action::move) context_.table.inherited.release(each.pages, context_.space);
   }
   order.step_count = steps;
   issue();

@@ -69,6 +69,8 @@ class Eviction {
   void show_if_reserved(Page page);
   void follow_quota();
   [[nodiscard]] bool must_stay(Page page) const;
+  [[nodiscard]] bool may_move_more() const;
+  std::optional<Page> next_victim();
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);

@@ -163,11 +163,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::dropping:
       return false;
     default:
-      return serve_mapped(fault);
+      return serve_mapped(fault, now);
   }
 }
 
-bool Faults::serve_mapped(const Fault& fault) {
+bool Faults::serve_mapped(const Fault& fault, Instant now) {
   const Page page = fault.page;
   if (!fault.protection) {
     // Nearly always the report is merely old. If the page has vanished unseen, its contents are unknown.
@@ -181,7 +181,15 @@ bool Faults::serve_mapped(const Fault& fault) {
   }
   const PageState state = context_.table.state(page);
   if (state == PageState::unprotecting) return true;
-  if (is_mapped_dirty(state)) return context_.space.unprotect({page, 1});
+  InheritedPages& inherited = context_.table.inherited;
+  const bool could_make_room =
+      context_.fork == ForkStage::none && (!eviction_.is_stuck(now) || eviction_.short_of_replicas());
+  if (could_make_room && !inherited.may_copy(page, context_.frames, now)) return false;
+  if (is_mapped_dirty(state)) {
+    if (!context_.space.unprotect({page, 1})) return false;
+    inherited.on_write(page);
+    return true;
+  }
   if (writes_must_wait()) return false;
   if (state == PageState::stuck_clean || context_.frozen()) return FirstWrites::lift_at_once(context_, fault);
   writes_->claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());

@@ -40,7 +40,7 @@ class Faults {
 
   // Each returns false if the fault must wait.
   bool try_serve(const Fault& fault, Instant now);
-  bool serve_mapped(const Fault& fault);
+  bool serve_mapped(const Fault& fault, Instant now);
   bool serve_absent(const Fault& fault, Instant now);
   bool serve_from_outbox(const Fault& fault);
   bool find_frame(bool write, Instant now);

@@ -26,6 +26,7 @@ struct NotingSpace : AddressSpace {
     woken.push_back(pages.first);
     return stop == Stop::none;
   }
+  bool protect(PageRange /*pages*/) override { return true; }
   bool poison(Page /*page*/) override { return false; }
   void wake(PageRange pages) override { woken.push_back(pages.first); }
 

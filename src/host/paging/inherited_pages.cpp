@@ -1,0 +1,92 @@
+#include "host/paging/inherited_pages.h"
+
+#include "host/paging/page_table.h"
+
+namespace farfence::host {
+namespace {
+
+// A write goes ahead after this long, since whatever keeps pages from leaving may be waiting for the writer.
+constexpr Duration kLongestWait = 500ms;
+constexpr size_t kLongestSearch = 64;
+
+// What lies between the runs is protected already, or absent. But a call fails at a mapping that is not far.
+void protect(std::span<const PageRange> runs, AddressSpace& space) {
+  if (runs.empty() || space.protect({runs.front().first, runs.back().end() - runs.front().first}) ||
+      runs.size() == 1)
+    return;
+  protect(runs.first(runs.size() / 2), space);
+  protect(runs.subspan(runs.size() / 2), space);
+}
+
+}  // namespace
+
+// The bits are set in any case, since the parent may have passed on protection of its own.
+void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& space,
+                           const FrameAccount& frames) {
+  if (guarded_ == nullptr) return;
+  std::vector<PageRange> dirty;
+  uint64_t inherited = 0;
+  for (const ResidentRun& run : resident) {
+    inherited += run.pages.count;
+    if (!run.dirty) continue;
+    dirty.push_back(run.pages);
+    for (Page page = run.pages.first; page < run.pages.end(); ++page) guarded_->set(page, true);
+  }
+  if (inherited > frames.loose_copies()) protect(dirty, space);
+}
+
+void InheritedPages::release(PageRange pages, AddressSpace& space) const {
+  if (guarded_ != nullptr && !guarded_->all(false, pages)) std::ignore = space.unprotect(pages);
+}
+
+void InheritedPages::review(const PageTable& table, const FrameAccount& frames) {
+  if (!counting_ || table.held() > frames.backed() + frames.loose_copies()) return;
+  counting_ = false;
+  own_.clear();
+}
+
+// A page that comes back from an order is pinned, and is not counted, since no wait would make it leave.
+void InheritedPages::follow(Page page, PageState before, PageState state) {
+  if (!is_mapped_dirty(state) && state != PageState::moving && guarded_->test(page))
+    guarded_->set(page, false);
+  if (!counting_) return;
+  if (!is_mapped(state)) {
+    own_.erase(page);
+  } else if (state == PageState::unprotecting || (is_queued(state) && !is_mapped(before))) {
+    own_.insert(page);
+  }
+}
+
+void InheritedPages::on_write(Page page) {
+  if (!is_guarded(page)) return;
+  guarded_->set(page, false);
+  if (counting_) own_.insert(page);
+}
+
+bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
+  const auto has_room = [&] { return own_.size() < frames.backed() + frames.loose_copies() / 2; };
+  if (!counting_ || own_.contains(page)) return true;
+  if (!has_room() && waiting_since_ == kNever) {
+    waiting_since_ = now;
+    frames.end_grace();
+  }
+  if (!has_room() && now - waiting_since_ < kLongestWait) return false;
+  waiting_since_ = kNever;
+  return true;
+}
+
+bool InheritedPages::may_move_more(const PageTable& table, const FrameAccount& frames) const {
+  return !counting_ ||
+         table.count(PageState::moving) + table.count(PageState::outbox) < frames.loose_copies() / 2;
+}
+
+std::optional<Page> InheritedPages::next_copy(const PageTable& table) {
+  for (size_t seen = 0; seen < std::min(own_.size(), kLongestSearch); ++seen) {
+    const auto next = own_.upper_bound(hand_);
+    hand_ = next != own_.end() ? *next : *own_.begin();
+    if (const PageState state = table.state(hand_); is_queued(state) && !is_in_call(state)) return hand_;
+  }
+  return std::nullopt;
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "host/cache/frame_account.h"
+#include "host/paging/process.h"
+
+namespace farfence::host {
+
+enum class PageState : uint8_t;
+class PageTable;
+
+// A child of fork shares its pages with its parent, and they cost nothing until it copies one by writing to
+// it. So they are write-protected, even the dirty ones, and while the cache has no frames for them all, the
+// child's own pages are counted. Beyond a few, those leave first, and a further copy waits until they have.
+class InheritedPages {
+ public:
+  InheritedPages(channel::Channel& channel, bool is_child)
+      : guarded_(is_child ? &channel.guarded : nullptr) {}
+
+  // For a new child, once its pages have been entered, and before it runs any of the program's code.
+  void guard(std::span<const ResidentRun> resident, AddressSpace& space, const FrameAccount& frames);
+  // Whether the page is dirty, whatever its protection says.
+  [[nodiscard]] bool is_guarded(Page page) const { return guarded_ != nullptr && guarded_->test(page); }
+  // Spares the evictor a fault for each of the pages that it is about to move.
+  void release(PageRange pages, AddressSpace& space) const;
+
+  // The pages that are mapped now count as shared.
+  void start_counting() { counting_ = guarded_ != nullptr; }
+  // Stops once the process has frames for nearly all that it holds.
+  void review(const PageTable& table, const FrameAccount& frames);
+  void on_change(Page page, PageState before, PageState state) {
+    if (guarded_ != nullptr) follow(page, before, state);
+  }
+  // A dirty page has lost its protection.
+  void on_write(Page page);
+
+  // For a write to a protected page.
+  [[nodiscard]] bool may_copy(Page page, FrameAccount& frames, Instant now);
+  // A shared page is copied as it leaves, so few are in the outbox at a time.
+  [[nodiscard]] bool may_move_more(const PageTable& table, const FrameAccount& frames) const;
+  [[nodiscard]] bool has_many_copies(const FrameAccount& frames) const {
+    return own_.size() > frames.backed() + frames.loose_copies() / 4;
+  }
+  // One of its own that is in the replacement queue. They take turns by address.
+  std::optional<Page> next_copy(const PageTable& table);
+
+ private:
+  void follow(Page page, PageState before, PageState state);
+
+  channel::PageBits* guarded_;  // Null unless it is a child.
+  bool counting_ = false;
+  absl::btree_set<Page> own_;  // Mapped, and loaded or written since the count began.
+  Page hand_ = 0;
+  Instant waiting_since_ = kNever;
+};
+
+}  // namespace farfence::host

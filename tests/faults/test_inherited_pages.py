@@ -1,0 +1,50 @@
+"""A child of fork copies its parent's pages only as far as its run can afford, and loses none of them."""
+
+from local_cluster import wait_until
+from runs import restart_host
+from tenants import Tenant, anonymous_mib, make_cgroup, samples
+
+__all__ = ["make_cgroup"]
+
+
+def test_a_restart_takes_none_of_its_dirty_pages_for_clean(make_rig):
+    """They are write-protected, as clean ones are, and the donors have never had them."""
+    rig = make_rig(cache="256M")
+    job = Tenant(rig, "job", "fill 32")
+    job.pid = job.do("delegate")
+    restart_host(rig)
+    rig.cli("set", "job", "--limit", "4M")
+    wait_until(lambda: job.mib() < 4)
+    job.do("check")
+
+
+def test_nor_does_it_in_a_grandchild_that_is_too_small_to_be_protected_itself(make_rig):
+    rig = make_rig(cache="256M")
+    job = Tenant(rig, "job", "fill 32", "delegate", "shrink 2")
+    job.pid = job.do("delegate")
+    restart_host(rig)
+    rig.cli("set", "job", "--limit", "1M")
+    wait_until(lambda: job.mib() < 1)
+    job.do("check")
+
+
+def test_workers_that_begin_to_write_only_later_are_paged_in_their_cgroup(make_cgroup, make_rig):
+    """Their forks wait for nothing, and their copies would come to twice the cgroup's limit."""
+    cgroup, rig = make_cgroup(128), make_rig(cache="256M", link="1Gbit")
+    pool = Tenant(rig, "pool", "fill 48", cgroup=cgroup, limit="56M")
+    for _ in range(4):
+        pool.do("fork-late-writer 500")
+    peak = max(samples(lambda: anonymous_mib(cgroup), 3))
+    assert peak <= 56 + 32, f"the run held {peak:.0f} MiB"
+    assert pool.do("reap") == 0, "a worker failed"
+
+
+def test_a_fork_waits_once_the_parent_has_replaced_what_its_children_hold(make_cgroup, make_rig):
+    """The overdraft is 8 MiB, and they have under 4 of local memory."""
+    cgroup, rig = make_cgroup(1024), make_rig(link="1Gbit")
+    job = Tenant(rig, "job", "fill 24", cgroup=cgroup, limit="32M")
+    peak = 0
+    for _ in range(6):
+        job.do("fork-sleeper 60000", "write")
+        peak = max(peak, anonymous_mib(cgroup))
+    assert peak <= 32 + 8 + 24 + 4, f"the run held {peak:.0f} MiB"
