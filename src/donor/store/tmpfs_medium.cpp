@@ -1,5 +1,6 @@
 #include "donor/store/tmpfs_medium.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -214,15 +215,22 @@ bool TmpfsMedium::nameless() const { return stat_of(file_.get()).st_nlink == 0; 
 Result<Fd> TmpfsMedium::make_successor(const std::filesystem::path& path) const {
   std::error_code reported_below;
   std::filesystem::create_directories(path.parent_path(), reported_below);
-  auto file = open_locked(path);
-  FARFENCE_TRY(file);
-  if (stat_of(file->get()).st_dev != stat_of(file_.get()).st_dev) return fail("it is on another file system");
-  if (layout::Header other; pread(file->get(), &other, sizeof other, 0) != 0 &&
+  const auto occupant = open_locked(path);
+  FARFENCE_TRY(occupant);
+  if (stat_of(occupant->get()).st_dev != stat_of(file_.get()).st_dev)
+    return fail("it is on another file system");
+  if (layout::Header other; pread(occupant->get(), &other, sizeof other, 0) != 0 &&
                             other.identity != layout::View(*this).front().header.identity) {
     return fail("another store has taken its place");
   }
-  if (ftruncate(file->get(), 0) != 0 || ftruncate(file->get(), std::ssize(bytes())) != 0)
+  // Whoever put that file there may still be writing to it.
+  std::string draft = path.string() + ".XXXXXX";
+  Fd file(mkostemp(draft.data(), O_CLOEXEC));
+  const absl::Cleanup unless_renamed = [&] { unlink(draft.c_str()); };
+  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0 || ftruncate(file.get(), std::ssize(bytes())) != 0 ||
+      rename(draft.c_str(), path.c_str()) != 0) {
     return fail_errno("cannot make it again");
+  }
   return file;
 }
 
