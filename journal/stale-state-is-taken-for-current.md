@@ -10,6 +10,6 @@
 
 **Cost.** After a crash, a state cannot be moved to another file system. It can still be renamed.
 
-**What is left,** by reading. A copy that is under way as the daemon stops can pass. So can a stale copy that is written back over the original's own files.
+**Since then,** [the channel shows up](restored-state-and-identity.md) a stale copy that passes these checks.
 
 **Tests.** `test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone`, in `tests/faults/test_lookalikes.py`, and `test_a_state_leaves_its_file_system_after_an_orderly_stop`.

@@ -1,11 +1,11 @@
-# Donors refuse a host that rebooted and moved before they heard it (open)
+# Donors refused a host that rebooted and moved before they heard it
 
 **Found by:** the test of [missed moves](donor-that-missed-a-move-refuses-host.md), which a model wrote. It failed in one full run of two.
 
-**How it shows.** A daemon lived for 28 ms after a reboot, and no donor answered it. It was restarted at a new address. Two running donors refused the host, and an allocation was refused.
+**How it showed.** A daemon lived for 28 ms after a reboot, and no donor answered it. It was restarted at a new address. Two running donors refused the host, and an allocation was refused.
 
-**Cause,** inferred from the log. Those donors had heard an earlier boot at an earlier address, and never the boot that moved.
+**Cause.** A donor refused any boot from another home for 10 s after it had heard the last, before it asked whether the newcomer had succeeded that one. A move and then a reboot did the same.
 
-**No fix has been built.**
+**Fix.** A boot that knows how far the last one got is let in as if it had the same home. That is no weaker: it could have ended that boot before it moved.
 
-**Test,** which fails when the timing is so: `test_a_donor_misses_a_hosts_moves_and_reboots[move reboot reboot move reboot]`. Its form `[reboot move]` has the same steps, and the same mark.
+**Test.** `test_running_donors_miss_a_hosts_move_or_reboot` in `tests/faults/test_identity.py` cuts the host off for the step in between. A unit test had asked for the refusal, and now asks for the opposite.

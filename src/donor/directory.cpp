@@ -135,7 +135,7 @@ void Directory::note_arrival(const Peer& peer) {
     if (&other != &peer && other.identity == peer.identity)
       moved |= std::exchange(other.size.configured_extents, 0) != 0;
   }
-  if (moved) update_listing();
+  if (moved || peer.listed) update_listing();
 }
 
 void Directory::list(Peer& peer) {
@@ -157,9 +157,10 @@ void Directory::update_listing() {
     for (const Address address : addresses)
       sizes.push_back(address == self_ ? wire::DonorSize() : peers_.at(address).size);
   }
-  listing_.digest = XXH3_64bits_withSeed(addresses.data(), std::span(addresses).size_bytes(),
-                                         XXH3_64bits(sizes.data(), std::span(sizes).size_bytes())) |
-                    1;
+  uint64_t seed = XXH3_64bits(sizes.data(), std::span(sizes).size_bytes());
+  // So that hosts look again at an address that has another store.
+  for (const auto& [address, peer] : peers_) seed += peer.listed ? peer.identity : 0;
+  listing_.digest = XXH3_64bits_withSeed(addresses.data(), std::span(addresses).size_bytes(), seed) | 1;
 }
 
 }  // namespace farfence::donor

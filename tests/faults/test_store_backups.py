@@ -52,7 +52,7 @@ def test_a_backups_records_are_older_than_its_pages(make_rig, good_copy):
     if good_copy == "is gone":
         rig.restart("donor1", empty=True)
     rig.start_node("donor0")
-    wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_damaged"), what="the child's pages to be found")
+    wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_damaged"), what="foreign pages to be found")
     if good_copy == "is gone":
         wait_until(lambda: rig.node("host0").get("lost_bytes_total"), PATIENCE, what="the loss to be reported")
         return
@@ -61,9 +61,25 @@ def test_a_backups_records_are_older_than_its_pages(make_rig, good_copy):
     assert ask(program, "check") == "0 are wrong"
 
 
-def test_status_names_donors_that_run_on_copies_of_one_store(make_rig):
-    rig = make_rig(donors=3, donor_mib=64)
-    rig.kill("donor2")
+def test_a_donor_on_a_copy_of_anothers_store_is_named_and_is_used_once_it_is_emptied(make_rig):
+    rig = make_rig(donors=2, donor_mib=64)
     execute(["cp", "--sparse=always", rig.store("donor0"), rig.store("donor2")])
-    rig.start_node("donor2")
+    rig.add_donor(64)
     assert "donor0, donor2" in str(rig.await_problem("STORE_SHARED")["problems"])
+    rig.outlast_grace()  # The host takes it for another address of donor0.
+    rig.restart("donor2", empty=True)
+    rig.wait_for(lambda status: not status["problems"] and len(rig.entry(status, "host0")["donors"]) == 3)
+
+
+def test_a_restorer_that_is_still_writing_shares_no_file_with_the_donor(make_rig):
+    """As tar does, it puts a new file at the path, and goes on filling that."""
+    rig = make_rig(donors=2, donor_mib=128)
+    rig.clean_recorder()
+    backup = rig.copy_store("donor0")
+    with open(backup, "r+b") as restorer:
+        backup.replace(rig.store("donor0"))
+        wait_until(lambda: rig.logs()["donor0"].count("listens on") == 2, what="the store to be written back")
+        restorer.seek(store.BODIES)
+        restorer.write(bytes(4 * store.BODY_BYTES))
+    rig.restart("donor1", empty=True)
+    rig.verify()

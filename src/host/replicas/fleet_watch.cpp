@@ -168,7 +168,8 @@ void Fleet::on_directory(size_t count, wire::Reader reader) {
   const auto sizes = reader.take<wire::DonorSize>(addresses.size());
   for (size_t index = 0; index < addresses.size(); ++index) {
     const Address address = addresses[index];
-    if (address == Address{} || aliases_.contains(address)) continue;
+    if (address == Address{}) continue;
+    aliases_.erase(address);  // The list has changed, so another store may be there now.
     const auto donor = find(address) ? find(address) : add(address);
     if (!donor || record_.donors[*donor].identity != 0 || sizes.empty() || sizes[index] == wire::DonorSize())
       continue;

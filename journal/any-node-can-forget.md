@@ -1,0 +1,7 @@
+# Any node can forget a host (open)
+
+**Found** by a model, reading the protocol. Operators' commands need only the cluster key, which every node has. So root on any node can destroy a host's pages with `forget --force`, once no donor has heard that host for 10 s.
+
+**Not fixed.** It takes a second key that only operators have, which every fleet would have to be given.
+
+**Test.** `test_the_key_that_every_node_has_frees_no_hosts_pages` in `tests/faults/test_after_a_loss.py` is expected to fail.

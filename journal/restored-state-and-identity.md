@@ -1,0 +1,15 @@
+# A state that was restored from a backup gave zeros
+
+**Found** by two models. One read that a stale `state-dir` could be written back over the original's own files. The other restored both `state-dir` and `identity-dir` into new files, and a program read zeros from pages that it had written.
+
+**Cause.** [Every guard](stale-state-is-taken-for-current.md) compared one file with another, and a backup can restore them all.
+
+**Fix.** The daemon counts the changes to a process's versions in its record, and then in its channel, which no backup has. The next daemon kills a process whose record is behind, and logs why. It refuses to start if the host's file is older than a record.
+
+**Rejected.** Refusing to start on a channel's word, since a program can write there, and could then keep every other waiting. A file's change time, which `chown` and a new label alter too.
+
+**Cost.** Three stores for each page written back. The program is killed even if its latest state still exists elsewhere.
+
+**What is left,** by reading. A process that has only allocated or freed memory since the backup, and written nothing back, is not noticed. Nor is a state that is overwritten under a running daemon.
+
+**Test.** `test_an_old_state_that_is_written_over_the_original_is_not_served` in `tests/faults/test_lookalikes.py`.
