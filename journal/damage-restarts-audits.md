@@ -6,6 +6,9 @@
 
 **Fix.** Jobs go round the queue, so one pass finds and mends all the damage, and a second confirms it. An answer from a newer generation no longer holds up the next request.
 
-**Cost.** None. Every find still costs an audit of all the donor's copies, but finds share them.
+**At ten times the size** that was not enough. With 640 GiB of sparse memory and 92,000 damaged copies, 7,100 were mended in 87 s: each find made the host go through all its extents.
+Now the loss of a page that the donor has not checked since its start leaves the generation as it is. No audit can have vouched for that page, and the audit that follows a start checks it. The same run then took 32 s.
 
-**Tests.** `test_a_store_with_a_damaged_page_in_every_copy_is_mended` in `tests/faults/test_repair_progress.py`.
+**Cost.** None. Damage to a page that has been checked still costs an audit of all the donor's copies, but such finds share them.
+
+**Tests.** `test_a_store_with_a_damaged_page_in_every_copy_is_mended` in `tests/faults/test_repair_progress.py`, and `DamageThatNoAuditCanHaveMissedCallsForNoOther`.

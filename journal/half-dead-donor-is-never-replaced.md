@@ -12,3 +12,5 @@ So a donor that is silent for over a tenth of the time is replaced.
 **Tests.** `test_a_donor_that_runs_for_a_moment_every_two_seconds_is_replaced` in `tests/faults/test_repair_progress.py`.
 
 **A first try** tolerated nothing. Eight quick restarts then started a repair, which `test_a_flapping_donor_starts_no_repair_of_pages_at_rest` forbids.
+
+**At ten times the size,** with 2.5 GiB written, everything had two copies after 32 s. One run, on four shared cores.

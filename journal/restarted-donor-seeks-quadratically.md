@@ -8,3 +8,5 @@
 A page in swap counts as absent, and is mapped by its first read.
 
 **Test.** `TmpfsMedium.MapsWhatExistsInShortStepsAndFillsNoHole` measures how far any seek walks, so it needs no clock.
+
+**At four times the size,** with 18.75 GiB on each of two donors, the longest write took 13 ms before the restart and 11 ms after it, at 199 and 205 MiB/s. One run. Ten times would have needed 94 GiB of tmpfs.

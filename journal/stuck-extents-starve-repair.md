@@ -6,7 +6,9 @@
 
 **Fix.** Jobs go round the queue. When the host's 16 jobs are all taken, a process whose sync has failed starts none for 20 ms, so that its neighbours get some.
 
-A move that began on a queued extent could also be counted twice against those 16, for good. It now leaves the queue. That, and the starving of neighbours, were read from the code, and have no test.
+A move that began on a queued extent could also be counted twice against those 16, for good. It now leaves the queue. `AMoveOfAnExtentThatIsQueuedForRepairCountsOnce` loses two of them without that. The starving of neighbours was read from the code, and has no test.
+
+**At ten times the size,** with ten programs of 100 GiB and one page written in each extent, all that was within reach had two copies after about 110 s, at a pace that did not fall. One run, on four shared cores.
 
 **Cost.** None measured.
 

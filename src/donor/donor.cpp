@@ -180,6 +180,7 @@ Status Donor::serve_grant(Exchange& exchange) {
   std::vector<wire::GrantItem> items(asked->begin(), asked->end());
   frees_.grant(exchange.request.caller, exchange.header, *grant, items);
   grants_refused_ += count_with(items, Status::no_room);
+  exchange.wants_tick = count_with(items, Status::working) != 0;
   return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
 }
 

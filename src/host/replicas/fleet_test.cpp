@@ -411,15 +411,15 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   repairs_run_ = false;
   donors_[0].committed = 2 * kExtents;
   ASSERT_TRUE(run_until([&] { return !fleet_.moves().empty(); }, 10s));
-  while (fleet_.moves().size() > 6) ASSERT_TRUE(fleet_.claim_move(0));
+  while (fleet_.moves().size() > 4) ASSERT_TRUE(fleet_.claim_move(0));
 
   for (Extent extent = 0; extent < kExtents; ++extent) replicas_.record.extents[extent].written = true;
+  for (Extent extent = 0; extent <= 8; ++extent)  // As many as may be repaired at once.
+    replicas_.map.set_complete(extent, replicas_.map.copies(extent)[0].id(), false);
   donors_[0].committed = 0;
   donors_[1].draining = true;
   fleet_.suspect(1);
   ASSERT_TRUE(run_until([&] { return replicas_.map.view()[1].draining; }, 10ms));
-  for (Extent extent = 0; extent <= 8; ++extent)  // As many as may be repaired at once.
-    replicas_.map.set_complete(extent, replicas_.map.copies(extent)[0].id(), false);
   repairs_run_ = true;
   run_for(20s);
   int jobs = 0;
