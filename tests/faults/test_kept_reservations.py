@@ -126,6 +126,16 @@ def test_a_helper_in_the_background_does_not_get_it_when_the_service_waits_for_a
     assert_keeps(lambda: reserved_mib(rig, graph.process), 40, seconds=1.5)
 
 
+@pytest.mark.known_bug("snapshot-child-has-only-a-window", shows="the child has only")
+def test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation(rig):
+    """It reads its heap at random, on a host with twice that much cache to spare."""
+    graph = Tenant(rig, "service", "fill 16", reserve="16M", limit="16M")
+    graph.pid = graph.do("delegate")
+    graph.do("serve")
+    wait_until(lambda: sum(each["pages_read"] for each in rig.partitions()) > 8000 or graph.mib() < 2)
+    assert graph.mib() >= 8, f"the child has only {graph.mib():.1f} MiB"
+
+
 @pytest.mark.known_bug("new-reservation-waits-for-neighbours", shows="cannot reserve")
 def test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames(rig):
     stopped_hog(rig, 96)
