@@ -12,4 +12,4 @@
 
 **What is left,** by reading. A process that has only allocated or freed memory since the backup, and written nothing back, is not noticed. Nor is a state that is overwritten under a running daemon.
 
-**Test.** `test_an_old_state_that_is_written_over_the_original_is_not_served` in `tests/faults/test_lookalikes.py`.
+**Tests.** `test_an_old_state_that_is_written_over_the_original_is_not_served` and `test_a_state_and_an_identity_from_one_backup_serve_no_old_page` in `tests/faults/test_lookalikes.py`.

@@ -139,3 +139,18 @@ def test_an_old_state_that_is_written_over_the_original_is_not_served(rig, files
     assert program.wait(PATIENCE) == -signal.SIGKILL
     rig.recorder()
     rig.verify()
+
+
+def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
+    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+    assert next_line(program) == "ready"
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    disk, state = rig.image_of("host0"), rig.memory / "backup"
+    execute(["cp", "--archive", "--sparse=always", rig.state("host0"), state])
+    assert start_host(rig) is None
+    assert ask(program, "write") == RIGHT
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    shutil.rmtree(rig.state("host0"))
+    assert start_host(rig, identity_dir=disk, state_dir=state) is None
+    assert "an old copy" in rig.logs()["host0"], "served from an old state"
+    assert program.wait(PATIENCE) == -signal.SIGKILL
