@@ -89,9 +89,10 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
 
 bool Directory::forget(Address address) {
   const std::lock_guard lock(mutex_);
-  const bool known = peers_.erase(address) > 0;
+  const auto peer = peers_.extract(address);
+  if (peer && peer.mapped().seed) peers_[address].seed = true;
   update_listing();
-  return known;
+  return !peer.empty();
 }
 
 std::vector<Directory::Call> Directory::take_due(Instant now) {

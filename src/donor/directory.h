@@ -47,7 +47,7 @@ class Directory {
   void add_seed(Address address);
   void on_heartbeat(const Entry& from, Instant now);
   void on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> hearsay, Instant now);
-  // False if it was not known.
+  // False if it was not known. A seed is still called, since a donor that starts there may know of no other.
   bool forget(Address address);
 
   // The heartbeats to send now.

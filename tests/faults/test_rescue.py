@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import store
-from local_cluster import MiB, flags, wait_until
+from local_cluster import MiB, farfence, flags, wait_until
 from record import PATIENCE
 from rig import Rig
 from test_ailing import rules
@@ -207,6 +207,16 @@ def test_donors_that_restart_after_their_only_seed_is_lost_find_each_other(own_n
     destroy(rig, "donor0")
     rig.restart("donor1", "donor2")
     await_rescue(rig)
+
+
+def test_an_only_seed_that_was_forgotten_can_join_again(own_network, make_cluster):
+    rig = make_cluster(OneSeed, donors=3)
+    rig.outlast_grace()
+    destroy(rig, "donor0")
+    by_another = flags(config="/dev/null", key_file=rig.dir / "key", seeds=[rig.address("donor1")])
+    wait_until(lambda: farfence("forget", *by_another, "donor0", "--force", check=False).returncode == 0, PATIENCE)
+    rig.start_node("donor0")
+    rig.wait_for(lambda status: len(status["donors"]) == 3 and len(status["hosts"]) == 1)
 
 
 def test_a_donor_that_missed_the_hosts_reboot_takes_rescues(make_rig):
