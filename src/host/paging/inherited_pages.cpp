@@ -18,6 +18,12 @@ void protect(std::span<const PageRange> runs, AddressSpace& space) {
   protect(runs.subspan(runs.size() / 2), space);
 }
 
+// Shared pages stay in memory even if the parent gives up its frames for the child. So a child that has pages
+// to give up needs its frames for those.
+uint64_t frames_for_copies(const FrameAccount& frames) {
+  return frames.allowance() > frames.target() + frames.loose_copies() ? 0 : frames.backed();
+}
+
 }  // namespace
 
 // The bits are set in any case, since the parent may have passed on protection of its own.
@@ -64,7 +70,7 @@ void InheritedPages::on_write(Page page) {
 }
 
 bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
-  const auto has_room = [&] { return own_.size() < frames.backed() + frames.loose_copies() / 2; };
+  const auto has_room = [&] { return own_.size() < frames_for_copies(frames) + frames.loose_copies() / 2; };
   if (!counting_ || own_.contains(page)) return true;
   if (!has_room() && waiting_since_ == kNever) {
     waiting_since_ = now;
@@ -78,6 +84,10 @@ bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
 bool InheritedPages::may_move_more(const PageTable& table, const FrameAccount& frames) const {
   return !counting_ ||
          table.count(PageState::moving) + table.count(PageState::outbox) < frames.loose_copies() / 2;
+}
+
+bool InheritedPages::has_many_copies(const FrameAccount& frames) const {
+  return own_.size() > frames_for_copies(frames) + frames.loose_copies() / 4;
 }
 
 std::optional<Page> InheritedPages::next_copy(const PageTable& table) {

@@ -41,9 +41,7 @@ class InheritedPages {
   [[nodiscard]] bool may_copy(Page page, FrameAccount& frames, Instant now);
   // A shared page is copied as it leaves, so few are in the outbox at a time.
   [[nodiscard]] bool may_move_more(const PageTable& table, const FrameAccount& frames) const;
-  [[nodiscard]] bool has_many_copies(const FrameAccount& frames) const {
-    return own_.size() > frames.backed() + frames.loose_copies() / 4;
-  }
+  [[nodiscard]] bool has_many_copies(const FrameAccount& frames) const;
   // One of its own that is in the replacement queue. They take turns by address.
   std::optional<Page> next_copy(const PageTable& table);
 
