@@ -6,13 +6,13 @@
 
 **Fix.** The evictor follows. It takes the program's user and group ids, drops its supplementary groups, and keeps no capability that
 the program has given up. In a run, `setuid`, its relatives and `capset` return only after that. It also reads the first thread's identity about once a second, which covers the
-library alone and inline calls.
+library alone and inline calls. `seteuid` and `setegid` were at first left out, as a model found by reading.
 
 | Choice | Instead of | Why |
 |---|---|---|
 | Follow | Becoming `nobody` at the start | Any process of that user could then kill a root program through the thread |
 | Change nothing until the program has | Dropping capabilities at the start | A service's filter may kill for `capset` |
-| Replace six functions by name | Detours | With threads, libc takes the call's number from memory |
+| Replace eight functions by name | Detours | With threads, libc takes the call's number from memory |
 | Put the dumpable flag back | | Linux clears it for the whole process when any thread changes its ids, and servers set it again after their own change |
 | Keep the thread's seccomp filter | | It does not follow `chroot`, and may follow late |
 

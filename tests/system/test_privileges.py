@@ -59,6 +59,14 @@ def test_in_a_run_it_has_followed_when_the_call_returns(cluster, change):
     assert_it_pages_and_may_still_dump_core(program)
 
 
+@pytest.mark.parametrize("change", ["os.seteuid(4101)", "os.setegid(4101)",
+                                    "os.seteuid(4102); os.seteuid(0); os.setegid(4101); os.seteuid(4101)"])
+def test_so_it_has_after_a_change_of_effective_ids(cluster, change):
+    program = start(cluster, cluster.prefix(), change)
+    assert len({(users, groups) for users, groups, *_ in privileges(program.pid)}) == 1
+    assert_it_pages_and_may_still_dump_core(program)
+
+
 @pytest.mark.parametrize("change", ["setuid", "capset", "after chroot"])
 def test_with_the_library_alone_it_follows_by_itself(cluster, change):
     program = start(cluster, [], CHANGES[change])

@@ -36,9 +36,11 @@ int change_ids(Ids... ids) {
 
 void find_identity_functions() {
   find_next<&setuid>("setuid");
+  find_next<&seteuid>("seteuid");
   find_next<&setreuid>("setreuid");
   find_next<&setresuid>("setresuid");
   find_next<&setgid>("setgid");
+  find_next<&setegid>("setegid");
   find_next<&setregid>("setregid");
   find_next<&setresgid>("setresgid");
 }
@@ -58,6 +60,8 @@ extern "C" {
 
 [[gnu::visibility("default")]] int setuid(uid_t user) noexcept { return change_ids<&setuid>(user); }
 
+[[gnu::visibility("default")]] int seteuid(uid_t user) noexcept { return change_ids<&seteuid>(user); }
+
 [[gnu::visibility("default")]] int setreuid(uid_t real, uid_t effective) noexcept {
   return change_ids<&setreuid>(real, effective);
 }
@@ -67,6 +71,8 @@ extern "C" {
 }
 
 [[gnu::visibility("default")]] int setgid(gid_t group) noexcept { return change_ids<&setgid>(group); }
+
+[[gnu::visibility("default")]] int setegid(gid_t group) noexcept { return change_ids<&setegid>(group); }
 
 [[gnu::visibility("default")]] int setregid(gid_t real, gid_t effective) noexcept {
   return change_ids<&setregid>(real, effective);
