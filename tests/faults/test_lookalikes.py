@@ -102,7 +102,8 @@ def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
     rig.verify()
 
 
-def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(rig):
+def copy_state_between_writes(rig):
+    """Then kills the daemon."""
     program = rig.start([sys.executable, "-c", MARKER], limit="8M")
     assert next_line(program) == "ready"
     original, copy = rig.state("host0"), rig.memory / "backup"
@@ -110,6 +111,11 @@ def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(
     execute(["cp", "--archive", "--sparse=always", original, copy])
     assert ask(program, "write") == RIGHT
     rig.kill("host0")
+    return program, original, copy
+
+
+def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(rig):
+    program, original, copy = copy_state_between_writes(rig)
     shutil.rmtree(original)
     if start_host(rig, state_dir=copy) is not None:
         assert "copy" in rig.logs()["host0"].splitlines()[-1]
@@ -122,13 +128,7 @@ def test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone(
 
 @pytest.mark.parametrize("files", ["*", "host"])
 def test_an_old_state_that_is_written_over_the_original_is_not_served(rig, files):
-    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
-    assert next_line(program) == "ready"
-    original, copy = rig.state("host0"), rig.memory / "backup"
-    assert ask(program, "write") == RIGHT
-    execute(["cp", "--archive", "--sparse=always", original, copy])
-    assert ask(program, "write") == RIGHT
-    rig.kill("host0")
+    program, original, copy = copy_state_between_writes(rig)
     execute(["cp", "--archive", "--sparse=always", *copy.glob(files), original])
     if files == "host":
         assert start_host(rig) == 1, "served from an old state"
