@@ -87,6 +87,7 @@ std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments
   host.call(channel::Call::fork_end);
   if (child < 0 || birth.state == Birth::adopted) return child;
   reap_unseen(child);
+  if ((arguments[0] & CLONE_PIDFD) != 0) sys(SYS_close, *reinterpret_cast<const int*>(arguments[2]));
   return std::nullopt;
 }
 

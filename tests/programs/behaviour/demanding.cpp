@@ -140,6 +140,15 @@ void fail_to_fork_beside_a_listener() {
   }).join();
 }
 
+void fail_to_fork_with_a_pidfd() {
+  const auto lowest_free = [] { return farfence::Fd(dup(STDERR_FILENO)).get(); };
+  const int before = lowest_free();
+  hide_the_daemon();
+  int pidfd = -1;
+  if (syscall(SYS_clone, CLONE_PIDFD | SIGCHLD, 0, &pidfd, 0, 0) >= 0) conclude(false, "fork did not fail");
+  conclude(lowest_free() == before, "a descriptor has leaked");
+}
+
 void fail_to_fork() {
   sigset_t only_children;
   sigemptyset(&only_children);
@@ -225,6 +234,7 @@ int main(int /*argc*/, char** argv) {
                                                    {"robust", die_with_own_robust_list},
                                                    {"namespace", fork_into_new_namespace},
                                                    {"unforked", fail_to_fork},
+                                                   {"pidfd", fail_to_fork_with_a_pidfd},
                                                    {"overheard", fail_to_fork_beside_a_listener}};
   programs.at(argv[1])();
 }

@@ -17,6 +17,7 @@ known_bug = pytest.mark.known_bug
     ("fork", "16M"),
     ("replace", "16M"),
     ("unforked", "16M"),
+    ("pidfd", "16M"),
     pytest.param("overheard", "16M", marks=known_bug("phantom-sigchld", shows="never gave", depends_on_timing=True)),
     ("copy", "256K"),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
