@@ -74,7 +74,7 @@ donor has answered a later one on the same socket.
 | 2 | Sends the userfaultfd and its own pidfd | Checks them, and starts the partition, unless a fork has already done so |
 | 3 | Meanwhile maps the channel | Names the partition's record, so that the next daemon will find it, and answers |
 
-One to four threads wait for callers and their messages, and each takes the step that a message calls for. The last starts another first. A user may have 512 handshakes under way, and
+One to four threads wait for callers and their messages, and each takes the step that a message calls for. The last starts another first. A user may have up to 512 handshakes under way, and
 each message is waited for 30 s of the daemon's running time. After a handshake, its thread prepares spare channels and records, up to two of each. If none is ready, one is made on the spot.
 
 Each class has one thread that starts the partitions of children and ends those of dead processes, and runs take turns on it. Within a run the ends come first. Otherwise a process

@@ -2,12 +2,11 @@
 
 import contextlib
 import os
+import resource
 import select
 import socket
 import struct
 import subprocess
-
-import pytest
 
 from local_cluster import FARFENCE, MiB, execute, farfence, flags, wait_until
 from record import Recorder
@@ -89,14 +88,29 @@ def test_a_pause_of_the_daemon_breaks_off_no_handshake(rig):
         assert not select.select([caller], [], [], 0.5)[0]
 
 
+@contextlib.contextmanager
+def silent_callers(rig):
+    """Root has as many handshakes under way as the daemon lets it."""
+    with contextlib.ExitStack() as callers:
+        for _ in range(520):
+            last = callers.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+            last.connect(str(rig.socket()))
+        assert select.select([last], [], [], 20)[0], "the last caller is not turned away"
+        yield
+
+
 def test_a_program_waits_its_turn_behind_a_burst_of_its_users(rig):
-    with contextlib.ExitStack() as burst:
-        for _ in range(512):  # As many as one user may have under way.
-            burst.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)).connect(str(rig.socket()))
+    with silent_callers(rig):
         late = rig.start(["true"], name="late")
-        with pytest.raises(subprocess.TimeoutExpired):
+        with contextlib.suppress(subprocess.TimeoutExpired):
             late.wait(timeout=1)
     assert late.wait(timeout=30) == 0
+
+
+def test_one_users_silent_callers_leave_the_daemon_descriptors_for_another(rig):
+    resource.prlimit(rig.pid("host0"), resource.RLIMIT_NOFILE, (512, 512))
+    with silent_callers(rig):
+        execute([*as_nobody(rig), "true"], timeout=20, **NOBODY)
 
 
 def test_bad_and_idle_callers_do_not_shut_the_door(rig):

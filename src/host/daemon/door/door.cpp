@@ -1,8 +1,11 @@
 #include "host/daemon/door/door.h"
 
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+
+#include <algorithm>
 
 #include "base/thread_room.h"
 
@@ -11,10 +14,17 @@ namespace {
 
 using channel::Refusal;
 
-constexpr size_t kHandshakesPerUser = 512;
 constexpr unsigned kMostIdlePorters = 4;
 constexpr Duration kPatience = 30s;
 constexpr std::chrono::milliseconds kLongestSleep = 1s;
+
+// Each has up to three descriptors, so one user's take under half of the daemon's.
+size_t handshakes_per_user() {
+  constexpr rlim_t kMost = 512;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::clamp<rlim_t>(descriptors.rlim_cur / 8, 1, kMost);
+}
 
 bool watch(const Fd& epoll, int socket, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = socket}};
@@ -120,7 +130,7 @@ void Door::accept_caller(std::unique_lock<std::mutex>& lock) {
   }
   host_.waits.on_accepted();
   Connection connection(std::move(accepted));
-  if (users_.count(connection.user()) >= kHandshakesPerUser) {
+  if (users_.count(connection.user()) >= handshakes_per_user()) {
     connection.refuse(Refusal::busy, {});
     return;
   }
