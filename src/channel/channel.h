@@ -73,6 +73,7 @@ enum class Call : uint32_t {
   // Hastens the repairs that fork_begin would wait for, and answers at once, with 1 while any is left. It is
   // refused as fork_begin would be, if it is repeated for as long as that would wait.
   fork_look,
+  unpoison,  // A discard that also clears poison which the process has put there itself.
 };
 
 enum class Refusal : uint32_t {

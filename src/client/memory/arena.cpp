@@ -87,6 +87,7 @@ void Arena::unmap(PageRange pages) {
   if (result == -EINVAL) result = on_pages(SYS_mprotect, hole, PROT_NONE);  // Linux 6.12 has no guard marks.
   if (result == 0) return;
   // With no mapping to spare, a touch of the freed pages can still be made to raise SIGBUS.
+  has_poison_ = true;
   kernel::UffdioPoison poison{.range = {address_of(pages.first), bytes_of(pages.count)}};
   host_.evictor.control(kernel::kUffdioPoison, poison);
 }
@@ -313,7 +314,7 @@ void Arena::replace(PageRange pages, Usage usage) {
     if (old.usage.locked) on_pages(SYS_munlock, old.pages);
     if (has_guards_ && old.usage.is_free() && !usage.is_free()) {
       on_pages(SYS_madvise, old.pages, kernel::kMadvGuardRemove);
-      on_pages(SYS_madvise, old.pages, MADV_DONTNEED);  // Or the poison that stands in for them.
+      if (has_poison_) commitment_.unpoison(old.pages);
       held_anything = true;  // After a late fault there, the daemon would take the mark for a page.
     }
     if (old.usage.is_foreign()) take_back(old.pages, usage.protection);

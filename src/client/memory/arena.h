@@ -122,6 +122,7 @@ class Arena {
   uintptr_t base_ = 0;
   Page lowest_ = kArenaPages;
   bool has_guards_ = false;               // Any free page may bear a guard mark.
+  bool has_poison_ = false;               // Or poison that stands in for one.
   std::atomic<bool> has_locked_ = false;  // Some page has been locked, now or earlier.
   BriefProtections brief_protections_;
   HostLink& host_;

@@ -22,6 +22,7 @@ class Commitment {
   void empty(PageRange pages);
   // Has the daemon itself discard the pages, so that nothing that it had begun there is still under way.
   void clear(PageRange pages);
+  void unpoison(PageRange pages) { insist(channel::Call::unpoison, pages); }
 
  private:
   struct Extents {

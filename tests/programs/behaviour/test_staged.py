@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, MiB
+from local_cluster import BUILD, MiB, execute
 from machines import LINUX_6_12, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -96,6 +96,11 @@ def test_pages_that_were_pinned_when_they_became_inaccessible_leave(cluster, tmp
 @pytest.mark.skipif(int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530, reason="the limit has been raised")
 def test_holes_beyond_the_limit_on_mappings_without_guard_marks(cluster, tmp_path):
     assert_passes(start(cluster, "Holes.*", tmp_path, machine=LINUX_6_12))
+
+
+def test_such_holes_with_the_library_alone(cluster):
+    case = "--gtest_filter=Alone.FortyThousandHolesCanBeFilledAgain"
+    assert "PASSED  ] 1 test" in execute([*LINUX_6_12, BUILD / "tests/library_cases", case], env=cluster.env()).stdout
 
 
 @pytest.mark.known_bug("mbind-forbidden-later", shows="wait status 9")

@@ -51,6 +51,21 @@ TEST_F(Alone, TheEvictorsOwnDiscardsAreNoBreach) {
   EXPECT_TRUE(holds(words(region), 0));
 }
 
+// So many that they get guard marks, or on Linux 6.12 poison, in place of mappings.
+TEST_F(Alone, FortyThousandHolesCanBeFilledAgain) {
+  constexpr size_t kHoles = 40'000;
+  void* block = nullptr;
+  ASSERT_EQ(farfence_allocate(2 * kHoles * kPage, &block), FARFENCE_OK);
+  for (size_t hole = 0; hole < kHoles; ++hole)
+    ASSERT_EQ(farfence_free(static_cast<char*>(block) + (((2 * hole) + 1) * kPage), kPage), FARFENCE_OK);
+  for (size_t hole = 0; hole < kHoles; ++hole) {
+    void* page = nullptr;
+    ASSERT_EQ(farfence_allocate(kPage, &page), FARFENCE_OK);
+    if (hole % 64 != 0) continue;
+    ASSERT_EQ(*static_cast<volatile char*>(page), 0);
+  }
+}
+
 TEST_F(Alone, OtherMemoryCallsFailAndChangeNothing) {
   const Region region = filled_region(1);
   std::byte* const start = region.data();

@@ -34,9 +34,9 @@ void Calls::accept() {
   if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
   call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
   if (context_.frozen()) snapshot_.reset();
-  if ((call_->kind == Kind::discard || call_->kind == Kind::release) && call_->pages.within_arena()) {
-    context_.discarding = call_->pages;
-  }
+  const bool discards =
+      call_->kind == Kind::discard || call_->kind == Kind::unpoison || call_->kind == Kind::release;
+  if (discards && call_->pages.within_arena()) context_.discarding = call_->pages;
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
@@ -75,6 +75,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return verdict;
     }
     case Kind::discard:
+    case Kind::unpoison:
       return discard(call);
     case Kind::release: {
       const Verdict verdict = discard(call);
@@ -147,7 +148,7 @@ Calls::Verdict Calls::discard(Call& call) {
   if (eviction_.busy()) return std::nullopt;
   if (call.begun) return Refusal::none;
 
-  bool mapped = context_.poisoned;
+  bool mapped = context_.poisoned || call.kind == Kind::unpoison;
   bool in_call = false;
   for (const PageRange part : parts_in_use(call.pages)) {
     for (Page page = part.first; page < part.end(); ++page) {
