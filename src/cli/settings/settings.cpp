@@ -65,6 +65,7 @@ Result<WrittenReservation> parse_reservation(const std::string& text) {
   const size_t at = std::min(text.find('@', equals), text.size());
   const auto bytes = parse_size_option(text.substr(equals + 1, at - equals - 1));
   FARFENCE_TRY(bytes);
+  if (*bytes == 0) return fail("'{:.64}' reserves nothing; give it a size, or leave it out", text);
   return WrittenReservation{*name, *bytes, at == text.size() ? "root" : text.substr(at + 1)};
 }
 
