@@ -107,6 +107,28 @@ TEST_F(LedgerTest, ReservationThatCannotBeGatheredIsRefusedAndTheOldOneStays) {
   EXPECT_EQ(member.process.account().reserved(), 1000);
 }
 
+TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemory) {
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(2s);
+  hog.stopped = true;
+  const auto service = open(spec("service", kFrames / 2));
+  run_for(50ms);
+  service->displace_neighbours(kFrames / 2);
+  EXPECT_EQ(service->reservation_in_hand(), false);
+  service->displace_neighbours(kFrames * 0.6);
+  ASSERT_EQ(service->reservation_in_hand(), true);
+  const Reader& owner = start(service, 2 * kFrames);
+  run_for(3s);
+  EXPECT_GE(owner.process.held(), kFrames / 2);
+  EXPECT_TRUE(hog.process.account().reservation_waits());
+
+  hog.stopped = false;
+  run_for(1s);
+  EXPECT_GE(owner.process.held(), kFrames / 2);
+  EXPECT_LE(total_allowance(), kFrames);
+  EXPECT_FALSE(hog.process.account().reservation_waits());
+}
+
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
   Reader& slow = start(open(spec("slow")), 2 * kFrames);
   run_for(2s);

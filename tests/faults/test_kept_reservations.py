@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import signal
 import socket
 import time
 
@@ -136,10 +137,24 @@ def test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation(ri
     assert graph.mib() >= 8, f"the child has only {graph.mib():.1f} MiB"
 
 
-@pytest.mark.known_bug("new-reservation-waits-for-neighbours", shows="cannot reserve")
 def test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames(rig):
-    stopped_hog(rig, 96)
-    rig.run(["true"], reserve="32M")
+    hog = stopped_hog(rig, 96)
+    graph = Tenant(rig, "service", "fill 48", reserve="32M")
+    assert_keeps(graph.mib, 32, seconds=0.5)
+    restart_host(rig)
+    assert_keeps(graph.mib, 32, seconds=0.5)
+    os.kill(hog.pid, signal.SIGCONT)
+    wait_until(lambda: graph.mib() + resident_bytes(hog.pid) / MiB <= 64, what="the neighbour to pay its debt")
+    assert_keeps(graph.mib, 32, seconds=0.5)
+    graph.do("check")
+
+
+def test_nor_does_one_whose_pages_leave_slowly(make_rig):
+    """The link needs over five seconds for them."""
+    rig = make_rig(link="100Mbit")
+    job = Tenant(rig, "job", "fill 56")
+    graph = Tenant(rig, "service", "fill 40", reserve="40M")
+    assert graph.mib() >= 40 and job.mib() > 24, "it waited for the neighbour's pages to leave"
 
 
 @pytest.mark.known_bug("one-user-takes-all", shows="cannot reserve")

@@ -15,7 +15,10 @@ from cgroups import MemoryCgroup, made_or_skipped
 from holder import Holder
 from local_cluster import BUILD, ROOT, MiB, execute, wait_until
 from runs import SHELL, ask, next_line, reserved_mib, restart_host, shell, stopped_hog, tell, terms_of
+from tenants import TENANT, make_cgroup
 from users import NOBODY, as_nobody
+
+__all__ = ["make_cgroup"]
 
 
 @pytest.fixture
@@ -37,6 +40,24 @@ def holding(mib):
 
 def pids_with_a_reservation(rig):
     return [each["pid"] for each in rig.partitions() if each["reserved_bytes"]]
+
+
+def crowded_cgroup(make_cgroup, rig, mib):
+    """A reservation of that size may be asked for in it, but must wait for neighbours: it has no memory to spare."""
+    cgroup = make_cgroup(2 * mib)
+    assert ask(rig.spawn([TENANT], preexec_fn=cgroup.enter), f"fill-local {mib}") == "0"
+    return cgroup
+
+
+def shell_that_must_wait(make_cgroup, rig, name, mib):
+    cgroup = crowded_cgroup(make_cgroup, rig, mib)
+    return shell(rig, name, popen={"preexec_fn": cgroup.enter}), cgroup
+
+
+def await_own_terms(rig, name, cgroup, terms):
+    """A cgroup's limit shows as the run's."""
+    cgroup.lift_limit()
+    wait_until(lambda: terms_of(rig, name) == terms, what=f"the terms {terms}")
 
 
 def is_gathering(rig, hog):
@@ -243,8 +264,8 @@ def test_it_does_not_count_against_its_user_and_set_cannot_change_it(make_rig):
 
 # `set`.
 
-def test_a_run_starts_programs_while_a_set_waits_and_fails(rig):
-    jobs = shell(rig, "jobs")
+def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
+    jobs, cgroup = shell_that_must_wait(make_cgroup, rig, "jobs", 48)
     hog = stopped_hog(rig, 56)
     with ThreadPoolExecutor() as pool:
         failed = pool.submit(set_terms, rig, "jobs", "--reserve=48M")
@@ -254,12 +275,12 @@ def test_a_run_starts_programs_while_a_set_waits_and_fails(rig):
         assert is_gathering(rig, hog), "its programs waited for the set"
         while not failed.done():
             assert ask(jobs, start_some) == "ran"
-    assert failed.result().returncode == 1
-    assert terms_of(rig, "jobs") == (0, 0, "batch")
+    assert failed.result().returncode == 1 and "stopped or whose pages cannot leave" in failed.result().stderr
+    await_own_terms(rig, "jobs", cgroup, (0, 0, "batch"))
 
 
-def test_two_sets_at_once_both_hold(rig):
-    shell(rig, "service")
+def test_two_sets_at_once_both_hold(make_cgroup, rig):
+    _, cgroup = shell_that_must_wait(make_cgroup, rig, "service", 48)
     hog = stopped_hog(rig, 56)
     with ThreadPoolExecutor() as pool:
         first = pool.submit(set_terms, rig, "service", "--reserve=48M")
@@ -268,22 +289,22 @@ def test_two_sets_at_once_both_hold(rig):
         time.sleep(0.3)
         hog.kill()
     assert [first.result().stderr, second.result().stderr] == ["", ""]
-    assert terms_of(rig, "service") == (48, 60, "latency")
+    await_own_terms(rig, "service", cgroup, (48, 60, "latency"))
     restart_host(rig)
     assert terms_of(rig, "service") == (48, 60, "latency")
 
 
-def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_rig):
+def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_cgroup, make_rig):
     rig = make_rig(cache="256M", link="100Mbit")
-    shell(rig, "service")
+    shell_that_must_wait(make_cgroup, rig, "service", 232)
     Holder(rig, 220, limit=None)
     assert set_terms(rig, "service", "--reserve=232M").stderr == ""
     assert terms_of(rig, "service")[0] == 232
 
 
-def test_a_pause_of_the_daemon_refuses_no_reservation(rig):
-    hog = stopped_hog(rig, 56)
-    service = rig.start(["echo", "started"], reserve="48M")
+def test_a_pause_of_the_daemon_refuses_no_reservation(make_cgroup, rig):
+    cgroup, hog = crowded_cgroup(make_cgroup, rig, 48), stopped_hog(rig, 56)
+    service = rig.spawn([*rig.prefix(reserve="48M"), "echo", "started"], preexec_fn=cgroup.enter)
     await_gathering(rig, hog)
     rig.pause("host0")
     time.sleep(3)

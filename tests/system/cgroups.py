@@ -46,10 +46,14 @@ def made_or_skipped(kind, *words):
 class MemoryCgroup(Cgroup):
     def __init__(self, mib):
         super().__init__("memory")
+        self._limit = self.path / ("memory.limit_in_bytes" if self.is_v1 else "memory.max")
         self.limit(mib)
 
     def limit(self, mib):
-        (self.path / ("memory.limit_in_bytes" if self.is_v1 else "memory.max")).write_text(str(mib * MiB))
+        self._limit.write_text(str(mib * MiB))
+
+    def lift_limit(self):
+        self._limit.write_text("-1" if self.is_v1 else "max")
 
 
 class CpuCgroup(Cgroup):

@@ -38,6 +38,11 @@ class OpenRun final : public CacheRun {
     return !run_.gathering();
   }
 
+  void displace_neighbours(uint64_t spare) override {
+    const std::scoped_lock lock(parts_.books.mutex);
+    parts_.books.ledger.displace_neighbours(run_, spare);
+  }
+
   Result<> change(const channel::RunSpec& spec, Instant now) override {
     const std::scoped_lock lock(parts_.books.mutex);
     return parts_.books.ledger.change(run_, spec, now);

@@ -50,7 +50,7 @@ struct Notice {
   std::atomic<uint64_t> held;   // As it last reported.
   std::atomic<bool> refused;    // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;  // Some reservation waits for frames.
+  std::atomic<bool> gathering;  // Some reservation waits for frames, or has taken its own.
 };
 
 struct RunEntry;
@@ -77,9 +77,11 @@ struct Member {
   // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
   uint64_t shared = 0;
   Instant shared_until;
-  // Pages for which the cache has set no frame aside: inherited ones, once their grace is over, and an
-  // overdraft of a full cache. They count against its own target, and against no neighbour's.
+  // Pages for which the cache has set no frame aside: inherited ones, once their grace is over, an
+  // overdraft of a full cache, and those whose frames a new reservation has taken. They count against its own
+  // target, and against no neighbour's.
   uint64_t debt = 0;
+  bool displaced = false;         // Some of its debt is of that last kind.
   uint64_t changes = 0;           // Its own part of its run's.
   uint64_t changes_at_birth = 0;  // Its run's.
 

@@ -48,7 +48,7 @@ void raise_demand(Member& member, Instant now) {
 }
 
 void publish(Member& member, bool gathering) {
-  member.notice.gathering = gathering;
+  member.notice.gathering = gathering || member.displaced;
   member.notice.reserved = member.reserved;
   const uint64_t target = member.target + member.shared;
   const uint64_t before = member.notice.target.exchange(target);
@@ -118,6 +118,25 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   hand_out_free_frames();
 }
 
+// Stalled members go first, since running ones would otherwise have to make up for them.
+void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
+  const uint64_t lacking = minus_or_zero(with_slack(run.reservation), std::max(run.covered(), run.escrow));
+  if (!run.gathering() || unfilled() + lacking > spare) return;
+  set_escrow(run, with_slack(run.reservation));
+  for (const bool stalled : {true, false}) {
+    for (RunEntry& other : runs_) {
+      for (Member& member : other.members) {
+        if (free_ >= 0 || member.stalled != stalled || member.allowance <= member.target) continue;
+        const uint64_t taken = std::min(member.allowance - member.target, static_cast<uint64_t>(-free_));
+        member.debt += taken;
+        member.displaced = true;
+        set_allowance(member, member.allowance - taken);
+      }
+    }
+  }
+  hand_out_free_frames();
+}
+
 void Ledger::queue_admissions(Member& member, uint64_t pages, uint64_t held, uint64_t spare) {
   shared_queue_->admit(member, pages, held, spare);
   replan();
@@ -155,6 +174,15 @@ uint64_t Ledger::within_reach(const Member& member) const {
   return available() + (member.run->may_use_escrow(member) ? member.run->unused_escrow() : 0);
 }
 
+uint64_t Ledger::unfilled() const {
+  uint64_t frames = available();
+  for (const RunEntry& run : runs_) {
+    frames += run.unused_escrow();
+    for (const Member& member : run.members) frames += minus_or_zero(member.allowance, member.notice.held);
+  }
+  return frames;
+}
+
 uint64_t Ledger::overdraft_bound() const { return std::max(kLeastOverdraft, unreserved() / 8); }
 
 void Ledger::set_escrow(RunEntry& run, uint64_t escrow) {
@@ -184,6 +212,7 @@ void Ledger::cover_debt(Member& member, uint64_t most) {
 void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (now >= member.shared_until) end_grace(member);
   member.record->inherited_debt = member.is_copy() ? member.shared + member.debt : 0;
+  member.displaced &= member.debt > 0;
   member.pinning = now < member.pins_until;
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);

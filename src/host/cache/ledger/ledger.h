@@ -26,6 +26,7 @@ class Ledger {
   Result<RunEntry*> open(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
+  void displace_neighbours(RunEntry& run, uint64_t spare);
   void close(RunEntry& run);
   void take_standing(RunEntry& run);
   void give_up_standing(RunEntry& run);
@@ -61,6 +62,8 @@ class Ledger {
   [[nodiscard]] uint64_t available() const { return static_cast<uint64_t>(std::max<int64_t>(free_, 0)); }
   // The frames that it could be given now.
   [[nodiscard]] uint64_t within_reach(const Member& member) const;
+  // The frames that hold no page yet.
+  [[nodiscard]] uint64_t unfilled() const;
   [[nodiscard]] uint64_t overdraft_bound() const;
   [[nodiscard]] Result<> check_room(const RunEntry& run, uint64_t reservation) const;
   // The largest reservation that fits beside so much of each of the others'.

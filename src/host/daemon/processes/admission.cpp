@@ -11,6 +11,9 @@ namespace {
 
 using channel::Refusal;
 
+// Half of the 100 ms within which a reservation is to have its frames.
+constexpr Duration kWaitForNeighbours = 50ms;
+
 auto as(Refusal refusal) {
   return [refusal](const std::string& reason) { return Refused{refusal, reason}; };
 }
@@ -119,11 +122,35 @@ Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
 }
 
 Result<> Admission::await_reservation(const Run& run) {
+  Instant impatient_at = clock_now() + kWaitForNeighbours;
   for (controller_.ring();; std::this_thread::sleep_for(500us)) {
     const Result<bool> in_hand = run.cache->reservation_in_hand();
     FARFENCE_TRY(in_hand);
     if (*in_hand) return {};
+    if (clock_now() < impatient_at) continue;
+    displace_neighbours(run);
+    impatient_at = clock_now() + kWaitForNeighbours;
   }
+}
+
+void Admission::displace_neighbours(const Run& run) {
+  const auto unfilled = [&](const Run& one) {
+    const CacheRun::Holding holding = one.cache->holding();
+    return minus_or_zero(holding.reserved, holding.held);
+  };
+  const std::lock_guard lock(judging_);
+  std::vector<PlacedReservation> others;
+  for (const auto& other : runs_.all()) {
+    if (const uint64_t frames = unfilled(*other); other.get() != &run && frames != 0)
+      others.push_back({chief_process(*other), frames});
+  }
+  // Any of its processes may come to own it, and one that has just ended seems to be in no cgroup.
+  uint64_t spare = spare_frames({run.record.founder.pid, unfilled(run)}, others);
+  for (const auto& process : processes_.list()) {
+    if (process->origin().run.get() == &run)
+      spare = std::min(spare, spare_frames({process->pid(), unfilled(run)}, others));
+  }
+  run.cache->displace_neighbours(spare);
 }
 
 uint64_t Admission::left_to(uint32_t user, const Run* self) const {

@@ -41,6 +41,8 @@ class Admission {
   Verdict complete(const std::shared_ptr<Run>& run);
   Result<> ask_for(Run& run, const channel::RunSpec& spec);
   Result<> await_reservation(const Run& run);
+  // If the host and the run's cgroups have the memory for it.
+  void displace_neighbours(const Run& run);
 
   // `self` is the run whose reservation the new one replaces, if any.
   [[nodiscard]] uint64_t left_to(uint32_t user, const Run* self) const;

@@ -29,6 +29,19 @@ std::vector<MemoryBound> limited_cgroups(const std::string& membership) {
 
 std::string membership_of(int pid) { return cgroup_membership(std::to_string(pid)); }
 
+std::map<std::filesystem::path, uint64_t> frames_by_cgroup(std::span<const PlacedReservation> reservations) {
+  std::map<std::filesystem::path, uint64_t> frames;
+  for (const PlacedReservation& reservation : reservations) {
+    for (const MemoryBound& bound : limited_cgroups(membership_of(reservation.pid)))
+      frames[bound.path] += reservation.frames;
+  }
+  return frames;
+}
+
+uint64_t frames_left_under(const MemoryBound& bound) {
+  return minus_or_zero(usable_frames(bound.bytes()), frames_in(bound.unreclaimable_bytes()));
+}
+
 }  // namespace
 
 void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> holdings) {
@@ -61,11 +74,7 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others) {
   const std::vector<MemoryBound> bounds = limited_cgroups(membership_of(reservation.pid));
   if (bounds.empty()) return {};
-  std::map<std::filesystem::path, uint64_t> taken;
-  for (const PlacedReservation& other : others) {
-    for (const MemoryBound& bound : limited_cgroups(membership_of(other.pid)))
-      taken[bound.path] += other.frames;
-  }
+  auto taken = frames_by_cgroup(others);
   for (const MemoryBound& bound : bounds) {
     const uint64_t beside = taken[bound.path];
     if (beside + reservation.frames <= usable_frames(bound.bytes())) continue;
@@ -76,6 +85,14 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
         beside == 0 ? "" : fmt::format(" and has {} reserved", format_size(beside * kPageBytes)));
   }
   return {};
+}
+
+uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others) {
+  auto taken = frames_by_cgroup(others);
+  for (const MemoryBound& bound : limited_cgroups(membership_of(unfilled.pid))) {
+    if (taken[bound.path] + unfilled.frames > frames_left_under(bound)) return 0;
+  }
+  return frames_left_under({MemoryBound::Kind::machine, "/proc/meminfo"});
 }
 
 void MemoryCgroups::take_in(const Tenant& tenant) {

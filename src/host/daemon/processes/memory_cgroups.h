@@ -72,6 +72,10 @@ struct PlacedReservation {
 // Fails if one of its cgroups could not hold it beside the others that are there.
 Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const PlacedReservation> others);
 
+// How many more frames the machine could fill now. None if one of the reservation's cgroups could not take it
+// and the others that are there. Here each has only the frames that it has yet to fill.
+uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others);
+
 // A reservation that was granted elsewhere, or under a higher limit, may not fit. Those whose runs hold most
 // stand, and the others count for nothing here.
 void drop_reservations_beyond(uint64_t usable, std::span<CacheRun::Holding> holdings);
