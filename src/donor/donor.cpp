@@ -135,7 +135,9 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   uint64_t others_extents = 0;
   if (beat->role == wire::Role::host) {
     const bool same_boot = store_.boot_of(caller) == beat->boot;
-    const Status status = store_.join(caller, *beat, exchange.header.stamp, hears(caller, exchange.now));
+    const auto last = sightings_.find(caller);
+    const bool holds_on = last && !last->yields && hears(caller, exchange.now);
+    const Status status = store_.join(caller, *beat, exchange.header.stamp, holds_on);
     if (status == Status::other_boot)
       return exchange.send(exchange.begin_reply(0, status).put(store_.boot_of(caller).value_or(0)));
     if (status != Status::ok) {
@@ -143,7 +145,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
       return status;
     }
     if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
-    sightings_.note(caller, {address, exchange.now, exchange.request.path});
+    sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->yields != 0});
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
     others_extents = demand_.note(caller, beat->extents);
   } else if (beat->role == wire::Role::donor) {

@@ -1,5 +1,7 @@
 """Fleets in which only the first two donors are seeds, so that the others are known by hearsay."""
 
+import time
+
 import pytest
 
 from history import Kind
@@ -14,17 +16,21 @@ class TwoSeeds(Rig):
         return flags(config="/dev/null", key_file=self.dir / "key", seeds=list(map(self.address, ["donor0", "donor1"])))
 
 
-@pytest.mark.parametrize("returns", [True, False], ids=["until it returns", "until an operator gives it up"])
-def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster, returns):
+@pytest.mark.parametrize("returns, suspended", [(True, False), (False, False), (True, True)],
+                         ids=["until it returns", "until an operator gives it up", "by a host that was suspended"])
+def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster, returns, suspended):
     rig = make_cluster(TwoSeeds, donors=2)
     recorder = rig.clean_recorder()
     rig.kill("host0")
+    left_at = time.monotonic()
     rescuer = rig.add_donor()
     destroy(rig, "donor0")
     await_rescue(rig)
     rig.kill(rescuer)
     rig.restart("donor1", empty=True)
     rig.start_node("donor0")
+    if suspended:  # Its monotonic clock has stood still meanwhile.
+        rig.wrap("host0", ["unshare", "--time", f"--monotonic={int(left_at - time.monotonic())}"])
     rig.start_node("host0")
     recorder.tell("sweep")
 

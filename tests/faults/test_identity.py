@@ -217,6 +217,45 @@ def test_donors_refuse_a_machine_that_was_given_only_the_key(rig):
     rig.verify()
 
 
+def test_a_refused_machine_does_not_keep_a_donor_that_it_reaches_first(rig):
+    rig.recorder()
+    clone = rig.add_host(cache="16M", identity_dir=rig.image_of("host0", only="identity.key"))
+    rig.kill(clone)
+    rig.start_under(rig.with_new(KERNEL_BOOT), clone)
+    rig.await_problem("HOST_REFUSED")
+    rig.cut(["host0"], ["donor0"])
+    rig.restart("donor0", empty=True)
+    wait_until(lambda: rig.address(clone) in str(rig.node("donor0").get("hosts")))
+    rig.heal()
+    wait_until(lambda: rig.address("host0") in str(rig.node("donor0").get("hosts")), what="donor0 to let host0 in")
+    rig.await_two_copies()
+    rig.kill("donor1")
+    rig.recorder()
+    rig.kill(clone)
+    rig.verify()
+
+
+@pytest.mark.parametrize("address", ["old", "new"])
+def test_a_machine_boots_from_a_backup_that_is_older_than_its_move(rig, address):
+    """At its old address it looks just like a clone that was started there, so an operator has to decide."""
+    backup, identity = rig.image_of("host0"), rig.await_up("host0")
+    doomed = rig.recorder(size=64 * MiB)
+    rig.kill("host0")
+    assert start_host(rig, listen="127.0.2.9:7400") is None
+    wait_until(lambda: all("127.0.2.9" in str(rig.node(donor).get("hosts")) for donor in rig.donors))
+    rig.kill("host0")
+    doomed.kill()
+    rig.configure("host0", identity_dir=backup, **({"listen": rig.address("host0")} if address == "old" else {}))
+    rig.start_under(rig.with_new(KERNEL_BOOT), "host0", empty=True)
+    if address == "old":
+        rig.await_problem("HOST_REFUSED")
+        rig.kill("host0")
+        shutil.rmtree(backup)
+        rig.start_node("host0", empty=True)
+    rig.wait_for(lambda status: any(host["state"] == "up" and host["identity"] != identity for host in status["hosts"]))
+    rig.recorder().do("sweep")
+
+
 @pytest.mark.parametrize("starts, only", [(1, "*"), (3, "*"), (3, "identity.key")])
 def test_a_machine_boots_from_a_backup(rig, starts, only):
     backup, identity = rig.image_of("host0", only), rig.await_up("host0")

@@ -6,15 +6,16 @@ import select
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import pytest
 
 import store
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
-from runs import ask, next_line, start_host
+from runs import ask, next_line, start_host, tell
 from test_identity import KERNEL_BOOT, Machines
-from test_rescue import count_copies
+from test_rescue import await_rescue, count_copies, destroy
 
 # Marks one half of its pages for each "write", and counts those without a mark at any other line.
 MARKER = """
@@ -29,6 +30,18 @@ for line in sys.stdin:
         marked += len(memory) // 2
     print(sum(memory[page] != 1 for page in range(0, marked, mmap.PAGESIZE)), "pages are wrong", flush=True)
 """
+# Maps another piece for each "allocate", and marks a page of it. Any other line looks at every page.
+ALLOCATOR = """
+import mmap, sys
+pieces = []
+print("ready", flush=True)
+for line in sys.stdin:
+    if line == "allocate\\n":
+        pieces.append(mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE))
+        pieces[-1][32 << 20] = 1
+    pages = [] if line == "allocate\\n" else range(0, 64 << 20, mmap.PAGESIZE)
+    print(sum(piece[page] != (page == 32 << 20) for piece in pieces for page in pages), "pages are wrong", flush=True)
+"""
 RIGHT = "0 pages are wrong"
 
 
@@ -41,7 +54,8 @@ def rig(own_network, make_cluster):
 def twin_in_place_of_host0(rig):
     """It has the same disk, ids and address, so it passes for a reboot."""
     disk, state = rig.disk("host0"), rig.state("host0")
-    rig.kill("host0")
+    if "host0" in rig.alive():
+        rig.kill("host0")
     rig.configure("host0", identity_dir=rig.image_of("host0"), state_dir=rig.memory / "elsewhere")
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0")
     rig.await_committed(0)
@@ -61,6 +75,25 @@ def test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing(rig, b
             twins_program.do("sweep").kill()
         rig.outlast_grace()
         assert count_copies(rig), "a living program's copies were freed"
+    rig.verify()
+
+
+def test_a_twin_leaves_the_first_machine_its_rescues(own_network, make_cluster):
+    """In the end they are all that is left of its pages."""
+    rig = make_cluster(Machines, donors=2)
+    rig.clean_recorder()
+    rig.kill("host0")
+    rescuer = rig.add_donor()
+    destroy(rig, "donor0")
+    await_rescue(rig)
+    rig.restart("donor1", empty=True)
+    held = set(store.extents(rig.store(rescuer)))
+    with twin_in_place_of_host0(rig):
+        rig.restart(rescuer)
+        rig.await_health()
+        rig.await_committed(0)
+        assert held <= set(store.extents(rig.store(rescuer))), "a living program's rescues were freed"
+    rig.start_node("donor0")
     rig.verify()
 
 
@@ -102,15 +135,16 @@ def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
     rig.verify()
 
 
-def copy_state_between_writes(rig):
-    """Then kills the daemon."""
+def copy_state_between_writes(rig, kill=True):
+    """Then kills the daemon, unless told not to."""
     program = rig.start([sys.executable, "-c", MARKER], limit="8M")
     assert next_line(program) == "ready"
     original, copy = rig.state("host0"), rig.memory / "backup"
     assert ask(program, "write") == RIGHT
     execute(["cp", "--archive", "--sparse=always", original, copy])
     assert ask(program, "write") == RIGHT
-    rig.kill("host0")
+    if kill:
+        rig.kill("host0")
     return program, original, copy
 
 
@@ -139,6 +173,34 @@ def test_an_old_state_that_is_written_over_the_original_is_not_served(rig, files
     assert program.wait(PATIENCE) == -signal.SIGKILL
     rig.recorder()
     rig.verify()
+
+
+def test_an_old_state_that_is_written_under_a_running_daemon_is_not_served(rig):
+    program, original, copy = copy_state_between_writes(rig, kill=False)
+    rig.pause("host0")
+    for file in filter(Path.is_file, copy.iterdir()):
+        execute(["dd", "conv=notrunc,sparse", "bs=4K", f"if={file}", f"of={original / file.name}"])
+    rig.resume("host0")
+    tell(program, "read")
+    wait_until(lambda: rig.daemon("host0").poll() is not None or select.select([program.stdout], [], [], 0)[0])
+    assert rig.daemon("host0").poll() is not None, f"served from an old state: {next_line(program)}"
+    rig.await_exit("host0")
+    assert start_host(rig) is None
+    assert program.wait(PATIENCE) == -signal.SIGKILL
+
+
+def test_a_state_from_before_an_allocation_is_not_served(rig):
+    """The program has written nothing back."""
+    program = rig.start([sys.executable, "-c", ALLOCATOR])
+    assert next_line(program) == "ready"
+    backup = rig.memory / "backup"
+    execute(["cp", "--archive", "--sparse=always", rig.state("host0"), backup])
+    assert ask(program, "allocate") == RIGHT
+    rig.kill("host0")
+    execute(["cp", "--archive", "--sparse=always", *backup.iterdir(), rig.state("host0")])
+    assert start_host(rig) is None
+    assert "an old copy" in rig.logs()["host0"], f"served from an old state: {ask(program, 'read')}"
+    assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
 def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):

@@ -71,6 +71,30 @@ def test_a_donor_on_a_copy_of_anothers_store_is_named_and_is_used_once_it_is_emp
     rig.wait_for(lambda status: not status["problems"] and len(rig.entry(status, "host0")["donors"]) == 3)
 
 
+@pytest.mark.parametrize("twin_comes", ["first", "during the pause"])
+def test_a_donor_on_a_copy_of_anothers_store_does_not_deny_its_pages(make_rig, twin_comes):
+    """A host that has not heard both at once takes the twin for the other's new address, until it is emptied."""
+    rig = make_rig(donors=2, donor_mib=128)
+    execute(["cp", "--sparse=always", rig.store("donor0"), rig.store("donor2")])
+    if twin_comes == "first":
+        rig.add_donor(128)
+        rig.await_problem("STORE_SHARED")
+        rig.outlast_grace()
+    recorder = rig.clean_recorder()
+    rig.pause("donor0")
+    rig.restart("donor1", empty=True)
+    if twin_comes != "first":
+        rig.add_donor(128)
+    recorder.tell("sweep")
+    rig.await_problem("HOST_BLOCKED")
+    rig.outlast_grace()
+    rig.resume("donor0")
+    rig.outlast_grace()
+    assert not rig.node("host0")["lost_bytes_total"], "pages that donor0 holds were called lost"
+    rig.restart("donor2", empty=True)
+    rig.verify()
+
+
 def test_a_restorer_that_is_still_writing_shares_no_file_with_the_donor(make_rig):
     """As tar does, it puts a new file at the path, and goes on filling that."""
     rig = make_rig(donors=2, donor_mib=128)

@@ -15,12 +15,14 @@ bool rests_on_donors(const Process& process, Page page) {
          !process.beyond_saving[page];
 }
 
-bool holds(const DonorNode& donor, const donor::layout::Body& body, const PageSealer& sealer,
+bool holds(const DonorNode& donor, const donor::layout::CopyRecord& copy, const PageSealer& sealer,
            const Process& process, Page page) {
-  const donor::layout::PageLabel& label = body.labels[page % kExtentPages];
+  const donor::layout::Body* body = donor.body_of(copy);
+  if (body == nullptr) return false;
+  const donor::layout::PageLabel& label = body->labels[page % kExtentPages];
   if (label.version == 0 || label.version != process.record->versions[page]) return false;
-  const wire::SealedPage sealed{body.pages[page % kExtentPages], label.seal,
-                                label.placed_checksum - page % kExtentPages - donor.salt_of(body)};
+  const wire::SealedPage sealed{body->pages[page % kExtentPages], label.seal,
+                                label.placed_checksum - page % kExtentPages - donor.salt_of(copy)};
   std::array<std::byte, kPageBytes> plain;
   return page_checksum(sealed, label.version) == sealed.checksum &&
          sealer.open(page, label.version, sealed, plain.data()) &&
@@ -51,8 +53,7 @@ Promises::NamedCopies Promises::copies_of(const Process& process, Extent extent)
   NamedCopies copies;
   for (const wire::CopyId name : names_of(process, extent)) {
     for (const DonorNode& donor : donors_) {
-      for (const auto* copy : donor.find_copy(process.host, name))
-        copies.push_back({&donor, donor.body_of(*copy)});
+      for (const auto* copy : donor.find_copy(process.host, name)) copies.push_back({&donor, copy});
     }
   }
   return copies;
@@ -62,8 +63,7 @@ Promises::NamedCopies Promises::copies_by_ticket(const Process& process, Extent 
   const uint64_t ticket = wire::ticket_of(process.record->first_ticket(), extent);
   NamedCopies copies;
   for (const DonorNode& donor : donors_) {
-    for (const auto* copy : donor.find_ticket(process.host, ticket))
-      copies.push_back({&donor, donor.body_of(*copy)});
+    for (const auto* copy : donor.find_ticket(process.host, ticket)) copies.push_back({&donor, copy});
   }
   return copies;
 }
@@ -71,8 +71,8 @@ Promises::NamedCopies Promises::copies_by_ticket(const Process& process, Extent 
 Promises::DonorSet Promises::holders_among(const NamedCopies& copies, const PageSealer& sealer,
                                            const Process& process, Page page) {
   DonorSet holders;
-  for (const auto [donor, body] : copies) {
-    if (body != nullptr && holds(*donor, *body, sealer, process, page)) holders.set(donor->plan().id);
+  for (const auto [donor, copy] : copies) {
+    if (holds(*donor, *copy, sealer, process, page)) holders.set(donor->plan().id);
   }
   return holders;
 }

@@ -53,7 +53,7 @@ class Promises {
   };
   struct NamedCopy {
     const DonorNode* donor;
-    const donor::layout::Body* body;
+    const donor::layout::CopyRecord* record;
   };
   using NamedCopies = absl::InlinedVector<NamedCopy, host::kMaxCopies>;
 

@@ -11,11 +11,11 @@ namespace farfence::donor {
 using wire::SealedPage;
 using wire::Version;
 
-Body::Body(BodyPool& pool, uint32_t slot, bool empty)
+Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, bool empty)
     : pool_(pool),
       data_(pool.view_.body(slot)),
       slot_(slot),
-      salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot)) {
+      salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot, owner)) {
   marks_.fill(empty ? kAbsent : kUnseen);
 }
 
@@ -161,8 +161,8 @@ bool Body::fill_from(Body& original) {
 BodyPool::BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation)
     : medium_(medium), view_(medium), header_(header), generation_(first_generation) {}
 
-std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_use) {
-  std::vector<bool> kept = in_use;
+std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const CallerId* const> owners) {
+  std::vector<bool> kept(owners.begin(), owners.end());
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (kept[slot] || !medium_.has_memory(layout::bytes_of(view_.body(slot)).first(kPageBytes))) continue;
     kept[slot] = true;
@@ -172,8 +172,8 @@ std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_us
   std::vector<std::shared_ptr<Body>> bodies(view_.slots());
   uint32_t run = 0;  // Bare slots that end at this one, within its group.
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
-    if (in_use[slot]) {
-      bodies[slot] = std::make_shared<Body>(*this, slot, /*empty=*/false);
+    if (owners[slot] != nullptr) {
+      bodies[slot] = std::make_shared<Body>(*this, slot, *owners[slot], /*empty=*/false);
       doubted_.push_back(bodies[slot]);  // The file may be an earlier release's, or a sparse copy.
     }
     if (kept[slot]) continue;
@@ -189,7 +189,7 @@ std::vector<std::shared_ptr<Body>> BodyPool::load(const std::vector<bool>& in_us
   return bodies;
 }
 
-std::shared_ptr<Body> BodyPool::allocate() {
+std::shared_ptr<Body> BodyPool::allocate(const CallerId& owner) {
   auto slot = take(empty_);
   if (!slot) {
     Lock lock(memory_mutex_);
@@ -197,7 +197,7 @@ std::shared_ptr<Body> BodyPool::allocate() {
       if (!recycle(lock) && !grow(lock)) return nullptr;
     }
   }
-  auto body = std::make_shared<Body>(*this, *slot, /*empty=*/true);
+  auto body = std::make_shared<Body>(*this, *slot, owner, /*empty=*/true);
   return medium_.back(layout::bytes_of(view_.body(*slot).labels)) ? body : nullptr;
 }
 

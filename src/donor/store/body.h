@@ -18,7 +18,7 @@ class BodyPool;
 // Goes back to its pool when destroyed.
 class Body {
  public:
-  Body(BodyPool& pool, uint32_t slot, bool empty);
+  Body(BodyPool& pool, uint32_t slot, const CallerId& owner, bool empty);
   Body(const Body&) = delete;
   Body& operator=(const Body&) = delete;
   ~Body();
@@ -85,11 +85,12 @@ class BodyPool {
  public:
   BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation);
 
-  // Called once. Returns the bodies in use, by slot. The rest keep memory that was set aside.
-  std::vector<std::shared_ptr<Body>> load(const std::vector<bool>& in_use);
+  // Called once, with each slot's owner, or null. Returns the bodies in use, by slot. The rest keep memory
+  // that was set aside.
+  std::vector<std::shared_ptr<Body>> load(std::span<const CallerId* const> owners);
 
   // Null if the medium is full.
-  std::shared_ptr<Body> allocate();
+  std::shared_ptr<Body> allocate(const CallerId& owner);
 
   struct Provision {
     uint32_t bodies = 0;  // That have memory.

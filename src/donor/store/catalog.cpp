@@ -38,26 +38,29 @@ void Catalog::load_owners() {
 }
 
 void Catalog::load_copies(BodyPool& pool) {
-  std::vector<bool> in_use(view_.slots());
+  std::vector<const CallerId*> users(view_.slots());
+  std::vector<uint32_t> disputed;  // A backup of a store in use can give two hosts one body.
   for (uint32_t slot = view_.slots(); slot-- > 0;) {
     layout::CopyRecord& record = view_.copy(slot);
     if (!adopt(slot)) {
       if (record.check != 0) tables_.write(record.check, 0);
       free_copy_slots_.push_back(slot);
     } else if (record.body() < view_.slots()) {
-      in_use[record.body()] = true;
+      const CallerId* other = std::exchange(users[record.body()], &record.owner);
+      if (other != nullptr && *other != record.owner) disputed.push_back(record.body());
     }
   }
-  const auto bodies = pool.load(in_use);
-  const auto attach_found = [&](const CopyKey& key, uint64_t boot, Copy& copy) {
+  for (const uint32_t body : disputed) users[body] = nullptr;
+  const auto bodies = pool.load(users);
+  const auto attach_found = [&](const CopyKey& key, Copy& copy) {
     const uint32_t body = view_.copy(copy.slot).body();
     // The body is past the end if the file was cut.
-    attach(key, boot, copy, body < bodies.size() ? bodies[body] : nullptr);
+    attach(key, copy, body < bodies.size() ? bodies[body] : nullptr);
   };
   for (auto& [id, owner] : owners_) {
-    for (auto& [copy_id, copy] : owner.copies) attach_found({id, copy_id}, owner.record.boot, copy);
+    for (auto& [copy_id, copy] : owner.copies) attach_found({id, copy_id}, copy);
   }
-  for (auto& [key, boot, copy] : shelf_) attach_found(key, boot, copy);
+  for (auto& [key, copy] : shelf_) attach_found(key, copy);
 }
 
 bool Catalog::adopt(uint32_t slot) {
@@ -67,9 +70,9 @@ bool Catalog::adopt(uint32_t slot) {
   const bool is_rescue = wire::is_rescue(record.copy);  // They sort last, and may be of any boot.
   if (!owner.slot && (owner.copies.empty() || (!is_rescue && wire::is_rescue(owner.copies.begin()->first))))
     owner.record = {.id = record.owner, .boot = record.boot};
-  const Copy copy{.slot = slot, .ticket = record.ticket};
+  const Copy copy{.slot = slot, .boot = record.boot, .ticket = record.ticket};
   if (record.boot != owner.record.boot && !is_rescue) {
-    shelf_.push_back({{record.owner, record.copy}, record.boot, copy});
+    shelf_.push_back({{record.owner, record.copy}, copy});
     return true;
   }
   if (owner.copies.contains(record.copy)) return false;
@@ -142,27 +145,32 @@ void Catalog::trim_shelf(uint32_t most) {
 
 void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
   Owner& owner = owners_.at(key.owner);
-  Copy& copy = enter(owner, key.copy, {.slot = pop(free_copy_slots_), .ticket = ticket});
-  attach(key, owner.record.boot, copy, std::move(body));
+  Copy& copy =
+      enter(owner, key.copy, {.slot = pop(free_copy_slots_), .boot = owner.record.boot, .ticket = ticket});
+  attach(key, copy, std::move(body));
 }
 
 void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body) {
-  Owner& owner = owners_.at(key.owner);
-  attach(key, owner.record.boot, owner.copies.at(key.copy), std::move(body));
+  attach(key, owners_.at(key.owner).copies.at(key.copy), std::move(body));
 }
 
 void Catalog::remove_copy(const CopyKey& key) {
   const Copy* copy = find(key);
   if (copy == nullptr) return;
-  erase_record(*copy);
   Owner& owner = owners_.at(key.owner);
+  if (copy->boot == owner.record.boot) {
+    erase_record(*copy);
+  } else {
+    shelf_.push_back({key, *copy});
+  }
   owner.by_ticket.erase({copy->ticket, key.copy});
   owner.copies.erase(key.copy);
 }
 
 // The record lets go of the old body before the pool can hand that out again.
-void Catalog::attach(const CopyKey& key, uint64_t boot, Copy& copy, std::shared_ptr<Body> body) {
-  const layout::CopyRecord record{.owner = key.owner, .boot = boot, .copy = key.copy, .ticket = copy.ticket};
+void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body) {
+  const layout::CopyRecord record{
+      .owner = key.owner, .boot = copy.boot, .copy = key.copy, .ticket = copy.ticket};
   tables_.write(view_.copy(copy.slot), record,
                 layout::check_of(record, body ? body->slot() : layout::kNoBody));
   if (copy.body) --copy.body->copies;
@@ -186,14 +194,14 @@ void Catalog::erase_record(Owner& owner) {
 void Catalog::shelve_copies(Owner& owner) {
   const auto rescues = owner.copies.lower_bound(wire::kFirstRescue);
   for (const auto& [id, copy] : std::ranges::subrange(owner.copies.begin(), rescues))
-    shelf_.push_back({{owner.record.id, id}, owner.record.boot, copy});
+    shelf_.push_back({{owner.record.id, id}, copy});
   owner.copies.erase(owner.copies.begin(), rescues);
   absl::erase_if(owner.by_ticket, [](const auto& entry) { return !wire::is_rescue(entry.second); });
 }
 
 void Catalog::unshelve_copies(Owner& owner) {
   std::erase_if(shelf_, [&](const Shelved& shelved) {
-    if (shelved.key.owner != owner.record.id || shelved.boot != owner.record.boot) return false;
+    if (shelved.key.owner != owner.record.id || shelved.copy.boot != owner.record.boot) return false;
     if (owner.copies.contains(shelved.key.copy)) {
       erase_record(shelved.copy);
     } else {

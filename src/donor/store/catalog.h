@@ -24,6 +24,7 @@ class Catalog {
  public:
   struct Copy {
     uint32_t slot = 0;
+    uint64_t boot = 0;  // By which the owner was known when it was added.
     uint64_t ticket = 0;
     std::shared_ptr<Body> body;  // Null until the first write.
   };
@@ -61,12 +62,12 @@ class Catalog {
   // The owner is known, the copy is not, and there are fewer copies than the capacity.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
   void set_body(const CopyKey& key, std::shared_ptr<Body> body);
+  // A rescue from an earlier boot is shelved instead, since the present one may be a twin's.
   void remove_copy(const CopyKey& key);
 
  private:
   struct Shelved {
     CopyKey key;
-    uint64_t boot = 0;
     Copy copy;
   };
 
@@ -74,7 +75,7 @@ class Catalog {
   void load_copies(BodyPool& pool);
   bool adopt(uint32_t slot);
   static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
-  void attach(const CopyKey& key, uint64_t boot, Copy& copy, std::shared_ptr<Body> body);
+  void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);
   void shelve_copies(Owner& owner);

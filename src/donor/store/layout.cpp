@@ -25,6 +25,10 @@ Result<> check_format(const Header& header) {
       header.format_version, kOldestFormatVersion, kFormatVersion);
 }
 
+uint64_t salt_of_body(uint64_t store_identity, uint32_t slot, const CallerId& owner) {
+  return XXH3_64bits_withSeed(owner.data(), owner.size(), store_identity + slot);
+}
+
 uint64_t check_of(const Header& header) { return hash_fields(header, 0); }
 
 uint64_t check_of(const Peers& peers) { return hash_fields(peers, 0); }

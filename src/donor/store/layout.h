@@ -7,7 +7,6 @@
 #include <cstring>
 #include <optional>
 
-#include "base/dice.h"
 #include "base/result.h"
 #include "donor/store/medium.h"
 #include "wire/messages.h"
@@ -59,9 +58,8 @@ struct PageLabel {
   uint64_t placed_checksum;
 };
 
-constexpr uint64_t salt_of_body(uint64_t store_identity, uint32_t slot) {
-  return scramble(store_identity + slot);
-}
+// It has the owner, since only within one host can an audit tell a foreign page by its version.
+uint64_t salt_of_body(uint64_t store_identity, uint32_t slot, const CallerId& owner);
 
 struct Body {
   std::array<PageLabel, kExtentPages> labels;

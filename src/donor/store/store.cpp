@@ -403,7 +403,7 @@ bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
     if (!is_bound_to_old() || old_body->copies == 1) return true;
     ++old_body->copies;
   }
-  const auto body = pool_.allocate();
+  const auto body = pool_.allocate(key.owner);
   const bool filled = body && (!old_body || body->fill_from(*old_body));
   const std::lock_guard lock(catalog_mutex_);
   if (old_body) --old_body->copies;
@@ -416,14 +416,11 @@ std::optional<PageSet> Store::lacking(const CopyKey& key,
   while (true) {
     const Binding binding = binding_of(key);
     if (!binding.exists) return std::nullopt;
-    const uint64_t began_in = generation();
+    // Every place is looked at, wanted or not. What a backup later puts in one would otherwise pass for its
+    // own, and damage would set off every host's audits again when the scrub came by.
     PageSet lacking;
-    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
-      if (wanted[offset] != 0)
-        lacking[offset] = !binding.body || binding.body->version(offset) < wanted[offset];
-    }
-    // Damage to the other pages would otherwise set off every host's audits again when the scrub came by.
-    if (generation() != began_in) static_cast<void>(versions(key));
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset)
+      lacking[offset] = (binding.body ? binding.body->version(offset) : 0) < wanted[offset];
     if (binding_of(key).body == binding.body) return lacking;
   }
 }

@@ -48,6 +48,13 @@ void claim_resources() {
   }
 }
 
+Duration time_asleep() {
+  timespec since_boot{};
+  clock_gettime(CLOCK_BOOTTIME, &since_boot);
+  return std::chrono::seconds(since_boot.tv_sec) + Duration(since_boot.tv_nsec) -
+         clock_now().time_since_epoch();
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   const auto port = caller.open_port();
@@ -59,6 +66,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .seeds = options.seeds,
                              .random_seed = random_value<uint64_t>(),
                              .restoring = true,
+                             .time_asleep = time_asleep,
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });

@@ -57,10 +57,14 @@ void PageTable::set_version(Page page, wire::Version version) {
                                std::memory_order_release);
   if (version != kLostVersion && version > record_.latest_version)
     record_.latest_version.store(version, std::memory_order_release);
-  const uint64_t changes = record_.version_changes + 1;
-  record_.version_changes.store(changes, std::memory_order_release);
-  channel_.version_changes.store(changes, std::memory_order_release);
+  count_change();
   lost_ += int{version == kLostVersion} - int{before == kLostVersion};
+}
+
+void PageTable::count_change() {
+  FARFENCE_CHECK(!overwritten_by_backup());
+  record_.version_changes.store(changes_ + 1, std::memory_order_release);
+  channel_.version_changes.store(++changes_, std::memory_order_release);
 }
 
 bool PageTable::revive(Extent extent) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "base/result.h"
 #include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
 #include "host/replicas/repair.h"
@@ -42,9 +43,12 @@ class PageTable {
 
   [[nodiscard]] wire::Version version(Page page) const {
     const auto stored = written(extent_of(page)) ? record_.versions[page].load(std::memory_order_relaxed) : 0;
+    FARFENCE_CHECK(!overwritten_by_backup());  // The next daemon finds that too, by the channel.
     return stored < kLostMark ? stored : kLostVersion;
   }
   void set_version(Page page, wire::Version version);
+  // After any change to the record without which the process could not be served.
+  void count_change();
   // The process is to be told that it is lost, so it stays so.
   void confirm_loss(Page page) { record_.versions[page] = kLostVersion; }
   // Gives the extent's other lost pages their versions back. Returns whether there were any.
@@ -79,6 +83,9 @@ class PageTable {
   InheritedPages inherited;
 
  private:
+  // A restorer writes the count before the versions.
+  [[nodiscard]] bool overwritten_by_backup() const { return record_.version_changes < changes_; }
+
   PartitionRecord& record_;
   const ExtentMap& map_;
   channel::Channel& channel_;
@@ -86,6 +93,7 @@ class PageTable {
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
   std::array<uint64_t, static_cast<size_t>(PageState::outbox) + 1> counts_{kArenaPages};
   uint64_t lost_ = 0;
+  uint64_t changes_ = record_.version_changes;
 };
 
 constexpr bool is_queued(PageState state) { return state >= PageState::clean && state <= PageState::dirty; }

@@ -20,7 +20,9 @@ struct FleetOptions {
   uint64_t incarnation = 0;
   std::vector<Address> seeds;
   uint64_t random_seed = 0;
-  bool restoring = false;      // Partitions are still to be restored after the first tick.
+  bool restoring = false;  // Partitions are still to be restored after the first tick.
+  // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
+  std::function<Duration()> time_asleep = [] { return Duration::zero(); };
   std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
 };
 
@@ -160,8 +162,11 @@ class Fleet final : private Trials::Surroundings {
     uint64_t others_extents = 0;  // As it last said.
     uint64_t extents_told = 0;    // This host's, in the last heartbeat.
     uint64_t ended_boot = 0;      // The one by which it knew this host.
-    bool warned = false;          // That it refuses this host.
+    bool refuses = false;         // This host, by its last answer.
     uint64_t last_answered = 0;   // The number of a heartbeat.
+    // If it has no identity, but answers with another entry's: in which generation, and after which request.
+    uint64_t twin_generation = 0;
+    uint64_t twin_since = 0;
   };
   struct Signals {
     std::atomic<bool> suspected = false;
@@ -178,12 +183,14 @@ class Fleet final : private Trials::Surroundings {
   void give_up(DonorIndex donor);
   void try_aliases();
   void on_directory(size_t count, wire::Reader reader);
-  std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info);
+  std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info, uint64_t generation);
+  bool may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
   void on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader);
-  Instant watch(DonorIndex donor, Instant now);
+  Instant watch(DonorIndex donor, bool yields, Instant now);
   void on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now);
   void settle_partings(DonorIndex donor);
+  [[nodiscard]] bool is_outvoted() const;
   void count_release(DonorIndex donor);
   [[nodiscard]] uint32_t unsafe_extents() const;
   Instant balance(Instant now);
@@ -219,7 +226,7 @@ class Fleet final : private Trials::Surroundings {
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
   uint64_t last_upheaval_ = 0;  // The last request before a donor was found to have lost something.
-  BlindSpell blind_spell_{record_.informed_at, kRestWithCopies};
+  BlindSpell blind_spell_{record_.informed_at, kRestWithCopies, options_.time_asleep};
   std::vector<Move> moves_;
   Instant next_balance_{};
   uint64_t last_request_ = 0;  // Its id.

@@ -27,10 +27,11 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     if (trials_.cut_off()) cut_off_at_ = now;
     blind_spell_.on_tick(unsafe_extents() == 0, now);
     try_aliases();
+    const bool yields = !restoring_ && committed_extents_ == 0 && is_outvoted();
     for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
-        next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
+        next = std::min(next, watch(static_cast<DonorIndex>(donor), yields, now));
     }
     next = std::min(next, balance(now));
   }
@@ -38,7 +39,19 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   return next;
 }
 
-Instant Fleet::watch(DonorIndex index, Instant now) {
+// As one with a copy of another's identity is, even once it has been the first to reach an empty donor.
+bool Fleet::is_outvoted() const {
+  size_t refusing = 0;
+  size_t admitting = 0;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].health == Health::gone) continue;
+    refusing += donors_[donor].refuses ? 1 : 0;
+    admitting += !donors_[donor].refuses && view_[donor].up() ? 1 : 0;
+  }
+  return refusing != 0 && refusing >= admitting;
+}
+
+Instant Fleet::watch(DonorIndex index, bool yields, Instant now) {
   const Instant next_trial = trials_.tick(index, now);
   Donor& donor = donors_[index];
   DonorView view = view_[index];
@@ -62,6 +75,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
               .ended_before = record_.boot.end_of(donor.ended_boot),
               .settled =
                   record_.donors[index].identity != 0 || now - first_tick_ > wire::kHostAwayAfter ? 1U : 0U,
+              .yields = yields ? 1U : 0U,
               .unsafe_extents = unsafe_extents(),
               .extents = restoring_ ? wire::kNotCounted : extents,
               .copies_repaired = copies_repaired_,
@@ -124,7 +138,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
 void Fleet::on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader) {
   if (status == wire::Status::other_boot) {
     if (const auto* boot = reader.take<uint64_t>()) donors_[donor].ended_boot = *boot;
-  } else if (!std::exchange(donors_[donor].warned, true)) {
+  } else if (!std::exchange(donors_[donor].refuses, true)) {
     spdlog::error("a donor refuses this host: {}; see `farfence status`", wire::why_host_is_refused(status));
   }
 }
@@ -134,7 +148,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (info == nullptr || info->identity == 0) return;
   const Duration rest = donors_[asked].copies.size() != 0 ? kRestWithCopies : kRestWithout;
   if (!donors_[asked].pulse.on_answer(header.id, now, rest)) return;
-  if (identify(asked, *info) != asked) return;
+  if (identify(asked, *info, header.stamp) != asked) return;
 
   if (trials_.cut_off()) cut_off_at_ = now;
   blind_spell_.on_answer(info->uptime, now);
@@ -156,7 +170,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   donors_[asked].last_answered = header.id;
   if (view_[asked].up()) donors_[asked].absences.on_return(now);
   donors_[asked].ended_boot = 0;
-  donors_[asked].warned = false;
+  donors_[asked].refuses = false;
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
@@ -199,7 +213,8 @@ void Fleet::on_list(DonorIndex donor, const wire::Header& header, wire::Reader r
 }
 
 // Returns the entry for the store that answered. If it is not `asked`, that entry is asked next.
-std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInfo& info) {
+std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInfo& info,
+                                          uint64_t generation) {
   DonorRecord& record = record_.donors[asked];
   if (record.identity == info.identity) {
     record.name = info.name;  // An operator may have changed it.
@@ -211,6 +226,8 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
     record.identity = info.identity;
     return asked;
   }
+
+  if (record.identity == 0 && may_be_twin(asked, *known, generation)) return known;
 
   const Address address = view_[asked].address;
   if (record.identity == 0 || (record.name == info.name && !known)) {
@@ -227,11 +244,33 @@ std::optional<DonorIndex> Fleet::identify(DonorIndex asked, const wire::DonorInf
   if (view_[*known].up() && view_[*known].address != Address{}) {
     aliases_[address] = *known;
     suspect(*known);
+    if (generation != view_[*known].generation) add(address);
   } else {
+    const Address left = view_[*known].address;
     move_to(*known, address);
     donors_[*known].pulse = {};
+    // This may be a twin, with the first donor only silent. The more so if it has another name.
+    donors_[*known].directory_digest = 0;
+    if (left != Address{} && record_.donors[*known].name != info.name) add(left);
   }
   return known;
+}
+
+// Two processes can run on copies of one store, and either may have pages that the other lacks. So an entry
+// that answers in another generation stays, without an identity, and no census is complete. Once the known
+// donor has answered after it, it cannot be that donor's new address either.
+bool Fleet::may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation) {
+  if (generation == view_[known].generation) return false;
+  Donor& donor = donors_[asked];
+  if (std::exchange(donor.twin_generation, generation) != generation) {
+    donor.twin_since = last_request_;
+    suspect(known);
+  }
+  const bool proven = donors_[known].last_answered > donor.twin_since;
+  if (!proven && !view_[known].up()) return false;
+  if (!proven) aliases_[view_[asked].address] = known;
+  if (std::exchange(view_[asked].health, Health::down) != Health::down) ++revision_;
+  return true;
 }
 
 // What passed for a donor's second address may have been its new one.
@@ -239,7 +278,11 @@ void Fleet::try_aliases() {
   std::erase_if(aliases_, [&](const auto& alias) {
     const auto [address, donor] = alias;
     if (view_[donor].up()) return false;
-    if (!find(address)) add(address);
+    if (const auto entry = find(address)) {
+      donors_[*entry].pulse.hurry({});
+    } else {
+      add(address);
+    }
     return true;
   });
 }

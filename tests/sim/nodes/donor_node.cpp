@@ -174,8 +174,8 @@ const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {
   return copy.body() < view_.slots() ? &view_.body(copy.body()) : nullptr;
 }
 
-uint64_t DonorNode::salt_of(const layout::Body& body) const {
-  return layout::salt_of_body(layout::intact_header(view_.front())->identity, &body - &view_.body(0));
+uint64_t DonorNode::salt_of(const layout::CopyRecord& copy) const {
+  return layout::salt_of_body(layout::intact_header(view_.front())->identity, copy.body(), copy.owner);
 }
 
 }  // namespace farfence::sim

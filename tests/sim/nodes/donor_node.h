@@ -57,7 +57,7 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] Records find_copy(NodeId host, wire::CopyId copy) const;
   [[nodiscard]] Records find_ticket(NodeId host, uint64_t ticket) const;
   [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
-  [[nodiscard]] uint64_t salt_of(const donor::layout::Body& body) const;
+  [[nodiscard]] uint64_t salt_of(const donor::layout::CopyRecord& copy) const;
 
  private:
   struct Running {

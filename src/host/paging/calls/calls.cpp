@@ -127,6 +127,7 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
   }
   const Verdict verdict = commitment_->step(now);
   if (verdict) commitment_.reset();
+  if (verdict == Refusal::none) context_.table.count_change();
   return verdict;
 }
 
@@ -187,6 +188,7 @@ void Calls::release(PageRange pages) {
     context_.map.close(*at);
   }
   context_.replicas.unback_closed(first, extent_of(pages.end()));
+  context_.table.count_change();
 }
 
 Calls::Verdict Calls::flush(Call& call) {

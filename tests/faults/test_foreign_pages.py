@@ -1,0 +1,161 @@
+"""A backup can put sound pages of one copy under another's record. They must not pass for that copy's."""
+
+import os
+import signal
+import sys
+from operator import gt
+from pathlib import Path
+
+import pytest
+
+import store
+from local_cluster import wait_until
+from record import PATIENCE
+from runs import ask, next_line
+from test_store_backups import FORKER
+
+# Is told a number and a stride. It writes that number to those pages, and counts the pages that are wrong.
+WRITER = """
+import mmap, sys
+memory = mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE)
+pages = range(0, len(memory), mmap.PAGESIZE)
+expected = bytearray(len(pages))
+print("ready", flush=True)
+for line in sys.stdin:
+    if line != "check\\n":
+        value, stride = map(int, line.split())
+        for page in pages[::stride]:
+            memory[page] = expected[page // mmap.PAGESIZE] = value
+    print(sum(memory[page] != value for page, value in zip(pages, expected)), "are wrong", flush=True)
+"""
+RIGHT = "0 are wrong"
+NO_BODY = 0xffffffff
+
+
+def writer(rig, host, *lines):
+    program = rig.spawn([*rig.prefix(host, limit="8M"), sys.executable, "-c", WRITER])
+    assert next_line(program) == "ready"
+    for line in lines:
+        assert ask(program, line) == RIGHT
+    return program
+
+
+def places_in_use(rig):
+    with open(rig.store("donor0"), "rb") as file:
+        return {store.place_of_body(check) for _, check in store.records(file) if check & NO_BODY != NO_BODY}
+
+
+def bodies_of_an_ended_program(rig, host):
+    """As a backup of donor0 has them. Their versions are later than any that the test goes on to use."""
+    program = writer(rig, host, *["1 1"] * 6)
+    with open(rig.store("donor0"), "rb") as file:
+        bodies = {place: os.pread(file.fileno(), store.BODY_BYTES, place) for place in places_in_use(rig)}
+    program.kill()
+    rig.wait_for(lambda status: status["committed_bytes"] == 0)
+    return bodies
+
+
+def overwrite(rig, parts):
+    with open(rig.store("donor0"), "r+b") as file:
+        for place, part in parts.items():
+            os.pwrite(file.fileno(), part, place)
+
+
+def restore(rig, bodies):
+    assert len(bodies.keys() & places_in_use(rig)) >= 4, "too few of the backup's bodies are in use"
+    overwrite(rig, bodies)
+
+
+def revive_donor0(rig):
+    """Returns once its copies have been audited."""
+    rig.wait_for(lambda status: status["single_copy_bytes"])
+    rig.revive("donor0")
+    rig.await_health()
+
+
+def check_donor0_alone(rig, program):
+    rig.await_health()
+    rig.restart("donor1", empty=True)
+    assert ask(program, "check") == RIGHT
+
+
+def test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places(make_rig):
+    """The backup is of the same host, whose versions began again when it rebooted."""
+    rig = make_rig(donors=2, donor_mib=56)
+    bodies = bodies_of_an_ended_program(rig, 0)
+    rig.restart("host0", empty=True)
+    rig.await_health()
+    program = writer(rig, 0, "2 16")
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    revive_donor0(rig)
+    restore(rig, bodies)
+    assert ask(program, "3 1") == RIGHT
+    check_donor0_alone(rig, program)
+
+
+def test_a_donor_that_starts_on_another_hosts_pages_does_not_count_them(make_rig):
+    rig = make_rig(donors=2, hosts=2, donor_mib=56)
+    bodies = bodies_of_an_ended_program(rig, 1)
+    program = writer(rig, 0, "2 1")
+    rig.kill("donor0")
+    restore(rig, bodies)
+    revive_donor0(rig)
+    check_donor0_alone(rig, program)
+
+
+def fork_after_a_backup_of_the_records(rig):
+    """The program leaves its bodies to its child. Returns it, and the records as they were."""
+    program = rig.start([sys.executable, "-c", FORKER], limit="8M")
+    assert next_line(program) == "ready"
+    assert ask(program, "check") == RIGHT
+    with open(rig.store("donor0"), "rb") as file:
+        records = {store.COPY_RECORDS: os.pread(file.fileno(), store.PAGE, store.COPY_RECORDS)}
+    places = places_in_use(rig)
+    assert ask(program, "fork") == "written"
+    return program, records, places
+
+
+def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(make_rig):
+    rig = make_rig(donors=2, donor_mib=192)
+    program, records, places = fork_after_a_backup_of_the_records(rig)
+    os.kill(int(Path(f"/proc/{program.pid}/task/{program.pid}/children").read_text()), signal.SIGKILL)
+    wait_until(lambda: len(places - places_in_use(rig)) >= 8, PATIENCE, what="the child's bodies to be freed")
+    freed = places - places_in_use(rig)
+
+    def are_used_again():
+        other = writer(rig, 0, "2 1")
+        reused = len(freed & places_in_use(rig)) >= 4
+        if not reused:
+            other.kill()
+        return reused
+
+    wait_until(are_used_again, PATIENCE)
+    rig.kill("donor0")
+    overwrite(rig, records)
+    revive_donor0(rig)
+    check_donor0_alone(rig, program)
+
+
+@pytest.mark.known_bug("backups-pages-are-rescued", shows="have one copy")
+def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
+    rig = make_rig(donors=2, donor_mib=192)
+    _, records, _ = fork_after_a_backup_of_the_records(rig)
+    rig.kill("host0", "donor0")
+    overwrite(rig, records)
+    rig.revive("donor0")
+    rig.add_donor()
+    right, restored = store.extents(rig.store("donor1")), store.extents(rig.store("donor0"))
+    spoilt = [ticket for ticket in right.keys() & restored.keys() if sum(map(gt, restored[ticket], right[ticket])) > 512]
+    assert spoilt
+
+    def rescued():
+        return store.extents(rig.store("donor2"))
+
+    def count_single():
+        others = restored, rescued()
+        return sum(all(other[ticket][page] != version for other in others)
+                   for ticket in spoilt for page, version in enumerate(right[ticket]) if version)
+
+    wait_until(lambda: rescued().keys() >= set(spoilt), PATIENCE, what="rescues")
+    rig.outlast_grace()
+    assert count_single() == 0, f"{count_single()} pages have one copy"
