@@ -1,18 +1,20 @@
-# A new reservation waited for neighbours
+# A stopped neighbour got a new reservation refused
 
 **Found by:** A model, testing 0.4.0.
 
-**How it showed.** A new reservation of 256 MiB took 622-670 ms beside a writing scan, and was refused beside a stopped one.
+**How it showed.** A new reservation of 256 MiB was refused after 2 s beside a stopped scan.
 
-**Cause.** A dirty frame is reused only once two donors have its page, so it comes at the link's pace. Only code inside a process can remove its pages, so a stopped process gives none.
+**Cause.** Only code inside a process can remove its pages, so a stopped process gives no frame.
 
-**Fix.** After 50 ms the reservation is granted, and what neighbours still hold beyond their targets becomes their [debt](debts.md), stalled ones first. No page is touched: the reservation fills other memory.
-So this is done only if the machine's available memory, less an eighth (at most 1 GiB), covers every frame of the cache that is still empty, and each of the run's cgroups has room now for the reservations in it.
+**Fix.** Once a reservation has had no frame for half a second, what stalled processes hold beyond their targets becomes their [debt](debts.md). No page is touched: the reservation fills other memory.
+So this is done only if the machine's available memory, less an eighth (at most 1 GiB), covers every frame of the cache that would then be empty, and each cgroup of the run has room now for the reservations in it.
 The overdraft was weighed as the bound instead. But it covers only an eighth of the cache, and stalled reads and pinned pages rely on it.
 
-**Cost.** The host holds more than its cache, by up to the reservation, until the neighbour's pages have left. For a stopped neighbour that has no end. The memory is checked once, as the cache's own is.
+A first version asked only about the run's largest process. That was at times a child that had just ended, which is in no cgroup, so a full cgroup passed. All are asked about now.
 
-**What remains.** Without memory to spare, a reservation still waits, and is refused beside a stopped neighbour: the pages have nowhere to go. So does one that a restart of the daemon left owed.
-Such a debt is not recorded, so after a restart a neighbour that is still stopped may get unreserved frames before running ones do.
+**Cost.** The host holds more than its cache, by about the reservation, for as long as the neighbour stays stopped. The memory is checked once, as the cache's own is.
 
-**Tests.** `test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames` and the next, in `tests/faults/test_kept_reservations.py`. The tests of `set` in `test_run_terms.py` cover a cgroup with nothing to spare.
+**What remains.** [Running neighbours are still waited for](new-reservation-comes-at-the-links-pace.md). Without memory to spare a reservation is still refused, since the pages have nowhere to go, and one that a restart of the daemon left owed still waits.
+The debt is not recorded, so after a restart a neighbour that is still stopped may get unreserved frames before running ones do.
+
+**Tests.** `test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames`, in `tests/faults/test_kept_reservations.py`. The tests of `set` in `test_run_terms.py` cover a cgroup with nothing to spare.

@@ -112,7 +112,10 @@ TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemor
   run_for(2s);
   hog.stopped = true;
   const auto service = open(spec("service", kFrames / 2));
-  run_for(50ms);
+  run_for(100ms);
+  service->displace_neighbours(kFrames);
+  EXPECT_EQ(service->reservation_in_hand(), false);
+  run_for(500ms);
   service->displace_neighbours(kFrames / 2);
   EXPECT_EQ(service->reservation_in_hand(), false);
   service->displace_neighbours(kFrames * 0.6);
@@ -120,13 +123,11 @@ TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemor
   const Reader& owner = start(service, 2 * kFrames);
   run_for(3s);
   EXPECT_GE(owner.process.held(), kFrames / 2);
-  EXPECT_TRUE(hog.process.account().reservation_waits());
 
   hog.stopped = false;
   run_for(1s);
   EXPECT_GE(owner.process.held(), kFrames / 2);
   EXPECT_LE(total_allowance(), kFrames);
-  EXPECT_FALSE(hog.process.account().reservation_waits());
 }
 
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {

@@ -64,6 +64,13 @@ def make_cgroup():
         yield lambda mib: made.enter_context(made_or_skipped(MemoryCgroup, mib))
 
 
+def crowded_cgroup(make_cgroup, rig, mib):
+    """A reservation of that size may be asked for in it, but must wait for neighbours: it has no memory to spare."""
+    cgroup = make_cgroup(2 * mib)
+    assert ask(rig.spawn([TENANT], preexec_fn=cgroup.enter), f"fill-local {mib}") == "0"
+    return cgroup
+
+
 def anonymous_mib(cgroup):
     """It counts a page that relatives share once."""
     counts = dict(line.split() for line in (cgroup.path / "memory.stat").read_text().splitlines())

@@ -15,7 +15,7 @@ from cgroups import MemoryCgroup, made_or_skipped
 from holder import Holder
 from local_cluster import BUILD, ROOT, MiB, execute, wait_until
 from runs import SHELL, ask, next_line, reserved_mib, restart_host, shell, stopped_hog, tell, terms_of
-from tenants import TENANT, make_cgroup
+from tenants import crowded_cgroup, make_cgroup
 from users import NOBODY, as_nobody
 
 __all__ = ["make_cgroup"]
@@ -40,13 +40,6 @@ def holding(mib):
 
 def pids_with_a_reservation(rig):
     return [each["pid"] for each in rig.partitions() if each["reserved_bytes"]]
-
-
-def crowded_cgroup(make_cgroup, rig, mib):
-    """A reservation of that size may be asked for in it, but must wait for neighbours: it has no memory to spare."""
-    cgroup = make_cgroup(2 * mib)
-    assert ask(rig.spawn([TENANT], preexec_fn=cgroup.enter), f"fill-local {mib}") == "0"
-    return cgroup
 
 
 def shell_that_must_wait(make_cgroup, rig, name, mib):
@@ -294,9 +287,9 @@ def test_two_sets_at_once_both_hold(make_cgroup, rig):
     assert terms_of(rig, "service") == (48, 60, "latency")
 
 
-def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_cgroup, make_rig):
+def test_a_set_that_takes_over_half_a_minute_reports_its_outcome(make_rig):
     rig = make_rig(cache="256M", link="100Mbit")
-    shell_that_must_wait(make_cgroup, rig, "service", 232)
+    shell(rig, "service")
     Holder(rig, 220, limit=None)
     assert set_terms(rig, "service", "--reserve=232M").stderr == ""
     assert terms_of(rig, "service")[0] == 232

@@ -69,8 +69,9 @@ class CacheRun {
   // False while the frames of a new or raised reservation are being gathered. An error, with the reason,
   // if they cannot be had; the run then has the reservation that it had before.
   [[nodiscard]] virtual Result<bool> reservation_in_hand() const = 0;
-  // Grants the reservation that is being gathered at once, if the cache could then fill without taking more
-  // than `spare` further frames of the host's memory. What neighbours have yet to give up becomes their debt.
+  // If its reservation has had no frame for a while, what stalled processes fail to give up becomes their
+  // debt. But only if the cache could then fill without taking more than `spare` further frames of the host's
+  // memory.
   virtual void displace_neighbours(uint64_t spare) = 0;
   virtual Result<> change(const channel::RunSpec& spec, Instant now) = 0;
 

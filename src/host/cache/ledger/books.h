@@ -50,7 +50,7 @@ struct Notice {
   std::atomic<uint64_t> held;   // As it last reported.
   std::atomic<bool> refused;    // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;    // It asked within its target, and the pool was empty.
-  std::atomic<bool> gathering;  // Some reservation waits for frames, or has taken its own.
+  std::atomic<bool> gathering;  // Some reservation waits for frames.
 };
 
 struct RunEntry;
@@ -81,7 +81,6 @@ struct Member {
   // overdraft of a full cache, and those whose frames a new reservation has taken. They count against its own
   // target, and against no neighbour's.
   uint64_t debt = 0;
-  bool displaced = false;         // Some of its debt is of that last kind.
   uint64_t changes = 0;           // Its own part of its run's.
   uint64_t changes_at_birth = 0;  // Its run's.
 

@@ -48,7 +48,7 @@ void raise_demand(Member& member, Instant now) {
 }
 
 void publish(Member& member, bool gathering) {
-  member.notice.gathering = gathering || member.displaced;
+  member.notice.gathering = gathering;
   member.notice.reserved = member.reserved;
   const uint64_t target = member.target + member.shared;
   const uint64_t before = member.notice.target.exchange(target);
@@ -118,22 +118,24 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   hand_out_free_frames();
 }
 
-// Stalled members go first, since running ones would otherwise have to make up for them.
+// All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.
 void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
-  const uint64_t lacking = minus_or_zero(with_slack(run.reservation), std::max(run.covered(), run.escrow));
-  if (!run.gathering() || unfilled() + lacking > spare) return;
-  set_escrow(run, with_slack(run.reservation));
-  for (const bool stalled : {true, false}) {
-    for (RunEntry& other : runs_) {
-      for (Member& member : other.members) {
-        if (free_ >= 0 || member.stalled != stalled || member.allowance <= member.target) continue;
-        const uint64_t taken = std::min(member.allowance - member.target, static_cast<uint64_t>(-free_));
-        member.debt += taken;
-        member.displaced = true;
-        set_allowance(member, member.allowance - taken);
-      }
+  if (!run.gathering() || now_ - run.last_gathered < kPatience) return;
+  std::vector<Member*> holders;
+  uint64_t wanted = unfilled();
+  for (RunEntry& other : runs_) {
+    for (Member& member : other.members) {
+      if (!member.stalled || member.allowance <= member.target) continue;
+      holders.push_back(&member);
+      wanted += member.allowance - member.target;
     }
   }
+  if (wanted > spare) return;
+  for (Member* member : holders) {
+    member->debt += member->allowance - member->target;
+    set_allowance(*member, member->target);
+  }
+  replan();
   hand_out_free_frames();
 }
 
@@ -212,7 +214,6 @@ void Ledger::cover_debt(Member& member, uint64_t most) {
 void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (now >= member.shared_until) end_grace(member);
   member.record->inherited_debt = member.is_copy() ? member.shared + member.debt : 0;
-  member.displaced &= member.debt > 0;
   member.pinning = now < member.pins_until;
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);

@@ -11,8 +11,7 @@ namespace {
 
 using channel::Refusal;
 
-// Half of the 100 ms within which a reservation is to have its frames.
-constexpr Duration kWaitForNeighbours = 50ms;
+constexpr Duration kLookForSpareMemoryEvery = 100ms;
 
 auto as(Refusal refusal) {
   return [refusal](const std::string& reason) { return Refused{refusal, reason}; };
@@ -122,14 +121,14 @@ Result<> Admission::ask_for(Run& run, const channel::RunSpec& spec) {
 }
 
 Result<> Admission::await_reservation(const Run& run) {
-  Instant impatient_at = clock_now() + kWaitForNeighbours;
+  Instant next_look = clock_now() + kLookForSpareMemoryEvery;
   for (controller_.ring();; std::this_thread::sleep_for(500us)) {
     const Result<bool> in_hand = run.cache->reservation_in_hand();
     FARFENCE_TRY(in_hand);
     if (*in_hand) return {};
-    if (clock_now() < impatient_at) continue;
+    if (clock_now() < next_look) continue;
     displace_neighbours(run);
-    impatient_at = clock_now() + kWaitForNeighbours;
+    next_look = clock_now() + kLookForSpareMemoryEvery;
   }
 }
 
