@@ -9,7 +9,6 @@ stops before any audit. A body that had passed to another copy then had the firs
 
 **Cost.** Such a stop reads 0.8% of the store.
 
-**Open.** A donor that is killed after it has mended its records, and before its hosts' audits end, still leaves such pages. They count as a copy,
-but hosts do not accept them, so reads wait if the other copy goes.
+**After a kill** such pages remain, and [audits and checksums](hot-backup-counts-as-a-copy.md) have to find them.
 
 **Test.** `PagesFromABackupDoNotPassForALaterCopysAfterAStop` in `src/donor/store/store_test.cpp`.

@@ -10,6 +10,8 @@
 
 **Cost.** Three stores for each page written back. The program is killed even if its latest state still exists elsewhere.
 
-**What is left,** by reading. A process that has only allocated or freed memory since the backup, and written nothing back, is not noticed. Nor is a state that is overwritten under a running daemon.
+**Checked** by a model that did not write the fix. The finder's script now ends in a broken pipe, because the program is killed before it can read. The second test takes the same steps, and accepts only that kill with its reason.
+
+**Since then,** [two more forms](old-state-without-write-back.md) were shown and fixed.
 
 **Tests.** `test_an_old_state_that_is_written_over_the_original_is_not_served` and `test_a_state_and_an_identity_from_one_backup_serve_no_old_page` in `tests/faults/test_lookalikes.py`.

@@ -13,7 +13,7 @@ Donors freed every copy of the first machine's living programs. The second machi
 **Costs.** After hosts reboot, a donor keeps using their memory, up to its size. A machine whose product UUID changes becomes a new host at its next boot, and the old one has to be forgotten.
 
 **What is left.** A twin with the same product UUID, or none, still destroys pages if their room is needed before the first machine returns. Donors then see just what a reboot shows them: the same messages from the newcomer, and silence from the
-old boot. So they must either use that room or never return a rebooted host's by themselves. Shelved copies are not rescued, a donor's restart forgets their order, and a twin frees the first machine's rescues.
+old boot. So they must either use that room or never return a rebooted host's by themselves. Shelved copies are not rescued, and a donor's restart forgets their order. [Rescues](twin-frees-rescues.md) are shelved too.
 
 **Tests,** in `tests/faults/test_lookalikes.py`: `test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing`, and `test_a_twin_that_needs_all_the_room_frees_nothing`, which is expected to fail.
 `test_another_machine_at_the_same_address_frees_nothing` in `tests/faults/test_identity.py` has the product UUID.

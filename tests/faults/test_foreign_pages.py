@@ -145,7 +145,8 @@ def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_ri
     rig.revive("donor0")
     rig.add_donor()
     right, restored = store.extents(rig.store("donor1")), store.extents(rig.store("donor0"))
-    spoilt = [ticket for ticket in right.keys() & restored.keys() if sum(map(gt, restored[ticket], right[ticket])) > 512]
+    spoilt = [ticket for ticket in right.keys() & restored.keys()
+              if sum(map(gt, restored[ticket], right[ticket])) > 512]
     assert spoilt
 
     def rescued():
