@@ -1,9 +1,11 @@
 // tunnel DEVICE SEED: carries the packets of a TUN device back into it, as a network of slow machines would.
 //
 // Each address has a link, with a queue each way. A line of input sets one, and is answered with "ok":
-//   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US
+//   ADDRESS MBIT_PER_SECOND QUEUE_KIB DELAY_US LONGEST_PAUSE_US STRAY_PERCENT
 // A link pauses for a tenth of the time, as a tunnel does that shares its machine's processors.
-// At the end of the input it prints how many packets it carried, and how many it dropped.
+// Some of the packets that it sends stray: they come up to two seconds late, and half of them on time as
+// well. At the end of the input it prints how many packets it carried, how many it dropped, and how many
+// strayed.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -34,6 +36,7 @@ struct Link {
   int64_t queue_kib = 1 << 20;
   int64_t delay_us = 0;
   int64_t longest_pause_us = 0;
+  double stray_percent = 0;
 
   struct Queue {
     Instant free_at{};
@@ -72,7 +75,7 @@ class Tunnel {
       const timespec timeout{0, std::clamp<Duration>(wait, {}, 100ms).count()};
       ppoll(watched.data(), watched.size(), &timeout, nullptr);
     } while (watched[0].revents == 0 || set_link());
-    fmt::print("{} {}\n", carried_, dropped_);
+    fmt::print("{} {} {}\n", carried_, dropped_, strayed_);
   }
 
  private:
@@ -80,7 +83,7 @@ class Tunnel {
     std::string address;
     if (!(std::cin >> address)) return false;
     Link& link = links_[inet_addr(address.c_str())];
-    std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us;
+    std::cin >> link.mbit >> link.queue_kib >> link.delay_us >> link.longest_pause_us >> link.stray_percent;
     std::cout << "ok\n" << std::flush;
     return true;
   }
@@ -110,7 +113,16 @@ class Tunnel {
       queue.next_pause = queue.free_at + 9us * dice_.below(link.longest_pause_us);
     }
     queue.free_at += Duration(8000 * size / link.mbit);
-    under_way_.emplace(queue.free_at + 1us * link.delay_us, std::move(packet));
+    Instant due = queue.free_at + 1us * link.delay_us;
+    if (packet.way == out && dice_.chance(link.stray_percent / 100)) {
+      ++strayed_;
+      if (dice_.chance(0.5)) {
+        queue.bytes += size;
+        under_way_.emplace(due, packet);
+      }
+      due += 1us * dice_.below(uint64_t{1} << (8 + dice_.below(14)));
+    }
+    under_way_.emplace(due, std::move(packet));
   }
 
   void pass_packets() {
@@ -132,6 +144,7 @@ class Tunnel {
   std::multimap<Instant, Packet> under_way_;
   uint64_t carried_ = 0;
   uint64_t dropped_ = 0;
+  uint64_t strayed_ = 0;
 };
 
 }  // namespace
