@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import signal
 import sys
 import time
@@ -31,14 +32,14 @@ SLEEPING_CALLS = ["7", "219", "271", "288"]  # poll, restart_syscall, ppoll and 
 ptrace, SEIZE, INTERRUPT, DETACH, ANY_TASK = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17, 0x40000000
 
 
-def stop_in_its_sleep(task, name, stack):
+def stop_in_its_sleep(task, name, stack, calls=SLEEPING_CALLS):
     """A thread that is stopped at work may hold a lock. Returns whether it has that name, and has not ended."""
     thread = int(task.name)
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         while (task / "comm").read_text().strip() == name and ptrace(SEIZE, thread, None, None) == 0:
             ptrace(INTERRUPT, thread, None, None)
             os.waitpid(thread, ANY_TASK)
-            if (task / "syscall").read_text().split()[0] in SLEEPING_CALLS:
+            if (task / "syscall").read_text().split()[0] in calls:
                 return stack.callback(ptrace, DETACH, thread, None, None)
             ptrace(DETACH, thread, None, None)
             time.sleep(0.01)
@@ -78,15 +79,17 @@ def start_paused(rig, statement):
     return program
 
 
-@pytest.mark.parametrize("pool, waits_for", [("urgent", "fault"), ("bulk", "frame")])
-def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, pool, waits_for):
+@pytest.mark.parametrize("run_class, pool, waits_for", [
+    ("latency", "urgent", "fault"), ("latency", "bulk", "frame"),
+    ("batch", "urgent", "fault"), ("batch", "bulk", "frame|donor")])
+def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
     """A batch program that seems to scan has its faults served by the bulk pool, and so could wait for either."""
-    recorder = rig.recorder(roles="w", run_class="latency")
+    recorder = rig.recorder(roles="w", run_class=run_class)
     time.sleep(0.5)  # For its last write-backs.
     with frozen(rig.pid("host0"), pool):
         recorder.do("work")
         what = await_long_wait(rig)
-        assert "recorder on host0 has waited" in what and waits_for in what
+        assert "recorder on host0 has waited" in what and re.search(waits_for, what)
     recorder.await_progress()
     await_calm(rig)
     rig.verify()

@@ -1,0 +1,28 @@
+"""A host's disk that takes no more writes, as after an error of its file system."""
+
+import shutil
+
+import pytest
+
+from runs import start_host
+
+
+@pytest.fixture
+def disk(rig):
+    """The host's identity-dir, which its next daemon will find read-only."""
+    path = rig.dir / "host0.identity"
+    rig.recorder()
+    rig.kill("host0")
+    rig.wrap("host0", ["unshare", "--mount", "sh", "-c", 'mount --bind --read-only "$0" "$0" && exec "$@"', path])
+    return path
+
+
+@pytest.mark.known_bug("read-only-disk-keeps-host-down", shows="does not start.*Read-only file system")
+def test_a_daemon_starts_again_on_a_read_only_disk(rig, disk):
+    assert start_host(rig) is None, f"the host does not start: {rig.logs()['host0'].splitlines()[-1]}"
+    rig.verify()
+
+
+def test_it_starts_on_a_copy_elsewhere(rig, disk):
+    assert start_host(rig, identity_dir=shutil.copytree(disk, rig.dir / "elsewhere")) is None
+    rig.verify()
