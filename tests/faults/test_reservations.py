@@ -170,6 +170,19 @@ def test_no_eviction_takes_a_service_that_frees_its_own_pages_below_its_reservat
     assert rig.verify()["evictions"] > 100
 
 
+@pytest.mark.parametrize("roles", ["rpp", "rxw"], ids=["alone", "forking"])
+def test_a_service_that_discards_and_protects_a_few_pages_at_a_time_keeps_its_reservation(rig, roles):
+    rig.neighbour("storm", 64)
+    service = rig.recorder(roles=roles, size=8 * MiB, reserve=2 * MiB, limit=2 * MiB)
+    service.watch_evictions(2 * MiB)
+    service.watch_reservation(2 * MiB)  # It frees too little at once to need an excuse.
+    service.do("work").await_progress(3000)
+    rig.restart("host0")
+    service.await_progress(3000)
+    figures = rig.verify()
+    assert figures["evictions"] > 100 and figures["resident_samples"] > 0
+
+
 def test_the_count_at_each_eviction_finds_a_program_that_has_less_than_is_claimed(rig):
     service = rig.recorder(roles="rwsa", reserve=2 * MiB, limit=2 * MiB)
     service.watch_evictions(3 * MiB)
