@@ -90,6 +90,15 @@ TEST_F(RescueTest, AHostIsLeftToItselfWhileAnyDonorSeesItCope) {
   EXPECT_EQ(count_holders(0, 9), 2);
 }
 
+TEST_F(RescueTest, AHostThatNeedsNoRepairIsLeftToItselfThoughItIsSeldomHeard) {
+  hold(0, {9});
+  for (int beats = 0; beats < 10; ++beats) {
+    beat_for(2s, 0);
+    run_for(4s);
+  }
+  EXPECT_TRUE(rescues().empty());
+}
+
 TEST_F(RescueTest, AHostIsLeftToItselfOnlyAtAPaceThatEndsWithinTenMinutes) {
   hold(0, {9});
   const auto repair_for = [&](Duration time, uint64_t each_beat) {

@@ -36,9 +36,10 @@ def drain_and_watch(cluster, paths, entry_in, clean=()):
     Writes go around that one, and status rightly says so.
     """
     def was_a_donor_silent(asked_at):
+        answered_at = time.time()
         time.sleep(0.5)  # The log is written a little later.
         changes = re.findall(r"\[(.{23})\] \[info\] donor \S+ is (?:silent|late|up)", cluster.logs()["host0"][started:])
-        return any(datetime.fromisoformat(at).timestamp() > asked_at - 1 for at in changes)
+        return any(asked_at - 1 < datetime.fromisoformat(at).timestamp() <= answered_at for at in changes)
 
     cluster.wait_for(lambda status: status["single_copy_bytes"] == 0)
     looks, started = [look(paths)], len(cluster.logs()["host0"])

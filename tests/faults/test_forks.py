@@ -1,7 +1,6 @@
 """A child's copies are cloned on its parent's donors. It is granted whenever the fleet has room, and only then."""
 
 import sys
-from pathlib import Path
 
 import pytest
 
@@ -102,7 +101,6 @@ def test_a_donor_that_was_down_is_asked_before_a_fork_is_refused(make_rig):
 def test_a_fork_with_one_donor_left_is_refused_and_does_not_wait_for_ever(make_rig):
     rig = make_rig(donors=2)
     parent = start_parent(rig, 64)
-    rig.cli("set", Path(sys.executable).name, "--limit", "32M")  # Python needs frames to end, and no page can leave.
     rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")
     print(file=parent.stdin, flush=True)

@@ -81,10 +81,11 @@ def test_repair_tries_one_donor_after_another_until_one_reaches_the_source(make_
 
 
 def test_a_fork_is_refused_if_no_donor_can_reach_the_last_copy(make_rig):
-    rig = make_rig(donors=3)
+    rig = make_rig(donors=3, donor_mib=4096, unbacked=True)  # Room must be no reason.
     parent = start_parent(rig, 256)  # Too much for its cache. With no page to copy, the fork would succeed.
     rig.cut(["donor1"], ["donor2"])
     rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")
     print(file=parent.stdin, flush=True)
     assert parent.communicate(timeout=PATIENCE)[0] == "Cannot allocate memory\n"
+    assert rig.node("host0")["refusals"]["replicas"] == 1

@@ -32,8 +32,6 @@ except OSError:
 def assert_named(cluster, result, cause, reason):
     [notice] = result.stderr.splitlines()
     assert re.search(reason, notice)
-    [line] = wait_until(lambda: [line for line in cluster.logs()["host0"].splitlines() if "refused" in line])
-    assert '"greedy"' in line and re.search(reason, line)
 
     status = cluster.status()
     [problem] = [problem for problem in status["problems"] if problem["code"] == "REFUSED"]
@@ -42,6 +40,11 @@ def assert_named(cluster, result, cause, reason):
     assert (entry["name"], entry["cause"]) == ("greedy", cause)
     assert entry["count"] == status["hosts"][0]["refusals"][cause] >= max(1, result.stdout.count("refused"))
     assert re.search(f"greedy .*{reason}", cluster.cli("status").stdout.partition("\nREFUSED RUN")[2])
+
+    cluster.run(["true"], name="sentinel", reserve="1G", check=False)  # The log is written later, but in order.
+    wait_until(lambda: "sentinel" in cluster.logs()["host0"])
+    [line, _] = [line for line in cluster.logs()["host0"].splitlines() if "refused" in line]
+    assert '"greedy"' in line and re.search(reason, line)
 
 
 @pytest.mark.parametrize("layout, terms, cause, reason", [

@@ -68,9 +68,9 @@ def threads_nudged(cluster, before_start):
     return sum("perf_event" in os.path.realpath(one) for one in Path(f"/proc/{cluster.pid('host0')}/fd").iterdir())
 
 
-def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread_at_most():
+def test_a_program_with_a_quota_of_less_than_a_core_has_one_spinning_thread():
     with made_or_skipped(CpuCgroup, 0.9) as cgroup, PollingCluster(cache="64M") as cluster:
-        assert threads_nudged(cluster, cgroup.enter) <= 1
+        assert threads_nudged(cluster, cgroup.enter) == 1
 
 
 def test_real_time_threads_do_not_spin_through_their_misses(make_cluster):
