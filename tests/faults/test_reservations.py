@@ -7,8 +7,11 @@ import time
 
 import pytest
 
-from local_cluster import MiB, wait_until
+from local_cluster import MiB, execute, wait_until
 from record import anonymous_bytes, resident_bytes
+from tenants import crowded_cgroup, make_cgroup
+
+__all__ = ["make_cgroup"]
 
 CACHE = 64 * MiB
 RESERVED = 16 * MiB
@@ -123,13 +126,14 @@ def test_a_new_reservation_takes_frames_from_whoever_can_give_them(rig, habit):
     verify(rig)
 
 
-def test_a_reservation_that_cannot_be_had_is_refused_with_its_reason(rig):
+def test_a_reservation_that_cannot_be_had_is_refused_with_its_reason(make_cgroup, rig):
+    cgroup = crowded_cgroup(make_cgroup, rig, 48)
     hog = rig.neighbour("dirty", 96)
     wait_until(lambda: resident_bytes(hog.pid) > 40 * MiB)
     os.kill(hog.pid, signal.SIGSTOP)
-    for size in "48M", "1G":
-        refused = rig.run(["true"], reserve=size, check=False)
-        assert refused.returncode == 125 and "reserv" in refused.stderr
+    for size, enter in ("48M", cgroup.enter), ("1G", None):
+        refused = execute([*rig.prefix(reserve=size), "true"], check=False, preexec_fn=enter)
+        assert refused.returncode == 125 and "cannot reserve" in refused.stderr
     os.kill(hog.pid, signal.SIGCONT)
     rig.recorder(reserve=48 * MiB, size=56 * MiB, limit=0).do("work")
     verify(rig)
