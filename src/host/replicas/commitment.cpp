@@ -10,16 +10,16 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
     : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
-  // A long gap between steps is a pause of this daemon's, and says nothing of the donors.
-  waited_ += std::min<Duration>(now - std::exchange(stepped_at_, now).value_or(now), 1s);
-  if (grants_.take_news_of_progress()) waited_ = {};
+  standstill_.step(now);
+  if (grants_.take_news_of_progress()) standstill_.end();
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
   // donor was heard of while they were on their way.
   if (fleet_.expects_first_word(now)) return std::nullopt;
   const auto sizes_known = std::ranges::count_if(map_.view(), &DonorView::capacity_extents);
   if (std::exchange(sizes_known_, sizes_known) < sizes_known) abandon();
 
-  const bool patient = now - first_refused_at_.value_or(now) < kPatience;
+  if (patient_since_) note_departures(now);
+  const bool patient = now - patient_since_.value_or(now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
@@ -30,16 +30,26 @@ std::optional<Refusal> Commitment::step(Instant now) {
     if (informed_ && (all_accounted_for || !patient)) return refusal;
     informed_ = false;
     refused_at_ = now;
-    first_refused_at_ = first_refused_at_.value_or(now);
+    patient_since_ = patient_since_.value_or(now);
     return std::nullopt;
   }
   if (!std::ranges::all_of(extents_, [&](Extent extent) { return !map_.write_targets(extent).empty(); })) {
-    if (waited_ < kLongestWait) return std::nullopt;
+    if (!standstill_.too_long()) return std::nullopt;
     abandon();
     return Refusal::replicas;
   }
   for (const Extent extent : extents_) map_.commit(extent);
   return Refusal::none;
+}
+
+// Each donor has its own time to return. Otherwise restarts that overlap would add up to an outage.
+void Commitment::note_departures(Instant now) {
+  was_up_.resize(map_.view().size());
+  for (size_t donor = 0; donor < was_up_.size(); ++donor) {
+    const bool up = map_.view()[donor].up();
+    if (was_up_[donor] && !up) patient_since_ = now;
+    was_up_[donor] = up;
+  }
 }
 
 Refusal Commitment::place_missing(Instant now) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "host/replicas/grants.h"
+#include "host/replicas/standstill.h"
 
 namespace farfence::host {
 
@@ -19,10 +20,9 @@ class Commitment {
 
   // A little over the fleet's grace period: a donor that is restarting refuses nobody.
   static constexpr Duration kPatience = 4s;
-  // For grants, however many donors have yet to be found mute.
-  static constexpr Duration kLongestWait = 37s;
 
  private:
+  void note_departures(Instant now);
   channel::Refusal place_missing(Instant now);
   void replace_late_grant(Extent extent, Ceiling ceiling, Instant now);
 
@@ -31,10 +31,10 @@ class Commitment {
   Fleet& fleet_;
   std::vector<Extent> extents_;
   Claim claim_;
-  std::optional<Instant> first_refused_at_;
+  std::optional<Instant> patient_since_;  // The first refusal, or a donor's later departure.
   std::optional<Instant> refused_at_;
-  std::optional<Instant> stepped_at_;
-  Duration waited_{};
+  std::vector<bool> was_up_;  // By donor, at the last step.
+  Standstill standstill_;
   bool informed_ = false;
   ptrdiff_t sizes_known_ = PTRDIFF_MAX;
 };

@@ -305,6 +305,19 @@ TEST_F(FleetTest, ADonorThatReturnsEmptyKeepsItsRoomForAnotherHostsRepair) {
   EXPECT_EQ(verdict_within(the_rest, 5s), channel::Refusal::none);
 }
 
+TEST_F(FleetTest, RestartsThatOverlapRefuseNoAllocation) {
+  run_for(1s);
+  Commitment commitment = commit(1);
+  for (FakeDonor& donor : donors_) donor.firewalled = true;  // No grant slips through between two of them.
+  for (size_t turn = 0; turn < 6; ++turn) {
+    for (size_t donor = 0; donor < donors_.size(); ++donor) donors_[donor].alive = donor == turn % 3;
+    for (const DonorIndex donor : {0, 1, 2}) fleet_.suspect(donor);
+    ASSERT_EQ(verdict_within(commitment, 1s), std::nullopt) << turn;
+  }
+  for (FakeDonor& donor : donors_) donor = {};
+  EXPECT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+}
+
 TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   Commitment commitment = commit(1);
   ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
