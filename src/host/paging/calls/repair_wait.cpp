@@ -9,9 +9,11 @@ namespace farfence::host {
 using channel::Refusal;
 
 std::optional<Refusal> RepairWait::step(Instant now) {
+  standstill_.step(now);
   if (hasten_repair()) return Refusal::none;
   if (repair_.shortage() == Refusal::none) hopeful_at_ = now;
-  const bool hopeless = now - hopeful_at_ > Commitment::kPatience || is_stranded(now);
+  const bool hopeless =
+      now - hopeful_at_ > Commitment::kPatience || is_stranded(now) || standstill_.too_long();
   return hopeless ? std::optional(Refusal::replicas) : std::nullopt;
 }
 
@@ -24,6 +26,7 @@ bool RepairWait::hasten_repair() {
                                  unsafe_.begin() + std::min(unsafe_.size(), kHastenedAtOnce));
   };
   const auto done = std::ranges::remove_if(hastened(), safe);
+  if (!done.empty()) standstill_.end();
   unsafe_.erase(done.begin(), done.end());
   if (unsafe_.empty()) std::ranges::remove_copy_if(map_.open_extents(), std::back_inserter(unsafe_), safe);
   for (const Extent extent : hastened()) map_.note_waiter(extent, ExtentMap::Waiter::read);

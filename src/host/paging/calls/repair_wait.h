@@ -5,6 +5,7 @@
 
 #include "channel/channel.h"
 #include "host/replicas/repair.h"
+#include "host/replicas/standstill.h"
 
 namespace farfence::host {
 
@@ -18,6 +19,8 @@ class RepairWait {
   // Call again within a few milliseconds, until it gives the verdict.
   std::optional<channel::Refusal> step(Instant now);
   void renew_hope(Instant now) { hopeful_at_ = now; }
+  // For the rest of the fork to carry on with, so that its waits have one bound.
+  Standstill& standstill() { return standstill_; }
 
  private:
   [[nodiscard]] bool hasten_repair();
@@ -28,6 +31,7 @@ class RepairWait {
   std::deque<Extent> unsafe_;  // As last surveyed, less those that have been seen safe or closed since.
   Instant hopeful_at_;         // When repair last had somewhere to copy to.
   std::pair<Extent, Instant> stranded_{0, kNever};  // The first of them, and since when, if its pulls fail.
+  Standstill standstill_;
 };
 
 }  // namespace farfence::host

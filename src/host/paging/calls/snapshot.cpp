@@ -65,7 +65,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
   }
   if (stage_ == ForkStage::cloning) {
     child_.replicas->grants.send(outgoing, now);
-    if (!child_.replicas->grants.idle()) return std::nullopt;
+    if (!child_.replicas->grants.idle()) return await_clones(now);
     const auto& extents = clones.open_extents();
     if (!std::ranges::all_of(extents, [&](Extent extent) { return clones.safe(extent); }) ||
         (!extents.empty() && !context_.fleet.leaves_room_for_repair(extents.size()))) {
@@ -107,6 +107,13 @@ bool Snapshot::clones_hold_up_a_drain() {
 bool Snapshot::all_safe() const {
   const ExtentMap& map = context_.map;
   return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
+}
+
+std::optional<Refusal> Snapshot::await_clones(Instant now) {
+  Standstill& standstill = repair_wait_.standstill();
+  standstill.step(now);
+  if (child_.replicas->grants.take_news_of_progress()) standstill.end();
+  return standstill.too_long() ? std::optional(Refusal::replicas) : std::nullopt;
 }
 
 // Other processes may take the room that is made, but not for ever.

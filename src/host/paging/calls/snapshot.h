@@ -52,6 +52,7 @@ class Snapshot {
 
  private:
   [[nodiscard]] bool all_safe() const;
+  std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
   void start_again(Instant now);
