@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "crypto/key_agreement.h"
+#include "net/dead_flow.h"
 #include "net/inbox.h"
 #include "net/outbound.h"
 #include "net/peer.h"
@@ -46,6 +47,7 @@ struct Route {
   std::deque<WaitingRequest> waiting;
   Instant probe_at = kNever;
   MissedReplies missed;
+  DeadFlow bulk_flow;
 };
 
 // What a port inherits from the last one that had its index: the lanes' counters must go on rising.
@@ -122,6 +124,7 @@ class UdpCallerPort final : public CallerPort, Gate {
       route->waiting.clear();
       route->step_sent_at = {};
       route->probe_at = kNever;
+      route->bulk_flow = {};
     }
     caller_.vacate(std::move(seat_));
   }
@@ -130,6 +133,9 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (std::exchange(class_, traffic) != traffic) socket_.set_class(traffic);
     Route& route = route_to(to);
     if (join_session(route)) {
+      if (traffic == Traffic::bulk &&
+          route.bulk_flow.on_request(route.session->bulk_answered_at, clock_now()))
+        socket_.change_port();
       send_now(route, traffic, head, payload);
     } else {
       wait_for_session(route, traffic, head, payload);
@@ -166,6 +172,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     route.session = std::move(session);
     route.lanes = {};
     route.missed = {};
+    route.bulk_flow = {};
     route.step_sent_at = {};
     for (const WaitingRequest& request : route.waiting) send_now(route, request.traffic, request.message, {});
     route.waiting.clear();
@@ -296,6 +303,10 @@ class UdpCallerPort final : public CallerPort, Gate {
       return std::nullopt;
     }
     if (session.path.narrow) session.probes.on_narrow_reply();
+    if (traffic_of(envelope.lane) == Traffic::bulk) {
+      screened_->bulk_flow.on_reply();
+      session.bulk_answered_at.store(clock_now(), std::memory_order_relaxed);
+    }
     screened_->missed.on_reply();
     screened_->probe_at = kNever;
     return Delivery{message, screened_->listener, envelope.token, envelope.lane};

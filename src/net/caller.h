@@ -28,7 +28,7 @@ struct Reply {
   std::optional<Instant> arrived;  // By the kernel's clock, if it answers a bulk request.
 };
 
-// One socket, used by one thread at a time. No call blocks.
+// One socket, used by one thread at a time. No call blocks. A send may replace the socket behind `fd`.
 class CallerPort : public Sender {
  public:
   virtual std::optional<Reply> receive() = 0;

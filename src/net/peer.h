@@ -26,6 +26,7 @@ struct CallerSession : Session {
 
   uint32_t bulk_port;
   std::atomic<bool> ended = false;
+  std::atomic<Instant> bulk_answered_at{};  // To any port.
   PathProbes probes;
   Transits transits;
 };

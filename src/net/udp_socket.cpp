@@ -1,5 +1,6 @@
 #include "net/udp_socket.h"
 
+#include <fcntl.h>
 #include <linux/pkt_sched.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
@@ -84,6 +85,13 @@ Result<UdpSocket> UdpSocket::bind(Address address) {
     return fail_errno("cannot set up the UDP socket at {}", address);
   }
   return UdpSocket(std::move(fd), from_sockaddr(name));
+}
+
+void UdpSocket::change_port() {
+  const auto other = bind({address_.ip, 0});
+  if (!other || dup3(other->fd(), fd(), O_CLOEXEC) < 0) return;
+  address_ = other->address_;
+  notes_arrivals_ = false;
 }
 
 Address UdpSocket::self() const { return {address_.ip != 0 ? address_.ip : kLoopbackIp, address_.port}; }

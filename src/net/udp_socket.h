@@ -22,6 +22,10 @@ class UdpSocket {
 
   static Result<UdpSocket> bind(Address address);
 
+  // Moves to another port number, under the same descriptor, or stays if it cannot. What is unread is lost,
+  // and so is the class. Not while another thread uses it.
+  void change_port();
+
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address address() const { return address_; }
   // Where it reaches itself.

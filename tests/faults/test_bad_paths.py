@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from pathlib import Path
 
 import pytest
 
@@ -39,10 +40,15 @@ def lossy(rig, donor):
     return rules("input", f"ip daddr {rig.ip(donor)} numgen random mod 100 < 5 drop")
 
 
-def bad_flows(rig, donor):
-    """Of the host's sockets, only the first, which sends heartbeats and trials, reaches that donor's bulk port."""
+def host_ports(rig):
+    """In the order of their opening. The first sends heartbeats and trials."""
     sockets = re.findall(rf":(\d+) .*pid={rig.pid('host0')},fd=(\d+)", execute(["ss", "-Huanp"]).stdout)
-    first, _ = min(sockets, key=lambda socket: int(socket[1]))
+    return [port for port, _ in sorted(sockets, key=lambda socket: int(socket[1]))]
+
+
+def bad_flows(rig, donor):
+    """Of the host's sockets, only the first reaches that donor's bulk port."""
+    first = host_ports(rig)[0]
     return rules("input", f"ip saddr {rig.ip('host0')} ip daddr {rig.ip(donor)} "
                           f"udp sport != {{ {first}, 7400 }} udp dport != 7400 drop")
 
@@ -59,14 +65,26 @@ def test_writes_get_through_a_short_queue(rig):
     verify_stalls(rig)
 
 
-@pytest.mark.parametrize("fault", [lossy, pytest.param(bad_flows, marks=pytest.mark.known_bug(
-    "one-bad-flow-hangs-writes", shows=r"assert [\d.]+ < 1\b", depends_on_timing=True))])
+@pytest.mark.parametrize("fault", [lossy, bad_flows])
 def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(rig, fault):
     start_writers(rig)
     with fault(rig, "donor0"):
         rig.wait_for(lambda status: "donor0" in problem(status, "DONOR_AILING"))
         rig.await_progress()
     verify_stalls(rig)
+
+
+def test_writes_find_another_flow_to_a_donor_that_cannot_be_gone_around(make_rig):
+    """Workers come and go, so all port numbers are dead but the first, and those that the kernel gives from now."""
+    ephemeral = Path("/proc/sys/net/ipv4/ip_local_port_range")  # This network namespace's.
+    ephemeral.write_text("30000 39999")
+    rig = make_rig(donors=2)
+    start_writers(rig)
+    dead = f"udp sport 30000-39999 udp sport != {{ {host_ports(rig)[0]}, 7400 }} udp dport != 7400"
+    ephemeral.write_text("40000 49999")
+    with rules("input", f"ip saddr {rig.ip('host0')} ip daddr {rig.ip('donor0')} {dead} drop"):
+        rig.await_progress(20000)
+        rig.verify()
 
 
 def test_repair_gets_through_a_short_queue(make_rig):

@@ -156,12 +156,18 @@ Instant Outbox::review(Instant now) {
     if (!overdue && now < resend_at) break;
     const Copies missing = settle(slot);
     if (missing.empty()) continue;
+    bool goes_first = false;
     if (!overtaken(slots_[slot], missing)) {
       if (!overdue) break;
       for (const Copy& copy : missing) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
-      timed_out = true;
+      goes_first = !std::exchange(timed_out, true);
     }
     post(queued_, slot, Slot::Stage::queued, now);
+    // A donor is judged by repeats of one page, and a shrunken window takes seconds to get round all of them.
+    if (goes_first) {
+      queued_.push_front(queued_.back());
+      queued_.pop_back();
+    }
   }
   if (timed_out) window_.on_timeout();
 
