@@ -1,8 +1,10 @@
 """All donors restart at once with their stores, at other addresses."""
 
+import signal
 import time
 
 from local_cluster import wait_until
+from record import PATIENCE
 from rig import Rig
 
 FOUND_WITHIN = 15
@@ -46,4 +48,22 @@ def test_a_host_follows_the_names_of_its_seeds(make_rig):
     restart_elsewhere(rig, 10)
     with open(names, "r+") as file:  # It is never empty, so no query goes to a name server.
         print(rig.ip("donor0"), "seed.test", file=file)
+    await_reads(rig, recorder)
+
+
+def test_a_host_finds_donors_that_return_to_its_seeds(make_rig):
+    rig = make_rig(donors=3)
+    recorder = rig.clean_recorder(roles="r")
+    rig._stop_sampling()
+    moved = set()
+    rig.ip = lambda node: Rig.ip(f"donor{rig.donors.index(node) + 10}" if node in moved else node)
+    for donor in rig.donors:
+        old, sightings = rig.address(donor), rig.logs()["host0"].count(f"{donor} is up")
+        rig.kill(donor, signal_number=signal.SIGTERM)
+        moved.add(donor)
+        rig.revive(donor)
+        wait_until(lambda: rig.logs()["host0"].count(f"{donor} is up") > sightings, PATIENCE)
+        wait_until(lambda: rig.cli("forget", old, "--force", check=False).returncode == 0, PATIENCE)
+    rig.await_health()
+    restart_elsewhere(rig, 0)
     await_reads(rig, recorder)

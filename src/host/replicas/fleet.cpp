@@ -41,6 +41,7 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
 
 void Fleet::add_seed(Address address) {
   const std::lock_guard lock(mutex_);
+  seeds_.insert(address);
   if (!find(address) && !aliases_.contains(address)) add(address);
   options_.wake();
 }

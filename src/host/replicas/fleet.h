@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "host/replicas/absences.h"
@@ -182,6 +183,7 @@ class Fleet final : private Trials::Surroundings {
   void remember_size(DonorIndex donor, const wire::DonorInfo& info);
   void give_up(DonorIndex donor);
   void try_aliases();
+  Instant call_lost_seeds(Instant now);
   void on_directory(size_t count, wire::Reader reader);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info, uint64_t generation);
   bool may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation);
@@ -222,6 +224,8 @@ class Fleet final : private Trials::Surroundings {
   std::deque<Donor> donors_;
   std::map<Address, DonorIndex> by_address_;
   std::map<Address, DonorIndex> aliases_;  // Further addresses of donors that are known by another.
+  std::set<Address> seeds_{options_.seeds.begin(), options_.seeds.end()};
+  Instant seeds_due_{};
   std::mt19937_64 random_;
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.

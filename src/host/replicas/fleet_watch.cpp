@@ -13,6 +13,7 @@ constexpr Duration kGrace = wire::kDonorDownAfter;
 // Hosts add a part of this, each its own, or all their sync requests would reach the donors in one burst.
 constexpr Duration kGraceSpread = 250ms;
 constexpr Duration kRestAfterFrees = 100ms;
+constexpr Duration kBetweenCallsToSeeds = 1s;
 constexpr Duration kLongestRepair = 10min;
 
 }  // namespace
@@ -33,7 +34,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
       if (view_[donor].health != Health::gone)
         next = std::min(next, watch(static_cast<DonorIndex>(donor), yields, now));
     }
-    next = std::min(next, balance(now));
+    next = std::min({next, call_lost_seeds(now), balance(now)});
   }
   outgoing_.flush(sender);
   return next;
@@ -116,7 +117,11 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   wire::Reader reader(message);
   const auto* header = reader.take<wire::Header>();
   const auto donor = find(from);
-  if (header == nullptr || !donor) return;
+  if (header == nullptr) return;
+  if (!donor) {
+    if (header->kind == wire::Kind::trial && seeds_.contains(from) && trials_.cut_off()) add(from);
+    return;
+  }
   if (header->kind == wire::Kind::trial)
     trials_.on_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
   if (header->status != wire::Status::ok) {
@@ -285,6 +290,17 @@ void Fleet::try_aliases() {
     }
     return true;
   });
+}
+
+// Only donors tell of donors, so with none up the seeds are the one way back. A seed gets an entry only once
+// it answers: a silent one would hold up every census, though its donor has been forgotten.
+Instant Fleet::call_lost_seeds(Instant now) {
+  if (!trials_.cut_off()) return kNever;
+  if (now < seeds_due_) return seeds_due_;
+  for (const Address seed : seeds_) {
+    if (!find(seed)) outgoing_.add(seed, Traffic::urgent, {.kind = wire::Kind::trial, .id = ++last_request_});
+  }
+  return seeds_due_ = now + kBetweenCallsToSeeds;
 }
 
 // Room is kept back for a donor's repair from now on, whether or not it is up.
