@@ -56,7 +56,7 @@ BUGS = {
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
     "a returning host calls pages lost before it has looked for rescues": [
-        Edit("src/host/replicas/fleet.cpp", "return complete ? census : 0;", "return census;"),
+        Edit("src/host/replicas/fleet.cpp", "return complete && !blind_spell_.lasts() ? census : 0;", "return census;"),
     ],
     "a host that was paused frees a copy on old word of the others": [
         Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.release_copy(copy);",
