@@ -7,6 +7,8 @@
 **Fix.** Logging never waits. A kill and an exit call `await_log` first.
 
 **Cost.** A crash can lose the last lines. The wait before a kill still holds one worker, and the lock of the process that is to be killed, once for each spell of a stuck log.
-A donor still writes its own log, so with a stuck one it falls silent at its next line.
 
-**Test.** `test_writes_go_around_a_dead_donor_while_the_log_is_stuck` in `tests/faults/test_stalls.py`.
+**The same mistake elsewhere.** A donor wrote its own log, so with a stuck one it did no repair after its first line. It now uses the same writer.
+Either daemon's process still ends only once its log moves, or it is killed. Detaching the writer did not change that. A donor has closed its store by then.
+
+**Tests.** `test_writes_go_around_a_dead_donor_while_the_log_is_stuck` and `test_a_donor_serves_while_its_log_is_stuck` in `tests/faults/test_stalls.py`.

@@ -1,9 +1,11 @@
 #include "donor/donor_daemon.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 
+#include "base/log_writer.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
@@ -66,6 +68,8 @@ Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int si
                          .map_error(about_store(options));
   FARFENCE_TRY(store);
 
+  // Or it would give up the stock that it found, only to take it again once the store is mapped.
+  if (!options.unbacked) (*store)->stock_up(medium.free_bytes());
   std::jthread mapper([&](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "donor-map");
     set_precedence(Precedence::ordinary);
@@ -91,6 +95,8 @@ Result<> check_store(const DonorOptions& options) {
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
   const auto signals = catch_stop_signals();
   FARFENCE_TRY(signals);
+  start_log_writer();
+  const absl::Cleanup before_the_last_word = [] { await_log(); };
   const auto medium =
       TmpfsMedium::open(options.store_path, layout::bytes_for(extents_of(options)),
                         options.unbacked ? std::nullopt : std::optional(MemoryBudget(memory_bounds())))

@@ -57,7 +57,6 @@ add_library(farfence_host STATIC
   daemon/door/door.cpp
   daemon/door/handshake.cpp
   daemon/host_daemon.cpp
-  daemon/log_writer.cpp
   daemon/pool_threads.cpp
   daemon/wait_watch.cpp
   daemon/processes/admission.cpp

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from local_cluster import SLOWNESS, MiB
+from local_cluster import SLOWNESS, MiB, wait_until
 from record import CLIENTS, PATIENCE, await_ok
 
 
@@ -46,6 +46,17 @@ def test_writes_go_around_a_dead_donor_while_the_log_is_stuck(unread_pipe, make_
     rig.kill("donor0")
     rig.await_health()
     assert_no_stall(stopwatch)
+
+
+def test_a_donor_serves_while_its_log_is_stuck(unread_pipe, make_rig):
+    rig = make_rig(donors=2)
+    path, fill = unread_pipe
+    fill()
+    rig.wrap("donor0", ["sh", "-c", 'exec "$@" >"$0" 2>&1', path])
+    rig.clean_recorder(roles="r")
+    rig.restart("donor0", empty=True)
+    wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_pulled"), PATIENCE, what="it to be filled")
+    rig.await_health()
 
 
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):

@@ -6,13 +6,13 @@
 #include <sys/resource.h>
 
 #include "admin/server.h"
+#include "base/log_writer.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
 #include "base/units.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
-#include "host/daemon/log_writer.h"
 #include "host/daemon/processes/launchers.h"
 #include "net/address.h"
 #include "net/resolver.h"

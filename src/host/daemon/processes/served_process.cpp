@@ -4,9 +4,9 @@
 
 #include <csignal>
 
+#include "base/log_writer.h"
 #include "base/process.h"
 #include "host/daemon/fault_counts.h"
-#include "host/daemon/log_writer.h"
 
 namespace farfence::host {
 

@@ -1,4 +1,4 @@
-#include "host/daemon/log_writer.h"
+#include "base/log_writer.h"
 
 #include <spdlog/details/log_msg_buffer.h>
 #include <spdlog/details/null_mutex.h>
@@ -9,7 +9,7 @@
 #include <deque>
 #include <thread>
 
-namespace farfence::host {
+namespace farfence {
 namespace {
 
 // spdlog's own asynchronous logger cannot be waited for, so a kill would come before its reason.
@@ -62,4 +62,4 @@ void start_log_writer() {
 
 void await_log() { spdlog::default_logger()->flush(); }
 
-}  // namespace farfence::host
+}  // namespace farfence
