@@ -203,16 +203,37 @@ def test_a_state_from_before_an_allocation_is_not_served(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
-    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
-    assert next_line(program) == "ready"
+def restore_state_and_identity_after(rig, step):
+    """Both are backed up, and later restored, while the daemon is stopped in order."""
     rig.kill("host0", signal_number=signal.SIGTERM)
     disk, state = rig.image_of("host0"), rig.memory / "backup"
     execute(["cp", "--archive", "--sparse=always", rig.state("host0"), state])
     assert start_host(rig) is None
-    assert ask(program, "write") == RIGHT
+    outcome = step()
     rig.kill("host0", signal_number=signal.SIGTERM)
     shutil.rmtree(rig.state("host0"))
     assert start_host(rig, identity_dir=disk, state_dir=state) is None
+    return outcome
+
+
+def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
+    program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+    assert next_line(program) == "ready"
+    assert restore_state_and_identity_after(rig, lambda: ask(program, "write")) == RIGHT
     assert "an old copy" in rig.logs()["host0"], "served from an old state"
     assert program.wait(PATIENCE) == -signal.SIGKILL
+
+
+@pytest.mark.known_bug("program-younger-than-the-state-waits", shows="waits for ever")
+def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig):
+    def start_program():
+        program = rig.start([sys.executable, "-c", MARKER], limit="8M")
+        assert next_line(program) == "ready"
+        assert ask(program, "write") == RIGHT
+        return program
+
+    program = restore_state_and_identity_after(rig, start_program)
+    with contextlib.suppress(BrokenPipeError):
+        os.write(program.stdin.fileno(), b"read\n")
+    assert select.select([program.stdout], [], [], 5)[0], "it waits for ever"
+    assert next_line(program) in (RIGHT, f"ended with status {-signal.SIGKILL}")
