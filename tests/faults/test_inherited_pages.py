@@ -1,6 +1,7 @@
 """A child of fork copies its parent's pages only as far as its run can afford, and loses none of them."""
 
-from local_cluster import wait_until
+from local_cluster import MiB, wait_until
+from record import resident_bytes
 from runs import restart_host
 from tenants import Tenant, anonymous_mib, make_cgroup, samples
 
@@ -48,3 +49,21 @@ def test_a_fork_waits_once_the_parent_has_replaced_what_its_children_hold(make_c
         job.do("fork-sleeper 60000", "write")
         peak = max(peak, anonymous_mib(cgroup))
     assert peak <= 32 + 8 + 24 + 4, f"the run held {peak:.0f} MiB"
+
+
+def test_a_busy_child_gives_up_the_pages_that_it_does_not_use(make_rig):
+    """It fetches pages as fast as the link takes others away."""
+    rig = make_rig(link="1Gbit")
+    child = Tenant(rig, "job", "fill 44", reserve="46M").do("fork-updater 8")
+    wait_until(lambda: resident_bytes(child) > 32 * MiB)
+    wait_until(lambda: resident_bytes(child) < 18 * MiB, 20, what="the child to come down to its quota")
+
+
+def test_busy_children_do_not_each_keep_a_heap_that_their_parent_has_rewritten(make_cgroup, make_rig):
+    """The overdraft is 8 MiB, and each has up to 4 of copies, and 2 of local memory."""
+    cgroup, rig = make_cgroup(1024), make_rig(link="1Gbit")
+    job = Tenant(rig, "job", "fill 24", cgroup=cgroup, reserve="26M", limit="32M")
+    for _ in range(3):
+        job.do("fork-updater 4", "write")
+    held = anonymous_mib(cgroup)
+    assert held <= 32 + 8 + 24 + 3 * 6, f"the run held {held:.0f} MiB"

@@ -24,6 +24,10 @@ uint64_t frames_for_copies(const FrameAccount& frames) {
   return frames.allowance() > frames.target() + frames.loose_copies() ? 0 : frames.backed();
 }
 
+uint64_t most_own_pages(const FrameAccount& frames) {
+  return frames_for_copies(frames) + frames.loose_copies() / 2;
+}
+
 }  // namespace
 
 // The bits are set in any case, since the parent may have passed on protection of its own.
@@ -70,7 +74,7 @@ void InheritedPages::on_write(Page page) {
 }
 
 bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
-  const auto has_room = [&] { return own_.size() < frames_for_copies(frames) + frames.loose_copies() / 2; };
+  const auto has_room = [&] { return own_.size() < most_own_pages(frames); };
   if (!counting_ || own_.contains(page)) return true;
   if (!has_room() && waiting_since_ == kNever) {
     waiting_since_ = now;
@@ -79,6 +83,10 @@ bool InheritedPages::may_copy(Page page, FrameAccount& frames, Instant now) {
   if (!has_room() && now - waiting_since_ < kLongestWait) return false;
   waiting_since_ = kNever;
   return true;
+}
+
+bool InheritedPages::may_load(const PageTable& table, const FrameAccount& frames) const {
+  return !counting_ || own_.size() + table.count(PageState::loading) < most_own_pages(frames);
 }
 
 bool InheritedPages::may_move_more(const PageTable& table, const FrameAccount& frames) const {

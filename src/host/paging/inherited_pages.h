@@ -14,7 +14,8 @@ class PageTable;
 
 // A child of fork shares its pages with its parent, and they cost nothing until it copies one by writing to
 // it. So they are write-protected, even the dirty ones, and while the cache has no frames for them all, the
-// child's own pages are counted. Beyond a few, those leave first, and a further copy waits until they have.
+// child's own pages are counted. Beyond a few, those take turns to leave with the shared ones, and a further
+// copy or load waits until they have.
 class InheritedPages {
  public:
   InheritedPages(channel::Channel& channel, bool is_child)
@@ -39,9 +40,11 @@ class InheritedPages {
 
   // For a write to a protected page.
   [[nodiscard]] bool may_copy(Page page, FrameAccount& frames, Instant now);
+  [[nodiscard]] bool may_load(const PageTable& table, const FrameAccount& frames) const;
   // A shared page is copied as it leaves, so few are in the outbox at a time.
   [[nodiscard]] bool may_move_more(const PageTable& table, const FrameAccount& frames) const;
   [[nodiscard]] bool has_many_copies(const FrameAccount& frames) const;
+  [[nodiscard]] bool is_own(Page page) const { return own_.contains(page); }
   // One of its own that is in the replacement queue. They take turns by address.
   std::optional<Page> next_copy(const PageTable& table);
 

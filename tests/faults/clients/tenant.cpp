@@ -31,6 +31,9 @@ class Heap {
     for (size_t page = pages_; page-- > 0;) touch(page, /*writing=*/true);
   }
   void touch_any(std::minstd_rand& random) { touch(random() % pages_, /*writing=*/false); }
+  void write_any(std::minstd_rand& random, size_t mib) {
+    touch(random() % (mib * kPagesPerMiB), /*writing=*/true);
+  }
   int protect(int protection) { return mprotect(base_, bytes(), protection); }
   void move() {
     void* const place = checked(mmap(nullptr, bytes(), PROT_NONE, kAnonymous, -1, 0));
@@ -110,6 +113,14 @@ long start_late_writer(Heap& heap, long delay) {
   _exit(0);
 }
 
+// Sixteen threads of the child write at random to the first so many MiB.
+long start_updater(Heap& heap, size_t mib) {
+  if (const pid_t child = fork(); child != 0) return child;
+  for (unsigned seed = 1; seed <= 16; ++seed)
+    repeat([&heap, mib, random = std::minstd_rand(seed)]() mutable { heap.write_any(random, mib); });
+  for (;;) pause();
+}
+
 // Waits for every child, and returns how many failed.
 long reap() {
   long failures = 0;
@@ -174,6 +185,8 @@ long obey(Heap& heap, const std::string& line) {
     heap.shrink(number);
   } else if (order == "fork-late-writer") {
     return start_late_writer(heap, number);
+  } else if (order == "fork-updater") {
+    return start_updater(heap, number);
   } else if (order == "reap") {
     return reap();
   } else if (order == "miss") {

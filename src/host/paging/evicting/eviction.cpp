@@ -17,6 +17,7 @@ constexpr Duration kRetryPinned = 100ms;
 constexpr Duration kCostOfRetry = 2us;  // For each page.
 constexpr Duration kRetryUnwritable = 20ms;
 
+constexpr Duration kSheddingEndsAfter = 100ms;  // Without an order. No fault waits for pages that stay.
 constexpr Duration kBetweenFaultsWhileGivingWay = 1ms;
 // In a hurry, pages leave by the block until this many are left to go, which take 50 ms at worst.
 constexpr uint32_t kBlockPages = 128;
@@ -138,6 +139,9 @@ bool Eviction::is_due(Instant now) const {
 }
 
 bool Eviction::admits_fault(Instant now) {
+  // Otherwise a busy child would load a page into each frame that it is meant to give up.
+  const bool sheds = context_.fork == ForkStage::none && now - last_order_ < kSheddingEndsAfter;
+  if (sheds && !context_.table.inherited.may_load(context_.table, context_.frames)) return false;
   if (context_.run.latency_class || !context_.giving_way()) return true;
   if (now < next_admission_) return false;
   next_admission_ = now + kBetweenFaultsWhileGivingWay;
@@ -177,8 +181,9 @@ Instant Eviction::evict(bool pressed, Instant now) {
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
     choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
-    for (const Page page : std::exchange(passed_over_, {})) context_.policy.put_back(page);
+    put_back_passed_over();
     if (!victims_.empty()) {
+      last_order_ = now;
       issue_victims();
     } else if (!exhausted_ && wanted != 0 && (may_move_more() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
@@ -195,19 +200,44 @@ bool Eviction::may_move_more() const {
   return outbox_.has_room() && context_.table.inherited.may_move_more(context_.table, context_.frames);
 }
 
-std::optional<Page> Eviction::next_victim() {
+// A busy child makes copies as fast as they leave, so its shared pages get as many turns as those.
+std::optional<Page> Eviction::next_victim(bool shared_first) {
   InheritedPages& inherited = context_.table.inherited;
+  if (shared_first && copies_in_turn_ > 0) {
+    if (const auto shared = next_shared_page()) return shared;
+  }
   if (context_.table.queued() <= kWorkingPages) return std::nullopt;
   const auto copy =
       inherited.has_many_copies(context_.frames) ? inherited.next_copy(context_.table) : std::nullopt;
   if (!copy || must_stay(*copy)) return context_.policy.choose_victim();
   context_.policy.forget(*copy);
+  ++copies_in_turn_;
   return copy;
+}
+
+std::optional<Page> Eviction::next_shared_page() {
+  while (context_.table.queued() > kWorkingPages && passed_over_.size() < kLongestSearch) {
+    const auto page = context_.policy.choose_victim();
+    if (!page) break;
+    if (!context_.table.inherited.is_own(*page)) {
+      --copies_in_turn_;
+      return page;
+    }
+    passed_over_.push_back(*page);
+  }
+  copies_in_turn_ = 0;
+  put_back_passed_over();
+  return std::nullopt;
+}
+
+void Eviction::put_back_passed_over() {
+  for (const Page page : std::exchange(passed_over_, {})) context_.policy.put_back(page);
 }
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool clean_only = seeks_clean_pages(now);
+  const bool shared_first = copies_in_turn_ >= kBlockPages;
   const bool by_block = leaves_by_block() && !context_.table.inherited.has_many_copies(context_.frames);
   const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
   unsigned cost = 0;
@@ -215,7 +245,8 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {
     if (steps >= most_steps || cost >= (hurried ? kHurriedOrderBudget : kOrderBudget)) return;
     if (!may_move_more() && !clean_only) return;
-    const auto page = next_victim();
+    if (shared_first && copies_in_turn_ == 0 && !victims_.empty()) return;
+    const auto page = next_victim(shared_first);
     if (!page) {
       exhausted_ = true;
       return;

@@ -70,7 +70,9 @@ class Eviction {
   void follow_quota();
   [[nodiscard]] bool must_stay(Page page) const;
   [[nodiscard]] bool may_move_more() const;
-  std::optional<Page> next_victim();
+  std::optional<Page> next_victim(bool shared_first);
+  std::optional<Page> next_shared_page();
+  void put_back_passed_over();
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
   void take(Page page);
@@ -92,6 +94,9 @@ class Eviction {
   std::vector<Victim> victims_;    // Of the order under way, as in the channel.
   bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
   std::vector<Page> passed_over_;  // During that search.
+
+  Instant last_order_{};
+  uint64_t copies_in_turn_ = 0;  // How many more of a child's own pages than of its others have lately left.
 
   // Stuck pages. The lists may also name pages that have since moved on.
   std::vector<Page> pinned_;      // Retried on a timer.

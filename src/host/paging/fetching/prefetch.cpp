@@ -79,7 +79,8 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
     return true;
   }
   if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
-      context_.discarding.contains(page) || context_.channel.holds.stop(page, /*write=*/false)) {
+      context_.discarding.contains(page) || context_.channel.holds.stop(page, /*write=*/false) ||
+      !context_.table.inherited.may_load(context_.table, context_.frames)) {
     return true;
   }
   const wire::Version version = context_.table.version(page);
