@@ -340,6 +340,27 @@ TEST_F(LedgerTest, ChildTakesOnlyWhatItUsesOfADividedReservation) {
   EXPECT_NEAR(child.process.held(), parent.process.held(), 400);
 }
 
+TEST_F(LedgerTest, DividedReservationStaysMappedWhileAWorkerGrowsAndFallsAsleep) {
+  for (const uint32_t pages : {700, 1500, 2500, 3500}) {
+    SCOPED_TRACE(pages);
+    restart({});
+    channel::RunSpec divided = spec("service", 8000, 8000);
+    divided.divide_reservation = 1;
+    const auto run = open(divided);
+    const Reader& first = start(run, 2 * kFrames);
+    start(open(spec("hog")), 4 * kFrames);
+    run_for(2s);
+    const Reader& second = start(run, pages);
+    uint64_t least = kFrames;
+    for (int step = 0; step < 300; ++step) {
+      run_for(10ms);
+      least = std::min(least, first.process.held() + second.process.held());
+    }
+    EXPECT_GE(least, 8000);
+    EXPECT_GE(second.process.held(), pages * 0.95);
+  }
+}
+
 TEST_F(LedgerTest, MeasuringCostsAboutAHundredMissesInAnySecond) {
   Reader& service = start(open(spec("service")), kFrames / 4);
   for (Page page = 0; page < service.pages; ++page) service.process.touch(page, now_);

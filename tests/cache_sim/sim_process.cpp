@@ -61,7 +61,7 @@ Duration SimProcess::fault(Page page, Instant now) {
 void SimProcess::load(Page page, host::Arrival arrival) {
   if (states_[page] == State::remote) ++fetched_;
   states_[page] = State::resident;
-  ++usage_.held;
+  usage_.mapped = ++usage_.held;
   ++usage_.total_admitted;
   membership_.policy->admit(page, arrival);
 }
@@ -69,7 +69,7 @@ void SimProcess::load(Page page, host::Arrival arrival) {
 void SimProcess::evict(Page page) {
   FARFENCE_CHECK(is_resident(page));
   states_[page] = touched_[page] ? State::remote : State::fresh;  // Zeros are not sent.
-  --usage_.held;
+  usage_.mapped = --usage_.held;
 }
 
 void SimProcess::make_room() {

@@ -67,7 +67,6 @@ def settled(measure):
     return measure()
 
 
-@pytest.mark.known_bug("divided-reservation-moves-ahead-of-use", shows="they hold only", depends_on_timing=True)
 def test_so_have_a_few_whose_needs_have_just_changed(rig):
     held = settled(start_workers(rig, 3, 24))
     assert held >= 48, f"they hold only {held:.1f} MiB"

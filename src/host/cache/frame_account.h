@@ -8,7 +8,8 @@ namespace farfence::host {
 
 // What a partition tells the controller. Counts named "total" only rise.
 struct FrameUsage {
-  uint64_t held = 0;            // Mapped, loading, or waiting for acknowledgements.
+  uint64_t held = 0;  // Mapped, loading, or waiting for acknowledgements.
+  uint64_t mapped = 0;
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses.

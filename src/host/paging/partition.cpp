@@ -243,6 +243,7 @@ void Partition::wake_after_calls() {
 void Partition::publish(Instant now) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   context_.usage.held = context_.table.held();
+  context_.usage.mapped = context_.table.mapped();
   context_.frames.report(context_.usage);
   scanning_.store(
       !context_.run.latency_class && context_.policy.headroom() != 0 && context_.link.urgent_reads_about(now),

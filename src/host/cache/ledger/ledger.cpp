@@ -161,7 +161,8 @@ bool Ledger::tick(Instant now) {
     choose_owner(run);
     for (Member& member : run.members) {
       watch(member, patience, now_);
-      moving |= member.shared > 0 || (member.excess() > 0 && !member.stalled);
+      moving |= member.shared > 0 || (member.excess() > 0 && !member.stalled) ||
+                (run.divided && member.notice.waiting);
     }
   }
   replan();
@@ -219,7 +220,9 @@ void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;
   if (now - member.last_grew > kDemandMemory) {
-    member.demand = std::max(member.used(), kWorkingMinimum);
+    // Frames that it leaves empty are those by which a relative's part of a divided reservation would grow.
+    const uint64_t needed = member.run->divided ? with_slack(member.notice.held) : kUnlimited;
+    member.demand = std::max(std::min(member.used(), needed), kWorkingMinimum);
     member.growth = 0;
   }
 

@@ -121,15 +121,35 @@ class Planner {
   Stalls stalls_;
 };
 
+// A part passes to a member only as fast as it maps pages, since it may fall asleep at any time. Until then
+// its relatives keep theirs, if those have frames and no cgroup of their own needs them gone.
+std::vector<uint64_t> follow_use(const RunEntry& run, std::span<const uint64_t> parts) {
+  std::vector<FrameClaim> claims;
+  for (const Member& member : run.members) {
+    const uint64_t mapped = member.notice.mapped;
+    const uint64_t filled = std::min(mapped, parts[claims.size()]);
+    const bool may_keep = member.debt + member.shared == 0 && run.room_of(member) == Room();
+    claims.push_back({filled, may_keep ? mapped : filled});
+  }
+  const uint64_t whole = std::reduce(parts.begin(), parts.end());
+  const std::vector<uint64_t> kept = split_evenly(whole, claims);
+  for (size_t i = 0; i < claims.size(); ++i) claims[i] = {kept[i], parts[i]};
+  return split_evenly(whole, claims);
+}
+
 void divide_reservation(RunEntry& run) {
   std::vector<FrameClaim> claims;
   for (const Member& member : run.members) {
     const bool shares = run.granted != 0 && run.may_use_escrow(member);
     claims.push_back({0, shares ? without_slack(member.target) : 0});
   }
-  const std::vector<uint64_t> parts = split_evenly(run.granted, claims);
+  std::vector<uint64_t> parts = split_evenly(run.granted, claims);
+  if (run.divided) parts = follow_use(run, parts);
   auto part = parts.begin();
-  for (Member& member : run.members) member.reserved = *part++;
+  for (Member& member : run.members) {
+    member.reserved = *part++;
+    member.target = std::max(member.target, with_slack(member.reserved));
+  }
 }
 
 }  // namespace
