@@ -101,7 +101,7 @@ def test_soak(make_rig, seed, fleet):
             end()
         for recorder in working:
             recorder.await_progress()
-    figures = rig.verify(refusals=True, full=bool(room_mib))
+    figures = rig.verify(refusals=watch_room, full=bool(room_mib))
     assert figures["resident_samples"] > 0 and figures["samples_below_reservation"] == 0
     assert figures["evictions"] > 0
 
