@@ -70,10 +70,10 @@ enum class Call : uint32_t {
   fork_begin,
   fork_end,  // Drops the snapshot, unless a child has adopted it.
   take_in,   // The process has put pages here by itself, while it holds all access. They are dirty.
-  // Hastens the repairs that fork_begin would wait for, and answers at once, with 1 while any is left. It is
-  // refused as fork_begin would be, if it is repeated for as long as that would wait.
+  // Hastens the repairs that fork_begin would wait for, and answers at once, with 1 while any is left.
   fork_look,
-  unpoison,  // A discard that also clears poison which the process has put there itself.
+  fork_look_again,  // Is refused as fork_begin would be, had that been waiting since the first look.
+  unpoison,         // A discard that also clears poison which the process has put there itself.
 };
 
 enum class Refusal : uint32_t {

@@ -61,7 +61,7 @@ enum class Status : uint8_t {
   no_such_copy,  // Also for another host's copy.
   no_such_page,  // read: the copy has no intact page of that version or later.
   bad_checksum,  // write
-  working,       // sync: under way or queued. Ask again, with the same id.
+  working,       // sync, grant: under way or put off. Ask again, with the same id.
   other_boot,    // heartbeat: the donor knows the host by another boot, whose id follows the header.
   other_home,    // heartbeat: a host on another machine, or at another address, is using this identity.
 };
@@ -152,7 +152,8 @@ inline constexpr size_t kMaxCopiesPerMessage = 1024;
 struct Grant {
   uint64_t ticket = 0;              // The process's first. Never zero.
   uint32_t ceiling_millionths = 0;  // Refuse a copy that would commit more than this part of the capacity.
-  uint32_t unused = 0;
+  // Nonzero if the host has heard that this donor drains. If it does, it puts off the grants of other hosts.
+  uint32_t knows_of_drain = 0;
 };
 
 // Granting a copy that exists changes nothing, and is ok.

@@ -11,6 +11,7 @@ import pytest
 import store
 from local_cluster import FARFENCE, MiB, execute, wait_until
 from record import PATIENCE
+from runs import ask, next_line
 from test_full_tmpfs import filled, start_writer
 
 HOARDER = """
@@ -111,6 +112,36 @@ def test_a_drain_leaves_the_room_to_repair_a_later_loss(make_rig):
     rig.add_donor(96)
     rig.await_health()
     rig.cli("drain", "donor0")
+
+
+GROWER = """
+import mmap, os
+memory = mmap.mmap(-1, 132 << 20, flags=mmap.MAP_PRIVATE)
+memory[::mmap.PAGESIZE] = b"x" * (len(memory) // mmap.PAGESIZE)
+print("ready", flush=True)
+try:
+    if input() == "allocate":
+        mmap.mmap(-1, 128 << 20, flags=mmap.MAP_PRIVATE)
+    elif os.fork() == 0:
+        os._exit(0)
+    print("granted", flush=True)
+except OSError:
+    print("refused", flush=True)
+input()
+"""
+
+
+@pytest.mark.parametrize("step", ["allocate", "fork"])
+def test_what_is_granted_during_a_drain_leaves_that_room_too(make_rig, step):
+    rig = make_rig(donors=4, donor_mib=256)
+    program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})
+    assert next_line(program) == "ready"
+    rig.configure("donor0", link="100Mbit", inject_link="100Mbit")  # So that the drain takes seconds.
+    rig.restart("donor0")
+    rig.await_health()
+    rig.cli("drain", "donor0", "--no-wait")
+    assert ask(program, step) == "refused"
+    rig.cli("drain", "donor0", "--no-wait")  # As when an operator looks at it again.
 
 
 def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):

@@ -3,7 +3,7 @@
 import sys
 
 from local_cluster import wait_until
-from runs import ask, next_line
+from runs import ask, next_line, tell
 from test_ailing import LONGEST_STALL
 
 FILL = """
@@ -41,6 +41,24 @@ input()
 """
 
 
+# Each allocation is refused only after a while, and the fork's looks at the repair queue behind them.
+FORK_BESIDE_REFUSALS = FILL + """
+libc = ctypes.CDLL(None)
+def allocate():
+    while True:
+        libc.mmap(None, 16 << 20, mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+threads = [threading.Thread(target=lambda: (go.wait(), allocate()), daemon=True) for _ in range(8)]
+go = threading.Event()
+for thread in threads:
+    thread.start()
+print("started", flush=True)
+input()
+go.set()
+print(libc.fork() or os._exit(0), flush=True)
+os._exit(0)
+"""
+
+
 def start_filled(rig, script, mib):
     program = rig.start([sys.executable, "-c", script, mib], limit="16M")
     assert next_line(program) == "ready"
@@ -54,8 +72,19 @@ def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
     rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")
     rig.outlast_grace()
-    longest = float(ask(program, "fork"))
+    tell(program, "fork")
+    rig.wait_for(lambda status: "for a fork" in str(status["problems"]))
+    longest = float(next_line(program))
     assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
+
+
+def test_a_fork_with_nowhere_to_copy_fails_beside_threads_that_are_refused(make_rig):
+    rig = make_rig(donors=2)
+    program = rig.start([sys.executable, "-c", FORK_BESIDE_REFUSALS, 8])
+    assert next_line(program) == "ready" and ask(program, "start threads") == "started"
+    rig.kill("donor0")
+    rig.await_problem("SINGLE_COPY")
+    assert ask(program, "fork") == "-1"
 
 
 def test_a_fork_does_not_wait_for_a_drain(rig):

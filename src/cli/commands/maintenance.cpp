@@ -78,8 +78,8 @@ Result<> check_room_to_drain(const Survey& survey, const Node& donor) {
 // Another drain may have begun since the survey. Each looks again after it has begun, so one sees the other.
 Result<> begin_drain(Fleet& fleet, Survey survey, size_t index) {
   const Node& donor = survey.donors[index];
-  FARFENCE_TRY(check_room_to_drain(survey, donor));
   if (donor.status->at("state") == "draining") return {};
+  FARFENCE_TRY(check_room_to_drain(survey, donor));
   FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}}));
   std::vector<Node> latest = survey.donors;
   fleet.refresh(latest);

@@ -86,10 +86,18 @@ void Arena::unmap(PageRange pages) {
   long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall);
   if (result == -EINVAL) result = on_pages(SYS_mprotect, hole, PROT_NONE);  // Linux 6.12 has no guard marks.
   if (result == 0) return;
-  // With no mapping to spare, a touch of the freed pages can still be made to raise SIGBUS.
+  poison(pages);
+}
+
+// With no mapping to spare, a touch of freed pages can still be made to raise SIGBUS.
+void Arena::poison(PageRange pages) {
   has_poison_ = true;
-  kernel::UffdioPoison poison{.range = {address_of(pages.first), bytes_of(pages.count)}};
-  host_.evictor.control(kernel::kUffdioPoison, poison);
+  for (Page first = pages.first; first < pages.end();) {
+    kernel::UffdioPoison request{.range = {address_of(first), bytes_of(pages.end() - first)}};
+    const long result = host_.evictor.control(kernel::kUffdioPoison, request);
+    if (request.updated <= 0 && result != -EEXIST) return;
+    first += request.updated > 0 ? request.updated / kPageBytes : 1;  // An earlier hole has poison already.
+  }
 }
 
 // The old mapping stays in place, so that threads wait there.

@@ -110,6 +110,7 @@ class Arena {
  private:
   MaybeFailure take_random_place();
   MaybeFailure take_place_of(Past parents);
+  void poison(PageRange pages);
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);
   void take_back(PageRange pages, int protection);

@@ -124,10 +124,12 @@ long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
 bool await_repairs(Attachment& attachment) {
   constexpr timespec kBetweenLooks{.tv_nsec = 2'000'000};
   if (current_attachment() == nullptr || !attachment.is_own_process()) return true;
-  for (;; sys(SYS_nanosleep, &kBetweenLooks, nullptr)) {
-    const std::lock_guard lock(attachment.host.mutex);
-    if (attachment.host.call(channel::Call::fork_look) != FARFENCE_OK) return false;
+  for (auto look = channel::Call::fork_look;; look = channel::Call::fork_look_again) {
+    std::unique_lock lock(attachment.host.mutex);
+    if (attachment.host.call(look) != FARFENCE_OK) return false;
     if (attachment.host.evictor.channel().mailbox.value == 0) return true;
+    lock.unlock();
+    sys(SYS_nanosleep, &kBetweenLooks, nullptr);
   }
 }
 

@@ -227,6 +227,11 @@ size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
   const std::lock_guard lock(granting_);
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
+  // A host that has not heard of the drain has kept no room for the copies that it will move.
+  if (draining_ && grant.knows_of_drain == 0) {
+    for (wire::GrantItem& item : items) item.status = Status::working;
+    return;
+  }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
   const bool open = !draining_ || std::ranges::all_of(items, &wire::GrantItem::clone_of);
   const uint64_t allowed = open ? lendable_ * ceiling / wire::kFullCeiling : 0;

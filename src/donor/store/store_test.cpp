@@ -43,7 +43,7 @@ struct Rig {
 
   Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
     wire::GrantItem item{.copy = copy, .clone_of = clone_of};
-    store->grant(kHost, {.ticket = 7, .ceiling_millionths = ceiling}, {&item, 1});
+    store->grant(kHost, {.ticket = 7, .ceiling_millionths = ceiling, .knows_of_drain = 1}, {&item, 1});
     return item.status;
   }
 

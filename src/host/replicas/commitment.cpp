@@ -13,10 +13,12 @@ std::optional<Refusal> Commitment::step(Instant now) {
   standstill_.step(now);
   if (grants_.take_news_of_progress()) standstill_.end();
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
-  // donor was heard of while they were on their way.
+  // donor, or drain, was heard of while they were on their way.
   if (fleet_.expects_first_word(now)) return std::nullopt;
   const auto sizes_known = std::ranges::count_if(map_.view(), &DonorView::capacity_extents);
   if (std::exchange(sizes_known_, sizes_known) < sizes_known) abandon();
+  const auto drains_known = std::ranges::count_if(map_.view(), &DonorView::draining);
+  if (std::exchange(drains_known_, drains_known) < drains_known) abandon();
 
   if (patient_since_) note_departures(now);
   const bool patient = now - patient_since_.value_or(now) < kPatience && !standstill_.too_long();

@@ -37,6 +37,7 @@ class Commitment {
   Standstill standstill_;
   bool informed_ = false;
   ptrdiff_t sizes_known_ = PTRDIFF_MAX;
+  ptrdiff_t drains_known_ = PTRDIFF_MAX;
 };
 
 }  // namespace farfence::host

@@ -139,12 +139,16 @@ Ceiling Fleet::ceiling(Claim claim) const {
   return ceiling_for(view_, claim);
 }
 
-// Copies that were lost with a store show in no donor's load, so the hosts' own counts are added up. Those
-// may be seconds old, and would refuse memory that has just been freed, so they count only after such a loss.
+// Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.
+// So the hosts' own counts are added up. Those may be seconds old, and would refuse memory that has just been
+// freed, so they count only after such a loss, and during a drain.
 bool Fleet::leaves_room_for_repair(size_t extents) const {
   const std::lock_guard lock(mutex_);
   if (!has_room_for_partners(view_)) return false;
-  if (last_tick_ >= repairs_due_) return true;
+  const auto has_copies_to_move = [](const DonorView& donor) {
+    return donor.up() && donor.draining && donor.committed_extents != 0;
+  };
+  if (last_tick_ >= repairs_due_ && std::ranges::none_of(view_, has_copies_to_move)) return true;
   uint64_t others = 0;
   for (size_t donor = 0; donor < view_.size(); ++donor) {
     if (view_[donor].up()) others = std::max(others, donors_[donor].others_extents);

@@ -77,7 +77,9 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
       const auto batch = rest.first(std::min(rest.size(), wire::kMaxCopiesPerMessage));
       const wire::Header header{.kind = wire::Kind::grant, .count = static_cast<uint16_t>(batch.size())};
       outgoing.add(map_.view()[donor].address, Traffic::bulk, header)
-          .put(wire::Grant{.ticket = map_.first_ticket(), .ceiling_millionths = ceiling})
+          .put(wire::Grant{.ticket = map_.first_ticket(),
+                           .ceiling_millionths = ceiling,
+                           .knows_of_drain = map_.view()[donor].draining ? 1U : 0U})
           .put_all(batch);
       rest = rest.subspan(batch.size());
     }

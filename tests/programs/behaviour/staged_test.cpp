@@ -160,8 +160,14 @@ TEST(Holes, FortyThousandCanBeMadeAndFilled) {
   const Bytes last = block.last(kMiB);
   fill(last, 1);
   for (size_t hole = 0; hole < kHoles; ++hole) unmap(pages(block, 2 * hole));
+  const auto is_unmapped = [](Bytes page) {
+    return access(reinterpret_cast<const char*>(page.data()), F_OK) < 0 && errno == EFAULT;
+  };
+  const Bytes over_holes = pages(block, page_count(block) - page_count(last) - 8, 4);
+  unmap(over_holes);
+  EXPECT_TRUE(is_unmapped(pages(over_holes, 3)));
   for (size_t hole = 0; hole < page_count(last); hole += 2) {
-    EXPECT_EQ(access(reinterpret_cast<const char*>(pages(last, hole).data()), F_OK) < 0 ? errno : 0, EFAULT);
+    EXPECT_TRUE(is_unmapped(pages(last, hole)));
     ASSERT_HOLDS(pages(last, hole + 1), 1);
     const Bytes page = pages(last, hole);
     ASSERT_EQ(

@@ -40,6 +40,8 @@ void Calls::accept() {
 }
 
 Instant Calls::step(Outgoing& outgoing, Instant now) {
+  constexpr Duration kLongestBetweenLooks = 5s;  // After that, a signal handler has jumped out of the fork.
+  if (now - looked_at_ > kLongestBetweenLooks) fork_waits_since_ = kNever;
   if (!call_) return kNever;
   const Verdict verdict = carry_out(*call_, outgoing, now);
   if (!verdict) return backoff_.next_look(now);
@@ -87,6 +89,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::take_in:
       return take_in(call.pages);
     case Kind::fork_look:
+    case Kind::fork_look_again:
       return look_before_fork(call, now);
     case Kind::fork_begin:
       return begin_fork(call, outgoing, now);
@@ -217,11 +220,11 @@ Calls::Verdict Calls::take_in(PageRange pages) {
 }
 
 Refusal Calls::look_before_fork(Call& call, Instant now) {
-  constexpr Duration kLongestBetweenLooks = 1s;  // After that, the process has been stopped or has given up.
-  if (now - std::exchange(looked_at_, now) > kLongestBetweenLooks || !repair_wait_)
-    repair_wait_.emplace(context_.map, repair_, now);
+  if (call.kind == Kind::fork_look || !repair_wait_) repair_wait_.emplace(context_.map, repair_, now);
   const Verdict verdict = repair_wait_->step(now);
   if (verdict) repair_wait_.reset();
+  looked_at_ = now;
+  fork_waits_since_ = verdict ? kNever : std::min(fork_waits_since_, now);
   call.value = verdict ? 0 : 1;
   return verdict.value_or(Refusal::none);
 }

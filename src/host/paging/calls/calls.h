@@ -24,6 +24,8 @@ class Calls {
   [[nodiscard]] bool holds_orders() const;
   [[nodiscard]] Snapshot* snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
   void abandon_fork() { snapshot_.reset(); }
+  // For repair, between one look and the next.
+  [[nodiscard]] Instant fork_waits_since() const { return fork_waits_since_; }
   [[nodiscard]] bool in_progress() const { return call_.has_value(); }
 
  private:
@@ -67,6 +69,7 @@ class Calls {
   Backoff backoff_{1ms};
   std::optional<Commitment> commitment_;
   std::optional<RepairWait> repair_wait_;  // Kept from one fork_look to the next.
+  Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
   uint64_t charged_ = 0;  // Extents that count against the run.

@@ -36,7 +36,7 @@ std::string Calls::reason_for(const Call& call, Refusal refusal) const {
             : "the donors have no room left but what is kept for repair";
   }
   if (cause.empty()) return {};
-  return call.kind == channel::Call::fork_look || call.kind == channel::Call::fork_begin
+  return call.kind != channel::Call::commit
              ? fmt::format("cannot fork with {} of far memory: {}", format_size(charged_ * kExtentBytes),
                            cause)
              : fmt::format("cannot allocate {}: {}", format_size(uint64_t{call.pages.count} * kPageBytes),
