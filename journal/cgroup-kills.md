@@ -6,6 +6,9 @@
 
 **Cause.** The kernel cannot reclaim far pages, and does not wait for the daemon. Dirty pages leave at the link's pace, while local memory grows at the processor's.
 
-**Still open.** No fix was built. A wider margin only moves the size of the jump. Making the program wait would need the daemon to set `memory.high` or to turn the killer off, in a cgroup that is not its own.
+**Tried.** The killer was turned off by hand (`memory.oom_control`, version 1), so that the newcomer would wait for pages to leave. Nobody was killed, but it hung: after 15 s the cgroup was still at its limit,
+and the job still held 88 of its 96 MiB. The likely cause is that the evictor is in the cgroup too, and needs memory there to send a page.
+
+**Still open.** A wider margin only moves the size of the jump. Under version 2, a `memory.high` below `memory.max` should slow the newcomer, but the cgroup is not the daemon's to change, and this was not tried.
 
 **Test.** `test_local_memory_that_jumps_in_a_cgroup_kills_nobody`, in `tests/faults/test_fence.py`.

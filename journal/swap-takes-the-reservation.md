@@ -6,6 +6,7 @@
 
 **Cause.** Resident far pages are ordinary anonymous pages, which nothing locks.
 
-**Still open.** No fix was built. The evictor cannot drop or move locked pages, and locking needs an allowance that users lack. `MemorySwapMax=0` in the service's unit keeps its pages from swap.
+**Still open.** No fix was built. Locking on fault is charged for the whole mapping, not for its resident pages, and a user's allowance is 8 MiB. The daemon would have to raise each program's hard limit,
+which the test machine refuses, and the evictor would have to drop and move locked pages. Reading swapped pages back from the daemon would take the disk's time, not 100 ms. `MemorySwapMax=0` in the service's unit keeps its pages from swap.
 
-**Test.** `test_a_reservation_stays_out_of_swap`, in `tests/guest/test_page_movers.py`. It has not yet been run.
+**Test.** `test_a_reservation_stays_out_of_swap`, in `tests/guest/test_page_movers.py`. It fails for this reason under QEMU, on Linux 6.12.124, where the two tests that swap loses no write pass.

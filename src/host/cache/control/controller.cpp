@@ -165,6 +165,7 @@ double Controller::reluctance(const Tenant& tenant, int direction) const {
 }
 
 bool Controller::may_move(const Tenant& tenant, int direction) const {
+  if (tenant.was_turned_early && now_ < tenant.held_until) return false;
   const double moved = (as_size(tenant.quota) - as_size(tenant.quota_at_epoch_start)) * direction;
   const double most = damping_.step * as_size(std::max(tenant.quota_at_epoch_start, unit_ * kUnitsPerShare));
   return moved >= 0 && moved < most && reluctance(tenant, direction) < kHeldReluctance;
@@ -190,7 +191,10 @@ void Controller::move(Tenant& tenant, int direction, uint64_t frames, Reason rea
   const uint64_t from = tenant.quota;
   tenant.quota = direction > 0 ? from + frames : from - frames;
   if (reason != Reason::spare && reason != Reason::scan && tenant.epochs > kEpochsToSettle) {
-    if (tenant.direction == -direction) tenant.held_until = now_ + damping_.hold;
+    if (tenant.direction == -direction) {
+      tenant.was_turned_early = now_ < tenant.held_until;
+      tenant.held_until = now_ + damping_.hold;
+    }
     tenant.direction = direction;
     tenant.last_move = now_;
   }

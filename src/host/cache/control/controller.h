@@ -46,7 +46,8 @@ struct Tenant {
   uint64_t quota_at_epoch_start = 0;
   int direction = 0;  // Of its last contested move.
   Instant last_move;
-  Instant held_until;  // It has just changed direction, and may not turn again until then.
+  Instant held_until;             // It has just changed direction, and may not turn again until then.
+  bool was_turned_early = false;  // For a fair share or a reservation. It does not trade until then.
   std::deque<QuotaMove> moves;
 };
 
