@@ -22,7 +22,7 @@ A model that had written none of these changes compared them with 0.4.0's tests.
 
 | Excuse | Now |
 |---|---|
-| 32 MiB more for the program whose `fork` is refused | Gone. It passed 5 of 5. The failures had been with half its cache |
+| 32 MiB more for the program whose `fork` is refused | Gone. It passed 23 of 23. The failures had been with half its cache |
 | The CPU quota's test passed if no thread spun | It wants exactly one |
 | The long wait was tested only in the latency class | Both classes are. A batch program may wait for a frame or a donor, since a scan's reads go through the frozen pool |
 | The soak admitted refused allocations on every fleet | Only on those that can lack room. Three short runs on roomy fleets had none |
