@@ -148,7 +148,7 @@ def test_a_stopped_neighbour_does_not_keep_a_new_reservation_from_its_frames(rig
     graph.do("check")
 
 
-@pytest.mark.known_bug("new-reservation-comes-at-the-links-pace", shows="it waited for")
+@pytest.mark.known_bug("new-reservation-comes-at-the-links-pace", shows="it waited for", depends_on_timing=True)
 def test_nor_does_one_whose_pages_leave_slowly(make_rig):
     """The link needs over two seconds for them."""
     rig = make_rig(link="200Mbit")
