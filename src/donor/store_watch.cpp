@@ -13,7 +13,7 @@ StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& s
   thread_ = std::jthread([this, signal_fd](const std::stop_token& stop) {
     constexpr Duration kBetweenLooks = 250ms;
     pthread_setname_np(pthread_self(), "donor-watch");
-    while (!stop.stop_requested() && !must_move() &&
+    while (!stop.stop_requested() && !must_move() && !medium_.make_room_for_overflow() &&
            net::wait_readable({signal_fd}, clock_now() + kBetweenLooks) == 0) {
     }
     eventfd_write(halt_.get(), 1);
@@ -39,7 +39,7 @@ bool StoreWatch::must_move() {
 Result<> StoreWatch::save() {
   thread_ = {};
   store_.prepare_to_close();
-  return must_move() ? medium_.move_to(std::move(successor_)) : Result<>();
+  return must_move() ? medium_.move_to(std::move(successor_)) : medium_.take_in_overflow();
 }
 
 }  // namespace farfence::donor

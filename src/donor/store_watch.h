@@ -7,8 +7,8 @@
 
 namespace farfence::donor {
 
-// Says when the donor must stop serving: at a signal, or to save a store whose file has been deleted. Hosts
-// count on such a store's copies, but they would not outlast the daemon.
+// Says when the donor must stop serving: at a signal, or to save a store whose file has been deleted, or
+// the rest of one. Hosts count on such a store's copies, but they would not outlast the daemon.
 class StoreWatch {
  public:
   StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd);

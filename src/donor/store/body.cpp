@@ -112,6 +112,8 @@ uint64_t Body::digest() {
   return digest_;
 }
 
+bool Body::has_memory() const { return pool_.medium_.has_memory(layout::bytes_of(data_)); }
+
 bool Body::back(uint32_t first, uint32_t count) {
   for (; count > 0 && seen_intact(first); --count) ++first;
   return count == 0 ||
@@ -234,6 +236,18 @@ void BodyPool::doubt(const std::shared_ptr<Body>& body) {
   if (doubted_.empty()) doubted_.push_back(body);
 }
 
+bool BodyPool::has_doubts() {
+  const Lock lock(memory_mutex_);
+  return !doubted_.empty();
+}
+
+void BodyPool::recycle_all() {
+  Lock lock(memory_mutex_);
+  while (recycle(lock)) continue;
+  std::erase_if(doubted_, [](const auto& body) { return body.expired(); });
+  full_ = false;
+}
+
 bool BodyPool::stock_up(uint32_t bodies) {
   Lock lock(memory_mutex_);
   stock_ = bodies;
@@ -258,6 +272,7 @@ bool BodyPool::grow(Lock& lock) {
   const uint32_t slot = bare_.back();
   bare_.pop_back();
   if (!set_aside(slot, lock)) {
+    medium_.release(layout::bytes_of(view_.body(slot)));  // It may have got a part.
     bare_.push_back(slot);
     return false;
   }
@@ -289,8 +304,9 @@ bool BodyPool::recycle(Lock& lock) {
 
 bool BodyPool::settle_doubt(Lock& lock) {
   if (doubted_.empty()) return false;
-  if (const auto body = doubted_.front().lock(); body && !set_aside(body->slot(), lock)) return false;
-  doubted_.pop_front();
+  const auto body = doubted_.front().lock();
+  if (body && !set_aside(body->slot(), lock)) return false;
+  if (!doubted_.empty() && doubted_.front().lock() == body) doubted_.pop_front();
   return true;
 }
 

@@ -143,6 +143,14 @@ void Catalog::trim_shelf(uint32_t most) {
   for (; shelf_.size() > most; shelf_.pop_front()) erase_record(shelf_.front().copy);
 }
 
+bool Catalog::drop_sparse_shelved() {
+  return 0 != std::erase_if(shelf_, [&](const Shelved& shelved) {
+           const bool sparse = shelved.copy.body && !shelved.copy.body->has_memory();
+           if (sparse) erase_record(shelved.copy);
+           return sparse;
+         });
+}
+
 void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {
   Owner& owner = owners_.at(key.owner);
   Copy& copy =

@@ -58,6 +58,8 @@ class Catalog {
   [[nodiscard]] uint32_t shelved_count() const { return shelf_.size(); }
   // Removes the oldest.
   void trim_shelf(uint32_t most);
+  // Destroys the shelved copies whose bodies lack memory. False if there is none.
+  bool drop_sparse_shelved();
 
   // The owner is known, the copy is not, and there are fewer copies than the capacity.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);

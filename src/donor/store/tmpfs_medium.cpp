@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 #include <sys/sysinfo.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/directories.h"
 #include "base/linux.h"
@@ -19,6 +21,20 @@
 namespace farfence::donor {
 
 namespace {
+
+constexpr off_t kPieceBytes = 256 << 10;  // Moved at once. Too little for a neighbour's grant.
+constexpr Duration kWaitForRoom = 100ms;
+
+void punch(const Fd& file, off_t start, off_t size) {
+  FARFENCE_CHECK(fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, size) == 0);
+}
+
+// Or nothing of it, since a part would grow stale.
+bool write_whole(const Fd& file, std::span<const std::byte> piece, off_t start) {
+  if (pwrite(file.get(), piece.data(), piece.size(), start) == std::ssize(piece)) return true;
+  punch(file, start, std::ssize(piece));
+  return false;
+}
 
 struct stat stat_of(int fd) {
   struct stat status{};
@@ -30,6 +46,11 @@ struct statfs file_system_of(int fd) {
   struct statfs file_system{};
   FARFENCE_CHECK(fstatfs(fd, &file_system) == 0);
   return file_system;
+}
+
+uint64_t free_on(const Fd& file) {
+  const struct statfs file_system = file_system_of(file.get());
+  return file_system.f_blocks == 0 ? UINT64_MAX : file_system.f_bavail * file_system.f_bsize;
 }
 
 std::filesystem::path directory_of(const std::filesystem::path& path) {
@@ -142,21 +163,34 @@ Result<std::unique_ptr<TmpfsMedium>> TmpfsMedium::open(const std::filesystem::pa
       new TmpfsMedium(std::move(file), std::move(*mapping), std::move(budget)));
 }
 
-uint64_t TmpfsMedium::free_bytes() {
-  const struct statfs file_system = file_system_of(file_.get());
-  const uint64_t on_tmpfs =
-      file_system.f_blocks == 0 ? UINT64_MAX : file_system.f_bavail * file_system.f_bsize;
-  const std::lock_guard lock(budget_mutex_);
-  return budget_ ? std::min(on_tmpfs, budget_->free_bytes()) : on_tmpfs;
+TmpfsMedium::~TmpfsMedium() {
+  if (!overflowed_.empty()) spdlog::warn("the donor ends once its tmpfs has room for the rest of its store");
+  for (write_overflow(); !overflowed_.empty() && !nameless(); write_overflow())
+    std::this_thread::sleep_for(kWaitForRoom);
 }
+
+uint64_t TmpfsMedium::budget_left() {
+  const std::lock_guard lock(budget_mutex_);
+  return budget_ ? budget_->free_bytes() : UINT64_MAX;
+}
+
+uint64_t TmpfsMedium::free_bytes() { return std::min(free_on(file_), budget_left()); }
 
 bool TmpfsMedium::set_aside(std::span<std::byte> range) {
   if (!budget_) return free_bytes() >= range.size();
   if (has_memory(range)) return true;
-  // Past a cgroup's limit, the call would not fail, but have a process killed.
-  if (free_bytes() < range.size() ||
-      fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset_of(range), std::ssize(range)) != 0) {
-    return false;
+  // Past a cgroup's limit, the call would not fail, but have a process killed. Other donors may have seen the
+  // same free memory, so each takes only a small share of it before it looks again.
+  constexpr uint64_t kMostTakers = 256;
+  constexpr uint64_t kLeastStep = 64 << 10;
+  for (auto rest = range; !rest.empty();) {
+    const uint64_t left = budget_left();
+    const uint64_t step = std::min(rest.size(), (left / kMostTakers / kLeastStep + 1) * kLeastStep);
+    if (std::min(left, free_on(file_)) < bytes_missing(rest) ||
+        fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset_of(rest), static_cast<off_t>(step)) != 0) {
+      return false;
+    }
+    rest = rest.subspan(step);
   }
   // The page tables count against the limit too.
   constexpr size_t kBytesOfPageTable = 2 << 20;
@@ -166,12 +200,14 @@ bool TmpfsMedium::set_aside(std::span<std::byte> range) {
   return back(range.last(kPageBytes));
 }
 
+bool TmpfsMedium::has_memory(std::span<std::byte> range) const { return bytes_missing(range) == 0; }
+
 // SEEK_DATA and mincore overlook a page that was allocated, but never touched.
-bool TmpfsMedium::has_memory(std::span<std::byte> range) const {
+uint64_t TmpfsMedium::bytes_missing(std::span<std::byte> range) const {
   const kernel::CachestatRange asked{static_cast<uint64_t>(offset_of(range)), range.size()};
   kernel::Cachestat found{};
-  return syscall(kernel::kSysCachestat, file_.get(), &asked, &found, 0) == 0 &&
-         (found.cached + found.evicted) * kPageBytes >= range.size();
+  if (syscall(kernel::kSysCachestat, file_.get(), &asked, &found, 0) != 0) return range.size();
+  return range.size() - std::min<uint64_t>(range.size(), (found.cached + found.evicted) * kPageBytes);
 }
 
 bool TmpfsMedium::back(std::span<std::byte> range) {
@@ -190,8 +226,8 @@ void TmpfsMedium::survive_truncation() const {
 }
 
 void TmpfsMedium::release(std::span<std::byte> range) {
-  FARFENCE_CHECK(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(range),
-                           std::ssize(range)) == 0);
+  punch(file_, offset_of(range), std::ssize(range));
+  if (!overflowed_.empty()) punch(overflow_, offset_of(range), std::ssize(range));
 }
 
 bool TmpfsMedium::offer_core() {
@@ -236,24 +272,64 @@ Result<Fd> TmpfsMedium::make_successor(const std::filesystem::path& path) const 
 
 // A piece leaves the old file first, which makes room for it on a full tmpfs.
 Result<> TmpfsMedium::move_to(Fd successor) {
-  std::vector<std::byte> piece(kExtentBytes);
+  constexpr size_t kMostOverflowed = 1024;  // Each is a mapping. Any more wait here.
+  if (!overflow_) overflow_ = Fd(memfd_create("store overflow", MFD_CLOEXEC));
+  if (!overflow_ || ftruncate(overflow_.get(), std::ssize(bytes())) != 0)
+    return fail_errno("cannot write it back");
+  for (const auto& [start, size] : overflowed_) punch(file_, start, size);
+  std::vector<std::byte> piece(kPieceBytes);
   for (off_t start = 0; (start = lseek(file_.get(), start, SEEK_DATA)) >= 0;) {
     for (const off_t end = lseek(file_.get(), start, SEEK_HOLE); start < end;) {
       const ssize_t size = pread(file_.get(), piece.data(), std::min(end - start, std::ssize(piece)), start);
-      if (size <= 0 || fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, size) != 0 ||
-          pwrite(successor.get(), piece.data(), size, start) != size) {
-        return fail_errno("cannot write it back");
+      if (size <= 0) return fail_errno("cannot write it back");
+      punch(file_, start, size);
+      const auto content = std::span(piece).first(size);
+      while (!write_whole(successor, content, start)) {
+        if (overflowed_.size() < kMostOverflowed && write_whole(overflow_, content, start)) {
+          overflowed_.push_back({start, size});
+          break;
+        }
+        std::this_thread::sleep_for(kWaitForRoom);
       }
       start += size;
     }
   }
+  file_ = std::move(successor);
+  return take_in_overflow();
+}
+
+bool TmpfsMedium::make_room_for_overflow() {
+  return !overflowed_.empty() && std::ranges::all_of(overflowed_, [&](const Piece& piece) {
+    return set_aside(bytes().subspan(piece.start, piece.size));
+  });
+}
+
+void TmpfsMedium::write_overflow() {
+  std::erase_if(overflowed_, [&](const Piece& piece) {
+    std::vector<std::byte> content(piece.size);
+    const bool written = pread(overflow_.get(), content.data(), piece.size, piece.start) == piece.size &&
+                         write_whole(file_, content, piece.start);
+    if (written) punch(overflow_, piece.start, piece.size);
+    return written;
+  });
+}
+
+Result<> TmpfsMedium::take_in_overflow() {
   const size_t size = bytes().size();
   mapping_ = {};  // First, since both would count against a limit on locked memory.
-  file_ = std::move(successor);
+  write_overflow();
   auto mapping = map_store(file_, size);
   FARFENCE_TRY(mapping);
   mapping_ = std::move(*mapping);
-  return {};
+  if (overflowed_.empty()) return {};
+  spdlog::error("the tmpfs has no room for part of the store, which is served from memory until it has");
+  for (const auto& [start, length] : overflowed_) {
+    if (mmap(&bytes()[start], length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, overflow_.get(),
+             start) == MAP_FAILED) {
+      return fail_errno("cannot map what has not been written back");
+    }
+  }
+  return keep_from_swap(bytes());
 }
 
 // SEEK_HOLE would walk a whole stretch of pages with the file locked, and freeing a body would wait for it.

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <stop_token>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/mapping.h"
@@ -24,6 +25,9 @@ class TmpfsMedium : public Medium {
   // the budget. With none, for tests, memory is taken only as pages are written.
   static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size,
                                                    std::optional<MemoryBudget> budget = MemoryBudget({}));
+
+  // Waits until the file has room for any overflow.
+  ~TmpfsMedium() override;
 
   [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
   bool set_aside(std::span<std::byte> range) override;
@@ -45,7 +49,12 @@ class TmpfsMedium : public Medium {
   [[nodiscard]] Result<Fd> make_successor(const std::filesystem::path& path) const;
   // Moves all contents there, a piece at a time, so that it takes no more memory. Nobody may be using them.
   // The medium is then that file, at a new address, even if it has been deleted in its turn.
+  // A piece whose room another program takes meanwhile overflows: it is served from this process's memory.
   Result<> move_to(Fd successor);
+  // True if there is overflow, and the file now has room for all of it.
+  bool make_room_for_overflow();
+  // Writes what fits of the overflow to the file. Nobody may be using the contents, whose address changes.
+  Result<> take_in_overflow();
 
   // Maps what an earlier process left in the file, which locks it in memory and spares reads a fault.
   void map_existing(const std::stop_token& stop);
@@ -56,7 +65,18 @@ class TmpfsMedium : public Medium {
 
   [[nodiscard]] off_t offset_of(std::span<std::byte> range) const { return range.data() - bytes().data(); }
 
+  [[nodiscard]] uint64_t bytes_missing(std::span<std::byte> range) const;
+  [[nodiscard]] uint64_t budget_left();
+  void write_overflow();
+
+  struct Piece {
+    off_t start = 0;
+    off_t size = 0;
+  };
+
   Fd file_;
+  Fd overflow_;  // Has each such piece where the file should.
+  std::vector<Piece> overflowed_;
   Mapping mapping_;
   std::mutex budget_mutex_;
   std::optional<MemoryBudget> budget_;

@@ -1,0 +1,141 @@
+"""Donors compete for memory with each other, with other programs, and with what they keep for ended boots."""
+
+import signal
+import sys
+
+import pytest
+
+from cgroups import MemoryCgroup, made_or_skipped
+from local_cluster import MiB, execute, wait_until
+from record import PATIENCE
+from test_full_tmpfs import start_writer
+from test_repair_room import mount_tmpfs, move_stores  # noqa: F401
+
+ASKER = """
+import mmap, time
+for _ in range(8):
+    try:
+        mmap.mmap(-1, 600 << 20, flags=mmap.MAP_PRIVATE)
+        print("granted")
+    except OSError:
+        time.sleep(1)
+"""
+# Takes every block that comes free, and says when it first finds none.
+GRABBER = """
+import os, sys
+file, said = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), False
+while True:
+    try:
+        os.write(file, bytes(1 << 16))
+    except OSError:
+        said = said or not print("full", flush=True)
+"""
+
+
+def mib_in(path):
+    return path.stat().st_blocks * 512 // MiB
+
+
+def reboot_host(rig, recorder):
+    rig.kill("host0")
+    recorder.kill()
+    rig.start_node("host0", empty=True)
+    rig.await_health()
+    rig.wait_for(lambda status: all(donor["committed_bytes"] == 0 for donor in status["donors"]))
+
+
+@pytest.mark.parametrize("stopped", [False, True], ids=["runs on", "is stopped meanwhile"])
+def test_a_write_back_whose_room_is_taken_loses_nothing(mount_tmpfs, make_rig, stopped):  # noqa: F811
+    rig = make_rig(donors=2, donor_mib=128)
+    tmpfs = mount_tmpfs(160)
+    move_stores(rig, [tmpfs])
+    recorder = rig.clean_recorder(size=64 * MiB)
+    grabber = rig.spawn([sys.executable, "-c", GRABBER, tmpfs / "other"])
+
+    def count(words):
+        rig.pid("donor0")
+        return rig.logs()["donor0"].count(words)
+
+    def write_back_overflows():
+        starts = count("listens on")
+        (tmpfs / "donor0").unlink()
+        wait_until(lambda: count("listens on") > starts, PATIENCE, what="the donor to serve again")
+        return count("served from memory")
+
+    assert grabber.stdout.readline() == "full\n"
+    wait_until(write_back_overflows, PATIENCE, what="the other program to win a race for room")
+    recorder.do("clean")
+    rig.kill("donor1")
+    if stopped:
+        rig.daemon("donor0").send_signal(signal.SIGTERM)
+        wait_until(lambda: count("ends once"), PATIENCE)
+    starts = count("listens on")
+    grabber.kill()
+    grabber.wait()
+    (tmpfs / "other").unlink()
+    if stopped:
+        assert rig.await_exit("donor0") == 0
+    else:
+        wait_until(lambda: count("listens on") > starts, PATIENCE, what="the rest to be written back")
+        rig.kill("donor0")
+    rig.start_node("donor0")
+    rig.start_node("donor1", empty=True)
+    rig.verify()
+
+
+@pytest.fixture
+def cgroup():
+    """Ask for it before any rig, so that it ends after them."""
+    with made_or_skipped(MemoryCgroup, 1000) as made:
+        yield made
+
+
+def test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup(cgroup, make_rig):
+    rig = make_rig(donors=24, donor_mib=256)
+    for donor in rig.donors:
+        rig.wrap(donor, ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup.path / "cgroup.procs"])
+    rig.restart(*rig.donors, empty=True)
+    rig.await_health()
+    assert rig.run([sys.executable, "-c", ASKER], limit="4M").stdout == ""
+    assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
+
+
+def test_a_sparse_shelf_backs_no_grant(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=2, donor_mib=768)
+    mounts = [mount_tmpfs(800) for _ in rig.donors]
+    for donor in rig.donors:
+        rig.configure(donor, unbacked=True)
+    move_stores(rig, mounts)
+    strider = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 560 << 20, flags=mmap.MAP_PRIVATE); "
+                         "m[::1 << 16] = b'x' * (560 << 4); print(flush=True); input()"], limit="4M")
+    assert strider.stdout.readline() == "\n"
+    reboot_host(rig, strider)
+    for donor, tmpfs in zip(rig.donors, mounts):
+        execute(["fallocate", "--length", "540M", tmpfs / "other"])
+        rig.configure(donor, unbacked=False)
+    rig.restart(*rig.donors)
+    rig.await_health()
+    writer = start_writer(rig)
+    print(file=writer.stdin, flush=True)
+    wait_until(lambda: writer.poll() is not None or "out of memory" in rig.cli("status", check=False).stdout, PATIENCE)
+    assert writer.poll() == 0, "granted memory was not backed"
+
+
+def test_a_drained_donor_gives_up_its_shelf(make_rig):
+    rig = make_rig(donors=3, donor_mib=128)
+    reboot_host(rig, rig.clean_recorder(size=96 * MiB))
+    assert mib_in(rig.store("donor0")) > 32
+    rig.cli("drain", "donor0")
+    wait_until(lambda: mib_in(rig.store("donor0")) < 8, 15, what="the shelf's memory to be given back")
+
+
+@pytest.mark.known_bug("status-counts-room-that-is-not-there", shows="ok-to-stop vouches for room")
+def test_room_that_other_files_have_does_not_count_for_repair(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=256)
+    mounts = [mount_tmpfs(300) for _ in rig.donors]
+    for tmpfs in mounts:
+        execute(["fallocate", "--length", "180M", tmpfs / "other"])
+    move_stores(rig, mounts)
+    start_writer(rig)  # Its 128 MiB would not fit in either of the two that are left.
+    rig.await_two_copies()
+    assert rig.cli("ok-to-stop", "donor0", check=False).returncode, "ok-to-stop vouches for room that is not there"
