@@ -52,31 +52,34 @@ def test_a_write_back_whose_room_is_taken_loses_nothing(mount_tmpfs, make_rig, s
     recorder = rig.clean_recorder(size=64 * MiB)
     grabber = rig.spawn([sys.executable, "-c", GRABBER, tmpfs / "other"])
 
-    def count(words):
+    def runs():
+        """What donor0 logged before each time that it began to serve."""
         rig.pid("donor0")
-        return rig.logs()["donor0"].count(words)
+        return rig.logs()["donor0"].split("listens on")[:-1]
+
+    def overflows():
+        return "served from memory" in runs()[-1]
 
     def write_back_overflows():
-        starts = count("listens on")
+        before = len(runs())
         (tmpfs / "donor0").unlink()
-        wait_until(lambda: count("listens on") > starts, PATIENCE, what="the donor to serve again")
-        return count("served from memory")
+        wait_until(lambda: len(runs()) > before, PATIENCE, what="the donor to serve again")
+        return overflows()
 
     assert grabber.stdout.readline() == "full\n"
     wait_until(write_back_overflows, PATIENCE, what="the other program to win a race for room")
     recorder.do("clean")
     rig.kill("donor1")
-    if stopped:
+    if stopped:  # It may have won the room back by now.
         rig.daemon("donor0").send_signal(signal.SIGTERM)
-        wait_until(lambda: count("ends once"), PATIENCE)
-    starts = count("listens on")
+        wait_until(lambda: "ends once" in rig.logs()["donor0"] or rig.daemon("donor0").poll() is not None, PATIENCE)
     grabber.kill()
     grabber.wait()
     (tmpfs / "other").unlink()
     if stopped:
         assert rig.await_exit("donor0") == 0
     else:
-        wait_until(lambda: count("listens on") > starts, PATIENCE, what="the rest to be written back")
+        wait_until(lambda: not overflows(), PATIENCE, what="the rest to be written back")
         rig.kill("donor0")
     rig.start_node("donor0")
     rig.start_node("donor1", empty=True)

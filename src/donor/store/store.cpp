@@ -183,16 +183,28 @@ uint32_t Store::extents_in(uint64_t bytes) const {
 
 // Leaves on the shelf what fits beside so many copies, and returns how many that is.
 uint32_t Store::shelve_within(uint32_t bodies, uint32_t copies) {
-  if (const std::shared_lock lock(catalog_mutex_); catalog_.shelved_count() == 0) return 0;
+  const uint32_t most = bodies - std::min(bodies, copies);
+  if (const std::shared_lock lock(catalog_mutex_); catalog_.shelved_count() <= most)
+    return catalog_.shelved_count();
+  drop_sparse_shelf();
   const std::lock_guard lock(catalog_mutex_);
-  catalog_.trim_shelf(bodies - std::min(bodies, copies));
+  catalog_.trim_shelf(most);
   return catalog_.shelved_count();
+}
+
+// Such bodies count as room, but have none to give. False if there was none.
+bool Store::drop_sparse_shelf() {
+  if (!pool_.has_doubts()) return false;
+  if (const std::lock_guard lock(catalog_mutex_); !catalog_.drop_sparse_shelved()) return false;
+  pool_.recycle_all();
+  return true;
 }
 
 // The shelf gives way to them.
 BodyPool::Provision Store::provide(uint32_t copies) {
   uint32_t shelved = shelve_within(lendable_, copies);
   const BodyPool::Provision room = pool_.provide(copies + shelved);
+  if (room.full && drop_sparse_shelf()) return provide(copies);
   if (room.full) shelved = shelve_within(room.bodies, copies);
   const uint32_t bodies = room.bodies - std::min(room.bodies, shelved);
   return {.bodies = bodies, .full = room.full && bodies < copies};
@@ -202,7 +214,7 @@ void Store::review_memory() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
-  const uint32_t held = committed + shelve_within(lendable_, committed);
+  const uint32_t held = committed + shelve_within(draining_ ? 0 : lendable_, committed);
   pool_.review(held);
   if (held > committed && pool_.falls_short_of(held)) shelve_within(held - 1, committed);
   // A medium that was full may have room again.

@@ -126,6 +126,7 @@ class Store {
 
   [[nodiscard]] uint32_t extents_in(uint64_t bytes) const;
   uint32_t shelve_within(uint32_t bodies, uint32_t copies);
+  bool drop_sparse_shelf();
   BodyPool::Provision provide(uint32_t copies);
   [[nodiscard]] size_t count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const;
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
