@@ -6,7 +6,7 @@
 
 **Cause.** Pages that cannot leave cause no misses, so the controller gave the run only a window. Until that bound, it had lived on overdrafts that were forgiven.
 
-**Fix.** A run that overdraws for such pages claims its fair share, beside the controller's quotas, for ten seconds after each draw. Stalled write-backs give no such claim.
+**Fix.** A run that overdraws for such pages claims frames for them, [up to its fair share](pinning-scan-takes-a-fair-share.md), beside the controller's quotas, for ten seconds after each draw. Stalled write-backs give no such claim.
 
 **Cost.** A pinner can take a neighbour down to that neighbour's fair share.
 

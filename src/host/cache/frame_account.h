@@ -10,6 +10,7 @@ namespace farfence::host {
 struct FrameUsage {
   uint64_t held = 0;  // Mapped, loading, or waiting for acknowledgements.
   uint64_t mapped = 0;
+  uint64_t stuck = 0;           // Mapped, and found unable to leave.
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses.
@@ -18,7 +19,7 @@ struct FrameUsage {
 enum class Overdraft : uint8_t {
   within_cache,
   beyond_cache,
-  for_pins  // Beyond the cache too. The pages will not leave, so the run also claims its fair share for them.
+  for_pins  // Beyond the cache too. The stuck pages will not leave, so the run also claims frames for them.
 };
 
 // One partition's standing with the host's cache. Called under the partition's lock, on the fault path.

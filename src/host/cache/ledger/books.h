@@ -49,6 +49,7 @@ struct Notice {
   std::atomic<uint64_t> reserved;
   std::atomic<uint64_t> held;    // As it last reported.
   std::atomic<uint64_t> mapped;  // Likewise.
+  std::atomic<uint64_t> stuck;   // Likewise.
   std::atomic<bool> refused;     // It asked beyond its target since the last tick.
   std::atomic<bool> waiting;     // It asked within its target, and the pool was empty.
   std::atomic<bool> gathering;   // Some reservation waits for frames.
@@ -73,7 +74,7 @@ struct Member {
   uint64_t overdraft = 0;
   Instant last_overdrawn;  // Or tried to.
   Instant pins_until;      // It has lately been short of frames for pages that cannot leave.
-  bool pinning = false;
+  uint64_t pins = 0;       // The most of those that it then had.
 
   // Frames that a new child still shares with its parent. They come on top of the allowance and the target.
   uint64_t shared = 0;

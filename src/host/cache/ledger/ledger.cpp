@@ -84,7 +84,10 @@ void Ledger::ask(Member& member, uint64_t frames) {
 // The cache is overfilled by one run's bound at most. Neighbours make up for what many runs draw beyond that.
 bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
   member.last_overdrawn = now_;
-  if (reach == Overdraft::for_pins) member.pins_until = now_ + kPinMemory;
+  if (reach == Overdraft::for_pins) {
+    member.pins_until = now_ + kPinMemory;
+    member.pins = std::max<uint64_t>(member.pins, member.notice.stuck);
+  }
   if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
   if (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member)))
     return false;
@@ -215,7 +218,7 @@ void Ledger::cover_debt(Member& member, uint64_t most) {
 void Ledger::watch(Member& member, Duration patience, Instant now) {
   if (now >= member.shared_until) end_grace(member);
   member.record->inherited_debt = member.is_copy() ? member.shared + member.debt : 0;
-  member.pinning = now < member.pins_until;
+  if (now >= member.pins_until) member.pins = 0;
 
   if (member.notice.refused.exchange(false)) raise_demand(member, now);
   if (member.notice.waiting) member.last_grew = now;

@@ -14,8 +14,9 @@ uint64_t owned_by(const Member& member) {
 }
 
 // Pages that cannot leave cause no misses, so the controller sees no use in them.
-uint64_t due_to_pins(const Member& member, Tier tier) {
-  return member.pinning && tier != Tier::window ? member.run->fair_share : 0;
+uint64_t due_to_pins(const RunEntry& run, uint64_t pins, Tier tier, uint64_t window) {
+  if (pins == 0 || tier == Tier::window) return 0;
+  return std::min(run.fair_share, with_room_to_grow(pins, window));
 }
 
 // Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
@@ -55,19 +56,21 @@ class Planner {
     if (is_fixed(member)) return {member.allowance, member.allowance};
     const uint64_t worth = std::min(worth_in(tier, member.valued, member.scanning, window_),
                                     tier == Tier::rest ? kUnlimited : member.earned);
-    return {kWorkingMinimum, std::min({member.demand, std::max(worth, due_to_pins(member, tier)),
-                                       member.run->room_of(member).now})};
+    const uint64_t pinned = due_to_pins(*member.run, member.pins, tier, window_);
+    return {kWorkingMinimum,
+            std::min({member.demand, std::max(worth, pinned), member.run->room_of(member).now})};
   }
 
   [[nodiscard]] FrameClaim claim_beyond_reservation(const RunEntry& run, Tier tier) const {
     FrameClaim sum;
-    uint64_t pinned = 0;
+    uint64_t pins = 0;
     for (const Member& member : run.members) {
       const FrameClaim claim = claim_of(member, tier);
       sum.floor += claim.floor;
       sum.ceiling += claim.ceiling;
-      pinned = std::max(pinned, due_to_pins(member, tier));
+      pins += member.pins;
     }
+    const uint64_t pinned = due_to_pins(run, pins, tier, window_);
     // Forking must not multiply the window.
     uint64_t valued = 0;
     for (const Member& member : run.members)
