@@ -147,6 +147,15 @@ def test_so_does_a_parent_that_rewrites_its_heap(make_cgroup, make_rig):
     assert (held := anonymous_mib(cgroup)) <= 48 + 8 + 4, f"the run held {held:.0f} MiB"
 
 
+@pytest.mark.known_bug("snapshot-in-a-cgroup-is-killed", shows="was killed", depends_on_timing=True)
+def test_nor_does_such_a_parent_overfill_its_cgroup(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(80), make_rig(cache="256M", link="200Mbit")
+    graph = Tenant(rig, "service", "fill 48", cgroup=cgroup, reserve="48M")
+    graph.do("fork-sleeper 1000")
+    assert ask(graph.process, "write") == "0", "the parent was killed"
+    assert graph.do("reap") == 0, "the child was killed"
+
+
 def test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share(make_rig):
     rig = make_rig(donor_mib=1024, link="1Gbit")
     server = Tenant(rig, "server", "fill 24")
@@ -197,6 +206,27 @@ def test_a_new_run_may_pin_most_of_its_fair_share_beside_a_busy_neighbour(rig):
     pinner = Tenant(rig, "pinner", **{"class": "latency"})
     assert ask(pinner.process, "fill-pinned 24") == "0", "it was killed"
     assert_keeps(pinner.mib, 24, seconds=1)
+
+
+@pytest.mark.known_bug("pinner-is-killed-beside-a-slow-neighbour", shows="was killed", depends_on_timing=True)
+def test_it_waits_for_a_neighbour_whose_pages_leave_slowly(make_rig):
+    """The first 8 MiB that leave only make good its overdraft, and take over three seconds."""
+    rig = make_rig(link="20Mbit")
+    service(rig, 52)
+    assert ask(Tenant(rig, "pinner").process, "fill-pinned 21") == "0", "it was killed"
+
+
+def test_a_scan_that_pins_a_buffer_takes_little_more_than_that_from_a_service(rig):
+    """A fair share is half of the cache's 64 MiB. The passing limit makes sure that it overdraws for the buffer."""
+    graph = service(rig, 46)
+    scan = Tenant(rig, "scan", "fill 80", "check", "check")
+    assert_comes_to(graph.mib, 45)  # It has now shown that it uses them again.
+    rig.cli("set", "scan", "--limit", "2M")
+    wait_until(lambda: scan.mib() < 3)
+    scan.do("fill-pinned 7")
+    rig.cli("set", "scan", "--limit", "64M")
+    scan.do("fill 80", "scan")
+    assert_keeps(graph.mib, 38, seconds=4)
 
 
 def test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_service(rig):

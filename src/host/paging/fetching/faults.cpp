@@ -314,8 +314,10 @@ bool Faults::find_frame(bool write, Instant now) {
 }
 
 // Only pages that cannot leave hold the frames, and the overdraft is spent. They get some more tries, in time
-// during which this daemon runs.
+// during which this daemon runs. Frames that neighbours still owe it come at the link's pace, and are
+// awaited.
 void Faults::judge_pins(Instant now) {
+  if (context_.frames.allowance() < context_.frames.target()) hopeless_since_ = kNever;
   const Instant running = running_.read(now);
   hopeless_since_ = std::min(hopeless_since_, running);
   if (running - hopeless_since_ < kStopAfter) return;
