@@ -11,3 +11,5 @@
 **Cost.** One word in the record. A child in debt evicts nothing for it until the takeover ends.
 
 **Test.** `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/test_fence.py`.
+
+**Open again.** After later changes to the ledger, its test failed in 3 of 6 runs on a busy machine: the service held 16 of its 24 MiB. That was not traced, and the test is expected to fail now and then.

@@ -56,14 +56,15 @@ enum class Kind : uint8_t {
 enum class Status : uint8_t {
   ok = 0,
   malformed,
-  not_joined,    // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
-  no_room,       // grant: over the ceiling, or draining. write, trial: the store's tmpfs is full.
-  no_such_copy,  // Also for another host's copy.
-  no_such_page,  // read: the copy has no intact page of that version or later.
-  bad_checksum,  // write
-  working,       // sync, grant: under way or put off. Ask again, with the same id.
-  other_boot,    // heartbeat: the donor knows the host by another boot, whose id follows the header.
-  other_home,    // heartbeat: a host on another machine, or at another address, is using this identity.
+  not_joined,     // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
+  no_room,        // grant: over the ceiling, or draining. write, trial: the store's tmpfs is full.
+  no_such_copy,   // Also for another host's copy.
+  no_such_page,   // read: the copy has no intact page of that version or later.
+  bad_checksum,   // write
+  working,        // sync, grant: under way or put off. Ask again, with the same id.
+  other_boot,     // heartbeat: the donor knows the host by another boot, whose id follows the header.
+  other_home,     // heartbeat: a host on another machine, or at another address, is using this identity.
+  drain_unheard,  // grant: put off until the host has heard that the donor drains.
 };
 
 constexpr std::string_view why_host_is_refused(Status status) {

@@ -28,7 +28,7 @@ print(page, flush=True)
 input()
 ctypes.memset(page, 1, 1)  # Unlike an assignment, it lets the other thread run.
 """
-SLEEPING_CALLS = ["7", "219", "271", "288"]  # poll, restart_syscall, ppoll and accept4.
+SLEEPING_CALLS = ["7", "219", "232", "271"]  # poll, restart_syscall, epoll_wait and ppoll.
 ptrace, SEIZE, INTERRUPT, DETACH, ANY_TASK = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17, 0x40000000
 
 

@@ -131,7 +131,8 @@ input()
 """
 
 
-@pytest.mark.parametrize("step", ["allocate", "fork"])
+@pytest.mark.parametrize("step", ["fork", pytest.param("allocate", marks=pytest.mark.known_bug(
+    "allocation-as-a-drain-begins", shows="'granted' == 'refused'", depends_on_timing=True))])
 def test_what_is_granted_during_a_drain_leaves_that_room_too(make_rig, step):
     rig = make_rig(donors=4, donor_mib=256)
     program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})

@@ -1,6 +1,9 @@
 """A fork waits neither for maintenance, nor at the cost of its process's other threads."""
 
 import sys
+import time
+
+import pytest
 
 from local_cluster import wait_until
 from runs import ask, next_line, tell
@@ -59,6 +62,37 @@ os._exit(0)
 """
 
 
+OVERLAPPING_FORKS = FILL + """
+libc = ctypes.CDLL(None)
+def fork():
+    print(libc.fork() or os._exit(0), flush=True)
+    os._exit(0)
+go = threading.Semaphore(0)
+for _ in range(40):
+    threading.Thread(target=lambda: go.acquire() and fork()).start()
+print("started", flush=True)
+input()
+while True:
+    go.release()
+    time.sleep(2)
+"""
+
+LONGEST_ALLOCATION = FILL + """
+longest = 0
+def allocate():
+    global longest
+    while True:
+        began = time.monotonic()
+        mmap.mmap(-1, 16 << 20, flags=mmap.MAP_PRIVATE).close()
+        longest = max(longest, time.monotonic() - began)
+        time.sleep(0.02)
+threading.Thread(target=allocate, daemon=True).start()
+print("started", flush=True)
+input()
+print(longest, flush=True)
+"""
+
+
 def start_filled(rig, script, mib):
     program = rig.start([sys.executable, "-c", script, mib], limit="16M")
     assert next_line(program) == "ready"
@@ -78,9 +112,10 @@ def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
     assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
 
 
-def test_a_fork_with_nowhere_to_copy_fails_beside_threads_that_are_refused(make_rig):
+@pytest.mark.parametrize("script", [FORK_BESIDE_REFUSALS, OVERLAPPING_FORKS], ids=["are refused", "fork too"])
+def test_a_fork_with_nowhere_to_copy_fails_beside_threads_that(make_rig, script):
     rig = make_rig(donors=2)
-    program = rig.start([sys.executable, "-c", FORK_BESIDE_REFUSALS, 8])
+    program = rig.start([sys.executable, "-c", script, 8])
     assert next_line(program) == "ready" and ask(program, "start threads") == "started"
     rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")
@@ -96,3 +131,15 @@ def test_a_fork_does_not_wait_for_a_drain(rig):
     wait_until(lambda: rig.cli("drain", "donor0", "--no-wait", check=False).returncode == 0, what="a drain to begin")
     seconds = float(ask(program, "fork"))
     assert seconds < LONGEST_STALL, f"the fork took {seconds:.1f} s"
+
+
+def test_nor_does_an_allocation_when_a_drain_begins(rig):
+    program = start_filled(rig, LONGEST_ALLOCATION, 8)
+    assert ask(program, "allocate") == "started"
+    for _ in range(2):
+        rig.cli("drain", "donor0", "--no-wait")
+        time.sleep(2.5)  # A host's heartbeats come every 2 s.
+        rig.cli("drain", "donor0", "--cancel")
+        time.sleep(2.5)
+    seconds = float(ask(program, "report"))
+    assert seconds < LONGEST_STALL, f"an allocation took {seconds:.1f} s"

@@ -241,7 +241,7 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
   // A host that has not heard of the drain has kept no room for the copies that it will move.
   if (draining_ && grant.knows_of_drain == 0) {
-    for (wire::GrantItem& item : items) item.status = Status::working;
+    for (wire::GrantItem& item : items) item.status = Status::drain_unheard;
     return;
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.

@@ -218,6 +218,12 @@ void Fleet::note_full(DonorIndex donor, Ceiling ceiling) {
   view.committed_extents = std::max(view.committed_extents, extents_allowed(view, ceiling));
 }
 
+void Fleet::ask_for_news(DonorIndex donor) {
+  const std::lock_guard lock(mutex_);
+  donors_[donor].pulse.hurry(last_tick_);
+  options_.wake();
+}
+
 void Fleet::note_cut(DonorIndex source, DonorIndex target, Instant now) {
   const std::lock_guard lock(mutex_);
   donors_[source].cuts[target] = now;

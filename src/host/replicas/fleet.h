@@ -109,6 +109,7 @@ class Fleet final : private Trials::Surroundings {
   // For one that donors may have filled and counted on. If it exists, it comes back as a stray.
   void disown(CopyRef copy);
   void note_full(DonorIndex donor, Ceiling ceiling);
+  void ask_for_news(DonorIndex donor);
   // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
   void note_cut(DonorIndex source, DonorIndex target, Instant now);
   [[nodiscard]] std::vector<DonorIndex> cut_off_from(DonorIndex source, Instant now);

@@ -219,10 +219,11 @@ Calls::Verdict Calls::take_in(PageRange pages) {
   return eviction_.short_of_replicas() && context_.free_frames() == 0 ? Verdict() : Refusal::none;
 }
 
+// Forks that overlap share one wait, and its verdict.
 Refusal Calls::look_before_fork(Call& call, Instant now) {
-  if (call.kind == Kind::fork_look || !repair_wait_) repair_wait_.emplace(context_.map, repair_, now);
+  if (!repair_wait_ || (call.kind == Kind::fork_look && fork_waits_since_ == kNever))
+    repair_wait_.emplace(context_.map, repair_, now);
   const Verdict verdict = repair_wait_->step(now);
-  if (verdict) repair_wait_.reset();
   looked_at_ = now;
   fork_waits_since_ = verdict ? kNever : std::min(fork_waits_since_, now);
   call.value = verdict ? 0 : 1;
