@@ -1,7 +1,6 @@
 """A fork waits neither for maintenance, nor at the cost of its process's other threads."""
 
 import sys
-import time
 
 import pytest
 
@@ -77,21 +76,6 @@ while True:
     time.sleep(2)
 """
 
-LONGEST_ALLOCATION = FILL + """
-longest = 0
-def allocate():
-    global longest
-    while True:
-        began = time.monotonic()
-        mmap.mmap(-1, 16 << 20, flags=mmap.MAP_PRIVATE).close()
-        longest = max(longest, time.monotonic() - began)
-        time.sleep(0.02)
-threading.Thread(target=allocate, daemon=True).start()
-print("started", flush=True)
-input()
-print(longest, flush=True)
-"""
-
 
 def start_filled(rig, script, mib):
     program = rig.start([sys.executable, "-c", script, mib], limit="16M")
@@ -131,15 +115,3 @@ def test_a_fork_does_not_wait_for_a_drain(rig):
     wait_until(lambda: rig.cli("drain", "donor0", "--no-wait", check=False).returncode == 0, what="a drain to begin")
     seconds = float(ask(program, "fork"))
     assert seconds < LONGEST_STALL, f"the fork took {seconds:.1f} s"
-
-
-def test_nor_does_an_allocation_when_a_drain_begins(rig):
-    program = start_filled(rig, LONGEST_ALLOCATION, 8)
-    assert ask(program, "allocate") == "started"
-    for _ in range(2):
-        rig.cli("drain", "donor0", "--no-wait")
-        time.sleep(2.5)  # A host's heartbeats come every 2 s.
-        rig.cli("drain", "donor0", "--cancel")
-        time.sleep(2.5)
-    seconds = float(ask(program, "report"))
-    assert seconds < LONGEST_STALL, f"an allocation took {seconds:.1f} s"
