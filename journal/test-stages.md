@@ -12,6 +12,7 @@
 | `debian13` | From Debian 12, the whole build in a Debian 13 system that it makes under `build` |
 | `glibc` | From Debian 12, the behaviour cases on glibc 2.41, and on a Red Hat build of 2.39 if `micromamba` is installed |
 | `lint` | clang-format, shellcheck, flake8, mypy and clang-tidy. `scripts/lint FILE` runs clang-tidy on one file |
+| `compile` | `sanitize`, `debian13` and `lint`, side by side, which is how `make test` runs them |
 
 `scripts/guest` boots Debian 13 in QEMU and runs `tests/guest`, which need a machine to themselves. They install the package, follow
 [the recipes](../docs/deploy.md) under systemd and Docker, and have the kernel merge, migrate and swap clean pages. `scripts/guest COMMAND` runs anything else there.
