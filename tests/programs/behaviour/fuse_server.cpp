@@ -3,6 +3,7 @@
 // stay the program's pages while the rest of its memory comes and goes. Prints what was wrong.
 // With `handed` it mounts nothing: after some evictions, the device comes over the socket on stdin.
 // With `apart` it mounts from a thread with descriptors of its own.
+// With `signless` it has no device at all, like the user of a driver that farfence does not know.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -53,7 +54,7 @@ int main(int argc, char** argv) {
       pause();
     }).detach();
     mounted.get_future().wait();
-  } else {
+  } else if (way != "signless") {
     way == "handed" ? receive_device() : mount_on(argv[1]);
   }
 

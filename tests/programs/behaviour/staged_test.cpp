@@ -139,7 +139,7 @@ TEST(Stopped, ChildIsReadBeyondItsFreeFrames) {
   EXPECT_TRUE(succeeds(child));
 }
 
-TEST(Unpinned, InaccessiblePagesLeave) {
+void expect_unpinned_inaccessible_pages_to_leave() {
   const Bytes block = map_filled(kMiB, 1);
   io_uring_params parameters{};
   const long ring = must(syscall(SYS_io_uring_setup, 1, &parameters));
@@ -151,6 +151,15 @@ TEST(Unpinned, InaccessiblePagesLeave) {
   EXPECT_LT(resident_pages(block), page_count(block)) << "none has left";
   protect(block, PROT_READ);
   EXPECT_HOLDS(block, 1);
+}
+
+TEST(Unpinned, InaccessiblePagesLeave) { expect_unpinned_inaccessible_pages_to_leave(); }
+
+// Such a child may not open its own /proc/PID/mem.
+TEST(ForkedAfterSetuid, InaccessiblePagesLeave) {
+  constexpr uid_t kNobody = 65534;
+  must(setuid(kNobody));
+  EXPECT_TRUE(succeeds(start_child(expect_unpinned_inaccessible_pages_to_leave)));
 }
 
 // Linux needs one mapping for each hole, and far memory two.

@@ -34,6 +34,12 @@ def test_in_such_a_server_that_has_the_library_alone_and_cannot_compare_tables(c
     assert execute(command, env=cluster.env()).stdout == ""
 
 
+@pytest.mark.known_bug("unknown-holder-loses-its-pages", shows="page [0-3] at .* holds", depends_on_timing=True)
+def test_under_a_holder_that_shows_no_sign(cluster, tmp_path):
+    """The bug hides while anybody on the machine has a mount that is a sign."""
+    assert execute([*cluster.prefix(), SERVER, tmp_path, "signless"]).stdout == ""
+
+
 @pytest.mark.parametrize("in_sight", [True, False], ids=["mount in sight", "out of sight"])
 def test_in_a_server_that_is_handed_the_device_of_an_earlier_mount(cluster, tmp_path, in_sight):
     ours, theirs = socket.socketpair()

@@ -93,6 +93,11 @@ def test_pages_that_were_pinned_when_they_became_inaccessible_leave(cluster, tmp
     assert_passes(start(cluster, "Unpinned.*", tmp_path))
 
 
+@pytest.mark.known_bug("inaccessible-pages-stay", shows="none has left")
+def test_so_do_they_in_a_child_that_was_forked_after_setuid(cluster, tmp_path):
+    assert_passes(start(cluster, "ForkedAfterSetuid.*", tmp_path))
+
+
 @pytest.mark.skipif(int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530, reason="the limit has been raised")
 def test_holes_beyond_the_limit_on_mappings_without_guard_marks(cluster, tmp_path):
     assert_passes(start(cluster, "Holes.*", tmp_path, machine=LINUX_6_12))
