@@ -48,8 +48,6 @@ def committed_mib(rig):
     return [donor["committed_bytes"] // MiB for donor in rig.status()["donors"]]
 
 
-@pytest.mark.known_bug("refused-while-donors-change-places", shows="was refused 1 times: capacity",
-                       depends_on_timing=True)
 @pytest.mark.parametrize("victim", ["donor0", "donor2"])
 def test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair(rig, victim):
     """The recorder's copies lie on the two other donors, so only the parent's donors can repair them."""

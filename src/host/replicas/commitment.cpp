@@ -20,7 +20,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
   const auto drains_known = std::ranges::count_if(map_.view(), &DonorView::draining);
   if (std::exchange(drains_known_, drains_known) < drains_known) abandon();
 
-  if (patient_since_) note_departures(now);
+  note_comings_and_goings(now);
   const bool patient = now - patient_since_.value_or(now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
@@ -45,11 +45,13 @@ std::optional<Refusal> Commitment::step(Instant now) {
 }
 
 // Each donor has its own time to return. Otherwise restarts that overlap would add up to an outage.
-void Commitment::note_departures(Instant now) {
+// One that has returned may have the room, and only a refusal has to wait for word of the others.
+void Commitment::note_comings_and_goings(Instant now) {
   was_up_.resize(map_.view().size());
   for (size_t donor = 0; donor < was_up_.size(); ++donor) {
     const bool up = map_.view()[donor].up();
-    if (was_up_[donor] && !up) patient_since_ = now;
+    if (was_up_[donor] && !up && patient_since_) patient_since_ = now;
+    if (!was_up_[donor] && up) refused_at_.reset();
     was_up_[donor] = up;
   }
 }

@@ -22,7 +22,7 @@ class Commitment {
   static constexpr Duration kPatience = 4s;
 
  private:
-  void note_departures(Instant now);
+  void note_comings_and_goings(Instant now);
   channel::Refusal place_missing(Instant now);
   void replace_late_grant(Extent extent, Ceiling ceiling, Instant now);
 

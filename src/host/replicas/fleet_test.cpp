@@ -318,6 +318,14 @@ TEST_F(FleetTest, RestartsThatOverlapRefuseNoAllocation) {
   EXPECT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
 }
 
+TEST_F(FleetTest, AnAllocationThatOneDonorsReturnMakesPossibleWaitsForNoOther) {
+  donors_[1].alive = donors_[2].alive = false;
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 500ms), std::nullopt);
+  donors_[1].alive = true;
+  EXPECT_EQ(verdict_within(commitment, 500ms), channel::Refusal::none);
+}
+
 TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   Commitment commitment = commit(1);
   ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
