@@ -306,6 +306,8 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (traffic_of(envelope.lane) == Traffic::bulk) {
       screened_->bulk_flow.on_reply();
       session.bulk_answered_at.store(clock_now(), std::memory_order_relaxed);
+    } else {
+      screened_->bulk_flow.on_urgent_reply();
     }
     screened_->missed.on_reply();
     screened_->probe_at = kNever;

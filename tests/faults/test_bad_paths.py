@@ -7,9 +7,12 @@ from pathlib import Path
 import pytest
 
 from check import has_two_copies
-from local_cluster import MiB, execute
+from local_cluster import MiB, execute, wait_until
+from record import PATIENCE
 from rig import Rig
 from test_ailing import await_named, problem, rules, set_mtu, verify_stalls
+
+EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")  # Each network namespace has its own.
 
 
 def run(*commands):
@@ -76,13 +79,27 @@ def test_a_donor_that_passes_trials_and_loses_writes_is_gone_around_and_named(ri
 
 def test_writes_find_another_flow_to_a_donor_that_cannot_be_gone_around(make_rig):
     """Workers come and go, so all port numbers are dead but the first, and those that the kernel gives from now."""
-    ephemeral = Path("/proc/sys/net/ipv4/ip_local_port_range")  # This network namespace's.
-    ephemeral.write_text("30000 39999")
+    EPHEMERAL_PORTS.write_text("30000 39999")
     rig = make_rig(donors=2)
     start_writers(rig)
     dead = f"udp sport 30000-39999 udp sport != {{ {host_ports(rig)[0]}, 7400 }} udp dport != 7400"
-    ephemeral.write_text("40000 49999")
+    EPHEMERAL_PORTS.write_text("40000 49999")
     with rules("input", f"ip saddr {rig.ip('host0')} ip daddr {rig.ip('donor0')} {dead} drop"):
+        rig.await_progress(20000)
+        rig.verify()
+
+
+def test_an_idle_hosts_trials_find_another_flow(make_rig):
+    EPHEMERAL_PORTS.write_text("30000 39999")
+    rig = make_rig(donors=2)
+    recorder = rig.clean_recorder()
+    first = host_ports(rig)[0]
+    EPHEMERAL_PORTS.write_text("40000 49999")
+    with rules("input", f"ip saddr {rig.ip('host0')} ip daddr {rig.ip('donor0')} "
+                        f"udp sport {first} udp dport != 7400 drop"):
+        wait_until(lambda: host_ports(rig)[0] != first or "donor0 is down" in rig.logs()["host0"], PATIENCE,
+                   what="a trial to meet the fault")
+        recorder.do("work")
         rig.await_progress(20000)
         rig.verify()
 
