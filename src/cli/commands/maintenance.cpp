@@ -75,12 +75,34 @@ Result<> check_room_to_drain(const Survey& survey, const Node& donor) {
   return fail("cannot drain {}: {}; add a donor first", donor.name, fmt::join(objections, ", and "));
 }
 
-// Another drain may have begun since the survey. Each looks again after it has begun, so one sees the other.
+// A host keeps no room for a drain until it has heard of it. This takes each one's far memory from after
+// that.
+void await_hosts(Fleet& fleet, std::vector<Node>& hosts, const Node& donor) {
+  const auto answering = std::ranges::stable_partition(hosts, [](const Node& host) { return !host.status; });
+  std::vector latest(answering.begin(), answering.end());
+  const auto is_unaware = [&](const Node& host) {
+    return host.status && view_from(host, donor).value("state", "") != "draining";
+  };
+  const Instant deadline = clock_now() + kDrainStall;
+  for (fleet.refresh(latest); std::ranges::any_of(latest, is_unaware) && clock_now() < deadline;
+       fleet.refresh(latest))
+    std::this_thread::sleep_for(kDrainPoll);
+  fleet.refresh(latest);  // One may have heard of it while it was counting.
+  for (size_t host = 0; host < latest.size(); ++host) {
+    if (latest[host].status)
+      (*answering[static_cast<ptrdiff_t>(host)].status)["committed_bytes"] =
+          count_of(latest[host], "committed_bytes");
+  }
+}
+
+// Another drain may have begun since the survey, or memory been granted. So it looks again after it has
+// begun.
 Result<> begin_drain(Fleet& fleet, Survey survey, size_t index) {
   const Node& donor = survey.donors[index];
   if (donor.status->at("state") == "draining") return {};
   FARFENCE_TRY(check_room_to_drain(survey, donor));
   FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}}));
+  await_hosts(fleet, survey.hosts, donor);
   std::vector<Node> latest = survey.donors;
   fleet.refresh(latest);
   // Only their states are taken, since the loads now include the copies that are on the move.

@@ -6,7 +6,6 @@
 #include "base/geometry.h"
 #include "base/units.h"
 #include "host/replicas/placement.h"
-#include "net/address.h"
 
 namespace farfence::cli {
 namespace {
@@ -60,14 +59,6 @@ std::optional<std::string> shortage_among(const std::vector<Node>& donors, uint6
   const uint64_t lacking = room_lacking(room_by_domain(donors, room_on), bytes);
   if (lacking == 0) return std::nullopt;
   return fmt::format("are {} short of room for its copies", format_size(lacking));
-}
-
-// What `host` says of `donor`. Empty if it has never heard it.
-Json view_from(const Node& host, const Node& donor) {
-  const Json& views = list_of(host, "donors");
-  const auto view = std::ranges::find(views, Json(net::to_string(donor.address)),
-                                      [](const Json& entry) { return entry.at("address"); });
-  return view == views.end() ? Json::object() : *view;
 }
 
 std::optional<std::string> shortage_for(const Node& host, std::vector<Node> donors) {

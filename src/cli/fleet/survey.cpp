@@ -108,6 +108,13 @@ std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, 
   return views;
 }
 
+Json view_from(const Node& host, const Node& donor) {
+  const Json& views = list_of(host, "donors");
+  const auto view = std::ranges::find(views, Json(net::to_string(donor.address)),
+                                      [](const Json& entry) { return entry.at("address"); });
+  return view == views.end() ? Json::object() : *view;
+}
+
 std::optional<std::string> ailment_of(const Survey& survey, const Node& donor) {
   if (!donor.status) return std::nullopt;
   std::string ailment;

@@ -56,6 +56,8 @@ inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(no
 inline bool no_seed_answers(const Survey& survey) {
   return survey.hosts.empty() && !any_answers(survey.donors);
 }
+// What `host` says of `donor`. Empty if it has never heard it.
+Json view_from(const Node& host, const Node& donor);
 // What the hosts say of a donor, by their names.
 std::vector<std::pair<std::string, const Json*>> views_of(const Survey& survey, const Node& donor);
 // What some host finds wrong with a donor that is running, if anything.
