@@ -73,8 +73,8 @@ def await_repair(rig, host="host0"):
     assert wait_until(outcome, PATIENCE)["single_copy_bytes"] == 0, "no room for repair"
 
 
-def await_down(rig, donor):
-    rig.wait_for(lambda status: all(view["state"] == "down" for view in rig.entry(status, "host0")["donors"]
+def await_down(rig, donor, host="host0"):
+    rig.wait_for(lambda status: all(view["state"] == "down" for view in rig.entry(status, host)["donors"]
                                     if view["name"] == donor))
 
 
@@ -121,7 +121,7 @@ memory[::mmap.PAGESIZE] = b"x" * (len(memory) // mmap.PAGESIZE)
 print("ready", flush=True)
 try:
     if input() == "allocate":
-        mmap.mmap(-1, 128 << 20, flags=mmap.MAP_PRIVATE)
+        more = mmap.mmap(-1, 128 << 20, flags=mmap.MAP_PRIVATE)
     elif os.fork() == 0:
         os._exit(0)
     print("granted", flush=True)
@@ -131,8 +131,7 @@ input()
 """
 
 
-@pytest.mark.parametrize("step", ["fork", pytest.param("allocate", marks=pytest.mark.known_bug(
-    "allocation-as-a-drain-begins", shows="'granted' == 'refused'", depends_on_timing=True))])
+@pytest.mark.parametrize("step", ["fork", "allocate"])
 def test_what_is_granted_during_a_drain_leaves_that_room_too(make_rig, step):
     rig = make_rig(donors=4, donor_mib=256)
     program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})
@@ -143,6 +142,20 @@ def test_what_is_granted_during_a_drain_leaves_that_room_too(make_rig, step):
     rig.cli("drain", "donor0", "--no-wait")
     assert ask(program, step) == "refused"
     rig.cli("drain", "donor0", "--no-wait")  # As when an operator looks at it again.
+
+
+def test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_accepted(make_rig):
+    rig = make_rig(donors=4, donor_mib=256)
+    program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})
+    assert next_line(program) == "ready"
+    rig.cut(["host0"], ["donor0"])
+    await_down(rig, "donor0")
+    drain = rig.spawn([FARFENCE, "drain", *rig._fleet_flags(), "donor0", "--no-wait"], stderr=subprocess.DEVNULL)
+    wait_until(lambda: rig.node("donor0").get("state") == "draining", PATIENCE)
+    answer = ask(program, "allocate")
+    rig.heal()
+    assert drain.wait(PATIENCE) != 0 or answer == "refused", "both were accepted"
+    rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == ("up" if drain.returncode else "draining"))
 
 
 def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):
@@ -215,6 +228,22 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     rig.resume("host0")
     wait_until(lambda: any(f"donor0 is {state}" in rig.logs()["host0"] for state in ("down", "gone")))
     await_repair(rig)
+
+
+def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig):
+    rig = make_rig(donors=3, hosts=2, donor_mib=96)
+    assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
+    rig.kill("host0")
+    rig.restart(*rig.donors)  # So that `forget` need not wait for them to miss the host.
+    rig.status_of_all_donors()
+    rig.cli("forget", "host0", "--force")
+    rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])] == ["up"] * 3)
+    take_all(rig, host=1)
+    rig.start_node("host0")
+    wait_until(lambda: "room" in (rig.node("host0").get("blocked_reason") or ""), PATIENCE)
+    rig.kill("donor0")
+    await_down(rig, "donor0", "host1")
+    await_repair(rig, "host1")
 
 
 def test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job(make_rig):

@@ -48,7 +48,8 @@ struct DonorView {
   bool late = false;  // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
   bool draining = false;
   uint32_t capacity_extents = 0;
-  uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
+  uint32_t crowded_out_extents = 0;  // Further ones, whose memory other programs have.
+  uint32_t committed_extents = 0;    // As last heard, plus this host's own changes since.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
   [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }

@@ -145,15 +145,24 @@ Ceiling Fleet::ceiling(Claim claim) const {
 bool Fleet::leaves_room_for_repair(size_t extents) const {
   const std::lock_guard lock(mutex_);
   if (!has_room_for_partners(view_)) return false;
-  const auto has_copies_to_move = [](const DonorView& donor) {
-    return donor.up() && donor.draining && donor.committed_extents != 0;
-  };
-  if (last_tick_ >= repairs_due_ && std::ranges::none_of(view_, has_copies_to_move)) return true;
+  bool copies_are_due = last_tick_ < repairs_due_;
+  for (size_t donor = 0; donor < view_.size(); ++donor)
+    copies_are_due |= view_[donor].health != Health::gone && donors_[donor].has_copies_to_move;
+  return !copies_are_due || extents_of_all_hosts() + extents <= extents_within_ceiling(view_);
+}
+
+// No host would have been granted so much, and no donor has left to explain it.
+bool Fleet::is_overcommitted() const {
+  const std::lock_guard lock(mutex_);
+  return last_tick_ >= repairs_due_ && extents_of_all_hosts() > extents_within_ceiling(at_its_best(view_));
+}
+
+uint64_t Fleet::extents_of_all_hosts() const {
   uint64_t others = 0;
   for (size_t donor = 0; donor < view_.size(); ++donor) {
     if (view_[donor].up()) others = std::max(others, donors_[donor].others_extents);
   }
-  return others + committed_extents_ + extents <= extents_within_ceiling(view_);
+  return others + committed_extents_;
 }
 
 tl::expected<CopyRef, channel::Refusal> Fleet::place_copy(const PlacementRequest& request, Instant now) {

@@ -98,6 +98,8 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
   // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
   [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
+  // As when a host has returned whose room was given to others, because it was forgotten.
+  [[nodiscard]] bool is_overcommitted() const;
   // A new copy is this host's until it is released, even if its grant is never asked for.
   tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
   CopyRef new_copy_on(DonorIndex donor);
@@ -166,6 +168,8 @@ class Fleet final : private Trials::Surroundings {
     uint64_t ended_boot = 0;      // The one by which it knew this host.
     bool refuses = false;         // This host, by its last answer.
     uint64_t last_answered = 0;   // The number of a heartbeat.
+    // By its own word. The load in the view also falls for copies that it never granted.
+    bool has_copies_to_move = false;
     // If it has no identity, but answers with another entry's: in which generation, and after which request.
     uint64_t twin_generation = 0;
     uint64_t twin_since = 0;
@@ -196,6 +200,7 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] bool is_outvoted() const;
   void count_release(DonorIndex donor);
   [[nodiscard]] uint32_t unsafe_extents() const;
+  [[nodiscard]] uint64_t extents_of_all_hosts() const;
   Instant balance(Instant now);
   CopyRef register_copy(DonorIndex donor, wire::CopyId id);
 

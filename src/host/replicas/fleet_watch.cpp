@@ -91,8 +91,10 @@ Instant Fleet::watch(DonorIndex index, bool yields, Instant now) {
     const bool past_grace = donor.absences.on_silence(std::max(silent_since, cut_off_at_), now) > grace;
     view.health = past_grace ? Health::down : Health::silent;
     // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
-    if (past_grace && donor.pulse.silent(now) && record_.donors[index].identity != 0)
+    if (past_grace && donor.pulse.silent(now) && record_.donors[index].identity != 0) {
       view.capacity_extents = record_.donors[index].capacity_extents;
+      view.crowded_out_extents = 0;
+    }
     update(index, view);
   }
   // Until every partition is restored, their copies would pass for strays.
@@ -167,6 +169,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
                  .late = view_[asked].late,
                  .draining = info->draining != 0,
                  .capacity_extents = info->capacity_extents,
+                 .crowded_out_extents = info->crowded_out_extents,
                  .committed_extents = view_[asked].committed_extents});
   view_[asked].committed_extents = info->committed_extents;
   signals_[asked].round_trip = donors_[asked].pulse.round_trip();
@@ -179,6 +182,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
+  donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;
   on_directory(header.count, reader);
 }
 

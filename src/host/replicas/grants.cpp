@@ -34,9 +34,8 @@ void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
   ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
 }
 
-void Grants::confirm(Extent extent, const Copy& copy) {
-  const Pending grant{
-      .item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = wire::kFullCeiling};
+void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
+  const Pending grant{.item = {.copy = copy.id(), .tag = extent}, .donor = copy.donor(), .ceiling = ceiling};
   const auto asked = pending_.find(copy.id());
   if (asked != pending_.end() && asked->second.donor == copy.donor()) return;
   pending_[copy.id()] = grant;

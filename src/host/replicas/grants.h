@@ -21,7 +21,7 @@ class Grants {
   // Adds a copy that starts as a snapshot of another process's copy, on the same donor.
   void add_clone(Extent extent, const Copy& original, Ceiling ceiling);
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
-  void confirm(Extent extent, const Copy& copy);
+  void confirm(Extent extent, const Copy& copy, Ceiling ceiling);
 
   Instant send(Outgoing& outgoing, Instant now);
   void on_reply(const wire::Header& header, wire::Reader reader);

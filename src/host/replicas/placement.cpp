@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <utility>
 
 namespace farfence::host {
 namespace {
@@ -103,6 +104,25 @@ uint32_t largest_useful_size(const FleetView& fleet) {
   return best;
 }
 
+// A donor that has lost its memory to other programs would hold all the others down. It must do no more harm
+// than a dead one, so it counts as that if the fleet then admits more.
+FleetView without_crowded_donors(const FleetView& fleet) {
+  constexpr size_t kDonorsTried = 4;
+  const auto admitted = [](const FleetView& view) {
+    return extents_admitted(cut_down_to(view, largest_useful_size(view)));
+  };
+  FleetView best = fleet;
+  FleetView fewer = fleet;
+  for (size_t tried = 0; tried < kDonorsTried; ++tried) {
+    const auto worst = std::ranges::max_element(fewer, {}, &DonorView::crowded_out_extents);
+    if (worst == fewer.end() || worst->crowded_out_extents == 0) break;
+    worst->capacity_extents += std::exchange(worst->crowded_out_extents, 0);
+    worst->health = std::max(worst->health, Health::down);
+    if (admitted(fewer) > admitted(best)) best = fewer;
+  }
+  return best;
+}
+
 // With every donor filled to at least `level`: whether the fleet is within `fill` as a whole, and without any
 // one domain.
 bool stays_within(const FleetView& fleet, double level, double fill) {
@@ -148,14 +168,16 @@ bool has_room(const DonorView& donor, Ceiling ceiling) {
 
 Ceiling ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
-  const uint32_t largest_size = largest_useful_size(fleet);
-  const FleetView counted = cut_down_to(fleet, largest_size);
+  const FleetView useful = without_crowded_donors(fleet);
+  const uint32_t largest_size = largest_useful_size(useful);
+  const FleetView counted = cut_down_to(useful, largest_size);
   const double part = level_within(counted, safe_fill(counted)) * (claim == Claim::batch ? kBatchShare : 1);
   return {static_cast<uint32_t>(part * wire::kFullCeiling), largest_size};
 }
 
 uint64_t extents_within_ceiling(const FleetView& fleet) {
-  const FleetView counted = cut_down_to(fleet, largest_useful_size(fleet));
+  const FleetView useful = without_crowded_donors(fleet);
+  const FleetView counted = cut_down_to(useful, largest_useful_size(useful));
   double total = 0;
   for (const DonorView& donor : counted) {
     if (donor.health <= Health::silent && !donor.draining) total += donor.capacity_extents;
@@ -163,10 +185,19 @@ uint64_t extents_within_ceiling(const FleetView& fleet) {
   return static_cast<uint64_t>(std::lround(total * safe_fill(counted)) / 2);
 }
 
+FleetView at_its_best(FleetView fleet) {
+  for (DonorView& donor : fleet) {
+    if (donor.health != Health::gone) donor.health = Health::up;
+    donor.draining = false;
+    donor.capacity_extents += std::exchange(donor.crowded_out_extents, 0);
+  }
+  return fleet;
+}
+
 bool has_room_for_partners(const FleetView& fleet) {
   std::map<uint32_t, Domain> domains;
   double total = 0;
-  for (const DonorView& donor : fleet) {
+  for (const DonorView& donor : without_crowded_donors(fleet)) {
     if (donor.health == Health::gone || donor.capacity_extents == 0) continue;
     domains[donor.domain].add(donor);
     total += donor.capacity_extents;

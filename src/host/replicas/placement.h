@@ -31,6 +31,8 @@ struct Ceiling {
 Ceiling ceiling_for(const FleetView& fleet, Claim claim);
 // How many extents, at two copies each, the latency class's ceiling admits to a fleet that is evenly filled.
 [[nodiscard]] uint64_t extents_within_ceiling(const FleetView& fleet);
+// With every donor that may yet return up, staying, and in possession of its memory.
+[[nodiscard]] FleetView at_its_best(FleetView fleet);
 [[nodiscard]] uint32_t extents_allowed(const DonorView& donor, Ceiling ceiling);
 [[nodiscard]] bool has_room(const DonorView& donor, Ceiling ceiling);
 

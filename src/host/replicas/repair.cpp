@@ -31,6 +31,7 @@ Repair::~Repair() {
 }
 
 Instant Repair::run(Outgoing& outgoing, Instant now) {
+  ceiling_without_source_.reset();
   if (now >= retry_at_) {
     retry_at_ = kNever;
     shortage_ = Refusal::none;
@@ -121,7 +122,8 @@ void Repair::regrant(Extent extent, Instant now) {
   if (!map_.committed(extent) || map_.written(extent)) return reconcile(extent, now);
   add_copies(extent, now);
   for (const Copy& copy : map_.copies(extent)) {
-    if (copy.granted && !copy.complete && map_.view()[copy.donor()].up()) grants_.confirm(extent, copy);
+    if (copy.granted && !copy.complete && map_.view()[copy.donor()].up())
+      grants_.confirm(extent, copy, ceiling_without_source());
   }
 }
 
@@ -135,10 +137,19 @@ void Repair::relieve(Extent extent, Instant now) {
     grants_.add_spare_copy(extent, kept[0], wire::kFullCeiling, now);
 }
 
+// A host that was forgotten has nothing left to repair, and must not take the room that is kept for that.
+Ceiling Repair::ceiling_without_source() {
+  if (!ceiling_without_source_)
+    ceiling_without_source_ = fleet_.ceiling(fleet_.is_overcommitted() ? Claim::latency : Claim::repair);
+  return *ceiling_without_source_;
+}
+
 void Repair::add_copies(Extent extent, Instant now) {
+  const bool has_source = std::ranges::any_of(
+      map_.copies(extent), [&](const Copy& copy) { return copy.complete && map_.view()[copy.donor()].up(); });
   for (Copies kept = keepers(extent); kept.size() < 2; kept = keepers(extent)) {
-    const Refusal refusal =
-        grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), wire::kFullCeiling, now);
+    const Ceiling ceiling = has_source ? wire::kFullCeiling : ceiling_without_source();
+    const Refusal refusal = grants_.add_copy(extent, kept.empty() ? nullptr : kept.data(), ceiling, now);
     if (refusal != Refusal::none) {
       shortage_ = refusal;
       return retry_later(extent, now);

@@ -61,6 +61,7 @@ class Repair {
   [[nodiscard]] Copies keepers(Extent extent) const;
   [[nodiscard]] Copies to_complete(Extent extent) const;
   void relieve(Extent extent, Instant now);
+  Ceiling ceiling_without_source();
   void add_copies(Extent extent, Instant now);
   void start_jobs(Instant now);
   void start_moves(Instant now);
@@ -89,6 +90,7 @@ class Repair {
   Instant rest_until_{};                      // No job starts before.
   absl::btree_set<Extent> queued_unwritten_;  // For their turn to ask for grants.
   absl::btree_set<Extent> parked_;            // Until retry_at_.
+  std::optional<Ceiling> ceiling_without_source_;  // Found at most once for each run.
   Instant retry_at_ = kNever;
   uint64_t turn_ = 0;
   uint64_t balance_round_ = 0;
