@@ -9,6 +9,6 @@ A donor that is killed just after a backup has overwritten its store leaves the 
 
 **Rejected.** A salt that changes with each use of a body. Here the body changed hands without being freed.
 
-**Cost.** 8 bytes in a sync, and one more pass over a copy's labels. While a host is away, donors cannot tell such pages, and [may rescue them](backups-pages-are-rescued.md).
+**Cost.** 8 bytes in a sync, and one more pass over a copy's labels. While a host is away, donors [tell such pages by their tenancy](backups-pages-are-rescued.md).
 
 **Tests.** `test_a_backups_records_are_older_than_its_pages` in `tests/faults/test_store_backups.py`, and `ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone` in `src/donor/store/store_test.cpp`.

@@ -6,8 +6,6 @@ import sys
 from operator import gt
 from pathlib import Path
 
-import pytest
-
 import store
 from local_cluster import wait_until
 from record import PATIENCE
@@ -136,27 +134,28 @@ def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(m
     check_donor0_alone(rig, program)
 
 
-@pytest.mark.known_bug("backups-pages-are-rescued", shows="have one copy")
 def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
     rig = make_rig(donors=2, donor_mib=192)
-    _, records, _ = fork_after_a_backup_of_the_records(rig)
-    rig.kill("host0", "donor0")
+    program, records, _ = fork_after_a_backup_of_the_records(rig)
+    rig.kill("donor0")
+    rig.wait_for(lambda status: status["single_copy_bytes"])  # So donor1 has every write that reached donor0.
+    rig.kill("host0")
     overwrite(rig, records)
-    rig.revive("donor0")
-    rig.add_donor()
     right, restored = store.extents(rig.store("donor1")), store.extents(rig.store("donor0"))
     spoilt = [ticket for ticket in right.keys() & restored.keys()
               if sum(map(gt, restored[ticket], right[ticket])) > 512]
     assert spoilt
+    rig.revive("donor0")
+    rig.kill("donor0", signal_number=signal.SIGTERM)  # A second start must know as much as the first.
+    rig.revive("donor0")
+    rig.add_donor()
 
-    def rescued():
-        return store.extents(rig.store("donor2"))
+    def have_second_copies():
+        others = [store.extents(rig.store(donor)) for donor in ("donor0", "donor2")]
+        return all(any(ticket in other and other[ticket][page] == version for other in others)
+                   for ticket in right for page, version in enumerate(right[ticket]) if version)
 
-    def count_single():
-        others = restored, rescued()
-        return sum(all(other[ticket][page] != version for other in others)
-                   for ticket in spoilt for page, version in enumerate(right[ticket]) if version)
-
-    wait_until(lambda: rescued().keys() >= set(spoilt), PATIENCE, what="rescues")
-    rig.outlast_grace()
-    assert count_single() == 0, f"{count_single()} pages have one copy"
+    wait_until(have_second_copies, PATIENCE, what="the right pages to have two copies")
+    rig.restart("donor1", empty=True)
+    rig.start_node("host0")
+    assert ask(program, "check") == RIGHT

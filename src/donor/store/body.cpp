@@ -11,15 +11,27 @@ namespace farfence::donor {
 using wire::SealedPage;
 using wire::Version;
 
-Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, bool empty)
+Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, layout::Tenancy tenancy, bool empty)
     : pool_(pool),
       data_(pool.view_.body(slot)),
       slot_(slot),
-      salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot, owner)) {
+      salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot, owner)),
+      relabelled_(tenancy * kExtentPages) {
   marks_.fill(empty ? kAbsent : kUnseen);
 }
 
-Body::~Body() { pool_.put(pool_.returned_, slot_); }
+Body::~Body() {
+  pool_.last_tenancies_[slot_] = tenancy();
+  pool_.put(pool_.returned_, slot_);
+}
+
+layout::Tenancy Body::tenancy_at(uint32_t offset) const {
+  return (relabelled_ + kExtentPages - 1 - offset) / kExtentPages;
+}
+
+uint64_t Body::salt_at(uint32_t offset, int tenancies_ago) const {
+  return salt_ == 0 ? 0 : salt_ + layout::salt_of_tenancy(tenancy_at(offset) - tenancies_ago);
+}
 
 Body::Mark Body::mark_of(const layout::PageLabel& label) {
   if (label.version == 0) return kAbsent;
@@ -46,10 +58,10 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
     page.ciphertext = data_.pages[offset];
     page.seal = found.seal;
     page.checksum = page_checksum(page, found.version);
-    const layout::PageLabel right{found.version, found.seal, page.checksum + offset + salt_};
-    const bool unsalted = salt_ != 0 && found.placed_checksum + salt_ == right.placed_checksum;
-    if (unsalted) layout::store_in_order(label.placed_checksum, right.placed_checksum);
-    if (unsalted || found.placed_checksum == right.placed_checksum) {
+    const layout::PageLabel right{found.version, found.seal, page.checksum + offset + salt_at(offset)};
+    const uint64_t salt = found.placed_checksum - page.checksum - offset;
+    if (salt == salt_at(offset) || salt == salt_at(offset, 1) || salt == 0) {
+      if (salt != salt_at(offset)) layout::store_in_order(label.placed_checksum, right.placed_checksum);
       marks_[offset] = mark_of(right);
       mark_intact(offset);
       return found.version;
@@ -104,7 +116,28 @@ void Body::forget_replaced_pages() {
   }
 }
 
+void Body::check_labels() {
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) version(offset);
+}
+
+void Body::begin_tenancy() {
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+    const std::lock_guard lock(lock_of(offset));
+    ++relabelled_;
+    layout::PageLabel label = data_.labels[offset];
+    if (label.version == 0 || mark_of(label) != marks_[offset]) continue;
+    label.placed_checksum += salt_at(offset) - salt_at(offset, 1);
+    layout::store_in_order(data_.labels[offset].placed_checksum, label.placed_checksum);
+    marks_[offset] = mark_of(label);
+  }
+  was_shared_ = false;
+}
+
 uint64_t Body::digest() {
+  // One intact page shows that the labels are of this tenancy.
+  for (uint32_t offset = 0; digest_is_stale_ && offset < kExtentPages; ++offset) {
+    if (labelled_version(offset) != 0 && version(offset) != 0) break;
+  }
   const std::lock_guard lock(lock_of(0));
   if (!digest_is_stale_.exchange(false)) return digest_;
   digest_ = 0;
@@ -124,7 +157,7 @@ void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   const std::lock_guard lock(lock_of(offset));
   layout::PageLabel& label = data_.labels[offset];
   if (SealedPage held; label.version >= version && read_locked(offset, held) >= version) return;
-  const layout::PageLabel written{version, page.seal, page.checksum + offset + salt_};
+  const layout::PageLabel written{version, page.seal, page.checksum + offset + salt_at(offset)};
   layout::store_in_order(label.version, 0);
   data_.pages[offset] = page.ciphertext;
   label.seal = written.seal;
@@ -143,7 +176,8 @@ bool Body::fill_from(Body& original) {
     const std::lock_guard lock(original.lock_of(offset));
     const Version version = original.version_locked(offset);
     const layout::PageLabel& old = original.data_.labels[offset];
-    data_.labels[offset] = {version, old.seal, old.placed_checksum - original.salt_ + salt_};
+    data_.labels[offset] = {version, old.seal,
+                            old.placed_checksum - original.salt_at(offset) + salt_at(offset)};
     marks_[offset] = mark_of(data_.labels[offset]);
   }
   for (uint32_t first = 0; first < kExtentPages;) {
@@ -161,10 +195,17 @@ bool Body::fill_from(Body& original) {
 }
 
 BodyPool::BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation)
-    : medium_(medium), view_(medium), header_(header), generation_(first_generation) {}
+    : medium_(medium),
+      view_(medium),
+      header_(header),
+      generation_(first_generation),
+      last_tenancies_(view_.slots()) {
+  Dice dice(first_generation);  // No record says what they were.
+  std::ranges::generate(last_tenancies_, [&] { return dice.next(); });
+}
 
-std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const CallerId* const> owners) {
-  std::vector<bool> kept(owners.begin(), owners.end());
+std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const layout::CopyRecord* const> users) {
+  std::vector<bool> kept(users.begin(), users.end());
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (kept[slot] || !medium_.has_memory(layout::bytes_of(view_.body(slot)).first(kPageBytes))) continue;
     kept[slot] = true;
@@ -174,8 +215,8 @@ std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const CallerId* cons
   std::vector<std::shared_ptr<Body>> bodies(view_.slots());
   uint32_t run = 0;  // Bare slots that end at this one, within its group.
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
-    if (owners[slot] != nullptr) {
-      bodies[slot] = std::make_shared<Body>(*this, slot, *owners[slot], /*empty=*/false);
+    if (const layout::CopyRecord* user = users[slot]) {
+      bodies[slot] = std::make_shared<Body>(*this, slot, user->owner, user->tenancy(), /*empty=*/false);
       doubted_.push_back(bodies[slot]);  // The file may be an earlier release's, or a sparse copy.
     }
     if (kept[slot]) continue;
@@ -199,7 +240,9 @@ std::shared_ptr<Body> BodyPool::allocate(const CallerId& owner) {
       if (!recycle(lock) && !grow(lock)) return nullptr;
     }
   }
-  auto body = std::make_shared<Body>(*this, *slot, owner, /*empty=*/true);
+  // Two on, since a label may be one behind.
+  const layout::Tenancy tenancy = header_.format_version == 1 ? 0 : last_tenancies_[*slot] + 2;
+  auto body = std::make_shared<Body>(*this, *slot, owner, tenancy, /*empty=*/true);
   return medium_.back(layout::bytes_of(view_.body(*slot).labels)) ? body : nullptr;
 }
 

@@ -18,12 +18,13 @@ class BodyPool;
 // Goes back to its pool when destroyed.
 class Body {
  public:
-  Body(BodyPool& pool, uint32_t slot, const CallerId& owner, bool empty);
+  Body(BodyPool& pool, uint32_t slot, const CallerId& owner, layout::Tenancy tenancy, bool empty);
   Body(const Body&) = delete;
   Body& operator=(const Body&) = delete;
   ~Body();
 
   [[nodiscard]] uint32_t slot() const { return slot_; }
+  [[nodiscard]] layout::Tenancy tenancy() const { return tenancy_at(0); }
 
   // Each returns the version of the intact page at `offset`, or zero, and forgets a damaged page.
   wire::Version read(uint32_t offset, wire::SealedPage& page);
@@ -51,7 +52,15 @@ class Body {
   // For a body that nobody else has yet, while nobody writes the original.
   [[nodiscard]] bool fill_from(Body& original);
 
-  // The store's: held shared while writing pages, and exclusively while the body gains a clone.
+  // A body that has been shared is not written until it has a new tenancy. That takes three steps, without
+  // writers: `check_labels`, a record that names the next tenancy, and `begin_tenancy`. A kill therefore
+  // leaves no label more than one behind.
+  void note_shared() { was_shared_ = salt_ != 0; }  // Format 1 has no tenancies.
+  [[nodiscard]] bool was_shared() const { return was_shared_; }
+  void check_labels();
+  void begin_tenancy();
+
+  // The store's: held shared while writing pages, and exclusively while the body gains a clone or a tenancy.
   std::shared_mutex writers;
   std::mutex parting;   // Held while it is copied for one of its clones.
   uint32_t copies = 0;  // One more meanwhile, so that it stays shared, and so unwritten.
@@ -64,6 +73,8 @@ class Body {
   static constexpr Mark kAbsent = 1;
   static Mark mark_of(const layout::PageLabel& label);
 
+  [[nodiscard]] layout::Tenancy tenancy_at(uint32_t offset) const;
+  [[nodiscard]] uint64_t salt_at(uint32_t offset, int tenancies_ago = 0) const;
   [[nodiscard]] std::mutex& lock_of(uint32_t offset) const;
   [[nodiscard]] bool seen_intact(uint32_t offset) const;
   void mark_intact(uint32_t offset);
@@ -74,6 +85,9 @@ class Body {
   layout::Body& data_;
   uint32_t slot_;
   uint64_t salt_;
+  std::atomic<uint32_t>
+      relabelled_;  // kExtentPages for each tenancy, and one for each label that has the next.
+  std::atomic<bool> was_shared_ = false;
   std::array<Mark, kExtentPages> marks_;  // Each under its page's lock.
   std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
   std::atomic<bool> digest_is_stale_ = true;
@@ -86,9 +100,9 @@ class BodyPool {
  public:
   BodyPool(Medium& medium, const layout::Header& header, uint64_t first_generation);
 
-  // Called once, with each slot's owner, or null. Returns the bodies in use, by slot. The rest keep memory
-  // that was set aside.
-  std::vector<std::shared_ptr<Body>> load(std::span<const CallerId* const> owners);
+  // Called once, with a record that names each slot, or null. Returns the bodies in use, by slot. The rest
+  // keep memory that was set aside.
+  std::vector<std::shared_ptr<Body>> load(std::span<const layout::CopyRecord* const> users);
 
   // Null if the medium is full.
   std::shared_ptr<Body> allocate(const CallerId& owner);
@@ -138,7 +152,8 @@ class BodyPool {
   const layout::Header header_;
   std::atomic<uint64_t> generation_;
   std::atomic<uint64_t> damaged_pages_ = 0;
-  std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.
+  std::vector<layout::Tenancy> last_tenancies_;  // Of the slots that are not in use.
+  std::array<std::mutex, 509> page_locks_;       // A prime, so that no stride of pages shares one.
 
   std::mutex memory_mutex_;
   std::vector<uint32_t> bare_;  // Slots without memory.

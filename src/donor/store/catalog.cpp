@@ -38,16 +38,18 @@ void Catalog::load_owners() {
 }
 
 void Catalog::load_copies(BodyPool& pool) {
-  std::vector<const CallerId*> users(view_.slots());
-  std::vector<uint32_t> disputed;  // A backup of a store in use can give two hosts one body.
+  std::vector<const layout::CopyRecord*> users(view_.slots());
+  std::vector<uint32_t>
+      disputed;  // A backup of a store in use can give one body to copies that are no clones.
   for (uint32_t slot = view_.slots(); slot-- > 0;) {
     layout::CopyRecord& record = view_.copy(slot);
     if (!adopt(slot)) {
       if (record.check != 0) tables_.write(record.check, 0);
       free_copy_slots_.push_back(slot);
     } else if (record.body() < view_.slots()) {
-      const CallerId* other = std::exchange(users[record.body()], &record.owner);
-      if (other != nullptr && *other != record.owner) disputed.push_back(record.body());
+      const auto* other = std::exchange(users[record.body()], &record);
+      if (other != nullptr && (other->owner != record.owner || other->tenancy() != record.tenancy()))
+        disputed.push_back(record.body());
     }
   }
   for (const uint32_t body : disputed) users[body] = nullptr;
@@ -65,7 +67,8 @@ void Catalog::load_copies(BodyPool& pool) {
 
 bool Catalog::adopt(uint32_t slot) {
   const layout::CopyRecord& record = view_.copy(slot);
-  if (record.check == 0 || record.check != layout::check_of(record, record.body())) return false;
+  if (record.check == 0 || record.check != layout::check_of(record, record.body(), record.tenancy()))
+    return false;
   Owner& owner = owners_[record.owner];
   const bool is_rescue = wire::is_rescue(record.copy);  // They sort last, and may be of any boot.
   if (!owner.slot && (owner.copies.empty() || (!is_rescue && wire::is_rescue(owner.copies.begin()->first))))
@@ -162,6 +165,11 @@ void Catalog::set_body(const CopyKey& key, std::shared_ptr<Body> body) {
   attach(key, owners_.at(key.owner).copies.at(key.copy), std::move(body));
 }
 
+void Catalog::name_next_tenancy(const CopyKey& key) {
+  const Copy& copy = *find(key);
+  write_record(key, copy, copy.body->slot(), copy.body->tenancy() + 1);
+}
+
 void Catalog::remove_copy(const CopyKey& key) {
   const Copy* copy = find(key);
   if (copy == nullptr) return;
@@ -177,13 +185,17 @@ void Catalog::remove_copy(const CopyKey& key) {
 
 // The record lets go of the old body before the pool can hand that out again.
 void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body) {
-  const layout::CopyRecord record{
-      .owner = key.owner, .boot = copy.boot, .copy = key.copy, .ticket = copy.ticket};
-  tables_.write(view_.copy(copy.slot), record,
-                layout::check_of(record, body ? body->slot() : layout::kNoBody));
+  write_record(key, copy, body ? body->slot() : layout::kNoBody, body ? body->tenancy() : 0);
   if (copy.body) --copy.body->copies;
+  if (body && body->copies != 0) body->note_shared();
   if (body) ++body->copies;
   copy.body = std::move(body);
+}
+
+void Catalog::write_record(const CopyKey& key, const Copy& copy, uint32_t body, layout::Tenancy tenancy) {
+  const layout::CopyRecord record{
+      .owner = key.owner, .boot = copy.boot, .copy = key.copy, .ticket = copy.ticket};
+  tables_.write(view_.copy(copy.slot), record, layout::check_of(record, body, tenancy));
 }
 
 void Catalog::erase_record(const Copy& copy) {

@@ -64,6 +64,8 @@ class Catalog {
   // The owner is known, the copy is not, and there are fewer copies than the capacity.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
   void set_body(const CopyKey& key, std::shared_ptr<Body> body);
+  // For a copy that has a body to itself.
+  void name_next_tenancy(const CopyKey& key);
   // A rescue from an earlier boot is shelved instead, since the present one may be a twin's.
   void remove_copy(const CopyKey& key);
 
@@ -78,6 +80,7 @@ class Catalog {
   bool adopt(uint32_t slot);
   static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
   void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
+  void write_record(const CopyKey& key, const Copy& copy, uint32_t body, layout::Tenancy tenancy);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);
   void shelve_copies(Owner& owner);

@@ -35,8 +35,9 @@ uint64_t check_of(const Peers& peers) { return hash_fields(peers, 0); }
 
 uint64_t check_of(const OwnerRecord& record) { return hash_fields(record, 0); }
 
-uint64_t check_of(const CopyRecord& record, uint32_t body) {
-  return (hash_fields(record, body) & ~uint64_t{UINT32_MAX}) | body;
+uint64_t check_of(const CopyRecord& record, uint32_t body, Tenancy tenancy) {
+  const uint32_t low_half = body | uint32_t{tenancy} << kBodyBits;
+  return (hash_fields(record, low_half) & ~uint64_t{UINT32_MAX}) | low_half;
 }
 
 }  // namespace farfence::donor::layout

@@ -39,15 +39,21 @@ struct OwnerRecord {
 };
 
 inline constexpr uint32_t kNoBody = UINT32_MAX;
+inline constexpr int kBodyBits = 24;
+
+// Counts the times that a body has changed hands, and wraps. Both its labels and its copies' records bear it,
+// since a backup of a store in use can pair a record with the pages of another time.
+using Tenancy = uint8_t;
 
 struct CopyRecord {
   CallerId owner{};
   uint64_t boot = 0;
   wire::CopyId copy = 0;
   uint64_t ticket = 0;
-  uint64_t check = 0;  // The low half is the body's index, so that one store moves a copy to another body.
+  uint64_t check = 0;  // The low half is the body's index and tenancy, so that one store changes them.
 
-  [[nodiscard]] uint32_t body() const { return static_cast<uint32_t>(check); }
+  [[nodiscard]] uint32_t body() const { return check % (1U << kBodyBits); }
+  [[nodiscard]] Tenancy tenancy() const { return static_cast<Tenancy>(check >> kBodyBits); }
 };
 
 struct PageLabel {
@@ -60,6 +66,8 @@ struct PageLabel {
 
 // It has the owner, since only within one host can an audit tell a foreign page by its version.
 uint64_t salt_of_body(uint64_t store_identity, uint32_t slot, const CallerId& owner);
+// Is added to that.
+constexpr uint64_t salt_of_tenancy(Tenancy tenancy) { return uint64_t{tenancy} * kExtentPages; }
 
 struct Body {
   std::array<PageLabel, kExtentPages> labels;
@@ -106,7 +114,7 @@ constexpr uint64_t bytes_used(size_t medium_bytes, uint32_t extents) {
 uint64_t check_of(const Header& header);
 uint64_t check_of(const Peers& peers);
 uint64_t check_of(const OwnerRecord& record);
-uint64_t check_of(const CopyRecord& record, uint32_t body);
+uint64_t check_of(const CopyRecord& record, uint32_t body, Tenancy tenancy = 0);
 
 // The first of the two that is.
 inline std::optional<Header> intact_header(const Front& front) {

@@ -395,6 +395,11 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
     }
     std::shared_lock no_cloning(binding.body->writers);
     if (const Binding now = binding_of(key); now.body != binding.body || now.shared) continue;
+    if (binding.body->was_shared()) {
+      no_cloning.unlock();
+      take_over_body(key, *binding.body);
+      continue;
+    }
     if (!binding.body->back(items[0].offset, items.size())) {
       no_cloning.unlock();
       pool_.doubt(binding.body);
@@ -426,6 +431,20 @@ bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
   if (old_body) --old_body->copies;
   if (filled && is_bound_to_old()) catalog_.set_body(key, body);
   return filled;
+}
+
+// For the last of its clones. Does nothing if another thread came first.
+void Store::take_over_body(const CopyKey& key, Body& body) {
+  const std::lock_guard no_writers(body.writers);
+  if (!body.was_shared()) return;
+  body.check_labels();
+  {
+    const std::lock_guard lock(catalog_mutex_);
+    const auto* copy = catalog_.find(key);
+    if (copy == nullptr || copy->body.get() != &body || body.copies != 1) return;
+    catalog_.name_next_tenancy(key);
+  }
+  body.begin_tenancy();
 }
 
 std::optional<PageSet> Store::lacking(const CopyKey& key,

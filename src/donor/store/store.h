@@ -137,6 +137,7 @@ class Store {
                          std::span<const wire::SealedPage> pages);
   void mend_tables();
   bool give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body);
+  void take_over_body(const CopyKey& key, Body& body);
 
   Medium& medium_;
   layout::Front& front_;

@@ -297,6 +297,49 @@ TEST_F(StoreTest, PagesFromABackupDoNotPassForALaterCopysAfterAStop) {
   EXPECT_EQ(rig.store->versions({kHost, 2})[0], 0);
 }
 
+TEST_F(StoreTest, AnOldRecordDoesNotClaimTheBodyThatItsCloneKept) {
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  rig.grant(2, 1);
+  const layout::CopyRecord backup = view.copy(0);
+  rig.write(1, 1, 6);
+  rig.write(2, 2, 7);
+  view.copy(0) = backup;
+  view.copy(1) = {};
+  rig.restart();
+  rig.restart();
+  EXPECT_EQ(rig.store->holdings_after({kHost, 0}).at(0).digest, 0);
+  EXPECT_EQ(rig.read(1, 2), 0);
+}
+
+TEST_F(StoreTest, AnOldRecordDoesNotClaimABodyThatWasUsedAgain) {
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  const layout::CopyRecord backup = view.copy(0);
+  rig.store->free({kHost, 1});
+  rig.grant(2);
+  rig.write(2, 0, 6);
+  ASSERT_EQ(std::exchange(view.copy(0), backup).body(), backup.body());
+  rig.restart();
+  EXPECT_EQ(rig.read(1, 0), 0);
+}
+
+TEST_F(StoreTest, PagesOutlastAnyNumberOfTenanciesAndAKillAsEachBegins) {
+  rig.grant(1);
+  rig.write(1, 0, 1);
+  rig.write(1, 1, 2);
+  for (Version version = 3; version < 600; ++version) {
+    rig.grant(2, 1);
+    rig.store->free({kHost, 2});
+    ASSERT_EQ(rig.read(1, 1), 2);
+    const layout::PageLabel before = view.body(0).labels[1];
+    rig.write(1, 2, version);
+    view.body(0).labels[1] = before;
+    rig.restart();
+  }
+  EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(1, 2), rig.store->damaged_pages()), std::tuple(1, 599, 0));
+}
+
 TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
   rig.grant(1);
   for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 10);

@@ -155,7 +155,7 @@ DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
   Records found;
   for (const layout::CopyRecord& record : view_.groups().front().copies) {
     if (test(record) && record.owner == caller_id_of(host) &&
-        record.check == layout::check_of(record, record.body())) {
+        record.check == layout::check_of(record, record.body(), record.tenancy())) {
       found.push_back(&record);
     }
   }
@@ -175,7 +175,8 @@ const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {
 }
 
 uint64_t DonorNode::salt_of(const layout::CopyRecord& copy) const {
-  return layout::salt_of_body(layout::intact_header(view_.front())->identity, copy.body(), copy.owner);
+  return layout::salt_of_body(layout::intact_header(view_.front())->identity, copy.body(), copy.owner) +
+         layout::salt_of_tenancy(copy.tenancy());
 }
 
 }  // namespace farfence::sim
