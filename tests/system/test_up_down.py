@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -55,6 +56,40 @@ def test_down_ends_its_own_cluster_alone_and_leaves_no_pages(make_cluster):
     ended.cli("down")
     ended.up(cache="16M")
     assert ended.node("host0")["cache_bytes"] == 16 * MiB and len(ended.status()["donors"]) == 3
+
+
+@pytest.fixture
+def elsewhere():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+def test_down_and_empty_discard_pages_that_are_kept_elsewhere(elsewhere, make_cluster):
+    cluster = make_cluster(donors=2, host_option=f"state-dir={elsewhere}")
+    cluster.up(donors=3, donor_option=f"store={elsewhere}/pages")
+    (elsewhere / "run-notes").touch()
+    identity = cluster.node("donor2")["identity"]
+    cluster.restart("donor2", empty=True)
+    assert cluster.node("donor2")["identity"] != identity
+    program = cluster.start(["sh", "-c", "echo ready; read line"])
+    assert program.stdout.readline() == "ready\n"
+    cluster.cli("down")
+    assert os.listdir(elsewhere) == ["run-notes"]
+    cluster.up()
+    cluster.run(["true"])
+
+
+def test_down_leaves_a_file_that_is_no_store_or_is_anothers(elsewhere, make_cluster):
+    cluster, other = make_cluster(donors=2), make_cluster(donors=2)
+    for donors, name in (3, "notes"), (4, "taken"):
+        cluster.up(donors=donors, donor_option=f"store={elsewhere / name}")
+    for donor in "donor2", "donor3":
+        cluster.kill(donor)
+    (elsewhere / "notes").write_text("mine")
+    other.up(donors=3, donor_option=f"store={elsewhere}/taken")
+    inode = (elsewhere / "taken").stat().st_ino
+    cluster.cli("down")
+    assert (elsewhere / "notes").read_text() == "mine" and (elsewhere / "taken").stat().st_ino == inode
 
 
 def test_up_again_starts_only_what_is_not_running(cluster):

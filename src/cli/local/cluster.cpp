@@ -7,11 +7,13 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 
 #include "admin/protocol.h"
 #include "channel/attach.h"
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
+#include "donor/store/layout.h"
 #include "net/address.h"
 
 namespace farfence {
@@ -35,6 +37,29 @@ bool is_our_runtime_dir(const fs::path& path) {
   return path.string().starts_with(kRuntimePrefix) &&
          path.parent_path() == fs::path(kRuntimePrefix).parent_path() && lstat(path.c_str(), &status) == 0 &&
          S_ISDIR(status.st_mode) && status.st_uid == geteuid();
+}
+
+// The last flag counts, and daemons run in the root directory.
+fs::path path_after(std::string_view flag, const std::vector<std::string>& words) {
+  fs::path path;
+  for (const std::string& word : words) {
+    if (word.starts_with(flag)) path = fs::path("/") / word.substr(flag.size());
+  }
+  return path;
+}
+
+bool is_a_store(const Fd& file) {
+  decltype(donor::layout::Header::magic) magic{};
+  return read(file.get(), magic.data(), magic.size()) > 0 && magic == donor::layout::kMagic;
+}
+
+// The directory may have other uses.
+void remove_state_from(const fs::path& dir) {
+  const std::regex ours("host|(partition|run)-[0-9]+");
+  std::error_code no_directory;
+  for (const auto& entry : fs::directory_iterator(dir, no_directory)) {
+    if (std::regex_match(entry.path().filename().string(), ours)) fs::remove_all(entry.path());
+  }
 }
 
 }  // namespace
@@ -102,6 +127,15 @@ void LocalCluster::dismantle() {
   fs::remove(key_path());
   runtime_dir.clear();
   for (LocalNode& node : nodes) node.forgotten = false;
+}
+
+void LocalCluster::discard_pages(const LocalNode& node) const {
+  const fs::path path = path_after(node.is_host() ? "--state-dir=" : "--store=", command_line(node));
+  if (path == runtime_path(node, ".store")) fs::remove(path);  // However damaged it is.
+  const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0) return;
+  if (node.is_host()) return remove_state_from(path);
+  if (is_a_store(file)) fs::remove(path);
 }
 
 LocalNode* LocalCluster::node_at(Address address) {

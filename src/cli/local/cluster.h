@@ -42,6 +42,8 @@ struct LocalCluster {
   // Removes what prepare made and the nodes kept. Logs, settings and the list of nodes stay. No node
   // may be running.
   void dismantle();
+  // Removes a stopped node's store or state, wherever its options put it, unless another daemon has it.
+  void discard_pages(const LocalNode& node) const;
 
   [[nodiscard]] bool is_down() const { return runtime_dir.empty(); }
   LocalNode* node_at(Address address);  // Null if there is none.

@@ -92,7 +92,7 @@ class Startup {
       return fail("{} did not start: {}", node.name, last_line_of(cluster_.log_path(node)));
     }
     if (cluster_.pid_of(node)) return {};
-    if (empty_) std::filesystem::remove(cluster_.runtime_path(node, ".store"));
+    if (empty_ && !node.is_host()) cluster_.discard_pages(node);
     const auto pid = spawn_daemon(cluster_.command_line(node), cluster_.runtime_path(node, ".lock"),
                                   cluster_.log_path(node));
     FARFENCE_TRY(pid);
