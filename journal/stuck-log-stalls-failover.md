@@ -9,6 +9,6 @@
 **Cost.** A crash can lose the last lines. The wait before a kill still holds one worker, and the lock of the process that is to be killed, once for each spell of a stuck log.
 
 **The same mistake elsewhere.** A donor wrote its own log, so with a stuck one it did no repair after its first line. It now uses the same writer.
-Either daemon's process still ends only once its log moves, or it is killed. Detaching the writer did not change that. A donor has closed its store by then.
+A daemon's process still [did not end](stuck-log-keeps-a-daemon-alive.md) until its log moved. Detaching the writer did not change that.
 
 **Tests.** `test_writes_go_around_a_dead_donor_while_the_log_is_stuck` and `test_a_donor_serves_while_its_log_is_stuck` in `tests/faults/test_stalls.py`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import time
 
 import pytest
@@ -57,6 +58,19 @@ def test_a_donor_serves_while_its_log_is_stuck(unread_pipe, make_rig):
     rig.restart("donor0", empty=True)
     wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_pulled"), PATIENCE, what="it to be filled")
     rig.await_health()
+
+
+@pytest.mark.parametrize("node", ["host0", "donor0"])
+def test_a_daemon_ends_while_its_log_is_stuck(unread_pipe, make_rig, node):
+    rig = make_rig(donors=2)
+    path, fill = unread_pipe
+    fill()
+    rig.wrap(node, ["sh", "-c", 'exec "$@" >"$0" 2>&1', path])
+    rig.restart(node)
+    rig.wait_for(lambda status: rig.entry(status, node).get("state") == "up")
+    assert rig.spawn(rig.command_of(node)).wait(PATIENCE) == 1  # Its files are in use.
+    os.kill(rig.pid(node), signal.SIGTERM)
+    assert rig.await_exit(node) == 0
 
 
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):

@@ -1,5 +1,6 @@
 // host, donor and keygen: what a fleet's machines run.
 #include <systemd/sd-daemon.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -21,6 +22,14 @@ Options daemon_options(const Options& own) {
 
 void announce_ready(Address /*address*/) { sd_notify(/*unset_environment=*/0, "READY=1"); }
 
+// Its last word, and the end of the thread that writes the log, would wait for as long as the log is stuck.
+template <int status>
+void exit_soon_in_any_case() {
+  constexpr unsigned kSeconds = 2;
+  std::signal(SIGALRM, [](int) { std::_Exit(status); });
+  alarm(kSeconds);
+}
+
 template <auto options_from, auto serve>
 Result<int> be_daemon(const Invocation& call) {
   // Neither the end of its terminal nor of its log's reader is a reason to stop serving.
@@ -41,7 +50,9 @@ Result<int> be_daemon(const Invocation& call) {
   }
   weigh_own_session();
   set_precedence(Precedence::serves_waiters_soon);  // For every thread that does not choose another.
-  FARFENCE_TRY(serve(*options, announce_ready));
+  FARFENCE_TRY(
+      serve(*options, announce_ready).or_else([](const auto&) { exit_soon_in_any_case<kExitFailure>(); }));
+  exit_soon_in_any_case<0>();
   return 0;
 }
 
