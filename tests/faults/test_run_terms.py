@@ -272,6 +272,16 @@ def test_a_run_starts_programs_while_a_set_waits_and_fails(make_cgroup, rig):
     await_own_terms(rig, "jobs", cgroup, (0, 0, "batch"))
 
 
+def test_a_set_ends_when_its_host_dies(make_cgroup, rig):
+    shell_that_must_wait(make_cgroup, rig, "service", 48)
+    hog = stopped_hog(rig, 56)
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(set_terms, rig, "service", "--reserve=48M")
+        wait_until(lambda: asked.done() or is_gathering(rig, hog))
+        rig.kill("host0")
+    assert asked.result().returncode == 1 and "host0" in asked.result().stderr
+
+
 def test_two_sets_at_once_both_hold(make_cgroup, rig):
     _, cgroup = shell_that_must_wait(make_cgroup, rig, "service", 48)
     hog = stopped_hog(rig, 56)

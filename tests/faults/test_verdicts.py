@@ -63,8 +63,11 @@ def test_a_donor_that_holds_only_rescues_is_waited_for_and_not_forgotten(make_ri
     if met:
         rig.add_donor()
         rig.await_health()
+        rig.cli("drain", "donor2")  # A copy that the host had moved there would be reason enough to refuse.
     rig.kill("host0")
-    if not met:
+    if met:
+        rig.cli("drain", "donor2", "--cancel")
+    else:
         rig.add_donor()
     destroy(rig, "donor0")
     await_rescue(rig)
