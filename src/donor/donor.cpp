@@ -168,7 +168,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .callers_rescues = store_.rescues_entered(caller),
                              .others_extents = others_extents,
                              .clock = exchange.now,
-                             .uptime = progress_.listened_for(exchange.now)};
+                             .uptime = progress_.listened_for(exchange.now),
+                             .date = config_.date()};
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
                            .put_all<Address>(listing.addresses)

@@ -15,6 +15,7 @@ struct DonorConfig {
   Address address;
   std::vector<Address> seeds;
   uint64_t link_bits_per_second = 0;
+  Duration (*date)() = [] { return Duration(); };
 };
 
 struct HostReport {

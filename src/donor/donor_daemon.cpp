@@ -35,7 +35,8 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .failure_domain = Name::from(options.failure_domain),
                .address = address,
                .seeds = options.seeds,
-               .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate())},
+               .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate()),
+               .date = date_now},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });

@@ -130,6 +130,7 @@ struct DonorInfo {
   uint64_t others_extents = 0;   // The sum of what the other hosts' heartbeats last said.
   Instant clock;                 // The donor's own.
   Duration uptime{};             // Its list of donors goes back no further.
+  Duration date{};
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

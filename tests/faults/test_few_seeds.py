@@ -16,9 +16,12 @@ class TwoSeeds(Rig):
         return flags(config="/dev/null", key_file=self.dir / "key", seeds=list(map(self.address, ["donor0", "donor1"])))
 
 
-@pytest.mark.parametrize("returns, suspended", [(True, False), (False, False), (True, True)],
-                         ids=["until it returns", "until an operator gives it up", "by a host that was suspended"])
-def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster, returns, suspended):
+@pytest.mark.parametrize("returns, stopped_clocks", [
+    pytest.param(True, [], id="until it returns"),
+    pytest.param(False, [], id="until an operator gives it up"),
+    pytest.param(True, ["monotonic"], id="by a host that was suspended"),
+    pytest.param(True, ["monotonic", "boottime"], id="by a host whose clocks were paused")])
+def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_cluster, returns, stopped_clocks):
     rig = make_cluster(TwoSeeds, donors=2)
     recorder = rig.clean_recorder()
     rig.kill("host0")
@@ -29,8 +32,9 @@ def test_a_last_holder_that_nobody_remembers_is_waited_for(own_network, make_clu
     rig.kill(rescuer)
     rig.restart("donor1", empty=True)
     rig.start_node("donor0")
-    if suspended:  # Its monotonic clock has stood still meanwhile.
-        rig.wrap("host0", ["unshare", "--time", f"--monotonic={int(left_at - time.monotonic())}"])
+    if stopped_clocks:
+        offset = int(left_at - time.monotonic())
+        rig.wrap("host0", ["unshare", "--time", *(f"--{clock}={offset}" for clock in stopped_clocks)])
     rig.start_node("host0")
     recorder.tell("sweep")
 

@@ -29,6 +29,7 @@ class CopyRegister {
 
   void add(wire::CopyId copy) { known_.insert(copy); }
   [[nodiscard]] size_t size() const { return known_.size(); }
+  [[nodiscard]] bool knows(wire::CopyId copy) const { return known_.contains(copy); }
   // For a copy that nothing rests on. Donors may come to, so even this order expires.
   void free(wire::CopyId copy) { queue_free(order_to_free(copy)); }
   // If it exists, it becomes a stray.

@@ -292,10 +292,11 @@ void ExtentMap::remove(Extent extent, wire::CopyId id) {
   // Its grant may have been made, and only the answer lost. Then donors can have filled it.
   const bool may_have_pages =
       !states()[extent].copies.at(slot_of(extent, id)).granted && committed(extent) && written(extent);
-  const CopyRef copy = vacate(extent, id);
-  if (may_have_pages) return fleet_.disown(copy);
-  fleet_.release_copy(copy);
+  if (may_have_pages) return withdraw(extent, id);
+  fleet_.release_copy(vacate(extent, id));
 }
+
+void ExtentMap::withdraw(Extent extent, wire::CopyId id) { fleet_.disown(vacate(extent, id)); }
 
 void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));

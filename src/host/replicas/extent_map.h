@@ -89,6 +89,8 @@ class ExtentMap {
   void add(Extent extent, CopyRef copy);
   // For a copy that has no page that is wanted, or that no longer exists.
   void remove(Extent extent, wire::CopyId id);
+  // For one that was never granted, and whose name its donor may use for a stray.
+  void withdraw(Extent extent, wire::CopyId id);
   void set_granted(Extent extent, wire::CopyId id, bool cloned);
   void set_complete(Extent extent, wire::CopyId id, bool complete);
   uint16_t count_failed_pull(Extent extent, wire::CopyId id);

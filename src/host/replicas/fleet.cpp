@@ -173,13 +173,13 @@ tl::expected<CopyRef, channel::Refusal> Fleet::place_copy(const PlacementRequest
       pulse.hurry(now);
       options_.wake();
     }
-    return register_copy(donor, ++record_.last_copy);
+    return register_copy(donor);
   });
 }
 
 CopyRef Fleet::new_copy_on(DonorIndex donor) {
   const std::lock_guard lock(mutex_);
-  return register_copy(donor, ++record_.last_copy);
+  return register_copy(donor);
 }
 
 void Fleet::restore_copy(CopyRef copy) {
@@ -189,7 +189,9 @@ void Fleet::restore_copy(CopyRef copy) {
     ++view_[copy.donor].committed_extents;  // Or it has counted the copy.
 }
 
-CopyRef Fleet::register_copy(DonorIndex donor, wire::CopyId id) {
+CopyRef Fleet::register_copy(DonorIndex donor) {
+  wire::CopyId id = ++record_.last_copy;
+  while (donors_[donor].copies.knows(id)) id = ++record_.last_copy;  // A stray may have any name.
   donors_[donor].copies.add(id);
   ++view_[donor].committed_extents;
   return {.id = id, .donor = donor};

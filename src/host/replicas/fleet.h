@@ -202,7 +202,7 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] uint32_t unsafe_extents() const;
   [[nodiscard]] uint64_t extents_of_all_hosts() const;
   Instant balance(Instant now);
-  CopyRef register_copy(DonorIndex donor, wire::CopyId id);
+  CopyRef register_copy(DonorIndex donor);
 
   Pulse& pulse_of(DonorIndex donor) override { return donors_[donor].pulse; }
   [[nodiscard]] std::string_view name_of(DonorIndex donor) const override {
@@ -236,7 +236,7 @@ class Fleet final : private Trials::Surroundings {
   Trials trials_{*this, view_, outgoing_, random_};
   std::map<uint64_t, std::vector<Stray>> strays_;  // By the first ticket of an enrolled process.
   uint64_t last_upheaval_ = 0;  // The last request before a donor was found to have lost something.
-  BlindSpell blind_spell_{record_.informed_at, kRestWithCopies, options_.time_asleep};
+  BlindSpell blind_spell_{record_, kRestWithCopies, options_.time_asleep};
   std::vector<Move> moves_;
   Instant next_balance_{};
   uint64_t last_request_ = 0;  // Its id.

@@ -19,7 +19,8 @@ struct FakeDonor {
   uint32_t capacity = 48;
   uint32_t committed = 0;  // By other hosts.
   uint64_t rescued_ticket = 0;
-  wire::CopyId stray = 0;   // Its name for that copy, if not a rescue's.
+  wire::CopyId stray = 0;  // Its name for that copy, if not a rescue's.
+  wire::CopyId taken_name = 0;
   bool pays_later = false;  // Its link passes each message whole, and then holds up the next.
   bool alive = true;
   bool firewalled = false;
@@ -76,7 +77,10 @@ class FleetTest : public testing::Test, Sender {
                                 .callers_rescues = rescues,
                                 .clock = now_});
     }
-    if (is_grant) reply.put_all(reader.take<wire::GrantItem>(request.count));
+    for (wire::GrantItem item : reader.take<wire::GrantItem>(is_grant ? request.count : 0)) {
+      if (item.copy == donor.taken_name) item.status = wire::Status::no_such_copy;
+      reply.put(item);
+    }
     if (request.kind == wire::Kind::list)
       reply.put(wire::Holding{.copy = donor.stray != 0 ? donor.stray : wire::kFirstRescue + to.port,
                               .ticket = donor.rescued_ticket});
@@ -386,6 +390,33 @@ TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
   replicas_.map.remove(0, replicas_.map.copies(0).back().id());
   run_for(1s);
   EXPECT_EQ(donors_.at(third).frees, 0);
+}
+
+TEST(BlindSpell, AWrongDateNeitherHidesOneNorKeepsItGoing) {
+  const Mapping record = Mapping::zeroed(sizeof(HostRecord));
+  BlindSpell spell(*record.as<HostRecord>(), 2s, [] { return Duration(); });
+  const auto lasts_after = [&](Duration now, Duration uptime, Duration date) {
+    spell.on_answer({.uptime = uptime, .date = date}, Instant(now));
+    return spell.lasts();
+  };
+  EXPECT_FALSE(lasts_after(100s, 10s, 1h));
+  EXPECT_TRUE(lasts_after(101s, 1s, 9h));  // A newcomer's clock is ahead, or this host was paused.
+  EXPECT_FALSE(lasts_after(102s, 12s, 1h + 2s));
+  EXPECT_FALSE(lasts_after(103s, 3s, 9h + 2s));
+  EXPECT_TRUE(lasts_after(200s, 1s, 1s));
+}
+
+TEST_F(FleetTest, ANameThatADonorUsesAlreadyIsNeitherFreedNorGivenAgain) {
+  run_for(1s);
+  for (FakeDonor& donor : donors_) donor.taken_name = 1;
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 5s), channel::Refusal::none);
+  run_for(1s);
+  for (const FakeDonor& donor : donors_) EXPECT_EQ(donor.frees, 0);
+
+  const wire::CopyId next = record_.as<HostRecord>()->last_copy + 1;
+  fleet_.restore_copy({.id = next, .donor = 0});
+  EXPECT_NE(wire::CopyId{fleet_.new_copy_on(0).id}, next);
 }
 
 TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {

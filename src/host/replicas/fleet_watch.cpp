@@ -158,7 +158,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info, header.stamp) != asked) return;
 
   if (trials_.cut_off()) cut_off_at_ = now;
-  blind_spell_.on_answer(info->uptime, now);
+  blind_spell_.on_answer(*info, now);
   trials_.set_busy(asked, info->busy != 0);
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,

@@ -104,10 +104,14 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     if (answer.status == wire::Status::ok) {
       map_.set_granted(extent, answer.copy, grant.item.clone_of != 0);
       if (grant.put_off) advanced_ = true;
+      continue;
+    }
+    if (answer.status == wire::Status::no_such_copy && !copy->granted) {
+      map_.withdraw(extent, answer.copy);
     } else {
       map_.remove(extent, answer.copy);
-      fleet_.note_full(grant.donor, grant.ceiling);
     }
+    fleet_.note_full(grant.donor, grant.ceiling);
   }
 }
 
