@@ -3,17 +3,30 @@
 import os
 import shutil
 import signal
+import struct
+import sys
 import uuid
 from pathlib import Path
 
 import pytest
 
+import store
 from local_cluster import MiB, execute, wait_until
 from rig import Rig
-from runs import start_host
+from runs import next_line, start_host
 
 MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
 PRODUCT_UUID = "/sys/class/dmi/id/product_uuid"
+# Leaves the traces of 0.4.0 in the given identity-dir, and maps what that release would call its channel.
+EARLIER_PROGRAM = """
+import mmap, os, sys
+open(f"{sys.argv[1]}/incarnation", "w").close()
+disk = os.stat(sys.argv[1])
+channel = os.memfd_create(f"farfence-channel-{disk.st_dev}-{disk.st_ino}")
+os.ftruncate(channel, 1)
+mapped = mmap.mmap(channel, 1)
+input("ready\\n")
+"""
 
 
 class Machines(Rig):
@@ -110,6 +123,36 @@ def test_state_dir_changes_only_once_its_programs_have_ended(rig, disk_too):
     rig.await_committed(0)
     rig.recorder()
     rig.verify()
+
+
+def test_a_daemon_does_not_start_beside_an_earlier_releases_program(rig):
+    rig.kill("host0")
+    os.utime(rig.disk("host0") / "last-start", (1, 1))
+    program = rig.spawn([sys.executable, "-c", EARLIER_PROGRAM, rig.disk("host0")])
+    assert next_line(program) == "ready"
+    rig.start_node("host0", empty=True)
+    assert f"earlier release, such as pid {program.pid}" in rig.refusal("host0")
+    program.kill()
+    program.wait()
+    assert start_host(rig) is None
+
+
+def test_each_boot_has_other_names_for_its_copies(rig):
+    """A donor of 0.4.0 takes two boots' copies of one name for one. After a reboot the uptime repeats."""
+    def names():
+        with open(rig.store("donor0"), "rb") as file:
+            records = struct.iter_unpack("40xQ8xQ", os.pread(file.fileno(), store.PAGE, store.COPY_RECORDS))
+        return {name for name, check in records if check}
+
+    doomed = rig.recorder()
+    earlier = names()
+    rig.kill("host0")
+    doomed.kill()
+    rig.start_node("host0", empty=True)
+    rig.await_committed(0)
+    rig.await_health()
+    rig.recorder()
+    assert abs(min(names() - earlier, default=min(earlier)) - min(earlier)) > 1 << 24
 
 
 def test_a_state_may_be_moved_but_not_copied(rig):

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ import pytest
 import store
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
-from runs import ask, next_line, start_host, tell
+from runs import ask, next_line, restart_host, shell, start_host, tell
 from test_identity import KERNEL_BOOT, Machines
 from test_rescue import await_rescue, count_copies, destroy
 
@@ -41,6 +42,20 @@ for line in sys.stdin:
         pieces[-1][32 << 20] = 1
     pages = [] if line == "allocate\\n" else range(0, 64 << 20, mmap.PAGESIZE)
     print(sum(piece[page] != (page == 32 << 20) for piece in pieces for page in pages), "pages are wrong", flush=True)
+"""
+# For each number, forks a child that writes it to every page, reads them all back, and stays. The parent's page
+# table never changes, so it outlives a restore.
+FORKER = """
+import mmap, os, signal, sys
+memory = mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)
+pages = range(0, len(memory), mmap.PAGESIZE)
+print("ready", flush=True)
+for line in sys.stdin:
+    if os.fork() == 0:
+        for page in pages:
+            memory[page] = int(line)
+        print(sum(memory[page] != int(line) for page in pages), "pages are wrong", flush=True)
+        signal.pause()
 """
 RIGHT = "0 pages are wrong"
 
@@ -224,7 +239,6 @@ def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-@pytest.mark.known_bug("program-younger-than-the-state-waits", shows="waits for ever")
 def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig):
     def start_program():
         program = rig.start([sys.executable, "-c", MARKER], limit="8M")
@@ -235,5 +249,42 @@ def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig):
     program = restore_state_and_identity_after(rig, start_program)
     with contextlib.suppress(BrokenPipeError):
         os.write(program.stdin.fileno(), b"read\n")
-    assert select.select([program.stdout], [], [], 5)[0], "it waits for ever"
+    assert select.select([program.stdout], [], [], PATIENCE)[0], "it waits for ever"
     assert next_line(program) in (RIGHT, f"ended with status {-signal.SIGKILL}")
+
+
+def test_a_child_gets_no_number_of_one_that_a_restored_state_lacks(rig):
+    parent = rig.start([sys.executable, "-c", FORKER], reserve="16M", limit="32M")
+    assert next_line(parent) == "ready"
+
+    def held():
+        return [copy for donor in rig.donors for copy in store.extents(rig.store(donor)).items()]
+
+    def numbers_of_a_child(mark):
+        """Its tickets, and its versions, which are nonces under the key that it shares with its siblings."""
+        rig.await_health()
+        wait_until(lambda: {ticket for ticket, _ in held()} <= parents, PATIENCE, what="strays to be freed")
+        assert ask(parent, mark) == RIGHT
+        own = [(ticket, versions) for ticket, versions in held() if ticket not in parents]
+        return {int(number) for ticket, versions in own for number in (ticket, *versions)} - {0}
+
+    parents = {ticket for ticket, _ in held()}
+    first = restore_state_and_identity_after(rig, lambda: numbers_of_a_child(1))
+    repeated = len(first & numbers_of_a_child(2))
+    assert first and not repeated, f"{repeated} numbers were used again"
+
+
+def test_donors_take_a_daemon_whose_state_is_several_starts_old(rig):
+    def restart_often():
+        for _ in range(3):
+            restart_host(rig)
+            time.sleep(0.25)  # Starts that are closer together run ahead of the clock that numbers them.
+
+    idler = shell(rig, "idler")
+    restore_state_and_identity_after(rig, restart_often)
+    rig.wait_for(lambda status: "HOST_REFUSED" in str(status["problems"]) or
+                 [donor["state"] for donor in rig.entry(status, "host0").get("donors", [])] == ["up"] * 3)
+    assert "refuses this host" not in rig.logs()["host0"]
+    assert ask(idler, "/bin/echo served") == "served"
+    rig.recorder()
+    rig.verify()

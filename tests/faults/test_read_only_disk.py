@@ -17,9 +17,15 @@ def disk(rig):
     return path
 
 
-@pytest.mark.known_bug("read-only-disk-keeps-host-down", shows="does not start.*Read-only file system")
 def test_a_daemon_starts_again_on_a_read_only_disk(rig, disk):
     assert start_host(rig) is None, f"the host does not start: {rig.logs()['host0'].splitlines()[-1]}"
+    rig.verify()
+
+
+def test_a_start_that_must_be_noted_is_refused(rig, disk):
+    assert start_host(rig, listen="127.0.2.9:7400") == 1
+    assert "Read-only file system" in rig.logs()["host0"].splitlines()[-1]
+    assert start_host(rig, listen=rig.address("host0")) is None
     rig.verify()
 
 

@@ -53,6 +53,8 @@ Result<> check_socket(const fs::path& path) {
   return {};
 }
 
+bool is_read_only(const fs::path& path) { return access(path.c_str(), W_OK) != 0 && errno == EROFS; }
+
 }  // namespace
 
 Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
@@ -62,7 +64,9 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(check_kernel());
   FARFENCE_TRY(check_userfaultfd().and_then(host::try_out_kernel));
   FARFENCE_TRY(of_option(settings, "socket", check_socket(options.socket_path)));
-  FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
+  // A mere restart needs to write nothing there.
+  if (settings.flag("check-config") || !is_read_only(options.identity_dir))
+    FARFENCE_TRY(of_option(settings, "identity-dir", writable_directory_for(options.identity_dir)));
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
   FARFENCE_TRY(host::StateDir::check({options.identity_dir, options.state_dir, options.listen}));

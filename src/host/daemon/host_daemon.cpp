@@ -14,6 +14,7 @@
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
 #include "host/daemon/processes/launchers.h"
+#include "host/state/numbering.h"
 #include "net/address.h"
 #include "net/resolver.h"
 
@@ -48,12 +49,7 @@ void claim_resources() {
   }
 }
 
-Duration time_asleep() {
-  timespec since_boot{};
-  clock_gettime(CLOCK_BOOTTIME, &since_boot);
-  return std::chrono::seconds(since_boot.tv_sec) + Duration(since_boot.tv_nsec) -
-         clock_now().time_since_epoch();
-}
+Duration time_asleep() { return machine_uptime() - clock_now().time_since_epoch(); }
 
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {

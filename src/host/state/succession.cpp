@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/limits.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <cstring>
 
@@ -10,6 +12,7 @@
 #include "base/proc_files.h"
 #include "crypto/key_agreement.h"
 #include "host/state/living_programs.h"
+#include "host/state/numbering.h"
 #include "host/state/state_dir.h"
 
 namespace farfence::host {
@@ -26,6 +29,8 @@ struct Site {
   Name kernel_boot;
   Address listen;
   FixedText<PATH_MAX> state_dir;
+
+  bool operator==(const Site&) const = default;
 };
 
 struct LastStart {
@@ -124,9 +129,34 @@ Result<> check_no_other_programs(const Key& key, const Boot& boot, const Site& h
                   : "bring its state back, or end them");
 }
 
+// Releases before 0.5.0 gave channels a name that any user can imitate. So those count only if such a release
+// was the last to start.
+Result<> check_no_earlier_releases_programs(const fs::path& identity_dir) {
+  const auto written_at = [&](std::string_view name) {
+    std::error_code absent;  // It then gives the earliest time.
+    return fs::last_write_time(identity_dir / name, absent);
+  };
+  struct stat directory{};
+  if (written_at("incarnation") <= written_at(kLastStartName) || stat(identity_dir.c_str(), &directory) != 0)
+    return {};
+  const auto alive =
+      living_programs(fmt::format("farfence-channel-{}-{} ", directory.st_dev, directory.st_ino));
+  if (alive.empty()) return {};
+  return fail(
+      "this host has {} running program(s) of an earlier release, such as pid {}; end them, or go back "
+      "to that release and its state",
+      alive.size(), alive.front());
+}
+
+// Only the count of starts may differ. That can fall behind, as it does when identity-dir is restored.
+bool is_noted_already(const Places& places, const LastStart& start) {
+  const auto last = read_last_start(places.identity_dir).value_or(std::nullopt);
+  return last && last->boot.id == start.boot.id && last->boot.pid_namespace == start.boot.pid_namespace &&
+         last->site == start.site;
+}
+
 Boot new_boot(const Key& key, const std::optional<LastStart>& last) {
   return {.id = random_value<uint64_t>() | 1,
-          .incarnation = random_value<uint32_t>() / 2,
           .founder = public_key_of(key),
           .salt = last ? last->boot.salt : Key{}};
 }
@@ -189,7 +219,8 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
     }
   }
   if (!last || last->boot.id != boot.id) FARFENCE_TRY(check_no_other_programs(key, boot, here, last));
-  ++boot.incarnation;
+  if (!state) FARFENCE_TRY(check_no_earlier_releases_programs(places.identity_dir));
+  boot.incarnation = next_incarnation(boot);
   boot.home = home_of(here);
   boot.pid_namespace = own_pid_namespace();
   next.channel_name = channel_name(key, boot, here);
@@ -205,6 +236,10 @@ Result<> note_start(const Places& places, const Boot& boot) {
   const std::string draft = path.string() + (access(path.c_str(), F_OK) == 0 ? "" : ".new");
   const Fd directory(open(places.identity_dir.c_str(), O_RDONLY | O_CLOEXEC));
   const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file && errno == EROFS && is_noted_already(places, start)) {
+    spdlog::warn("{} is read-only, so no daemon can start after a reboot", places.identity_dir.string());
+    return {};
+  }
   if (file && write(file.get(), &start, sizeof start) == sizeof start && fsync(file.get()) == 0 &&
       rename(draft.c_str(), path.c_str()) == 0 && fsync(directory.get()) == 0) {
     return {};

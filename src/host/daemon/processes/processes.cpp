@@ -79,10 +79,6 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
             .run = origin.run->record.token,
             .ready = ready};
   client.ready.arena_address = origin.arena->address_of(0);
-  channel::Members& members = origin.link.channel().members;
-  members.evictor_tid = evictor.tid;
-  members.pid = pid;
-  std::atomic_ref(members.evictor_inode) = evictor.inode;
   auto task = Task::process(pid);
   FARFENCE_TRY(task);
   FARFENCE_TRY(hold_run(pid, origin.run));
@@ -92,6 +88,11 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
     end(*process);
     return watched;
   }
+  // Last, so that a channel with members proves that its process was enrolled.
+  channel::Members& members = origin.link.channel().members;
+  members.evictor_tid = client.evictor_tid;
+  members.pid = pid;
+  std::atomic_ref(members.evictor_inode) = client.evictor_inode;
   process->on_fleet_change();
   return {};
 }

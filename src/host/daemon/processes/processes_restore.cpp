@@ -7,6 +7,7 @@
 #include "base/process.h"
 #include "host/daemon/processes/processes.h"
 #include "host/daemon/processes/without_evictor.h"
+#include "host/state/numbering.h"
 
 namespace farfence::host {
 
@@ -14,6 +15,7 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
                             const std::function<void(int, const std::shared_ptr<Run>&)>& on_taken_over) {
   auto survivors = find_survivors();
   FARFENCE_TRY(survivors);
+  skip_numbers_in_doubt(state_.host());
   // Every reservation is opened before any partition starts to take free frames.
   FARFENCE_TRY(reopen_runs(std::move(recorded), *survivors));
   // Each is served as soon as it is taken over, so services go first, and the quickest of them. An owner
@@ -31,7 +33,12 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
     on_taken_over(pid, run);
   }
   restoring_ = false;
-  evictor_search_ = std::jthread(kill_processes_without_evictor, state_.channel_name());
+  const auto serves = [this](uint64_t evictor_inode) {
+    return std::ranges::any_of(list(), [&](const auto& process) {
+      return process->origin().replicas->record.client.evictor_inode == evictor_inode;
+    });
+  };
+  evictor_search_ = std::jthread(kill_processes_without_evictor, state_.channel_name(), serves);
   return {};
 }
 

@@ -53,11 +53,17 @@ channel::Members read_members(const fs::path& thread, const std::string& mapping
              : channel::Members{};
 }
 
-bool evictor_has_ended(const channel::Members& members) {
-  if (members.evictor_inode == 0) return false;
+enum class Evictor : uint8_t { may_serve, ended, unrecorded };
+
+// The daemon lets go of an evictor only once it has ended, so it is asked before the kernel is.
+Evictor evictor_of(const channel::Members& members, const ServesEvictor& serves) {
+  if (members.evictor_inode == 0) return Evictor::may_serve;
+  const bool served = serves(members.evictor_inode);
   const auto evictor =
       Task::find({.inode = members.evictor_inode, .pid = members.evictor_tid}, kernel::kPidfdThread);
-  return evictor && (!*evictor || (*evictor)->is_ending());
+  if (!evictor) return Evictor::may_serve;
+  if (!*evictor || (*evictor)->is_ending()) return Evictor::ended;
+  return served ? Evictor::may_serve : Evictor::unrecorded;
 }
 
 bool waits_for_a_page(const fs::path& thread) {
@@ -68,21 +74,23 @@ bool waits_for_a_page(const fs::path& thread) {
 
 // The evictor's own process may be in exec, which ends that thread first. Since a failed attach unmaps its
 // channel before its thread ends, the mapping is confirmed last.
-bool is_orphan(int pid, std::string_view channel_name) {
+bool is_orphan(int pid, std::string_view channel_name, const ServesEvictor& serves) {
   const std::optional<fs::path> thread = thread_with_arena(pid);
   if (!thread) return false;
   return std::ranges::any_of(
       channel_mappings(*thread / "maps", channel_name, false), [&](const auto& mapping) {
         const channel::Members members = read_members(*thread, mapping);
-        return evictor_has_ended(members) && (pid != members.pid || waits_for_a_page(*thread)) &&
+        const Evictor evictor = evictor_of(members, serves);
+        if (evictor == Evictor::may_serve) return false;
+        return (evictor == Evictor::unrecorded || pid != members.pid || waits_for_a_page(*thread)) &&
                std::ranges::count(channel_mappings(*thread / "smaps", channel_name, true), mapping) != 0;
       });
 }
 
 }  // namespace
 
-void kill_processes_without_evictor(std::string_view channel_name) {
-  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_name); };
+void kill_processes_without_evictor(std::string_view channel_name, const ServesEvictor& serves) {
+  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_name, serves); };
   std::vector<int> orphans;
   std::ranges::copy_if(all_process_ids(), std::back_inserter(orphans), is_unserved);
   if (orphans.empty()) return;
