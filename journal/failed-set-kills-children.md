@@ -11,3 +11,6 @@
 **Test.** `test_a_run_starts_programs_while_a_set_waits_and_fails`, in `tests/faults/test_run_terms.py`.
 
 The first version of the test only looked for a death, and passed on 0.4.0, because the `set` happened to see the refusal first. It now also requires that the programs do not wait.
+
+**The first reproduction's premise is gone.** A reservation beside a stopped neighbour is now granted from the host's spare memory, so its `set` no longer fails. The test above replaces it, with a cgroup that has none to spare.
+A model that did not write the fix compared the two. The test makes one `set` where the script made four, but is stricter: it fails if a program merely waits.

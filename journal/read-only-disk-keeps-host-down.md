@@ -1,13 +1,12 @@
-# A read-only disk keeps the host daemon down
+# A read-only disk kept the host daemon down
 
-**Found** by a model, testing the fixes for 0.5.0. Once the file system of `identity-dir` has become read-only, as ext4 does after an error, a restart fails with that cause, and programs wait. 0.4.0 does the same. **Open.**
+**Found** by a model, testing the fixes for 0.5.0. Once the file system of `identity-dir` had become read-only, as ext4 does after an error, a restart failed with that cause, and programs waited. 0.4.0 does the same.
 
-**Cause.** Every start writes `last-start` there, with its count of the boot's starts.
+**Cause.** Every start wrote `last-start` there, with its count of the boot's starts. We first kept it so, since a count that fell behind would let an old copy of the state pass for the latest.
 
-**Why it does not start without that.** We weighed skipping the write when the state is of the recorded boot, and did not build it. The count would fall behind. A copy of the state that was taken
-just before that start would then pass for the latest, and could give programs old pages and use nonces again. The next boot would also name too low a count as its proof that this one has ended.
-A loud wait is better than either. See also [full-disk-keeps-host-down.md](full-disk-keeps-host-down.md).
+**Fix.** That count is no longer the only guard. A program's channel [shows up an old state](restored-state-and-identity.md), and [no number is given twice](restored-state-repeats-numbers.md).
+So a daemon goes on, with a warning, if the disk is read-only and the record would differ only in its count. That is the same as a restored `identity-dir`, which was always allowed.
 
-**The way out.** While the daemon is down, copy the directory to a disk that can be written, and set `identity-dir` to it.
+**Left.** Any other start is refused, such as the first after a reboot, and `--check-config` fails. Copy the directory to a disk that can be written, and set `identity-dir` to it.
 
-**Tests.** `tests/faults/test_read_only_disk.py` has the expected failure, and the way out.
+**Tests.** `tests/faults/test_read_only_disk.py`, with a read-only bind mount.
