@@ -63,6 +63,7 @@ class OpenRun final : public CacheRun {
     const bool has_reservation = !part || (run_.owner != nullptr && run_.owner->pid == *part);
     Holding holding{.reserved = has_reservation ? with_slack(run_.reservation) : 0,
                     .promised = run_.promised(),
+                    .latency = run_.latency(),
                     .standing = run_.standing > 0};
     uint64_t largest = 0;
     for (const Member& member : run_.members) {

@@ -89,6 +89,7 @@ class CacheRun {
     uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
     uint64_t processes = 0;
     bool scanning = false;  // Its largest process is.
+    bool latency = false;
     bool standing = false;
   };
   // One process, by its pid, or else the whole run.

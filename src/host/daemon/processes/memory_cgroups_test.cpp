@@ -34,6 +34,13 @@ TEST(DivideRoom, IdleRunsLeaveMostOfItToABusyOne) {
   EXPECT_GT(settle(std::vector<CacheRun::Holding>(20), wants)[0].held, kRoom * 9 / 10);
 }
 
+TEST(DivideRoom, WhatAScanLooksUpComesAfterAServicesPages) {
+  const auto runs =
+      settle({{.held = 50'000, .valued = 50'000, .latency = true}, {.valued = 30'000, .scanning = true}},
+             {50'000, kRoom});
+  EXPECT_EQ(runs[0].held, 50'000);
+}
+
 TEST(DivideRoom, AnUnusedReservationIsNotLent) {
   EXPECT_LE(settle({{.reserved = 50'000}, {}}, {0, kRoom})[1].held, kRoom - 50'000);
 }
