@@ -12,4 +12,5 @@
 
 **Test.** `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/test_fence.py`.
 
-**Open again.** After later changes to the ledger, its test failed in 3 of 6 runs on a busy machine: the service held 16 of its 24 MiB. That was not traced, and the test is expected to fail now and then.
+**A second cause.** The test later failed in 11 of 16 runs. A trace of the ledger showed that the youngest child had no debt in its record: the daemon had been killed before the first tick after the fork.
+The next daemon then gave it frames for all of its parent's pages. The debt is now recorded as the child joins.

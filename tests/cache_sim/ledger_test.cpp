@@ -361,6 +361,33 @@ TEST_F(LedgerTest, DividedReservationStaysMappedWhileAWorkerGrowsAndFallsAsleep)
   }
 }
 
+TEST_F(LedgerTest, NewChildKeepsItsOwnPagesOfADividedReservationWhenTheNextIsBorn) {
+  channel::RunSpec divided = spec("service", 8000, 8000);
+  divided.divide_reservation = 1;
+  const auto run = open(divided);
+  start(run, 32);
+  Reader& first = start(run, 3000, 32);
+  for (Page page = 0; page < first.pages; ++page) first.process.touch(page, now_);
+  first.pages = 1;
+  Reader& second = start(run, 3000, 32);
+  for (Page page = 0; page < second.pages; ++page) second.process.touch(page, now_);
+  run_for(300ms);
+  EXPECT_GE(first.process.held(), 3000);
+}
+
+TEST_F(LedgerTest, StalledWorkerLeavesADividedReservationWhole) {
+  channel::RunSpec divided = spec("service", 8000, 8000);
+  divided.divide_reservation = 1;
+  const auto run = open(divided);
+  Reader& slow = start(run, 2 * kFrames);
+  const Reader& other = start(run, 2 * kFrames);
+  run_for(2s);
+  slow.stopped = true;
+  ASSERT_TRUE(slow.process.account().overdraw(2000, host::Overdraft::within_cache));
+  run_for(2s);
+  EXPECT_GE(slow.process.held() + other.process.held(), 8000);
+}
+
 TEST_F(LedgerTest, MeasuringCostsAboutAHundredMissesInAnySecond) {
   Reader& service = start(open(spec("service")), kFrames / 4);
   for (Page page = 0; page < service.pages; ++page) service.process.touch(page, now_);

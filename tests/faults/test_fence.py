@@ -174,8 +174,6 @@ def test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service(make
     assert_keeps(graph.mib, 21, seconds=3)
 
 
-@pytest.mark.known_bug("restart-charges-stopped-children", shows="lost its pages after the restart",
-                       depends_on_timing=True)
 def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
     rig = make_rig(link="1Gbit")
     graph = Tenant(rig, "service", "fill 24", "serve")

@@ -74,10 +74,9 @@ def test_so_have_a_few_whose_needs_have_just_changed(rig):
 
 def test_a_divided_reservation_stays_mapped_through_restarts(rig):
     held = start_workers(rig, 3, 24)
-    before = min(settled(held), 48)
     for _ in range(3):
         restart_host(rig)
-        assert_keeps(held, before - 1, seconds=0.5)
+        assert_keeps(held, 48, seconds=0.5)
 
 
 def start_through_launcher(rig, *orders, **terms):

@@ -131,10 +131,11 @@ std::vector<uint64_t> follow_use(const RunEntry& run, std::span<const uint64_t> 
   for (const Member& member : run.members) {
     const uint64_t mapped = member.notice.mapped;
     const uint64_t filled = std::min(mapped, parts[claims.size()]);
-    const bool may_keep = member.debt + member.shared == 0 && run.room_of(member) == Room();
-    claims.push_back({filled, may_keep ? mapped : filled});
+    claims.push_back({filled, run.room_of(member) == Room() ? std::min(mapped, member.allowance) : filled});
   }
-  const uint64_t whole = std::reduce(parts.begin(), parts.end());
+  // The parts come to less than the reservation while a member is stalled.
+  const uint64_t whole = std::clamp(without_slack(run.usable_reservation()),
+                                    std::reduce(parts.begin(), parts.end()), run.granted);
   const std::vector<uint64_t> kept = split_evenly(whole, claims);
   for (size_t i = 0; i < claims.size(); ++i) claims[i] = {kept[i], parts[i]};
   return split_evenly(whole, claims);

@@ -19,14 +19,21 @@ ServedProcess::ServedProcess(HostServices& host, Origin origin)
 Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) try {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
-  uint64_t inherited = 0;
-  for (const ResidentRun& run : from.resident) inherited += run.pages.count;
+  uint64_t mapped = 0;
+  for (const ResidentRun& run : from.resident) mapped += run.pages.count;
+  uint64_t inherited = mapped;
   for (const auto& page : from.link.channel().outbox_pages) inherited += page != 0 ? 1 : 0;
   ServedProcess* const process = self.get();
   self->membership_ = from.run->cache->join(
       from.pid, inherited, from.replicas->record.member, [process] { process->wake_for_upkeep(); },
       clock_now());
-  if (from.taking_over) self->membership_.frames->take_over();
+  if (from.taking_over) {
+    // Its part of a divided reservation follows what it has mapped.
+    self->membership_.frames->report({.held = inherited, .mapped = mapped});
+    self->membership_.frames->take_over();
+  } else {
+    from.replicas->record.member.inherited_debt = inherited;  // The daemon may end before its next tick.
+  }
   self->partition_.emplace(PartitionParts{.fleet = host.fleet,
                                           .link = host.link,
                                           .run = from.run->terms,
