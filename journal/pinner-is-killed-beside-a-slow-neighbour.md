@@ -1,4 +1,4 @@
-# A run that pinned less than its fair share was killed beside a slow neighbour (open)
+# A run that pinned less than its fair share was killed beside a slow neighbour
 
 **Found by:** a model, when [a new test](pinning-scan-takes-a-fair-share.md) failed once on a loaded machine.
 
@@ -8,8 +8,9 @@
 
 **A partial fix.** Those two seconds do not run while a process has fewer frames than its target. With 21 MiB pinned, kills fell from 2 of 2 to 4 of 10.
 
-**Still open.** The rest are not traced. A neighbour that gives nothing back for half a second counts as stalled, which takes the pinner's target down again, and that is the likely cause.
+**The rest.** A busy neighbour maps pages again while they are being written back, so those write-backs free no frame. A trace showed one counted as stalled for 1.4 s in a row, and the pinner's target down to what it held.
+A pinner now keeps its target while a stalled neighbour has pages on their way out. On the day of this fix the kill itself showed in none of 24 runs, so it is inferred from that trace.
 
-**Cost.** Such a process waits for its neighbours' write-backs, and one that pins too much is stopped later.
+**Cost.** Such a process waits for its neighbours' write-backs, and one that pins too much is stopped later. Beside a stopped neighbour it is still killed, since it might wait for ever.
 
-**Test.** `test_it_waits_for_a_neighbour_whose_pages_leave_slowly`, in `tests/faults/test_fence.py`, is an expected failure that depends on timing.
+**Tests.** `test_it_waits_for_a_neighbour_whose_pages_leave_slowly`, in `tests/faults/test_fence.py`, and `PinnerWaitsForAStalledNeighbour...` in `tests/cache_sim/ledger_test.cpp`.

@@ -130,6 +130,33 @@ TEST_F(LedgerTest, ReservationDisplacesAStoppedNeighbourOnlyIfTheHostHasTheMemor
   EXPECT_LE(total_allowance(), kFrames);
 }
 
+TEST_F(LedgerTest, JobThatMadeUpForAStoppedOneRegainsItsShareOnceThatIsDisplaced) {
+  const Reader& job = start(open(spec("job")), 2000);
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(3s);
+  hog.stopped = true;
+  const auto service = open(spec("service", 10000));
+  run_for(700ms);
+  service->displace_neighbours(kFrames);
+  ASSERT_EQ(service->reservation_in_hand(), true);
+  run_for(3s);
+  EXPECT_GE(job.process.held(), 1900);
+}
+
+TEST_F(LedgerTest, ServiceMakesUpForAStoppedJobOnlyIfThatIsNotDisplaced) {
+  channel::RunSpec unreserved = spec("service");
+  unreserved.run_class = channel::Class::latency;
+  const Reader& service = start(open(unreserved), 4000);
+  Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+  run_for(3s);
+  hog.stopped = true;
+  const auto newcomer = open(spec("newcomer", 3000));
+  run_for(900ms);
+  EXPECT_GE(service.process.held(), 3900);
+  run_for(400ms);
+  EXPECT_EQ(newcomer->reservation_in_hand(), true);
+}
+
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
   Reader& slow = start(open(spec("slow")), 2 * kFrames);
   run_for(2s);
@@ -422,6 +449,25 @@ TEST_F(LedgerTest, OverdraftIsBounded) {
   host::FrameAccount& account = start(open(spec("pinned", 0, 256)), 1).process.account();
   while (account.overdraw(32, host::Overdraft::beyond_cache)) ASSERT_LT(account.allowance(), kFrames / 4);
   EXPECT_GT(account.allowance(), 1024);
+}
+
+TEST_F(LedgerTest, PinnerWaitsForAStalledNeighbourOnlyWhileThatWritesBack) {
+  Reader& slow = start(open(spec("slow")), 2 * kFrames);
+  run_for(2s);
+  slow.stopped = true;
+  Reader& pinner = start(open(spec("pinner")), 1);
+  pinner.stopped = true;
+  host::FrameAccount& account = pinner.process.account();
+  account.report({.held = 2000, .mapped = 2000, .stuck = 2000});
+  ASSERT_TRUE(account.overdraw(2000, host::Overdraft::for_pins));
+  for (const uint64_t leaving : {2000, 0}) {
+    slow.process.account().report({.held = slow.process.held(), .mapped = slow.process.held() - leaving});
+    for (int step = 0; step < 20; ++step) {
+      account.ask(32);
+      run_for(100ms);
+    }
+    EXPECT_EQ(account.allowance() < account.target(), leaving != 0);
+  }
 }
 
 TEST_F(LedgerTest, AnOverdraftWithinTheCacheTakesOnlyFreeFrames) {

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -187,6 +188,24 @@ def test_nor_does_it_once_the_host_daemon_has_restarted(make_rig):
     assert graph.mib() >= 21, "the service lost its pages after the restart"
 
 
+@pytest.mark.parametrize("job_is", ["stopped", "slow"])
+def test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job(make_rig, job_is):
+    """The reservation leaves it a fair share of 31 MiB."""
+    rig = make_rig(cache="128M", link="300Mbit")
+    graph, newcomer = service(rig, 20), Tenant(rig, "newcomer")
+    job = Tenant(rig, "job", "fill 104", "serve")
+    assert_comes_to(job.mib, 90)
+    if job_is == "stopped":
+        os.kill(job.pid, signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        granted = pool.submit(rig.cli, "set", "newcomer", "--reserve", "64M")
+        while not granted.done():
+            assert_keeps(graph.mib, 16, seconds=0.5)
+        granted.result()
+    newcomer.do("fill 64")
+    assert_keeps(graph.mib, 16, seconds=1)
+
+
 def test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back(make_rig):
     """The parent forks with its outbox full, on a link that takes over a second to empty it."""
     rig = make_rig(link="100Mbit")
@@ -208,7 +227,6 @@ def test_a_new_run_may_pin_most_of_its_fair_share_beside_a_busy_neighbour(rig):
     assert_keeps(pinner.mib, 24, seconds=1)
 
 
-@pytest.mark.known_bug("pinner-is-killed-beside-a-slow-neighbour", shows="was killed", depends_on_timing=True)
 def test_it_waits_for_a_neighbour_whose_pages_leave_slowly(make_rig):
     """The first 8 MiB that leave only make good its overdraft, and take over three seconds."""
     rig = make_rig(link="20Mbit")
@@ -238,3 +256,10 @@ def test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_se
         assert job.process.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
     except subprocess.TimeoutExpired:
         pytest.fail(f"the job lives, with {job.mib():.0f} MiB")
+
+
+def test_nor_do_its_pinned_pages_go_before_those_of_a_service_that_has_just_started(rig):
+    job, graph = Tenant(rig, "job"), Tenant(rig, "service", **{"class": "latency"})
+    graph.do("fill 16", "serve")
+    job.do("fill 68", f"protect {mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC}", "rewrite")
+    assert_keeps(graph.mib, 13, seconds=1.5)

@@ -73,7 +73,9 @@ std::unique_ptr<PagePolicy> Account::make_policy() {
 void Account::update_member() {
   if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
-  member_.valued = gauge_.valued_pages();
+  // Pinned pages are queued again for each try at evicting them, which shows no use.
+  member_.valued =
+      std::min(gauge_.valued_pages(), member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
   if (member_.is_copy()) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
 }
 

@@ -138,14 +138,16 @@ uint64_t Steering::read_terms() {
     const RunEntry& run = *steered.run;
     uint64_t demand = 0;
     uint64_t valued = 0;
+    uint64_t pins = 0;
     for (const Member& member : run.members) {
       demand += member.demand;
       valued += member.valued;
+      pins += member.pins;
     }
     steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit()}));
     steered.tenant.limit = run.limit();
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
-    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued < 2 * window;
+    steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued + pins < 2 * window;
     steered.tenant.latency = run.latency();
   }
   uint64_t frames = books_.ledger.frames();

@@ -125,6 +125,7 @@ struct RunEntry {
   uint64_t owed = 0;         // It needs no admission for this much, and gets it whenever there is room.
   uint64_t escrow = 0;       // Set aside for the reservation, in use or not.
   Instant last_gathered;
+  bool overdue = false;  // It is gathering, and has found no frames but those of services.
   std::string refusal;
 
   uint64_t quota = 0;  // By the controller. What the run does not use of it goes to others.

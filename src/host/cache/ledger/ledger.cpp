@@ -14,6 +14,7 @@ constexpr Duration kPinMemory = 10s;
 // How long a member may stay over its target, giving nothing back, before its neighbours make up for it.
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
+constexpr Duration kServicesYieldAfter = 1s;  // Without a frame, though stalled members might be displaced.
 constexpr Duration kGatheringTimeout = 2s;    // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr Duration kLongestTick = 250ms;
@@ -38,6 +39,15 @@ uint64_t left_in_cgroups(const Member& member) {
   const RunEntry& run = *member.run;
   return std::min(minus_or_zero(run.room.now, run.allowance),
                   minus_or_zero(run.room_of(member).now, member.used()));
+}
+
+// Its target may have grown by what others gave up in its place, so it keeps only its part of a fair share.
+uint64_t displaceable(const Member& member) {
+  if (!member.stalled) return 0;
+  const uint64_t share =
+      member.run->fair_share * member.allowance / std::max<uint64_t>(member.run->allowance, 1);
+  const uint64_t due = std::max({share, with_slack(member.reserved), kWorkingMinimum});
+  return minus_or_zero(member.allowance, std::min(member.target, due));
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -124,19 +134,18 @@ void Ledger::give_back(Member& member, uint64_t frames) {
 // All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.
 void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
   if (!run.gathering() || now_ - run.last_gathered < kPatience) return;
-  std::vector<Member*> holders;
+  std::vector<std::pair<Member*, uint64_t>> holders;
   uint64_t wanted = unfilled();
   for (RunEntry& other : runs_) {
     for (Member& member : other.members) {
-      if (!member.stalled || member.allowance <= member.target) continue;
-      holders.push_back(&member);
-      wanted += member.allowance - member.target;
+      holders.emplace_back(&member, displaceable(member));
+      wanted += holders.back().second;
     }
   }
   if (wanted > spare) return;
-  for (Member* member : holders) {
-    member->debt += member->allowance - member->target;
-    set_allowance(*member, member->target);
+  for (const auto& [member, frames] : holders) {
+    member->debt += frames;
+    set_allowance(*member, member->allowance - frames);
   }
   replan();
   hand_out_free_frames();
@@ -160,6 +169,7 @@ bool Ledger::tick(Instant now) {
   bool moving = false;
   for (RunEntry& run : runs_) {
     if (run.gathering() && now_ - run.last_gathered > kGatheringTimeout) give_up_gathering(run);
+    run.overdue = run.gathering() && (run.overdue || now_ - run.last_gathered > kServicesYieldAfter);
     moving |= run.gathering();
     choose_owner(run);
     for (Member& member : run.members) {

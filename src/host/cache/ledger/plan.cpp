@@ -6,17 +6,17 @@
 namespace farfence::host {
 namespace {
 
-// What a stalled member holds is either fair game, or out of everyone's reach.
-enum class Stalls : uint8_t { ignored, honoured };
+// What a stalled member holds is either fair game, or made up for by others.
+enum class Stalls : uint8_t { ignored, honoured_by_jobs, honoured_by_all };
 
 uint64_t owned_by(const Member& member) {
   return member.run->owner == &member ? member.run->usable_reservation() : 0;
 }
 
 // Pages that cannot leave cause no misses, so the controller sees no use in them.
-uint64_t due_to_pins(const RunEntry& run, uint64_t pins, Tier tier, uint64_t window) {
+uint64_t due_to_pins(const RunEntry& run, uint64_t pins, uint64_t valued, Tier tier, uint64_t window) {
   if (pins == 0 || tier == Tier::window) return 0;
-  return std::min(run.fair_share, with_room_to_grow(pins, window));
+  return std::min(run.fair_share, with_room_to_grow(pins + valued, window));
 }
 
 // Each process that divides a reservation needs slack of its own, and may leave its minimum unused.
@@ -43,7 +43,13 @@ class Planner {
 
  private:
   [[nodiscard]] bool is_fixed(const Member& member) const {
-    return member.stalled && stalls_ == Stalls::honoured;
+    return member.stalled && stalls_ != Stalls::ignored;
+  }
+
+  // Its target is still the one that ignores stalls.
+  [[nodiscard]] uint64_t least_for(const Member& member) const {
+    if (stalls_ != Stalls::honoured_by_jobs || !member.run->latency()) return kWorkingMinimum;
+    return std::max(kWorkingMinimum, std::min({member.target, member.allowance, member.run->fair_share}));
   }
 
   [[nodiscard]] FrameClaim claim_of(const Member& member, Tier tier) const {
@@ -56,8 +62,8 @@ class Planner {
     if (is_fixed(member)) return {member.allowance, member.allowance};
     const uint64_t worth = std::min(worth_in(tier, member.valued, member.scanning, window_),
                                     tier == Tier::rest ? kUnlimited : member.earned);
-    const uint64_t pinned = due_to_pins(*member.run, member.pins, tier, window_);
-    return {kWorkingMinimum,
+    const uint64_t pinned = due_to_pins(*member.run, member.pins, member.valued, tier, window_);
+    return {least_for(member),
             std::min({member.demand, std::max(worth, pinned), member.run->room_of(member).now})};
   }
 
@@ -70,11 +76,11 @@ class Planner {
       sum.ceiling += claim.ceiling;
       pins += member.pins;
     }
-    const uint64_t pinned = due_to_pins(run, pins, tier, window_);
     // Forking must not multiply the window.
     uint64_t valued = 0;
     for (const Member& member : run.members)
       valued += std::max(member.valued, run.owner == &member ? run.reservation : 0);
+    const uint64_t pinned = due_to_pins(run, pins, valued, tier, window_);
     if (tier == Tier::quota || tier == Tier::reuse)
       sum.ceiling = std::min(sum.ceiling, std::max(with_room_to_grow(valued, window_), pinned));
     if (tier == Tier::quota) sum.ceiling = std::min(sum.ceiling, std::max(run.quota, pinned));
@@ -95,6 +101,16 @@ class Planner {
                     run.room.now);
   }
 
+  // It would be killed if it were told that none are coming. They are, if stalled members are writing back.
+  [[nodiscard]] bool awaits_frames_for_pins(const Member& member) const {
+    const auto writes_back = [](const Member& other) {
+      return other.stalled && other.notice.held > other.notice.mapped + kWorkingMinimum;
+    };
+    return stalls_ != Stalls::ignored && member.pins != 0 &&
+           std::ranges::any_of(
+               runs_, [&](const RunEntry& run) { return std::ranges::any_of(run.members, writes_back); });
+  }
+
   // To the largest member that no cgroup of its own confines.
   static void give_surplus(const RunEntry& run, uint64_t surplus, std::span<uint64_t> targets) {
     uint64_t* largest = nullptr;
@@ -113,7 +129,11 @@ class Planner {
     give_surplus(run, minus_or_zero(frames, std::reduce(targets.begin(), targets.end())), targets);
     auto target = targets.begin();
     for (Member& member : run.members) {
-      member.target = is_fixed(member) ? std::min(member.target, *target) : *target;
+      if (is_fixed(member)) {
+        member.target = std::min(member.target, *target);
+      } else if (*target > member.target || !awaits_frames_for_pins(member)) {
+        member.target = *target;
+      }
       ++target;
     }
   }
@@ -185,7 +205,11 @@ void plan_targets(uint64_t frames, std::list<RunEntry>& runs) {
   const auto has_stall = [](const RunEntry& run) {
     return std::ranges::any_of(run.members, &Member::stalled);
   };
-  if (std::ranges::any_of(runs, has_stall)) Planner(frames, runs, Stalls::honoured).assign();
+  // A new reservation can wait to displace it. A service would take far longer to fetch its pages again.
+  const bool can_wait =
+      std::ranges::any_of(runs, &RunEntry::gathering) && std::ranges::none_of(runs, &RunEntry::overdue);
+  if (std::ranges::any_of(runs, has_stall))
+    Planner(frames, runs, can_wait ? Stalls::honoured_by_jobs : Stalls::honoured_by_all).assign();
   for (RunEntry& run : runs) divide_reservation(run);
 }
 
