@@ -20,7 +20,7 @@ Json describe(const HostReport& host, Instant now) {
 }
 
 Json status(const Donor& donor, Instant now) {
-  const Store& store = donor.store();
+  Store& store = donor.store();
   const DonorReport report = donor.report();
   Json donors = Json::array();
   for (const auto& [address, name] : report.donors) {
@@ -34,6 +34,8 @@ Json status(const Donor& donor, Instant now) {
                        {"address", net::to_string(address)},
                        {"reason", wire::why_host_is_refused(cause)}});
   }
+  Json pools = Json::object();
+  for (const auto& [name, free_bytes] : store.memory_pools()) pools[name] = free_bytes;
   return {{"name", donor.config().name.view()},
           {"role", "donor"},
           {"pid", getpid()},
@@ -42,6 +44,8 @@ Json status(const Donor& donor, Instant now) {
           {"state", store.draining() ? "draining" : "up"},
           {"capacity_bytes", store.capacity_extents() * kExtentBytes},
           {"committed_bytes", store.committed_extents() * kExtentBytes},
+          {"set_aside_bytes", store.extents_with_memory() * kExtentBytes},
+          {"free_bytes_by_pool", std::move(pools)},
           {"donors", std::move(donors)},
           {"hosts", std::move(hosts)},
           {"refused_hosts", std::move(refused)},

@@ -161,6 +161,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .directory_digest = listing.digest,
                              .capacity_extents = store_.capacity_extents(),
                              .configured_extents = store_.configured_extents(),
+                             .crowded_out_extents = store_.crowded_out_extents(),
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
                              .draining = store_.draining() ? 1U : 0U,

@@ -1,15 +1,19 @@
 """Donors compete for memory with each other, with other programs, and with what they keep for ended boots."""
 
+import os
+import shutil
 import signal
 import sys
+from pathlib import Path
 
 import pytest
 
 from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
+from runs import next_line
 from test_full_tmpfs import start_writer
-from test_repair_room import mount_tmpfs, move_stores  # noqa: F401
+from test_repair_room import await_down, await_repair, measure_room, mount_tmpfs, move_stores, take_all  # noqa: F401
 
 ASKER = """
 import mmap, time
@@ -20,6 +24,16 @@ for _ in range(8):
     except OSError:
         time.sleep(1)
 """
+LATE_ASKER = """
+import mmap
+print("ready", flush=True)
+input()
+try:
+    mmap.mmap(-1, 256 << 20, flags=mmap.MAP_PRIVATE)
+except OSError:
+    print("refused", flush=True)
+"""
+SYS_FALLOCATE = 285
 # Takes every block that comes free, and says when it first finds none.
 GRABBER = """
 import os, sys
@@ -93,13 +107,47 @@ def cgroup():
         yield made
 
 
-def test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup(cgroup, make_rig):
-    rig = make_rig(donors=24, donor_mib=256)
+def inside(cgroup):
+    return ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup.path / "cgroup.procs"]
+
+
+def move_donors(rig, cgroup):
     for donor in rig.donors:
-        rig.wrap(donor, ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup.path / "cgroup.procs"])
+        rig.wrap(donor, inside(cgroup))
     rig.restart(*rig.donors, empty=True)
     rig.await_health()
+
+
+def test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup(cgroup, make_rig):
+    rig = make_rig(donors=24, donor_mib=256)
+    move_donors(rig, cgroup)
     assert rig.run([sys.executable, "-c", ASKER], limit="4M").stdout == ""
+    assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
+
+
+def test_donors_that_stall_while_their_cgroup_fills_are_not_killed(cgroup, make_rig):
+    """Each has seen a GiB free. A file stands in for other donors that take it meanwhile."""
+    def of_threads(donor, name):
+        return [path.read_text() for path in Path(f"/proc/{rig.pid(donor)}/task").glob(f"*/{name}")]
+
+    def is_taking_memory(donor):
+        return any(call.startswith(f"{SYS_FALLOCATE} ") for call in of_threads(donor, "syscall"))
+
+    cgroup.limit(1300)
+    rig = make_rig(donors=12, donor_mib=64)
+    move_donors(rig, cgroup)
+    asker = rig.start([sys.executable, "-c", LATE_ASKER], limit="4M")
+    assert next_line(asker) == "ready"
+    tracers = [rig.spawn(["strace", "-qq", "-f", "-o", os.devnull, "-e", "inject=fallocate:delay_enter=600s",
+                          "-p", rig.pid(donor)]) for donor in rig.donors]
+    wait_until(lambda: not any("TracerPid:\t0" in "".join(of_threads(donor, "status")) for donor in rig.donors),
+               PATIENCE)
+    print(file=asker.stdin, flush=True)
+    wait_until(lambda: sum(map(is_taking_memory, rig.donors)) >= 9, PATIENCE)
+    execute([*inside(cgroup), "fallocate", "--length", f"{1280 - cgroup.used_mib()}M", rig.memory / "other"])
+    for tracer in tracers:
+        tracer.kill()
+    assert next_line(asker) == "refused"
     assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
 
 
@@ -132,13 +180,64 @@ def test_a_drained_donor_gives_up_its_shelf(make_rig):
     wait_until(lambda: mib_in(rig.store("donor0")) < 8, 15, what="the shelf's memory to be given back")
 
 
-@pytest.mark.known_bug("status-counts-room-that-is-not-there", shows="ok-to-stop vouches for room")
+def crowded(tmpfs, free_mib):
+    """Another file takes all that is free but so much."""
+    execute(["fallocate", "--length", shutil.disk_usage(tmpfs).free - free_mib * MiB, tmpfs / f"other{free_mib}"])
+    return tmpfs
+
+
+def await_no_repair_room(rig):
+    rig.await_problem("NO_REPAIR_ROOM")
+    fullest = max(rig.status_of_all_donors()["donors"], key=lambda donor: donor["committed_bytes"])["name"]
+    assert rig.cli("ok-to-stop", fullest, check=False).returncode, "ok-to-stop vouches for room that is not there"
+
+
 def test_room_that_other_files_have_does_not_count_for_repair(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=128)
+    move_stores(rig, [crowded(mount_tmpfs(150), 64) for _ in rig.donors])
+    take_all(rig)
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    await_repair(rig)
+
+
+def test_status_says_when_other_files_take_the_room_for_repair(mount_tmpfs, make_rig):  # noqa: F811
     rig = make_rig(donors=3, donor_mib=256)
-    mounts = [mount_tmpfs(300) for _ in rig.donors]
-    for tmpfs in mounts:
-        execute(["fallocate", "--length", "180M", tmpfs / "other"])
+    mounts = [crowded(mount_tmpfs(270), 240) for _ in rig.donors]
     move_stores(rig, mounts)
-    start_writer(rig)  # Its 128 MiB would not fit in either of the two that are left.
+    start_writer(rig)  # Its 128 MiB will not fit in either of the two that would be left.
     rig.await_two_copies()
-    assert rig.cli("ok-to-stop", "donor0", check=False).returncode, "ok-to-stop vouches for room that is not there"
+    for tmpfs in mounts:
+        crowded(tmpfs, 16)
+    await_no_repair_room(rig)
+
+
+def test_status_counts_the_room_of_a_shared_tmpfs_once(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=512)
+    tmpfs = mount_tmpfs(500)
+    move_stores(rig, [tmpfs] * 3)
+    start_writer(rig)
+    rig.await_two_copies()
+    crowded(tmpfs, 64)  # What is left would do for either survivor, but not for both.
+    await_no_repair_room(rig)
+
+
+def test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=96)
+    move_stores(rig, [crowded(mount_tmpfs(110), 10)])
+    beside_a_full_one = measure_room(rig, "first")
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    take_all(rig, "second")
+    assert beside_a_full_one >= rig.node("host0")["committed_bytes"]
+
+
+@pytest.mark.known_bug("shelf-keeps-a-neighbours-room", shows="the shelf kept the room")
+def test_a_shelf_yields_to_a_neighbour_on_its_tmpfs(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=2, donor_mib=96)
+    tmpfs = mount_tmpfs(110)
+    move_stores(rig, [tmpfs])
+    reboot_host(rig, take_all(rig))
+    move_stores(rig, [tmpfs] * 2)
+    take_all(rig, "later")
+    assert rig.node("host0")["committed_bytes"] >= 40 * MiB, "the shelf kept the room"

@@ -52,6 +52,9 @@ class MemoryCgroup(Cgroup):
     def limit(self, mib):
         self._limit.write_text(str(mib * MiB))
 
+    def used_mib(self):
+        return int((self.path / ("memory.usage_in_bytes" if self.is_v1 else "memory.current")).read_text()) // MiB
+
     def lift_limit(self):
         self._limit.write_text("-1" if self.is_v1 else "max")
 

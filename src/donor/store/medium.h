@@ -1,10 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
+#include <vector>
 
 namespace farfence::donor {
+
+// A tmpfs, a cgroup or a machine. Donors that share one give it the same name.
+struct MemoryPool {
+  std::string name;
+  uint64_t free_bytes = 0;
+};
 
 // The sparse bytes that a store lives in. They outlast the donor's process. Safe for any thread.
 class Medium {
@@ -25,6 +34,15 @@ class Medium {
   virtual bool offer_core() { return false; }
   // The most that it could hold just now, were nothing else to use memory.
   virtual uint64_t limit() { return UINT64_MAX; }
+  // All that its further memory would have to come from. None if it takes none for a grant.
+  virtual std::vector<MemoryPool> pools() { return {}; }
+
+  // What it could take now, beside all that any program has.
+  uint64_t free_bytes() {
+    uint64_t least = UINT64_MAX;
+    for (const MemoryPool& pool : pools()) least = std::min(least, pool.free_bytes);
+    return least;
+  }
 };
 
 }  // namespace farfence::donor

@@ -1,5 +1,7 @@
 #include "donor/store/memory_budget.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 namespace farfence::donor {
@@ -35,13 +37,38 @@ uint64_t MemoryBudget::refresh() {
   return largest;
 }
 
+uint64_t MemoryBudget::Level::free_bytes() const {
+  if (limit_bytes == UINT64_MAX) return UINT64_MAX;
+  return limit_bytes - std::min(limit_bytes, bound.unreclaimable_bytes() + kLeftFreeBytes);
+}
+
 uint64_t MemoryBudget::free_bytes() const {
   uint64_t free = UINT64_MAX;
-  for (const auto& [bound, limit] : levels_) {
-    if (limit != UINT64_MAX)
-      free = std::min(free, limit - std::min(limit, bound.unreclaimable_bytes() + kLeftFreeBytes));
-  }
+  for (const Level& level : levels_) free = std::min(free, level.free_bytes());
   return free;
+}
+
+// Other donors may have seen the same free memory, and past a cgroup's limit one is killed. There all their
+// steps together fit in what is left free, however long each has stalled since its look.
+uint64_t MemoryBudget::step_with(uint64_t free) const {
+  constexpr uint64_t kMostTakers = 256;
+  constexpr uint64_t kLeastStep = kLeftFreeBytes / kMostTakers;
+  const bool in_cgroup = std::ranges::any_of(levels_, [](const Level& level) {
+    return level.bound.kind != MemoryBound::Kind::machine && level.limit_bytes != UINT64_MAX;
+  });
+  return in_cgroup ? kLeastStep : (free / kMostTakers / kLeastStep + 1) * kLeastStep;
+}
+
+// A cgroup has another path in each container, but one inode.
+std::vector<MemoryPool> MemoryBudget::pools() const {
+  std::vector<MemoryPool> pools;
+  for (const Level& level : levels_) {
+    struct stat status{};
+    if (level.limit_bytes == UINT64_MAX || stat(level.bound.path.c_str(), &status) != 0) continue;
+    const bool is_machine = level.bound.kind == MemoryBound::Kind::machine;
+    pools.push_back({is_machine ? "memory" : "cgroup " + std::to_string(status.st_ino), level.free_bytes()});
+  }
+  return pools;
 }
 
 }  // namespace farfence::donor

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/memory_limit.h"
+#include "donor/store/medium.h"
 
 namespace farfence::donor {
 
@@ -19,11 +20,17 @@ class MemoryBudget {
   uint64_t refresh();
   // Beside all that is in use now, by any program.
   [[nodiscard]] uint64_t free_bytes() const;
+  // The same for each bound, under a name that is unique on this machine.
+  [[nodiscard]] std::vector<MemoryPool> pools() const;
+  // How much of what was seen to be free may be taken before the next look.
+  [[nodiscard]] uint64_t step_with(uint64_t free) const;
 
  private:
   struct Level {
     MemoryBound bound;
     uint64_t limit_bytes = 0;
+
+    [[nodiscard]] uint64_t free_bytes() const;
   };
 
   std::vector<Level> levels_;

@@ -94,6 +94,11 @@ Store::Store(Medium& medium, const Options& options)
   review_memory();
 }
 
+uint32_t Store::crowded_out_extents() const {
+  const uint32_t lendable = lendable_;
+  return lendable - std::min(lendable, capacity_extents());
+}
+
 uint32_t Store::committed_extents() const {
   const std::shared_lock lock(catalog_mutex_);
   return catalog_.copy_count();
@@ -214,19 +219,21 @@ void Store::review_memory() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
-  const uint32_t held = committed + shelve_within(draining_ ? 0 : lendable_, committed);
+  const uint32_t held = committed + shelve_within(draining_ ? 0 : lendable_.load(), committed);
   pool_.review(held);
   if (held > committed && pool_.falls_short_of(held)) shelve_within(held - 1, committed);
+  const uint64_t within_reach = medium_.free_bytes() / sizeof(layout::Body) + pool_.bodies_with_memory();
+  obtainable_ = std::min<uint64_t>(lendable_, std::max<uint64_t>(committed, within_reach));
   // A medium that was full may have room again.
-  if (capacity_ > lendable_ ||
-      (capacity_ < lendable_ && (committed >= lendable_ || !pool_.provide(committed + 1).full))) {
-    capacity_ = lendable_;
+  if (capacity_ > obtainable_ ||
+      (capacity_ < obtainable_ && (committed >= obtainable_ || !pool_.provide(committed + 1).full))) {
+    capacity_ = obtainable_;
   }
   short_of_memory_ = pool_.falls_short_of(committed);
 }
 
 bool Store::stock_up(uint64_t free_bytes) {
-  const uint32_t capacity = capacity_;
+  const uint32_t capacity = lendable_;
   const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() >= capacity;
   return pool_.stock_up(ample && !draining_ ? std::min(capacity, 2 * committed_extents()) : 0);
 }
@@ -246,14 +253,14 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
   const bool open = !draining_ || std::ranges::all_of(items, &wire::GrantItem::clone_of);
-  const uint64_t allowed = open ? lendable_ * ceiling / wire::kFullCeiling : 0;
+  const uint64_t allowed = open ? obtainable_ * ceiling / wire::kFullCeiling : 0;
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
   const BodyPool::Provision room = provide(wanted);
   if (room.full) {
-    capacity_ = std::min(std::max(room.bodies, committed), lendable_);
+    capacity_ = std::min(std::max(room.bodies, committed), obtainable_);
   } else if (wanted > capacity_) {
-    capacity_ = lendable_;  // The medium has room again.
+    capacity_ = obtainable_;  // The medium has room again.
   }
   const bool more_to_come = !room.full && room.bodies < wanted && wanted > committed;
   for (wire::GrantItem& item : items) {

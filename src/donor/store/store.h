@@ -45,6 +45,10 @@ class Store {
   // Less than was configured while the medium has no room for more.
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
   [[nodiscard]] uint32_t configured_extents() const { return configured_capacity_; }
+  // The part of that difference whose memory other programs have.
+  [[nodiscard]] uint32_t crowded_out_extents() const;
+  [[nodiscard]] uint32_t extents_with_memory() { return pool_.bodies_with_memory(); }
+  [[nodiscard]] std::vector<MemoryPool> memory_pools() const { return medium_.pools(); }
   [[nodiscard]] uint32_t committed_extents() const;
   [[nodiscard]] bool draining() const { return draining_; }
   void set_draining(bool draining);
@@ -143,7 +147,8 @@ class Store {
   layout::Front& front_;
   const uint64_t identity_;
   const uint32_t configured_capacity_;
-  uint32_t lendable_ = 0;  // Less than was configured if the medium's limit is. Under granting_.
+  std::atomic<uint32_t> lendable_ = 0;  // Less than was configured if the medium's limit is.
+  uint32_t obtainable_ = 0;             // Less again if other programs have the memory. Under granting_.
   std::atomic<uint32_t> capacity_;
   std::atomic<bool> draining_;
   std::atomic<bool> short_of_memory_ = false;

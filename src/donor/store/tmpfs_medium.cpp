@@ -15,6 +15,7 @@
 
 #include "base/directories.h"
 #include "base/linux.h"
+#include "base/proc_files.h"
 #include "base/time.h"
 #include "donor/store/layout.h"
 
@@ -174,18 +175,28 @@ uint64_t TmpfsMedium::budget_left() {
   return budget_ ? budget_->free_bytes() : UINT64_MAX;
 }
 
-uint64_t TmpfsMedium::free_bytes() { return std::min(free_on(file_), budget_left()); }
+uint64_t TmpfsMedium::step_with(uint64_t left) {
+  const std::lock_guard lock(budget_mutex_);
+  return budget_ ? budget_->step_with(left) : left;
+}
+
+std::vector<MemoryPool> TmpfsMedium::pools() {
+  if (!budget_) return {};
+  const std::lock_guard lock(budget_mutex_);
+  std::vector<MemoryPool> pools = budget_->pools();
+  if (const uint64_t free = free_on(file_); free != UINT64_MAX)
+    pools.push_back({fmt::format("tmpfs {}", stat_of(file_.get()).st_dev), free});
+  static const std::string kKernel = word_in("/proc/sys/kernel/random/boot_id");
+  for (MemoryPool& pool : pools) pool.name += " of " + kKernel;
+  return pools;
+}
 
 bool TmpfsMedium::set_aside(std::span<std::byte> range) {
-  if (!budget_) return free_bytes() >= range.size();
+  if (!budget_) return free_on(file_) >= range.size();
   if (has_memory(range)) return true;
-  // Past a cgroup's limit, the call would not fail, but have a process killed. Other donors may have seen the
-  // same free memory, so each takes only a small share of it before it looks again.
-  constexpr uint64_t kMostTakers = 256;
-  constexpr uint64_t kLeastStep = 64 << 10;
   for (auto rest = range; !rest.empty();) {
     const uint64_t left = budget_left();
-    const uint64_t step = std::min(rest.size(), (left / kMostTakers / kLeastStep + 1) * kLeastStep);
+    const uint64_t step = std::min(rest.size(), step_with(left));
     if (std::min(left, free_on(file_)) < bytes_missing(rest) ||
         fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset_of(rest), static_cast<off_t>(step)) != 0) {
       return false;

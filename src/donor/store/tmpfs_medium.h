@@ -36,8 +36,7 @@ class TmpfsMedium : public Medium {
   void release(std::span<std::byte> range) override;
   bool offer_core() override;
   uint64_t limit() override;
-  // What it could take now, beside all that any program has.
-  [[nodiscard]] uint64_t free_bytes();
+  std::vector<MemoryPool> pools() override;
 
   // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
   // is for one medium at a time.
@@ -67,6 +66,7 @@ class TmpfsMedium : public Medium {
 
   [[nodiscard]] uint64_t bytes_missing(std::span<std::byte> range) const;
   [[nodiscard]] uint64_t budget_left();
+  [[nodiscard]] uint64_t step_with(uint64_t left);
   void write_overflow();
 
   struct Piece {

@@ -50,6 +50,7 @@ class Store {
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] uint64_t generation() const { return identity_; }
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
+  [[nodiscard]] static uint32_t crowded_out_extents() { return 0; }
   [[nodiscard]] uint32_t configured_extents() const { return capacity_; }
   [[nodiscard]] uint32_t committed_extents() const { return committed_; }
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const {
