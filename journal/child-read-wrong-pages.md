@@ -1,9 +1,17 @@
-# A forked child once read wrong pages (open, not repeated)
+# A forked child read wrong pages
 
-**Found by:** A model, in one of 13 recorded runs under faults, which together made 21,000 forks.
+**Found by:** A model, in one of 13 recorded runs under faults. No release has the bug, which came with [the turns of a child's pages](busy-child-never-gives-up-inheritance.md).
 
-**How it showed.** One child of a program that takes snapshots read five bad pages: one of zeros, one stale, two wrong and one torn. Donors were swapping addresses and restarting, and one store had been truncated. The child's host daemon had not been restarted.
+**How it showed.** One child of a program that takes snapshots read five bad pages: one of zeros, one stale, two wrong and one torn. That record was deleted.
+With a fork every 30 ms, and donors that restart, swap addresses and lose stores, it showed again: a child wrote a page, and 130 ms later read a version that was five seconds old.
 
-**Cause.** Unknown. The raw record was deleted, and a fault of the checker is not ruled out. A donor cannot give an old version unnoticed, so the child's table or its dirty pages are the first place to look, above all [their new protection](guarded-pages.md).
+**Cause.** In search of a shared page, eviction passes over the child's own pages, and afterwards puts them back in the replacement queue. The same search could meanwhile take one of them, as a neighbour or as a copy.
+So a page in the outbox was in the queue too. Chosen again, it was dropped as if clean, and the next read fetched the version before. A short stall of write-backs is enough, since the search then goes through the whole queue.
 
-**Test.** None yet.
+With only a check added, both hosts chose an unmapped page within 25 s, with faults and without. A page that is twice in the outbox could give the other kinds of bad page, but only the old version was seen again.
+
+**Fix.** Only pages that are still queued are put back. The daemon now aborts rather than order out a page that is not mapped.
+
+**Wrong guesses.** The checker was suspected of confusing reused pids. It keys on random ids, and the recorder itself detects torn pages. The write protection and the snapshot were read in vain.
+
+**Test.** `SheddingChild.HasNoPageOrderedOutTwice`, in `src/host/paging/fetching/faults_test.cpp`. Three short tests on real daemons were tried, but none met the moment without the fix, so none was kept.

@@ -29,6 +29,18 @@ def test_nor_does_it_in_a_grandchild_that_is_too_small_to_be_protected_itself(ma
     job.do("check")
 
 
+def test_its_writes_do_not_wait_for_the_outbox_that_it_has_inherited(make_rig):
+    """That holds 2,048 pages, and the writes make a few more copies than the 512 that it may keep."""
+    rig = make_rig(link="20Mbit")
+    job = Tenant(rig, "job", "fill 48")
+    rig.cli("set", "job", "--limit", "8M")
+    wait_until(lambda: job.mib() < 40.5)
+    child = job.do("delegate")
+    job.do("scatter 540")
+    [written] = [each["pages_written"] for each in rig.partitions() if each["pid"] == child]
+    assert written < 1000, f"the child had to write {written} pages first"
+
+
 def test_workers_that_begin_to_write_only_later_are_paged_in_their_cgroup(make_cgroup, make_rig):
     """Their forks wait for nothing, and their copies would come to twice the cgroup's limit."""
     cgroup, rig = make_cgroup(128), make_rig(cache="256M", link="1Gbit")

@@ -49,6 +49,11 @@ void InheritedPages::release(PageRange pages, AddressSpace& space) const {
   if (guarded_ != nullptr && !guarded_->all(false, pages)) std::ignore = space.unprotect(pages);
 }
 
+void InheritedPages::start_counting(const PageTable& table) {
+  counting_ = guarded_ != nullptr;
+  first_outbox_ = table.count(PageState::outbox);
+}
+
 void InheritedPages::review(const PageTable& table, const FrameAccount& frames) {
   if (!counting_ || table.held() > frames.backed() + frames.loose_copies()) return;
   counting_ = false;
@@ -60,6 +65,7 @@ void InheritedPages::follow(Page page, PageState before, PageState state) {
   if (!is_mapped_dirty(state) && state != PageState::moving && guarded_->test(page))
     guarded_->set(page, false);
   if (!counting_) return;
+  if (before == PageState::outbox) ++departures_;
   if (!is_mapped(state)) {
     own_.erase(page);
   } else if (state == PageState::unprotecting || (is_queued(state) && !is_mapped(before))) {
@@ -89,9 +95,10 @@ bool InheritedPages::may_load(const PageTable& table, const FrameAccount& frames
   return !counting_ || own_.size() + table.count(PageState::loading) < most_own_pages(frames);
 }
 
+// A full outbox from the parent shrinks at half the pace, so that copies can leave meanwhile.
 bool InheritedPages::may_move_more(const PageTable& table, const FrameAccount& frames) const {
-  return !counting_ ||
-         table.count(PageState::moving) + table.count(PageState::outbox) < frames.loose_copies() / 2;
+  const uint64_t leaving = table.count(PageState::moving) + table.count(PageState::outbox);
+  return !counting_ || leaving < frames.loose_copies() / 2 || leaving + departures_ / 2 < first_outbox_;
 }
 
 bool InheritedPages::has_many_copies(const FrameAccount& frames) const {

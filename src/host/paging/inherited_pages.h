@@ -29,7 +29,7 @@ class InheritedPages {
   void release(PageRange pages, AddressSpace& space) const;
 
   // The pages that are mapped now count as shared.
-  void start_counting() { counting_ = guarded_ != nullptr; }
+  void start_counting(const PageTable& table);
   // Stops once the process has frames for nearly all that it holds.
   void review(const PageTable& table, const FrameAccount& frames);
   void on_change(Page page, PageState before, PageState state) {
@@ -54,6 +54,8 @@ class InheritedPages {
   channel::PageBits* guarded_;  // Null unless it is a child.
   bool counting_ = false;
   absl::btree_set<Page> own_;  // Mapped, and loaded or written since the count began.
+  uint64_t first_outbox_ = 0;  // Pages in the outbox when the count began.
+  uint64_t departures_ = 0;    // From there, since.
   Page hand_ = 0;
   Instant waiting_since_ = kNever;
 };

@@ -28,7 +28,7 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
     }
   }
   if (!taking_over) inherited.guard(resident, context_.space, context_.frames);
-  inherited.start_counting();
+  inherited.start_counting(context_.table);
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
   publish(now);

@@ -30,6 +30,14 @@ class Heap {
   void rewrite_newest_first() {
     for (size_t page = pages_; page-- > 0;) touch(page, /*writing=*/true);
   }
+  // Writes every sixteenth page, if it is mapped.
+  void scatter(size_t count) {
+    for (size_t page = 0; page < pages_ && count != 0; page += 16) {
+      if (!is_mapped(page)) continue;
+      touch(page, /*writing=*/true);
+      --count;
+    }
+  }
   void touch_any(std::minstd_rand& random) { touch(random() % pages_, /*writing=*/false); }
   void write_any(std::minstd_rand& random, size_t mib) {
     touch(random() % (mib * kPagesPerMiB), /*writing=*/true);
@@ -66,8 +74,7 @@ class Heap {
   // The first page that is not mapped.
   size_t read_absent_page() {
     size_t page = 0;
-    for (unsigned char mapped = 0; mincore(base_ + page * kPageBytes, 1, &mapped) == 0 && mapped != 0;)
-      ++page;
+    while (is_mapped(page)) ++page;
     touch(page, /*writing=*/false);
     return page;
   }
@@ -78,6 +85,10 @@ class Heap {
     return static_cast<char*>(address);
   }
   [[nodiscard]] size_t bytes() const { return pages_ * kPageBytes; }
+  [[nodiscard]] bool is_mapped(size_t page) const {
+    unsigned char mapped = 0;
+    return mincore(base_ + page * kPageBytes, 1, &mapped) == 0 && mapped != 0;
+  }
   void touch(size_t page, bool writing) {
     auto& word = *reinterpret_cast<volatile size_t*>(base_ + page * kPageBytes);
     if (writing) word = page + 1;
@@ -181,6 +192,8 @@ long obey(Heap& heap, const std::string& line) {
     repeat([&heap, writing = order == "rewrite"] { heap.sweep(writing); });
   } else if (order == "check" || order == "write") {
     heap.sweep(order == "write");
+  } else if (order == "scatter") {
+    heap.scatter(number);
   } else if (order == "shrink") {
     heap.shrink(number);
   } else if (order == "fork-late-writer") {

@@ -140,7 +140,8 @@ bool Eviction::is_due(Instant now) const {
 
 bool Eviction::admits_fault(Instant now) {
   // Otherwise a busy child would load a page into each frame that it is meant to give up.
-  const bool sheds = context_.fork == ForkStage::none && now - last_order_ < kSheddingEndsAfter;
+  const bool sheds =
+      context_.fork == ForkStage::none && !short_of_replicas() && now - last_order_ < kSheddingEndsAfter;
   if (sheds && !context_.table.inherited.may_load(context_.table, context_.frames)) return false;
   if (context_.run.latency_class || !context_.giving_way()) return true;
   if (now < next_admission_) return false;
@@ -211,7 +212,6 @@ std::optional<Page> Eviction::next_victim(bool shared_first) {
       inherited.has_many_copies(context_.frames) ? inherited.next_copy(context_.table) : std::nullopt;
   if (!copy || must_stay(*copy)) return context_.policy.choose_victim();
   context_.policy.forget(*copy);
-  ++copies_in_turn_;
   return copy;
 }
 
@@ -230,15 +230,19 @@ std::optional<Page> Eviction::next_shared_page() {
   return std::nullopt;
 }
 
+// Some may have been chosen since, as a child's copies or as neighbours.
 void Eviction::put_back_passed_over() {
-  for (const Page page : std::exchange(passed_over_, {})) context_.policy.put_back(page);
+  for (const Page page : std::exchange(passed_over_, {})) {
+    if (is_queued(context_.table.state(page))) context_.policy.put_back(page);
+  }
 }
 
 void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   count = std::min<uint64_t>(count, channel::kOrderPages);
   const bool clean_only = seeks_clean_pages(now);
   const bool shared_first = copies_in_turn_ >= kBlockPages;
-  const bool by_block = leaves_by_block() && !context_.table.inherited.has_many_copies(context_.frames);
+  const InheritedPages& inherited = context_.table.inherited;
+  const bool by_block = leaves_by_block() && !inherited.has_many_copies(context_.frames);
   const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
   unsigned cost = 0;
   unsigned steps = 0;
@@ -266,6 +270,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     }
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
                            (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
+    if (inherited.has_many_copies(context_.frames) && inherited.is_own(*page)) ++copies_in_turn_;
     take(*page);
     const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
     steps += added;
@@ -323,6 +328,7 @@ void Eviction::order_probes(Instant now) {
 }
 
 void Eviction::take(Page page) {
+  FARFENCE_CHECK(is_mapped(context_.table.state(page)));  // One in the outbox would be dropped as clean.
   const bool dirty = is_mapped_dirty(context_.table.state(page));
   habits_.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});

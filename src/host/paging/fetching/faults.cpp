@@ -121,8 +121,6 @@ bool Faults::leave_to_process(const Fault& fault) const {
   channel::Holds& holds = context_.channel.holds;
   const bool write = fault.write || fault.protection;
   if (!holds.stop(fault.page, write)) return false;
-  // This may be the evictor's own.
-  if (fault.protection && context_.table.state(fault.page) == PageState::moving) return false;
   holds.awaited = true;
   return holds.stop(fault.page, write);
 }
@@ -133,7 +131,10 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     context_.space.wake({page, 1});
     return true;
   }
-  if (leave_to_process(fault)) return true;  // Second, as a hold outlasts the `foreign` bit that it clears.
+  // The evictor itself writes to a page that a fork has shared, to make it movable. Calls wait for that.
+  if (fault.protection && context_.table.state(page) == PageState::moving)
+    return context_.space.unprotect({page, 1});
+  if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
   const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
   if (dubious && !stale_faults_.came_back(page, context_.map.revision())) return true;
@@ -154,13 +155,11 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
       return true;
     case PageState::outbox:
       return serve_from_outbox(fault);
-    case PageState::moving:
-      // The evictor itself writes to a page that a fork has shared, to make it movable.
-      return fault.protection && context_.space.unprotect({page, 1});
     case PageState::installing:
       // Zeros wake their waiters, whether or not they can be mapped.
       return !fault.protection && context_.table.version(page) == 0;
     case PageState::dropping:
+    case PageState::moving:
       return false;
     default:
       return serve_mapped(fault, now);

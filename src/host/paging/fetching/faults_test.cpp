@@ -374,5 +374,70 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), channel::Refusal::none);
 }
 
+// An earlier daemon has ordered a protected page out.
+TEST_F(LoneProcess, ServesTheEvictorsFaultWhileADiscardWaitsForItsOrder) {
+  constexpr Page kPage = 20;
+  replicas.map.open(0);
+  replicas.map.commit(0);
+  channel.order.steps[0] = {.action = channel::Action::move, .pages = {kPage, 1}};
+  channel.order.step_count = 1;
+  ++channel.order.issued;
+  channel.mailbox.call = channel::Call::discard;
+  channel.mailbox.pages = {0, kExtentPages};
+  ++channel.mailbox.asked;
+  Partition partition(parts, {}, true, now);
+  partition.maintain(bulk_lane, now);
+  const Fault fault{.page = kPage, .write = true, .protection = true};
+  partition.serve({&fault, 1}, bulk_lane, now);
+  EXPECT_EQ(std::ranges::count(space.woken, kPage), 1);
+}
+
+// A child that is far above its quota. Every eighth page is its own, and the others are shared and clean.
+class SheddingChild : public LoneProcess {
+ protected:
+  static constexpr Page kPages = 4096;
+
+  void start(PageState own) {
+    ASSERT_TRUE(run->change({.limit_bytes = 1 << 20}, now));
+    cache->tick(now);
+    for (Page page = 0; page < kPages; ++page) context.admit(page, /*dirty=*/false, Arrival::fresh);
+    context.table.inherited.start_counting(context.table);
+    for (Page page = 0; page < kPages; page += 8) {
+      for (const PageState state : {PageState::absent, own}) context.table.set_state(page, state);
+    }
+  }
+  const PartitionParts& parts_of_child() {
+    replicas.record.fork = 1;
+    return parts;
+  }
+
+  Context context{parts_of_child()};
+  Outbox outbox{context};
+  Eviction eviction{context, outbox};
+};
+
+// Its own pages are passed over for shared ones, and then leave beside them.
+TEST_F(SheddingChild, HasNoPageOrderedOutTwice) {
+  start(PageState::clean);
+  uint64_t ordered = 0;
+  for (eviction.evict(/*pressed=*/true, now); eviction.busy(); eviction.evict(/*pressed=*/true, now)) {
+    ordered += context.table.count(PageState::dropping);
+    channel.order.pages.fill({.outcome = channel::Outcome::gone});
+    ++channel.order.done;
+    eviction.settle(now);
+  }
+  EXPECT_GT(ordered, kPages / 2);
+  EXPECT_EQ(ordered, kPages - context.table.held());
+  while (const auto page = member.policy->choose_victim())
+    ASSERT_TRUE(channel.resident.test(*page)) << "page " << *page << " has left, and is still in the queue";
+}
+
+TEST_F(SheddingChild, MayLoadWhileItsCopiesHaveNowhereToGo) {
+  start(PageState::dirty);
+  eviction.evict(/*pressed=*/true, now);
+  ASSERT_TRUE(eviction.busy() && eviction.short_of_replicas());
+  EXPECT_TRUE(eviction.admits_fault(now));
+}
+
 }  // namespace
 }  // namespace farfence::host
