@@ -63,6 +63,7 @@ MaybeFailure Arena::serve_faults() {
 
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
+  if ((protection & PROT_WRITE) != 0 && !kernel_would_open(pages)) return FARFENCE_ERROR_SYSTEM;
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
   const Hold hold = hold_access(pages);
@@ -74,6 +75,23 @@ farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   }
   mark_protection(pages);
   return FARFENCE_OK;
+}
+
+// Whether RLIMIT_DATA lets the pages become writable. If they have contents to lose, free pages are tried.
+bool Arena::kernel_would_open(PageRange pages) const {
+  bool has_contents = false;
+  uint32_t closed = 0;
+  regions_.for_each(pages, [&](const Region& region) {
+    has_contents |= (region.usage.backed && !region.usage.unreachable_zeros) || region.usage.is_foreign();
+    if (!region.usage.is_foreign() && (region.usage.protection & PROT_WRITE) == 0)
+      closed += region.pages.count;
+  });
+  const auto trial = has_contents && closed != 0 ? regions_.find_free(closed) : std::nullopt;
+  if (!trial) return true;
+  const Hold hold = hold_access(*trial);
+  const long result = on_pages(SYS_mprotect, *trial, kReadWrite);
+  on_pages(SYS_mprotect, *trial, PROT_NONE);
+  return result == 0;
 }
 
 void Arena::unmap(PageRange pages) {
@@ -257,11 +275,19 @@ void Arena::fill(PageRange pages, uintptr_t local_contents) {
   host_.call(channel::Call::take_in, pages);
 }
 
-bool Arena::may_lock(PageRange pages) const {
-  uint64_t locked = pages.count;
+bool Arena::may_lock(uint32_t count) const {
+  uint64_t locked = count;
   regions_.for_each(kWholeArena,
                     [&](const Region& region) { locked += region.usage.locked ? region.pages.count : 0; });
   return locked <= std::max(kAlwaysLockablePages, host_.evictor.channel().statistics.quota_pages / 2);
+}
+
+bool Arena::kernel_would_lock(uint32_t count) const {
+  const std::optional<PageRange> trial = count != 0 ? regions_.find_free(count) : PageRange{};
+  if (!trial) return false;
+  const long result = on_pages(SYS_mlock2, *trial, MLOCK_ONFAULT);
+  on_pages(SYS_munlock, *trial);
+  return result == 0;
 }
 
 void Arena::set_locked(PageRange pages, bool locked) {

@@ -97,8 +97,10 @@ class Arena {
   // Moves as many of the first pages as will go without copying, and returns how many.
   uint32_t move(PageRange from, Page to);
   void fill(PageRange pages, uintptr_t local_contents);
-  // Whether the cache has room for them beside the pages that are locked already.
-  [[nodiscard]] bool may_lock(PageRange pages) const;
+  // Whether the cache has room for so many beside the pages that are locked already.
+  [[nodiscard]] bool may_lock(uint32_t count) const;
+  // The same for RLIMIT_MEMLOCK.
+  [[nodiscard]] bool kernel_would_lock(uint32_t count) const;
   // Before the kernel locks pages, and after it has unlocked them.
   void set_locked(PageRange pages, bool locked);
   void set_flag(PageRange pages, bool Usage::* flag, bool value);
@@ -110,6 +112,7 @@ class Arena {
  private:
   MaybeFailure take_random_place();
   MaybeFailure take_place_of(Past parents);
+  [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void poison(PageRange pages);
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);

@@ -16,6 +16,13 @@ int with_implied_reading(int protection) {
   return (protection & PROT_WRITE) != 0 ? protection | PROT_READ : protection;
 }
 
+uint32_t count_unlocked(const RegionMap& regions, PageRange pages) {
+  uint32_t count = 0;
+  regions.for_each(pages,
+                   [&](const Region& region) { count += region.usage.locked ? 0 : region.pages.count; });
+  return count;
+}
+
 }  // namespace
 
 MemoryCalls::Span MemoryCalls::span_of(uintptr_t address, size_t bytes) const {
@@ -90,19 +97,29 @@ long MemoryCalls::mmap(uintptr_t address, size_t bytes, int protection, int flag
 
 // MAP_POPULATE is a hint, and is not taken.
 long MemoryCalls::map_far(const Span& span, int protection, int flags) {
+  const bool locked = (flags & MAP_LOCKED) != 0 && protection != PROT_NONE;
+  if (locked && !may_lock_more(count_unlocked(arena_.regions(), span.inside))) return -EAGAIN;
   if (arena_.map(span.inside, with_implied_reading(protection & kAllAccess)) != FARFENCE_OK) return -ENOMEM;
-  if ((flags & MAP_LOCKED) != 0 && protection != PROT_NONE && mlock(span.address, span.bytes, 0) < 0) {
+  if (locked && mlock(span.address, span.bytes, 0) < 0) {
     arena_.unmap(span.inside);
     return -EAGAIN;
   }
   return static_cast<long>(span.address);
 }
 
+// The destination must be emptied before the kernel replaces it. So all that the kernel may refuse, but the
+// last move, is asked of it first.
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
+  if (to.outside()) return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
   const Hold hold = arena_.hold_access(to.inside);
-  if (!to.outside()) arena_.cede(to.inside);
-  const long result = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
-  if (result < 0 && !to.outside()) arena_.unmap(to.inside);
+  const long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, 0);
+  if (resized < 0) return resized;
+  arena_.cede(to.inside);
+  const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to.address);
+  if (result >= 0) return result;
+  if (static_cast<uintptr_t>(resized) != from.address)
+    stop_program({"cannot finish moving a mapping: ", cause_of(result)});
+  arena_.unmap(to.inside);
   return result;
 }
 
@@ -181,14 +198,22 @@ long MemoryCalls::advise_far(const Region& region, int advice) {
 
 long MemoryCalls::mlock(uintptr_t address, size_t bytes, int flags) {
   const auto lock = [&](const Span& part) { return sys(SYS_mlock2, part.address, part.bytes, flags); };
-  const auto lock_far = [&](const Region& region) -> long {
-    if (!region.usage.locked && !arena_.may_lock(region.pages)) return -ENOMEM;
-    arena_.set_locked(region.pages, true);
-    const long result = lock(span_of(region.pages));
-    if (result < 0 && !region.usage.locked) unlock_far(region.pages);
-    return result;
+  const auto serve = [&](const Region& region) {
+    return region.usage.locked || arena_.may_lock(region.pages.count) ? lock_far(region, flags) : -ENOMEM;
   };
-  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), lock_far, lock);
+  return for_each_part(span_of(page_start(address), bytes + (address % kPageBytes)), serve, lock);
+}
+
+// For a call that must know before it changes anything. The kernel may forbid even the locks that there are.
+bool MemoryCalls::may_lock_more(uint32_t count) const {
+  return (count == 0 || arena_.may_lock(count)) && arena_.kernel_would_lock(count);
+}
+
+long MemoryCalls::lock_far(const Region& region, int flags) {
+  arena_.set_locked(region.pages, true);
+  const long result = arena_.on_pages(SYS_mlock2, region.pages, flags);
+  if (result < 0 && !region.usage.locked) unlock_far(region.pages);
+  return result;
 }
 
 long MemoryCalls::munlock(uintptr_t address, size_t bytes) {

@@ -54,6 +54,8 @@ class MemoryCalls {
   long move_local_mapping(const Span& from, const Span& to, int flags);
   long protect_far(const Region& region, int protection);
   long advise_far(const Region& region, int advice);
+  [[nodiscard]] bool may_lock_more(uint32_t count) const;
+  long lock_far(const Region& region, int flags);
   long unlock_far(PageRange pages);
 
   long remap_far(const Span& from, const Span& to, int flags, Usage usage);

@@ -18,6 +18,12 @@ std::optional<PageRange> find_free_beside(const RegionMap& regions, uint32_t cou
   return is_beside(top) ? top : PageRange{room->first, count};
 }
 
+// Whether Linux could have both in one mapping.
+bool are_alike(Usage one, Usage other) {
+  return one.kind == other.kind && one.protection == other.protection && one.locked == other.locked &&
+         one.kept_from_child == other.kept_from_child && one.wiped_in_child == other.wiped_in_child;
+}
+
 bool flags_are_valid(int flags, bool resizing) {
   if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;
   if (flags != 0 && (flags & MREMAP_MAYMOVE) == 0) return false;
@@ -51,9 +57,8 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
     return static_cast<long>(address);
   }
   const Span kept = span_of(address, std::min(from.bytes, to.bytes));
-  const bool mixed = arena_.regions().any_of(kept.inside, [&](const Region& region) {
-    return region.usage.kind != usage.kind || region.usage.protection != usage.protection;
-  });
+  const bool mixed = arena_.regions().any_of(
+      kept.inside, [&](const Region& region) { return !are_alike(region.usage, usage); });
   if (mixed || arena_.is_filled_ahead(kept.inside) || (kept.bytes != 0 && !kept.wholly_inside()))
     return -EFAULT;
 
@@ -71,6 +76,8 @@ long MemoryCalls::remap_foreign(const Span& from, const Span& to, int flags) {
 
 long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage usage) {
   if (from.bytes == 0) return -EINVAL;
+  const auto added = static_cast<uint32_t>(std::min<size_t>(to.bytes - from.bytes, kArenaBytes) / kPageBytes);
+  if (usage.locked && !may_lock_more(added)) return -EAGAIN;
   Span destination = to;
   if ((flags & MREMAP_FIXED) == 0) {
     if (to.bytes > kArenaBytes) return -ENOMEM;
@@ -94,7 +101,11 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
   const long result =
       has_contents ? relocate(from, destination, flags, usage.protection)
                    : mmap(destination.address, destination.bytes, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0);
-  if (result >= 0) take_on(destination, usage);
+  if (result >= 0) {
+    if (usage.locked) unlock_far(from.inside);
+    take_on(destination, usage);
+    usage.locked = false;
+  }
   if (result < 0 || (flags & MREMAP_DONTUNMAP) != 0) protect_and_lock(from, usage);
   if (result >= 0 && usage.protection == PROT_NONE) arena_.discard(from.inside);
   return result < 0 ? result : static_cast<long>(destination.address);
@@ -133,7 +144,10 @@ void MemoryCalls::protect_and_lock(const Span& span, Usage usage) {
   if (const long result = mprotect(span.address, span.bytes, usage.protection); result < 0) {
     stop_program({"cannot protect a moved mapping: ", cause_of(result)});
   }
-  if (usage.locked) mlock(span.address, span.bytes, 0);
+  if (!usage.locked) return;
+  const int flags = (usage.protection & PROT_READ) != 0 ? 0 : MLOCK_ONFAULT;
+  if (span.outside()) mlock(span.address, span.bytes, flags);
+  arena_.regions().for_each(span.inside, [&](const Region& region) { lock_far(region, flags); });
 }
 
 // Gives new pages the attributes of the mapping that they continue.

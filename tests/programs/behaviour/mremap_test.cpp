@@ -1,5 +1,7 @@
 #include <sys/resource.h>
 
+#include <fstream>
+
 #include "support/paged.h"
 
 namespace behaviour {
@@ -11,6 +13,30 @@ Bytes remap(Bytes from, size_t size, int flags, void* to = nullptr) {
   void* start = mremap(from.data(), from.size(), size, flags, to);
   must(reinterpret_cast<long>(start));
   return bytes_at(start, size);
+}
+
+// A figure of /proc/self/status.
+size_t status_bytes(const std::string& key) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word && word != key;) continue;
+  size_t kib = 0;
+  status >> kib;
+  return kib << 10;
+}
+
+// The errno of a call that maps memory, or zero.
+int error_under_limit(int resource, size_t bytes, const std::function<void*()>& call) {
+  rlimit before{};
+  must(getrlimit(resource, &before));
+  const rlimit lowered{.rlim_cur = bytes, .rlim_max = before.rlim_max};
+  must(setrlimit(resource, &lowered));
+  const int error = call() == MAP_FAILED ? errno : 0;
+  must(setrlimit(resource, &before));
+  return error;
+}
+
+void* move_over(Bytes from, Bytes to) {
+  return mremap(from.data(), from.size(), to.size(), MREMAP_MAYMOVE | MREMAP_FIXED, to.data());
 }
 
 TEST_P(Mremap, GrowsByMoving) {
@@ -118,6 +144,80 @@ TEST_P(Mremap, KeepsUntouchedAndSharedPagesAmongOthers) {
   expect_paged(pages(block, 0, 40), 1, origin);
   advise(block, MADV_DONTNEED);
   expect_paged(block, kZeros);
+}
+
+// Whether Linux itself keeps the destination of a refused call depends on its version.
+
+TEST(RefusedMremap, OfALocalMappingKeepsTheDestination) {
+  if (!runs_far()) return;
+  const Bytes target = map_filled(2 * kMiB, 2);
+  const Bytes local = map(kMiB, kReadWrite, MAP_32BIT);
+  fill(local, 1);
+  EXPECT_EQ(error_under_limit(RLIMIT_AS, status_bytes("VmSize:"), [&] { return move_over(local, target); }),
+            ENOMEM);
+  protect(pages(local, 1), PROT_READ);
+  EXPECT_FAILS(move_over(local, target), EFAULT);
+  EXPECT_HOLDS(local, 1);
+  unmap(local);
+  EXPECT_FAILS(move_over(local, target.first(kMiB)), EFAULT);
+  expect_paged(target, 2);
+}
+
+TEST(RefusedMremap, UnderALimitOnDataKeepsTheDestination) {
+  if (!runs_far()) return;
+  const Bytes source = map_filled(kMiB, 1);
+  const Bytes target = map_filled(16 * kMiB, 2);
+  protect(target, PROT_READ);
+  const size_t limit = status_bytes("VmData:") + (8 * kMiB);
+  EXPECT_EQ(error_under_limit(RLIMIT_DATA, limit, [&] { return move_over(source, target); }), ENOMEM);
+  EXPECT_HOLDS(target, 2);
+  expect_paged(source, 1);
+}
+
+TEST(RefusedMremap, UnderALimitOnLocksKeepsTheLockAndTheDestination) {
+  if (!runs_far()) return;
+  constexpr uid_t kNobody = 65534;
+  if (geteuid() == 0) must(setuid(kNobody));  // Root has no such limit.
+  const Bytes source = map_filled(4 * kPage, 1);
+  const Bytes target = map_filled(16 * kPage, 2);
+  must(mlock(source.data(), source.size()));
+  const auto map_locked = [&] {
+    return mmap(target.data(), target.size(), kReadWrite, kAnonymous | MAP_FIXED | MAP_LOCKED, -1, 0);
+  };
+  ASSERT_EQ(error_under_limit(RLIMIT_MEMLOCK, 8 * kPage, [&] { return move_over(source, target); }), EAGAIN);
+  ASSERT_EQ(error_under_limit(RLIMIT_MEMLOCK, 8 * kPage, map_locked), EAGAIN);
+  EXPECT_EQ(status_bytes("VmLck:"), source.size());
+  EXPECT_HOLDS(source, 1);
+  EXPECT_HOLDS(target, 2);
+}
+
+TEST(LockedMremap, GrowsLockedOrFails) {
+  const Bytes block = map_filled(kMiB, 1);
+  must(mlock(block.data(), block.size()));
+  const bool grown = mremap(block.data(), block.size(), 7 * kMiB, MREMAP_MAYMOVE) != MAP_FAILED;
+  EXPECT_EQ(status_bytes("VmLck:"), grown ? 7 * kMiB : kMiB);
+}
+
+TEST(LockedMremap, TakesTheLockAlong) {
+  for (const int protection : {kReadWrite, PROT_READ, PROT_NONE}) {
+    const Bytes block = map_filled(kMiB, 1);
+    must(mlock(block.data(), block.size()));
+    protect(block, protection);
+    const Bytes moved = remap(block, block.size(), MREMAP_MAYMOVE | MREMAP_DONTUNMAP);
+    EXPECT_EQ(madvise(block.data(), block.size(), MADV_DONTNEED), 0);
+    EXPECT_FAILS(madvise(moved.data(), moved.size(), MADV_DONTNEED), EINVAL);
+    protect(moved, kReadWrite);
+    EXPECT_HOLDS(moved, 1, block.data());
+    unmap(moved);
+  }
+}
+
+TEST(MixedMremap, DoesNotGrowWhatLinuxKeepsInTwoMappings) {
+  for (const int advice : {MADV_NORMAL, MADV_DONTFORK, MADV_WIPEONFORK}) {
+    const Bytes block = map_filled(2 * kPage, 1);
+    must(advice == MADV_NORMAL ? mlock(&block[kPage], kPage) : madvise(&block[kPage], kPage, advice));
+    EXPECT_FAILS(mremap(block.data(), block.size(), kMiB, MREMAP_MAYMOVE), EFAULT);
+  }
 }
 
 TEST(LargeMremap, MovesMoreThanTheQuota) {
