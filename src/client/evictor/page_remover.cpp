@@ -128,10 +128,11 @@ void PageRemover::carry_out(channel::Channel& channel) {
 // Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
 void PageRemover::settle(size_t staged_count) {
   // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
-  sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK);
+  // If it fails, the test finds such a write too.
+  const bool waited = sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK) == 0;
+  if (waited && !kernel_held_pages_.are_possible()) return;
   // The first test is of the whole area, which thereby stays one mapping.
-  if (kernel_held_pages_.are_possible() && KernelHeldPages::any_among(staging_, kStagingBytes) != Answer::no)
-    return_held(0, staged_count);
+  if (KernelHeldPages::any_among(staging_, kStagingBytes) != Answer::no) return_held(0, staged_count);
 }
 
 // Puts back those of the staged pages that the kernel holds, and a few of their neighbours.

@@ -15,6 +15,7 @@
 #include "base/mapping.h"
 #include "client/evictor/staying_pages.h"
 #include "client/os/move_pages.h"
+#include "client/os/seccomp.h"
 
 namespace farfence::client {
 namespace {
@@ -51,6 +52,19 @@ class PageRemoverTest : public testing::Test {
       if (ordered.outcome == channel::Outcome::gone) report += copied == 0 ? '.' : copied;
     }
     return report;
+  }
+
+  // Returns the end to read from.
+  [[nodiscard]] Fd hold_in_pipe(Page index) const {
+    uffdio_register registration{.range = {reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes},
+                                 .mode = UFFDIO_REGISTER_MODE_WP};
+    EXPECT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
+    std::array<int, 2> ends{};
+    EXPECT_EQ(pipe(ends.data()), 0);
+    const Fd writer(ends[1]);
+    const iovec range{page(index), 1};
+    EXPECT_EQ(vmsplice(writer.get(), &range, 1, 0), 1);
+    return Fd(ends[0]);
   }
 
   void report_removals() { channel_.as<channel::Channel>()->removals.reported = true; }
@@ -151,21 +165,24 @@ TEST_F(PageRemoverTest, MovesPagesThatForkOnceShared) {
 // them.
 TEST_F(PageRemoverTest, KeepsAPageThatTheKernelHoldsUntilItLetsGo) {
   remover_.kernel_held_pages().open("/nowhere");
-  uffdio_register registration{.range = {reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes},
-                               .mode = UFFDIO_REGISTER_MODE_WP};
-  ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  const Fd reader(ends[0]);
-  const Fd writer(ends[1]);
-  const iovec range{page(2), 1};
-  ASSERT_EQ(vmsplice(writer.get(), &range, 1, 0), 1);
+  const Fd reader = hold_in_pipe(2);
   EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "==");
   *page(2) = 'x';
   char seen = 0;
   ASSERT_EQ(read(reader.get(), &seen, 1), 1);
   EXPECT_EQ(seen, 'x');
   EXPECT_EQ(carry_out({{Action::move, {2, 2}}}), "cd");
+}
+
+// Here the pipe stands for a write to /proc/PID/mem.
+TEST_F(PageRemoverTest, TestsThePagesIfItCannotWaitForADebuggersWrite) {
+  const Fd reader = hold_in_pipe(2);
+  const std::jthread confined([this] {
+    SeccompProgram filter(SECCOMP_RET_ALLOW);
+    filter.add(SYS_madvise, failing_with(EPERM), {equals(lower_half(2), MADV_DONTFORK)});
+    ASSERT_EQ(filter.install(SECCOMP_RET_ALLOW, 0), 0);
+    EXPECT_EQ(carry_out({{Action::move, {2, 1}}}), "=");
+  });
 }
 
 class MovePagesTest : public PageRemoverTest {
