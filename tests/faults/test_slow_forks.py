@@ -28,7 +28,8 @@ print(time.monotonic() - began, flush=True)
 MAPPING_BESIDE_A_FORK = FILL + """
 libc = ctypes.CDLL(None)
 libc.malloc.restype = ctypes.c_void_p
-forker = threading.Thread(target=lambda: libc.fork() or os._exit(0))
+arguments = {"fork": (), "forkpty": (ctypes.byref(ctypes.c_int()), None, None, None), "daemon": (1, 1)}
+forker = threading.Thread(target=lambda: libc[sys.argv[2]](*arguments[sys.argv[2]]) or os._exit(0))
 longest, last = 0, time.monotonic()
 forker.start()
 while True:
@@ -77,15 +78,18 @@ while True:
 """
 
 
-def start_filled(rig, script, mib):
-    program = rig.start([sys.executable, "-c", script, mib], limit="16M")
+def start_filled(rig, script, mib, *words):
+    program = rig.start([sys.executable, "-c", script, mib, *words], limit="16M")
     assert next_line(program) == "ready"
     return program
 
 
-def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig):
+@pytest.mark.parametrize("function", [
+    "fork", "forkpty",
+    pytest.param("daemon", marks=pytest.mark.known_bug("daemon-holds-up-allocations", shows="an allocation waited"))])
+def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function):
     rig = make_rig(donors=3)
-    program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64)
+    program = start_filled(rig, MAPPING_BESIDE_A_FORK, 64, function)
     rig.cut(["donor1"], ["donor2"])
     rig.kill("donor0")
     rig.await_problem("SINGLE_COPY")

@@ -3,6 +3,7 @@
 // private anonymous mappings and the program break are far. The program keeps its allocator.
 #include <dlfcn.h>
 #include <malloc.h>
+#include <pty.h>
 
 #include <cstdarg>
 #include <mutex>
@@ -31,6 +32,7 @@ constinit ProgramBreak program_break;
 constinit ZeroedPurges zeroed_purges;
 constinit decltype(&malloc_trim) next_malloc_trim = nullptr;
 constinit decltype(&fork) next_fork = nullptr;
+constinit decltype(&forkpty) next_forkpty = nullptr;
 
 bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   const uintptr_t last_byte = call.arguments[0] + call.arguments[1] - 1;
@@ -129,7 +131,15 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
   next_fork = reinterpret_cast<decltype(&fork)>(dlsym(RTLD_NEXT, "fork"));
+  next_forkpty = reinterpret_cast<decltype(&forkpty)>(dlsym(RTLD_NEXT, "forkpty"));
   find_identity_functions();
+}
+
+// By the time of the system call, libc and the program's allocator have taken every lock of malloc.
+bool prepare_to_fork() {
+  if (await_repairs(*own_attachment)) return true;
+  errno = ENOMEM;
+  return false;
 }
 
 }  // namespace
@@ -141,12 +151,15 @@ extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
   return next_malloc_trim(heap_is_far ? std::max(pad, kTopPadBytes) : pad);
 }
 
-// By the time of the system call, libc and the program's allocator have taken every lock of malloc.
 extern "C" [[gnu::visibility("default")]] pid_t fork() noexcept {
   using namespace farfence::client;
-  if (await_repairs(*own_attachment)) return next_fork();
-  errno = ENOMEM;
-  return -1;
+  return prepare_to_fork() ? next_fork() : -1;
+}
+
+extern "C" [[gnu::visibility("default")]] int forkpty(int* master, char* name, const termios* settings,
+                                                      const winsize* size) noexcept {
+  using namespace farfence::client;
+  return prepare_to_fork() ? next_forkpty(master, name, settings, size) : -1;
 }
 
 extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, stack_t* old) noexcept {
