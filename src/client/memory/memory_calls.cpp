@@ -147,7 +147,12 @@ long MemoryCalls::protect_far(const Region& region, int protection) {
   if (protection == region.usage.protection && protection != kReadWrite) return 0;
   if (is_for_code(protection) && !region.usage.backed) {
     const Span span = span_of(region.pages);
-    return std::min(0L, mmap(span.address, span.bytes, protection, kAnonymous | MAP_FIXED, -1, 0));
+    const long result = mmap(span.address, span.bytes, protection, kAnonymous | MAP_FIXED, -1, 0);
+    if (result < 0) return result;
+    Usage usage = region.usage;
+    usage.protection = protection;
+    take_on(span, usage);
+    return 0;
   }
   return arena_.protect(region.pages, protection) == FARFENCE_OK ? 0 : -ENOMEM;
 }

@@ -94,6 +94,17 @@ TEST_P(Mlock, PagesLeaveOnceUnlockedThoughNotWritable) {
   }
 }
 
+TEST(WritableCode, KeepsItsAdviceAboutForks) {
+  for (const int advice : {MADV_WIPEONFORK, MADV_DONTFORK}) {
+    const Bytes code = map(kMiB, PROT_NONE);
+    advise(code, advice);
+    protect(code, kReadWrite | PROT_EXEC);
+    fill(code, 1);
+    EXPECT_TRUE(succeeds(start_child(
+        [&] { EXPECT_TRUE(advice == MADV_DONTFORK ? read_faults(code) : mismatch(code, kZeros).empty()); })));
+  }
+}
+
 TEST(WritableCode, BeyondTheQuotaWorksOrStopsLoudly) {
   const Bytes block = map_filled(kBeyondQuota, 1);
   protect(block, kReadWrite | PROT_EXEC);
