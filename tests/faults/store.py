@@ -2,11 +2,13 @@
 
 import collections
 import contextlib
+import ctypes
 import os
 import random
 import struct
 
 PAGE = 4096
+PEERS = 1024
 OWNERS = PAGE
 COPY_RECORDS = OWNERS + 4096 * 128
 BODIES = COPY_RECORDS + PAGE
@@ -48,6 +50,12 @@ def holdings(path):
     return {"draining": draining, "copies": copies}
 
 
+def peers(path):
+    """The addresses of the other donors that it remembers, as numbers."""
+    with open(path, "rb") as file:
+        return set(struct.unpack("120Q", os.pread(file.fileno(), 120 * 8, PEERS))) - {0}
+
+
 def overwrite(path, offsets, size=8):
     """Returns the rubbish that it wrote at each offset."""
     dice = random.Random(1)
@@ -87,6 +95,24 @@ def swap_pages(path):
                 contents = os.pread(file.fileno(), size, here), os.pread(file.fileno(), size, there)
                 os.pwrite(file.fileno(), contents[0], there)
                 os.pwrite(file.fileno(), contents[1], here)
+
+
+def unsalt_pages(path):
+    """Gives every page its checksum of format 1, which is valid in any body and tenancy."""
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64), ctypes.c_uint64
+    with open(path, "r+b") as file:
+        for label, page in slots(path, 1):
+            version, seal = struct.unpack("Q16s8x", os.pread(file.fileno(), LABEL_BYTES, label))
+            sealed = os.pread(file.fileno(), PAGE, page) + seal
+            checksum = xxh3(struct.pack("Q", xxh3(sealed, len(sealed), 0)), 8, version)
+            offset = (label - BODIES) % BODY_BYTES // LABEL_BYTES
+            os.pwrite(file.fileno(), struct.pack("Q16sQ", version, seal, (checksum + offset) % 2**64), label)
+
+
+def forge_pages(path):
+    overwrite(path, [page for _, page in slots(path, 1)])
+    unsalt_pages(path)
 
 
 DAMAGE = {

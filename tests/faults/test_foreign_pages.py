@@ -43,10 +43,20 @@ def places_in_use(rig):
         return {store.place_of_body(check) for _, check in store.records(file) if check & NO_BODY != NO_BODY}
 
 
-def bodies_of_an_ended_program(rig, host):
-    """As a backup of donor0 has them. Their versions are later than any that the test goes on to use."""
+def add_later_host(rig):
+    """Its versions are later than any of host0's. Returns its index."""
+    rig.add_host(cache="64M")
+    rig.await_health()
+    return 1
+
+
+def bodies_of_an_ended_program(rig, host, salted=True):
+    """As a backup of donor0 has them. Without salt they stand for those whose tenancy matches by ill luck."""
     program = writer(rig, host, *["1 1"] * 6)
-    with open(rig.store("donor0"), "rb") as file:
+    backup = rig.copy_store("donor0")
+    if not salted:
+        store.unsalt_pages(backup)
+    with open(backup, "rb") as file:
         bodies = {place: os.pread(file.fileno(), store.BODY_BYTES, place) for place in places_in_use(rig)}
     program.kill()
     rig.wait_for(lambda status: status["committed_bytes"] == 0)
@@ -78,11 +88,8 @@ def check_donor0_alone(rig, program):
 
 
 def test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places(make_rig):
-    """The backup is of the same host, whose versions began again when it rebooted."""
     rig = make_rig(donors=2, donor_mib=56)
-    bodies = bodies_of_an_ended_program(rig, 0)
-    rig.restart("host0", empty=True)
-    rig.await_health()
+    bodies = bodies_of_an_ended_program(rig, add_later_host(rig), salted=False)
     program = writer(rig, 0, "2 16")
     rig.kill("donor0", signal_number=signal.SIGTERM)
     revive_donor0(rig)
@@ -91,9 +98,22 @@ def test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places(
     check_donor0_alone(rig, program)
 
 
+def test_a_donor_that_starts_on_pages_from_before_a_reboot_does_not_count_them(make_rig):
+    """It was killed just after a backup overwrote its store."""
+    rig = make_rig(donors=2, donor_mib=56)
+    bodies = bodies_of_an_ended_program(rig, 0, salted=False)
+    rig.restart("host0", empty=True)
+    rig.await_health()
+    program = writer(rig, 0, "2 1")
+    rig.kill("donor0")
+    restore(rig, bodies)
+    revive_donor0(rig)
+    check_donor0_alone(rig, program)
+
+
 def test_a_donor_that_starts_on_another_hosts_pages_does_not_count_them(make_rig):
-    rig = make_rig(donors=2, hosts=2, donor_mib=56)
-    bodies = bodies_of_an_ended_program(rig, 1)
+    rig = make_rig(donors=2, donor_mib=56)
+    bodies = bodies_of_an_ended_program(rig, add_later_host(rig))
     program = writer(rig, 0, "2 1")
     rig.kill("donor0")
     restore(rig, bodies)
