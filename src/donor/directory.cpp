@@ -56,6 +56,13 @@ std::vector<Address> Directory::worth_remembering() const {
   return addresses;
 }
 
+bool Directory::on_introduction(Address address) {
+  const std::lock_guard lock(mutex_);
+  if (peers_.contains(address) || find_or_add(address) == nullptr) return false;
+  next_due_ = {};
+  return true;
+}
+
 void Directory::on_heartbeat(const Entry& from, Instant now) {
   const std::lock_guard lock(mutex_);
   Peer* peer = find_or_add(from.address);

@@ -45,6 +45,8 @@ class Directory {
   [[nodiscard]] std::vector<Address> worth_remembering() const;
 
   void add_seed(Address address);
+  // From a host. Returns whether a heartbeat is now due.
+  bool on_introduction(Address address);
   void on_heartbeat(const Entry& from, Instant now);
   void on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> hearsay, Instant now);
   // False if it was not known. A seed is still called, since a donor that starts there may know of no other.

@@ -148,6 +148,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->yields != 0});
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
     others_extents = demand_.note(caller, beat->extents);
+    exchange.wants_tick = directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
     directory_.on_heartbeat({address, beat->name}, exchange.now);
   } else {
@@ -157,6 +158,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   const Directory::Listing listing = directory_.listing(beat->directory_digest);
   const wire::DonorInfo info{.name = config_.name,
                              .failure_domain = config_.failure_domain,
+                             .listens_at = config_.address,
                              .identity = store_.identity(),
                              .directory_digest = listing.digest,
                              .capacity_extents = store_.capacity_extents(),

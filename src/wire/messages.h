@@ -111,11 +111,13 @@ struct Heartbeat {
   uint64_t extents = kNotCounted;  // Likewise, all that are committed.
   uint64_t copies_repaired = 0;    // Since the daemon started.
   uint64_t directory_digest = 0;   // From the last reply. While it matches, the addresses are left out.
+  Address other_donor;             // Hosts: one that is up, if any. It counts as hearsay.
 };
 
 struct DonorInfo {
   Name name;
   Name failure_domain;
+  Address listens_at;
   uint64_t identity = 0;  // Of the store. Another identity at the same address means that the store is gone.
   uint64_t directory_digest = 0;
   uint32_t capacity_extents = 0;  // Below what was configured while the donor is short of memory.

@@ -79,6 +79,8 @@ class Fleet final : private Trials::Surroundings {
   void note_work(DonorIndex donor) { trials_.note_work(donor); }
   // It has refused a write to a copy that it had granted.
   void note_out_of_memory(DonorIndex donor, Instant now);
+  // It has served a wrong page with a right checksum.
+  void note_forgery(DonorIndex donor, Instant now);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
   [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
   [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
@@ -163,6 +165,8 @@ class Fleet final : private Trials::Surroundings {
     CopyRegister copies;
     std::map<DonorIndex, Instant> cuts;  // When each other donor last failed to pull from it.
     uint64_t directory_digest = 0;
+    Address listens_at;           // As it last said. This host may know it by an alias.
+    size_t next_introduced = 0;   // To it, by index.
     uint64_t others_extents = 0;  // As it last said.
     uint64_t extents_told = 0;    // This host's, in the last heartbeat.
     uint64_t ended_boot = 0;      // The one by which it knew this host.
@@ -190,6 +194,8 @@ class Fleet final : private Trials::Surroundings {
   void try_aliases();
   Instant call_lost_seeds(Instant now);
   void on_directory(size_t count, wire::Reader reader);
+  void look_for_stranger(DonorIndex to, std::span<const Address> listed, Instant now);
+  Address next_introduction(DonorIndex to);
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info, uint64_t generation);
   bool may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);

@@ -80,7 +80,8 @@ Instant Fleet::watch(DonorIndex index, bool yields, Instant now) {
               .unsafe_extents = unsafe_extents(),
               .extents = restoring_ ? wire::kNotCounted : extents,
               .copies_repaired = copies_repaired_,
-              .directory_digest = donor.directory_digest});
+              .directory_digest = donor.directory_digest,
+              .other_donor = next_introduction(index)});
     }
   }
   const Instant silent_since =
@@ -183,7 +184,28 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
   donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;
+  donors_[asked].listens_at = info->listens_at;
   on_directory(header.count, reader);
+  if (header.count != 0) look_for_stranger(asked, reader.take<Address>(header.count), now);
+}
+
+// A donor that its list lacks is introduced next, and at once.
+void Fleet::look_for_stranger(DonorIndex to, std::span<const Address> listed, Instant now) {
+  for (size_t other = 0; other < view_.size(); ++other) {
+    if (!view_[other].up() || std::ranges::binary_search(listed, donors_[other].listens_at)) continue;
+    donors_[to].next_introduced = other;
+    return donors_[to].pulse.hurry(now);
+  }
+}
+
+// Donors rescue only among those that they know, and their seeds may not lead to all. So each heartbeat names
+// another that is up, in turn.
+Address Fleet::next_introduction(DonorIndex to) {
+  for (size_t left = view_.size(); left != 0; --left) {
+    const size_t other = donors_[to].next_introduced++ % view_.size();
+    if (other != to && view_[other].up()) return donors_[other].listens_at;
+  }
+  return {};
 }
 
 void Fleet::on_directory(size_t count, wire::Reader reader) {

@@ -45,6 +45,11 @@ Inquest::Question Inquest::question_for(Extent extent, const Copy& target, uint6
     std::ranges::shuffle(sources, std::minstd_rand(turn + 1));
     sources.resize(wire::kMaxSources);
   }
+  // A copy that leaves fills its successor. Otherwise both that remain would rest on one donor's word.
+  std::ranges::stable_partition(sources, [&](const Copy& copy) {
+    const DonorView& donor = map_.view()[copy.donor()];
+    return copy.complete && !donor.ailing() && (donor.draining || copy.id() == map_.leaving(extent));
+  });
   return question;
 }
 

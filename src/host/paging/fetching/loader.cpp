@@ -184,8 +184,10 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
   for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
     const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
     std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
-    reply.items.push_back(
-        {item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain)});
+    const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
+    const bool forged =
+        sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum;
+    reply.items.push_back({item, genuine, forged});
   }
 }
 
@@ -202,7 +204,7 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
     } else if (item.version != context_.table.version(item.tag)) {
       continue;
     } else if (!item.genuine) {
-      on_forgery(item.tag);
+      on_forgery(item, now);
     } else {
       claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
     }
@@ -233,8 +235,10 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
   }
 }
 
-void Loader::on_forgery(Page page) {
-  Load* const load = load_of(page);
+void Loader::on_forgery(const OpenedReply::Item& item, Instant now) {
+  const Copy* copy = context_.map.find(extent_of(item.tag), item.copy);
+  if (item.forged && copy != nullptr) context_.fleet.note_forgery(copy->donor(), now);
+  Load* const load = load_of(item.tag);
   if (load == nullptr || !std::exchange(load->mend, true))
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
 }
