@@ -360,7 +360,7 @@ bool Donor::forget_host(const CallerId& id, Instant now) {
   if (hears(id, now) && store_.count_copies(id) != 0) return false;
   store_.forget(id);
   sightings_.forget(id);
-  progress_.forget(id);
+  progress_.forget(id, now);
   demand_.forget(id);
   frees_.forget(id);
   return true;

@@ -43,9 +43,10 @@ class HostProgress {
     }
   }
 
-  void forget(const CallerId& id) {
+  // It passes for coping until the other donors have been told too, or their offers would bring it back.
+  void forget(const CallerId& id, Instant now) {
     const std::lock_guard lock(mutex_);
-    hosts_.erase(id);
+    hosts_[id] = {.copes_until = now + wire::kHostAwayAfter};
   }
 
   [[nodiscard]] wire::HostState state_of(const CallerId& id, Instant now) const {

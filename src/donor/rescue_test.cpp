@@ -81,6 +81,18 @@ TEST_F(RescueTest, ADonorThatKnowsAnEarlierBootTakesOneAndKeepsItWhenTheHostRetu
   EXPECT_EQ(read(2, rescues().at(0).second, 0).version, 9);
 }
 
+TEST_F(RescueTest, AnOfferFromADonorThatIsToldLastDoesNotBringBackAForgottenHost) {
+  hold(0, {9});
+  hold(1, {9});
+  run_for(wire::kHostAwayAfter);
+  for (const uint32_t node : {2, 1, 0}) {
+    EXPECT_TRUE(nodes[node]->donor.forget_host(caller, now));
+    run_for(2s);
+  }
+  run_for(60s);
+  for (const auto& node : nodes) EXPECT_TRUE(node->store->owners().empty());
+}
+
 TEST_F(RescueTest, AHostIsLeftToItselfWhileAnyDonorSeesItCope) {
   hold(0, {9});
   beat_for(60s, 0);
