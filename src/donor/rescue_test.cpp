@@ -59,6 +59,22 @@ class WideRescueTest : public RescueTest {
   WideRescueTest() : RescueTest(7) {}
 };
 
+class HalfUpgradedRescueTest : public RescueTest {
+ protected:
+  HalfUpgradedRescueTest() : RescueTest(7, 2) {}
+};
+
+TEST_F(HalfUpgradedRescueTest, AnEarlierReleasesPagesGoOnlyToStoresThatItCanRead) {
+  for (uint64_t extent = 1; extent <= 8; ++extent) {
+    ask(0, Kind::grant, 1, wire::Grant{extent * kExtent, wire::kFullCeiling},
+        wire::GrantItem{.copy = extent});
+    write(0, extent, 0, 9);
+  }
+  run_for(60s);
+  EXPECT_EQ(rescues().size(), 8);
+  EXPECT_EQ(nodes[1]->store->count_copies(caller), 8);
+}
+
 TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   hold(0, {9});
   run_for(60s);

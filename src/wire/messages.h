@@ -188,7 +188,7 @@ struct Absentee {
   Name name;
   uint64_t boot = 0;
   uint32_t home = 0;
-  uint32_t unused = 0;
+  uint32_t needs_format_1 = 0;  // Not zero if its release can read no other store.
 };
 
 // As one donor sees it. Where donors differ, the later of these counts.

@@ -28,9 +28,6 @@ void write_headers(layout::Front& front, const layout::Header& header) {
   }
 }
 
-// Hosts of the releases that wrote format 1 name no home.
-bool is_of_earlier_release(const OwnerSummary& owner) { return owner.home == 0 && owner.copies != 0; }
-
 Status check_page(const PageItem& item, const SealedPage& page) {
   if (item.offset >= kExtentPages || item.version == 0) return Status::malformed;
   return page_checksum(page, item.version) == page.checksum ? Status::ok : Status::bad_checksum;
@@ -68,7 +65,8 @@ Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& option
   if (header.format_version == layout::kFormatVersion) return store;
 
   // Only a donor of the earlier release can serve that release's programs, so it must be able to come back.
-  if (const auto owners = store->owners(); std::ranges::any_of(owners, is_of_earlier_release)) {
+  if (const auto owners = store->owners();
+      std::ranges::any_of(owners, &OwnerSummary::is_of_earlier_release)) {
     spdlog::warn("the store has pages of an earlier release's hosts, so it keeps format version {}",
                  header.format_version);
     // That release lists rescues without noting it.

@@ -20,6 +20,9 @@ struct OwnerSummary {
   uint64_t boot = 0;
   uint32_t copies = 0;
   uint32_t home = 0;
+
+  // In a store of format 1. Hosts of the releases that wrote it name no home.
+  [[nodiscard]] bool is_of_earlier_release() const { return home == 0 && copies != 0; }
 };
 
 class Store {
@@ -40,6 +43,7 @@ class Store {
   static Result<std::unique_ptr<Store>> open(Medium& medium, const Options& options);
 
   [[nodiscard]] uint64_t identity() const { return identity_; }
+  [[nodiscard]] bool has_format_1() const { return has_format_1_; }
   [[nodiscard]] uint64_t generation() const { return pool_.generation(); }
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // Less than was configured while the medium has no room for more.
@@ -146,6 +150,7 @@ class Store {
   Medium& medium_;
   layout::Front& front_;
   const uint64_t identity_;
+  const bool has_format_1_ = front_.header.format_version == 1;
   const uint32_t configured_capacity_;
   std::atomic<uint32_t> lendable_ = 0;  // Less than was configured if the medium's limit is.
   uint32_t obtainable_ = 0;             // Less again if other programs have the memory. Under granting_.

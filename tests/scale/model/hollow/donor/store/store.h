@@ -29,6 +29,8 @@ struct OwnerSummary {
   uint64_t boot = 0;
   uint32_t copies = 0;
   uint32_t home = 0;
+
+  [[nodiscard]] bool is_of_earlier_release() const { return home == 0; }
 };
 
 // In the model, a caller's id is its node's number.
@@ -47,6 +49,7 @@ class Store {
     return exists(key) && filling(key) == nullptr;
   }
 
+  [[nodiscard]] static bool has_format_1() { return false; }
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] uint64_t generation() const { return identity_; }
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
