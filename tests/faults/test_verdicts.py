@@ -42,7 +42,8 @@ def test_two_donors_swap_addresses_during_a_repair(make_rig):
 def test_a_host_that_kept_one_donor_hears_the_rescuers_last(make_rig):
     rig = make_rig(donors=2)
     rig.clean_recorder()
-    beside, rescuer = rig.add_donor(), rig.add_donor()
+    # A move would otherwise pair it with donor0, and nobody could rescue that extent across the cut.
+    beside, rescuer = rig.add_donor(domain="donor0"), rig.add_donor()
     rig.await_health()
     rig.cut(["host0", beside], rig.others("host0", beside))
     destroy(rig, "donor0")

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from holder import Holder
-from local_cluster import wait_until
+from local_cluster import MiB, wait_until
 
 
 def ok_to_stop(cluster, donor):
@@ -115,11 +115,17 @@ def test_a_lost_host_is_told_from_the_machine_that_took_its_name(cluster, donors
     assert [problem["code"] for problem in status["problems"]] == ["HOST_DOWN"]
     new, old = status["hosts"]
     assert (new["name"], new["state"], old["name"]) == ("host0", "up", f"host0@{old['identity']}")
-    assert status["unverified_bytes"] == status["committed_bytes"] // 2 - new["committed_bytes"] > 0
+
+    def counts_the_old_hosts_extents(status):
+        """Either host may be in the middle of a move, and so have a third copy."""
+        copies = (status["committed_bytes"] - 2 * status["hosts"][0]["committed_bytes"]) // (4 * MiB)
+        return status["unverified_bytes"] == (copies + 1) // 2 * 4 * MiB > 0
+
+    cluster.wait_for(counts_the_old_hosts_extents)
     assert "is running" in cluster.cli("forget", "host0", "--force", check=False).stderr
     assert "--force" in cluster.cli("forget", old["name"], check=False).stderr
 
     cluster.cli("forget", old["identity"] if donors_restart else old["name"], "--force")
-    status = cluster.wait_for(lambda status: status["health"] == "ok")
-    assert status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"]
+    cluster.wait_for(lambda status: status["health"] == "ok" and
+                     status["committed_bytes"] == 2 * status["hosts"][0]["committed_bytes"])
     survivor.check()
