@@ -4,7 +4,7 @@
 
 **Cause.** Versions began again at each boot, so the old pages looked like writes that had overtaken the audit.
 
-**Fix.** A boot's versions begin at half the nanoseconds since 1970, which rise far faster than a host uses them. An earlier boot's pages are then merely outdated.
+**Fix.** Each daemon's versions begin no lower than half the nanoseconds since 1970, which rise far faster than a host uses them. An earlier boot's pages are then merely outdated.
 If the clock has gone back to before that boot, they are still shown up by their [tenancy](backups-pages-are-rescued.md), unless that matches by chance.
 
 **Rejected.** A count of boots in the top bits. It would be in `identity-dir`, which can come from a backup too.

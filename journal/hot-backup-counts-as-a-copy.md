@@ -8,7 +8,7 @@
 
 **Cost.** One hash when a body is handed out.
 
-**What is left,** by reading. Versions begin again at a reboot, so pages from before it can pass under records from after it. A backup that is read in order cannot pair those. It takes an old backup that is copied over a running donor, which is killed before its audits.
+Pages from before a reboot [needed another fix](earlier-boots-pages-pass-audits.md).
 The salt cannot have the boot, since a rescue outlasts one and its clones share its body.
 
 **Tests,** in `tests/faults/test_foreign_pages.py`: `test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used` and `test_a_donor_that_starts_on_another_hosts_pages_does_not_count_them`.

@@ -15,5 +15,8 @@ Donors freed every copy of the first machine's living programs. The second machi
 **What is left.** A twin with the same product UUID, or none, still destroys pages if their room is needed before the first machine returns. Donors then see just what a reboot shows them: the same messages from the newcomer, and silence from the
 old boot. So they must either use that room or never return a rebooted host's by themselves. Shelved copies are not rescued, and a donor's restart forgets their order. [Rescues](twin-frees-rescues.md) are shelved too.
 
+No further secret helps. Whatever outlasts a reboot is on the disk or in the firmware, and the twin has both. Waiting does not either, since a daemon may be away for any time.
+Only an operator's word after every reboot would, and that breaks the promise that a rebooted host's room returns.
+
 **Tests,** in `tests/faults/test_lookalikes.py`: `test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing`, and `test_a_twin_that_needs_all_the_room_frees_nothing`, which is expected to fail.
 `test_another_machine_at_the_same_address_frees_nothing` in `tests/faults/test_identity.py` has the product UUID.
