@@ -43,11 +43,12 @@ for _ in sys.stdin:
 """
 
 
-def await_rescue(rig):
+def await_rescue(rig, ended=frozenset()):
     """Until two living donors have the latest version of each page that any of them has, by their stores' bytes.
 
     No two copies need be alike: each of the host's own may have missed a write that the other has. And what the
     host freed just before it went may vanish later. If any other page does, its program's last reading shows that.
+    `ended` has the tickets of an earlier boot, which a donor may keep on its shelf.
     """
     def is_safe(copies):
         if len(copies) < 2:
@@ -57,7 +58,7 @@ def await_rescue(rig):
 
     def rescued():
         held = [store.extents(rig.store(donor)) for donor in rig.donors if donor in rig.alive()]
-        extents = set().union(*held)
+        extents = set().union(*held) - ended
         return extents and all(is_safe([each[ticket] for each in held if ticket in each]) for ticket in extents)
 
     wait_until(rescued, PATIENCE, what="donors to rescue every extent")
@@ -226,11 +227,12 @@ def test_a_donor_that_missed_the_hosts_reboot_takes_rescues(make_rig):
     earlier.finish()
     rig.restart("host0", empty=True)
     wait_until(lambda: [view["state"] for view in rig.node("host0").get("donors", [])].count("up") == 2)
+    ended = {ticket for donor in rig.donors for ticket in store.extents(rig.store(donor))}
     rig.clean_recorder(size=48 * MiB)
     rig.kill("host0")
     rig.start_node("donor2")
     destroy(rig, "donor0")
-    await_rescue(rig)
+    await_rescue(rig, ended)
     destroy(rig, "donor1")
     for node in "donor0", "donor1", "host0":
         rig.start_node(node)
