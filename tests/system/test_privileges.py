@@ -2,11 +2,12 @@
 
 import os
 import re
+import sys
 from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import execute, wait_until
 from test_library import python
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -125,3 +126,10 @@ def test_it_follows_a_change_that_comes_while_it_looks(cluster):
     assert program.stdout.readline() == "changed\n"
     tracer.kill()
     await_status(evictor, *UNPRIVILEGED)
+
+
+@pytest.mark.known_bug("seteuid-breaks-exec", shows="real and effective ids differ")
+def test_a_program_that_has_lowered_its_effective_group_can_start_another(cluster):
+    script = "import os; os.setegid(4101); os.execv('/bin/true', ['true'])"
+    result = execute([*cluster.prefix(), sys.executable, "-c", script], check=False)
+    assert result.returncode == 0, result.stderr

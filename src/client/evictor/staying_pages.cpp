@@ -2,52 +2,62 @@
 // awaited.
 #include "client/evictor/staying_pages.h"
 
+#include <array>
+
 #include "client/os/message.h"
 #include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
 
-constexpr size_t kCountsBytes = size_t{kArenaPages} * sizeof(Word);
+// Each page has a count. They are mapped a table at a time, as needed, since RLIMIT_DATA counts them.
+constexpr uint32_t kTablePages = 1 << 16;
 
-constinit std::atomic<Word*> counts = nullptr;  // One for each page. They take no memory until they are used.
+constinit std::array<std::atomic<Word*>, kArenaPages / kTablePages> tables{};
 alignas(64) constinit std::atomic<PageRange> departing;
 
-[[gnu::cold]] void make_counts() {
-  const long address = map_local(kCountsBytes, {MADV_WIPEONFORK, MADV_NOHUGEPAGE, MADV_DONTDUMP});
+[[gnu::cold]] void make_table_for(Page page) {
+  const long address =
+      map_local(kTablePages * sizeof(Word), {MADV_WIPEONFORK, MADV_NOHUGEPAGE, MADV_DONTDUMP});
   if (address < 0) stop_program({"cannot keep a robust mutex in memory: ", cause_of(address)});
-  if (Word* none = nullptr; !counts.compare_exchange_strong(none, reinterpret_cast<Word*>(address)))
-    sys(SYS_munmap, address, kCountsBytes);
+  Word* none = nullptr;
+  if (!tables[page / kTablePages].compare_exchange_strong(none, reinterpret_cast<Word*>(address)))
+    sys(SYS_munmap, address, kTablePages * sizeof(Word));
+}
+
+// Null if it has no table yet.
+Word* count_of(Page page) {
+  Word* table = tables[page / kTablePages];
+  return table == nullptr ? nullptr : table + (page % kTablePages);
+}
+
+bool stays(Page page) {
+  const Word* count = count_of(page);
+  return count != nullptr && *count != 0;
 }
 
 }  // namespace
 
 void make_page_stay(Page page) {
   constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
-  if (counts == nullptr) make_counts();
-  ++counts.load()[page];
+  if (count_of(page) == nullptr) make_table_for(page);
+  ++*count_of(page);
   while (departing.load().contains(page)) sys(SYS_nanosleep, &kOneMove, nullptr);
 }
 
 // A child that libc's fork did not make may still unlock its parent's mutexes.
 void let_page_go(Page page) {
-  Word* all = counts;
-  if (all != nullptr && all[page] != 0) --all[page];
+  if (stays(page)) --*count_of(page);
 }
 
-Departure::Departure(PageRange pages) {
-  departing = pages;
-  any_staying_ = counts != nullptr;
-}
+Departure::Departure(PageRange pages) : pages_(pages) { departing = pages; }
 
 void Departure::end() { departing.store({}, std::memory_order_release); }
 
-uint32_t Departure::count_free(PageRange pages) const {
-  if (!any_staying_) return pages.count;
-  const Word* first = counts.load() + pages.first;
-  uint32_t count = 0;
-  while (count < pages.count && first[count] == 0) ++count;
-  return count;
+uint32_t Departure::count_free(PageRange rest) const {
+  Page page = rest.first;
+  while (pages_.contains(page) && !stays(page)) ++page;
+  return page - rest.first;
 }
 
 }  // namespace farfence::client

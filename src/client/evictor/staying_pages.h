@@ -22,11 +22,11 @@ class Departure {
   // Also for a child of fork, which has lost the thread.
   static void end();
 
-  // How many of the first pages may go.
-  [[nodiscard]] uint32_t count_free(PageRange pages) const;
+  // How many of the first pages may go, out of the `rest` of this departure.
+  [[nodiscard]] uint32_t count_free(PageRange rest) const;
 
  private:
-  bool any_staying_ = false;  // Some page has been made to stay, now or earlier.
+  PageRange pages_;
 };
 
 }  // namespace farfence::client

@@ -2,6 +2,7 @@
 // test_staged.py runs each.
 #include <fcntl.h>
 #include <linux/io_uring.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -160,6 +161,29 @@ TEST(ForkedAfterSetuid, InaccessiblePagesLeave) {
   constexpr uid_t kNobody = 65534;
   must(setuid(kNobody));
   EXPECT_TRUE(succeeds(start_child(expect_unpinned_inaccessible_pages_to_leave)));
+}
+
+TEST(DataLimit, ARobustMutexCanBeLocked) {
+  const rlimit limit{200 * kMiB, 200 * kMiB};
+  must(setrlimit(RLIMIT_DATA, &limit));
+  const Bytes place = map(kPage);
+  ASSERT_EQ(pthread_mutex_lock(robust_mutex_at(place)), 0);
+  press();
+  EXPECT_EQ(resident_pages(place), 1);
+}
+
+// Each works for longer than the daemon waits before it kills.
+TEST(Workers, AreRefusedALockOrMayKeepIt) {
+  std::array<pid_t, 24> workers{};
+  for (pid_t& worker : workers) {
+    worker = start_child([] {
+      const Bytes locked = map_filled(3 * kMiB, 1);
+      if (mlock(locked.data(), locked.size()) != 0) return;
+      const Bytes other = map(kMiB);
+      for (Version second = 1; second <= 5; ++second, sleep(1)) fill(other, second);
+    });
+  }
+  for (const pid_t worker : workers) EXPECT_TRUE(succeeds(worker));
 }
 
 // Linux needs one mapping for each hole, and far memory two.

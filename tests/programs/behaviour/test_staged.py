@@ -98,6 +98,15 @@ def test_so_do_they_in_a_child_that_was_forked_after_setuid(cluster, tmp_path):
     assert_passes(start(cluster, "ForkedAfterSetuid.*", tmp_path))
 
 
+def test_a_robust_mutex_under_a_limit_on_data(cluster, tmp_path):
+    assert_passes(start(cluster, "DataLimit.*", tmp_path))
+
+
+@pytest.mark.known_bug("granted-mlocks-kill-workers", shows="wait status 9", depends_on_timing=True)
+def test_workers_that_each_lock_a_little_are_refused_or_live(make_cluster, tmp_path):
+    assert_passes(start(make_cluster(cache="64M", donor_size="1G"), "Workers.*", tmp_path))
+
+
 @pytest.mark.skipif(int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530, reason="the limit has been raised")
 def test_holes_beyond_the_limit_on_mappings_without_guard_marks(cluster, tmp_path):
     assert_passes(start(cluster, "Holes.*", tmp_path, machine=LINUX_6_12))
