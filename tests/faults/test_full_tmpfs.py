@@ -1,11 +1,12 @@
 """Another program fills the tmpfs that holds a donor's store, or a host's state."""
 
 import contextlib
+import signal
 import sys
 
 import pytest
 
-from local_cluster import execute, wait_until
+from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 
 # Waits for a line between taking its memory and using it. Then it asks for more.
@@ -86,4 +87,54 @@ def test_a_host_without_room_for_its_state_refuses_what_is_new_and_serves_the_re
         rig.restart("host0")
         rig.await_progress()
     rig.run(["true"])
+    rig.verify()
+
+
+def test_a_state_dir_that_was_moved_needs_no_more_room_for_granted_memory(make_rig, tmpfs):
+    rig = make_rig(donors=2)
+    writer = start_writer(rig)
+    execute(["mount", "-t", "tmpfs", "-o", "size=16M", "none", tmpfs])
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    execute(["mv", rig.memory / "host0.state", tmpfs / "state"])
+    rig.configure("host0", state_dir=tmpfs / "state")
+    rig.revive("host0")
+    rig.await_health()
+    with filled(tmpfs):
+        print(file=writer.stdin, flush=True)
+        wait_until(lambda: rig.pid("host0") and writer.poll() is not None, PATIENCE, what="the writer to end")
+    assert writer.returncode == 0
+
+
+def test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=256)
+    move_to(rig, "donor0", tmpfs, 400, "store")
+    strider = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 160 << 20, flags=mmap.MAP_PRIVATE); "
+                         "m[::4 << 20] = b'x' * 40; m[:16 << 20:4096] = b'x' * 4096; print(flush=True); input()"],
+                        limit="4M")
+    assert strider.stdout.readline() == "\n"
+    rig.clean_recorder(size=8 * MiB)
+    rig.await_two_copies()
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    execute(["cp", "--sparse=always", tmpfs / "store", tmpfs / "copy"])
+    (tmpfs / "copy").replace(tmpfs / "store")
+    (tmpfs / "spare").write_bytes(bytes(540 << 10))  # For its tables.
+    with filled(tmpfs):
+        (tmpfs / "spare").unlink()
+        rig.revive("donor0")
+        rig.restart("host0")  # So that no copy counts until it has been audited.
+        rig.await_health()
+        rig.kill("donor0", signal_number=signal.SIGTERM)
+
+
+def test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=64)
+    move_to(rig, "donor0", tmpfs, 70, "store")
+    rig.clean_recorder(size=8 * MiB)
+    rig.kill("donor0")
+    with filled(tmpfs):
+        for options in {"check_config": True}, {}:
+            refusal = execute(rig.command_of("donor0", size="2G", **options), check=False)
+            assert refusal.returncode != 0 and "no room" in refusal.stderr
+        rig.start_node("donor0")
+        rig.await_health()
     rig.verify()

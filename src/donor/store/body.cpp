@@ -18,11 +18,25 @@ Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, layout::Tenancy
       salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot, owner)),
       relabelled_(tenancy * kExtentPages) {
   marks_.fill(empty ? kAbsent : kUnseen);
+  if (empty || pool.medium_.has_memory(layout::bytes_of(data_.labels))) return;
+  for (uint32_t sheet = 0; sheet < is_hole_.size(); ++sheet)
+    is_hole_[sheet] =
+        !pool.medium_.has_memory(bytes_of_sheet(sheet)) && !pool.medium_.back(bytes_of_sheet(sheet));
 }
 
 Body::~Body() {
   pool_.last_tenancies_[slot_] = tenancy();
   pool_.put(pool_.returned_, slot_);
+}
+
+std::span<std::byte> Body::bytes_of_sheet(uint32_t sheet) const {
+  return layout::bytes_of(data_.labels).subspan(sheet * kPageBytes, kPageBytes);
+}
+
+layout::PageLabel& Body::label_at(uint32_t offset) const {
+  if (!is_hole_[offset / kLabelsOfSheet]) return data_.labels[offset];
+  thread_local layout::PageLabel absent{};
+  return absent;
 }
 
 layout::Tenancy Body::tenancy_at(uint32_t offset) const {
@@ -50,7 +64,7 @@ void Body::mark_intact(uint32_t offset) {
 
 // The checksum is taken over the copy, so what is served is what was checked.
 Version Body::read_locked(uint32_t offset, SealedPage& page) {
-  layout::PageLabel& label = data_.labels[offset];
+  layout::PageLabel& label = label_at(offset);
   const layout::PageLabel found = label;
   const Mark mark = std::exchange(marks_[offset], kAbsent);
   if (found.version == 0 && mark <= kAbsent) return 0;
@@ -94,7 +108,7 @@ Version Body::version(uint32_t offset) {
 }
 
 Version Body::version_locked(uint32_t offset) {
-  const layout::PageLabel label = data_.labels[offset];
+  const layout::PageLabel label = label_at(offset);
   if (seen_intact(offset) && mark_of(label) == marks_[offset]) return label.version;
   SealedPage page;
   return read_locked(offset, page);
@@ -102,8 +116,8 @@ Version Body::version_locked(uint32_t offset) {
 
 void Body::forget(uint32_t offset, Version version) {
   const std::lock_guard lock(lock_of(offset));
-  if (data_.labels[offset].version != version) return;
-  layout::store_in_order(data_.labels[offset].version, 0);
+  if (label_at(offset).version != version) return;
+  layout::store_in_order(label_at(offset).version, 0);
   marks_[offset] = kAbsent;
   digest_is_stale_ = true;
   ++pool_.damaged_pages_;
@@ -112,7 +126,7 @@ void Body::forget(uint32_t offset, Version version) {
 void Body::forget_replaced_pages() {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const std::lock_guard lock(lock_of(offset));
-    if (marks_[offset] != kUnseen && marks_[offset] != mark_of(data_.labels[offset])) version_locked(offset);
+    if (marks_[offset] != kUnseen && marks_[offset] != mark_of(label_at(offset))) version_locked(offset);
   }
 }
 
@@ -124,10 +138,10 @@ void Body::begin_tenancy() {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const std::lock_guard lock(lock_of(offset));
     ++relabelled_;
-    layout::PageLabel label = data_.labels[offset];
+    layout::PageLabel label = label_at(offset);
     if (label.version == 0 || mark_of(label) != marks_[offset]) continue;
     label.placed_checksum += salt_at(offset) - salt_at(offset, 1);
-    layout::store_in_order(data_.labels[offset].placed_checksum, label.placed_checksum);
+    layout::store_in_order(label_at(offset).placed_checksum, label.placed_checksum);
     marks_[offset] = mark_of(label);
   }
   was_shared_ = false;
@@ -141,13 +155,18 @@ uint64_t Body::digest() {
   const std::lock_guard lock(lock_of(0));
   if (!digest_is_stale_.exchange(false)) return digest_;
   digest_ = 0;
-  for (layout::PageLabel& label : data_.labels) digest_ += scramble(std::atomic_ref(label.version).load());
+  for (uint32_t offset = 0; offset < kExtentPages; ++offset) digest_ += scramble(labelled_version(offset));
   return digest_;
 }
 
 bool Body::has_memory() const { return pool_.medium_.has_memory(layout::bytes_of(data_)); }
 
 bool Body::back(uint32_t first, uint32_t count) {
+  for (uint32_t sheet = first / kLabelsOfSheet; sheet * kLabelsOfSheet < first + count; ++sheet) {
+    if (!is_hole_[sheet]) continue;
+    if (!pool_.medium_.back(bytes_of_sheet(sheet))) return false;
+    is_hole_[sheet] = false;
+  }
   for (; count > 0 && seen_intact(first); --count) ++first;
   return count == 0 ||
          pool_.medium_.back(std::as_writable_bytes(std::span(data_.pages).subspan(first, count)));
@@ -155,7 +174,7 @@ bool Body::back(uint32_t first, uint32_t count) {
 
 void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   const std::lock_guard lock(lock_of(offset));
-  layout::PageLabel& label = data_.labels[offset];
+  layout::PageLabel& label = label_at(offset);
   if (SealedPage held; label.version >= version && read_locked(offset, held) >= version) return;
   const layout::PageLabel written{version, page.seal, page.checksum + offset + salt_at(offset)};
   layout::store_in_order(label.version, 0);
@@ -175,15 +194,14 @@ bool Body::fill_from(Body& original) {
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
     const std::lock_guard lock(original.lock_of(offset));
     const Version version = original.version_locked(offset);
-    const layout::PageLabel& old = original.data_.labels[offset];
-    data_.labels[offset] = {version, old.seal,
-                            old.placed_checksum - original.salt_at(offset) + salt_at(offset)};
-    marks_[offset] = mark_of(data_.labels[offset]);
+    const layout::PageLabel& old = original.label_at(offset);
+    label_at(offset) = {version, old.seal, old.placed_checksum - original.salt_at(offset) + salt_at(offset)};
+    marks_[offset] = mark_of(label_at(offset));
   }
   for (uint32_t first = 0; first < kExtentPages;) {
     const uint32_t most = std::min(first + kPagesAtOnce, kExtentPages);
     uint32_t end = first;
-    while (end < most && data_.labels[end].version != 0) ++end;
+    while (end < most && label_at(end).version != 0) ++end;
     if (!back(first, end - first)) return false;
     std::copy_n(&original.data_.pages[first], end - first, &data_.pages[first]);
     if (polite && end - first == kPagesAtOnce) polite = pool_.medium_.offer_core();

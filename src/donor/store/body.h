@@ -34,7 +34,7 @@ class Body {
 
   // Unchecked.
   [[nodiscard]] wire::Version labelled_version(uint32_t offset) const {
-    return std::atomic_ref(data_.labels[offset].version).load();
+    return std::atomic_ref(label_at(offset).version).load();
   }
   // As damaged, if it still has that version.
   void forget(uint32_t offset, wire::Version version);
@@ -73,6 +73,12 @@ class Body {
   static constexpr Mark kAbsent = 1;
   static Mark mark_of(const layout::PageLabel& label);
 
+  // A sheet is a page of labels. In a sparse copy of a store, one with no page's label is a hole, which on a
+  // full tmpfs cannot even be read.
+  static constexpr uint32_t kLabelsOfSheet = kPageBytes / sizeof(layout::PageLabel);
+  [[nodiscard]] std::span<std::byte> bytes_of_sheet(uint32_t sheet) const;
+  [[nodiscard]] layout::PageLabel& label_at(uint32_t offset) const;
+
   [[nodiscard]] layout::Tenancy tenancy_at(uint32_t offset) const;
   [[nodiscard]] uint64_t salt_at(uint32_t offset, int tenancies_ago = 0) const;
   [[nodiscard]] std::mutex& lock_of(uint32_t offset) const;
@@ -90,6 +96,7 @@ class Body {
   std::atomic<bool> was_shared_ = false;
   std::array<Mark, kExtentPages> marks_;  // Each under its page's lock.
   std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
+  std::array<std::atomic<bool>, kExtentPages / kLabelsOfSheet> is_hole_{};
   std::atomic<bool> digest_is_stale_ = true;
   uint64_t digest_ = 0;  // Under the first page's lock.
 };

@@ -131,14 +131,15 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path) {
 
 Result<> TmpfsMedium::check_fit(const std::filesystem::path& path, size_t size) {
   FARFENCE_TRY(check(path));
-  uint64_t used = 0;
+  uint64_t used = 0;  // By the tables that it has already.
   if (const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)}) {
     const auto front = std::make_unique<layout::Front>();
     if (pread(file.get(), front.get(), sizeof *front, 0) < 0)
       return fail_errno("cannot read {}", path.string());
     if (const auto header = layout::intact_header(*front)) FARFENCE_TRY(layout::check_format(*header));
     const struct stat status = stat_of(file.get());
-    used = status.st_blocks * S_BLKSIZE;
+    const uint64_t tables = layout::bytes_used(std::max<size_t>(status.st_size, sizeof *front), 0);
+    used = std::min<uint64_t>(status.st_blocks * S_BLKSIZE, tables);
     size = std::max<size_t>(size, status.st_size);
   }
   const std::filesystem::space_info space = std::filesystem::space(directory_of(path));

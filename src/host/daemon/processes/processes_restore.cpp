@@ -1,4 +1,5 @@
 // A new daemon takes over what the last one left. It judges no run again, and kills only on proof.
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +11,30 @@
 #include "host/state/numbering.h"
 
 namespace farfence::host {
+namespace {
+
+// A move to another file system makes holes of the parts that back_extents gave memory, and are still zero.
+bool fill_holes(const RecordFile& stored) {
+  const PartitionRecord& record = *stored.mapping.as<PartitionRecord>();
+  const auto fill = [&](auto part) {
+    const off_t start = std::as_bytes(part).data() - stored.mapping.bytes().data();
+    return fallocate(stored.file.get(), 0, start, static_cast<off_t>(part.size_bytes())) == 0;
+  };
+  if (!fill(stored.mapping.bytes().first(offsetof(PartitionRecord, extents)))) return false;
+  for (Extent group = 0; group < kArenaExtents; group += kGroupExtents) {
+    if (!record.groups_used[group / kGroupExtents]) continue;
+    if (!fill(std::span(record.extents).subspan(group, kGroupExtents))) return false;
+    for (Extent first = group, end = group; first < group + kGroupExtents; first = ++end) {
+      while (end < group + kGroupExtents && record.extents[end].committed) ++end;
+      if (end != first &&
+          !fill(std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first))))
+        return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
 
 Result<> Processes::restore(std::vector<RecordedRun> recorded,
                             const std::function<void(int, const std::shared_ptr<Run>&)>& on_taken_over) {
@@ -102,6 +127,7 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
 Result<> Processes::take_over(Survivor survivor) {
   auto& [record, evictor, run] = survivor;
   const ClientRecord client = survivor.partition().client;
+  if (!fill_holes(record)) return fail_errno("state-dir cannot hold its page table");
   auto retaken = retake(evictor, client.ready);
   FARFENCE_TRY(retaken);
   auto replicas =
