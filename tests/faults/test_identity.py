@@ -155,6 +155,16 @@ def test_each_boot_has_other_names_for_its_copies(rig):
     assert abs(min(names() - earlier, default=min(earlier)) - min(earlier)) > 1 << 24
 
 
+def test_a_state_from_before_a_reboot_is_refused(rig):
+    """Strangers would have its programs' pids, and the same inodes for their pidfds."""
+    rig.recorder()
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    rig.start_under(rig.with_new(KERNEL_BOOT), "host0")
+    assert "before a reboot" in rig.refusal("host0")
+    rig.start_node("host0")
+    rig.verify()
+
+
 def test_a_state_may_be_moved_but_not_copied(rig):
     rig.load()
     original, copy = rig.state("host0"), rig.memory / "copy"

@@ -33,6 +33,8 @@ std::string mappings_of(int pid) {
 
 }  // namespace
 
+Name own_kernel_boot() { return Name::from(word_in("/proc/sys/kernel/random/boot_id")); }
+
 uint64_t own_pid_namespace() { return pid_namespace_of("self"); }
 
 bool sees_into(uint64_t pid_namespace) {

@@ -5,8 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "base/text.h"
+
 namespace farfence::host {
 
+Name own_kernel_boot();
 uint64_t own_pid_namespace();
 
 // Whether /proc shows every process of that namespace. One that has ended cannot be told from one that is

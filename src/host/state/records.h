@@ -47,6 +47,7 @@ struct HostRecord {
   std::atomic<uint64_t> format;
   Boot boot;
   Custody custody;
+  Name kernel_boot;  // In which the records' pids and pidfd inodes were given. Another gives them again.
   LossRecord losses;
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "crypto/key_file.h"
+#include "host/state/living_programs.h"
 
 namespace farfence::host {
 namespace {
@@ -68,6 +69,7 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
   Custody custody;
   if (!host || pread(host.get(), &format, sizeof format, offsetof(HostRecord, format)) < 0 ||
       pread(host.get(), &found.boot, sizeof found.boot, offsetof(HostRecord, boot)) < 0 ||
+      pread(host.get(), &found.kernel_boot, sizeof(Name), offsetof(HostRecord, kernel_boot)) < 0 ||
       pread(host.get(), &custody, sizeof custody, offsetof(HostRecord, custody)) < 0) {
     return fail_errno("cannot read the state in {}", state_dir.string());
   }
@@ -114,6 +116,7 @@ Result<StateDir> StateDir::open(const Places& places) {
   state.host().custody.device = custody.device;
   std::atomic_ref(state.host().custody.inode) = custody.inode;
   state.host().boot = state.succession_.boot;
+  state.host().kernel_boot = own_kernel_boot();
   state.host().format = kStateFormat;
   FARFENCE_TRY(note_start(places, state.succession_.boot));
   if (!state.succession_.warning.empty()) spdlog::warn(state.succession_.warning);

@@ -48,7 +48,7 @@ Site site_of(const Places& places) {
   const std::string product = word_in("/sys/class/dmi/id/product_uuid");
   return {.machine = Name::from(word_in("/etc/machine-id")),
           .hardware = derive_key({}, "hardware", {std::as_bytes(std::span(product))}),
-          .kernel_boot = Name::from(word_in("/proc/sys/kernel/random/boot_id")),
+          .kernel_boot = own_kernel_boot(),
           .listen = places.listen,
           .state_dir = FixedText<PATH_MAX>::from(fs::weakly_canonical(places.state_dir).native())};
 }
@@ -105,9 +105,14 @@ Result<> check_is_latest(const Places& places, const Boot& boot, const LastStart
               places.state_dir.string());
 }
 
-// Under other numbers, the records' processes would pass for ended.
+// Under other numbers, the records' processes would pass for ended, or strangers for them.
 Result<> check_numbers(const Places& places, const FoundState& state, const std::string& channel) {
-  if (!state.has_records || state.boot.pid_namespace == own_pid_namespace()) return {};
+  if (!state.has_records) return {};
+  if (state.kernel_boot != own_kernel_boot()) {
+    return fail("the programs in {} ran before a reboot, or on another machine; remove that directory",
+                places.state_dir.string());
+  }
+  if (state.boot.pid_namespace == own_pid_namespace()) return {};
   if (sees_into(state.boot.pid_namespace) && living_programs(channel).empty()) return {};
   return fail(
       "the programs in {} were served from another pid namespace ({}); start the daemon there, or remove "

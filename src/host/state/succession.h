@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/text.h"
 #include "host/state/boot.h"
 
 namespace farfence::host {
@@ -22,6 +23,7 @@ struct Places {
 // What a state directory holds.
 struct FoundState {
   Boot boot;
+  Name kernel_boot;
   bool has_records = false;
   bool copied_in_use = false;
 };
