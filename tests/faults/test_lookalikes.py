@@ -204,6 +204,15 @@ def test_an_old_state_that_is_written_under_a_running_daemon_is_not_served(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
+def test_a_backup_beside_its_record_is_ignored(rig):
+    program, original, copy = copy_state_between_writes(rig)
+    for file in list(copy.iterdir()):
+        file.rename(original / f"{file.name}.bak")
+    assert start_host(rig) is None
+    assert "an old copy" not in rig.logs()["host0"]
+    assert ask(program, "read") == RIGHT
+
+
 def test_a_state_from_before_an_allocation_is_not_served(rig):
     """The program has written nothing back."""
     program = rig.start([sys.executable, "-c", ALLOCATOR])

@@ -54,6 +54,7 @@ Result<std::vector<RunFile>> RunFile::existing(const fs::path& state_dir) {
   std::vector<RunFile> files;
   for (const std::string& number : *numbers) {
     RunFile file(state_dir, std::strtoull(number.c_str(), nullptr, 10));
+    if (std::to_string(file.number_) != number) continue;  // Such as an operator's run-7.bak.
     file.terms_ = Fd(open((file.dir_ / kTermsName).c_str(), O_RDWR | O_CLOEXEC));
     if (!file.terms_ && errno != ENOENT) return fail_errno("cannot open {}", file.dir_.string());
     files.push_back(std::move(file));

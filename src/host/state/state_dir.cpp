@@ -26,8 +26,11 @@ Result<Fd> lock_directory(const fs::path& path) {
   return directory;
 }
 
+// An operator's copy of one, such as partition-7.bak, is none.
 bool is_record(const fs::directory_entry& entry) {
-  return entry.path().filename().string().starts_with(kRecordPrefix);
+  const std::string name = entry.path().filename();
+  return name.starts_with(kRecordPrefix) &&
+         name.find_first_not_of("0123456789", kRecordPrefix.size()) == std::string::npos;
 }
 
 Custody custody_of(const fs::path& state_dir) {
