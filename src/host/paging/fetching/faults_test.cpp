@@ -392,17 +392,17 @@ TEST_F(LoneProcess, ServesTheEvictorsFaultWhileADiscardWaitsForItsOrder) {
   EXPECT_EQ(std::ranges::count(space.woken, kPage), 1);
 }
 
-// A child that is far above its quota. Every eighth page is its own, and the others are shared and clean.
+// A child that is far above its quota. Some pages are its own, and the others are shared and clean.
 class SheddingChild : public LoneProcess {
  protected:
   static constexpr Page kPages = 4096;
 
-  void start(PageState own) {
+  void start(PageState own, Page stride) {
     ASSERT_TRUE(run->change({.limit_bytes = 1 << 20}, now));
     cache->tick(now);
     for (Page page = 0; page < kPages; ++page) context.admit(page, /*dirty=*/false, Arrival::fresh);
     context.table.inherited.start_counting(context.table);
-    for (Page page = 0; page < kPages; page += 8) {
+    for (Page page = 0; page < kPages; page += stride) {
       for (const PageState state : {PageState::absent, own}) context.table.set_state(page, state);
     }
   }
@@ -418,7 +418,7 @@ class SheddingChild : public LoneProcess {
 
 // Its own pages are passed over for shared ones, and then leave beside them.
 TEST_F(SheddingChild, HasNoPageOrderedOutTwice) {
-  start(PageState::clean);
+  start(PageState::clean, /*stride=*/8);
   uint64_t ordered = 0;
   for (eviction.evict(/*pressed=*/true, now); eviction.busy(); eviction.evict(/*pressed=*/true, now)) {
     ordered += context.table.count(PageState::dropping);
@@ -433,7 +433,7 @@ TEST_F(SheddingChild, HasNoPageOrderedOutTwice) {
 }
 
 TEST_F(SheddingChild, MayLoadWhileItsCopiesHaveNowhereToGo) {
-  start(PageState::dirty);
+  start(PageState::dirty, /*stride=*/4);
   eviction.evict(/*pressed=*/true, now);
   ASSERT_TRUE(eviction.busy() && eviction.short_of_replicas());
   EXPECT_TRUE(eviction.admits_fault(now));
