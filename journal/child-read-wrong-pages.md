@@ -12,6 +12,8 @@ With only a check added, both hosts chose an unmapped page within 25 s, with fau
 
 **Fix.** Only pages that are still queued are put back. The daemon now aborts rather than order out a page that is not mapped.
 
+Ten such runs with the fix, of 4,751 forks, gave no bad read and no abort.
+
 **Wrong guesses.** The checker was suspected of confusing reused pids. It keys on random ids, and the recorder itself detects torn pages. The write protection and the snapshot were read in vain.
 
 **Test.** `SheddingChild.HasNoPageOrderedOutTwice`, in `src/host/paging/fetching/faults_test.cpp`. Three short tests on real daemons were tried, but none met the moment without the fix, so none was kept.
