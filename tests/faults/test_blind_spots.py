@@ -6,6 +6,7 @@ import signal
 
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
+from test_rescue import OneSeed
 
 
 def problem(status, code):
@@ -50,3 +51,15 @@ def test_a_donor_that_a_host_has_never_reached_is_reported(make_rig):
     assert_alert_fires(rig, "FarfenceHostCutOff")
     rig.heal()
     rig.wait_for(lambda status: status["health"] == "ok")
+
+
+def test_a_rebooted_seed_that_has_heard_nobody_vouches_for_no_copy(own_network, make_cluster):
+    """The cut prolongs the moment before the first heartbeat reaches it."""
+    rig = make_cluster(OneSeed, donors=2)
+    Holder(rig)
+    rig.cut(["donor0"], ["donor1", "host0"])
+    rig.restart("donor0", empty=True)
+    status = rig.wait_for(lambda status: rig.entry(status, "donor0").get("state") == "up")
+    assert (status["single_copy_bytes"], status["lost_bytes"]) == (None, None)
+    rig.heal()
+    rig.await_health()

@@ -32,8 +32,10 @@ uint64_t unverified_bytes(const Survey& survey) {
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
 
 Json totals_of(const Survey& survey) {
-  const bool all_hosts_heard = silent_among(survey.hosts).empty() && !no_seed_answers(survey);
-  const bool all_copies_seen = all_hosts_heard || silent_among(survey.donors).empty();
+  // Seeds that have just rebooted know no host, however many there are.
+  const bool hosts_known = !survey.hosts.empty();
+  const bool all_hosts_heard = hosts_known && silent_among(survey.hosts).empty();
+  const bool all_copies_seen = all_hosts_heard || (hosts_known && silent_among(survey.donors).empty());
   const bool a_donor_heard = any_answers(survey.donors);
   const uint64_t unverified = unverified_bytes(survey);
   return {
