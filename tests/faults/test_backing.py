@@ -1,5 +1,6 @@
 """Donors compete for memory with each other, with other programs, and with what they keep for ended boots."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -128,7 +129,9 @@ def test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup(cgroup, make_rig
 def test_donors_that_stall_while_their_cgroup_fills_are_not_killed(cgroup, make_rig):
     """Each has seen a GiB free. A file stands in for other donors that take it meanwhile."""
     def of_threads(donor, name):
-        return [path.read_text() for path in Path(f"/proc/{rig.pid(donor)}/task").glob(f"*/{name}")]
+        for thread in Path(f"/proc/{rig.pid(donor)}/task").iterdir():
+            with contextlib.suppress(OSError):  # It may have ended.
+                yield (thread / name).read_text()
 
     def is_taking_memory(donor):
         return any(call.startswith(f"{SYS_FALLOCATE} ") for call in of_threads(donor, "syscall"))
@@ -140,13 +143,15 @@ def test_donors_that_stall_while_their_cgroup_fills_are_not_killed(cgroup, make_
     assert next_line(asker) == "ready"
     tracers = [rig.spawn(["strace", "-qq", "-f", "-o", os.devnull, "-e", "inject=fallocate:delay_enter=600s",
                           "-p", rig.pid(donor)]) for donor in rig.donors]
-    wait_until(lambda: not any("TracerPid:\t0" in "".join(of_threads(donor, "status")) for donor in rig.donors),
-               PATIENCE)
-    print(file=asker.stdin, flush=True)
-    wait_until(lambda: sum(map(is_taking_memory, rig.donors)) >= 9, PATIENCE)
-    execute([*inside(cgroup), "fallocate", "--length", f"{1280 - cgroup.used_mib()}M", rig.memory / "other"])
-    for tracer in tracers:
-        tracer.kill()
+    try:
+        wait_until(lambda: not any("TracerPid:\t0" in "".join(of_threads(donor, "status")) for donor in rig.donors),
+                   PATIENCE)
+        print(file=asker.stdin, flush=True)
+        wait_until(lambda: sum(map(is_taking_memory, rig.donors)) >= 9, PATIENCE)
+        execute([*inside(cgroup), "fallocate", "--length", f"{1280 - cgroup.used_mib()}M", rig.memory / "other"])
+    finally:  # A donor that is still traced could not be reaped.
+        for tracer in tracers:
+            tracer.kill()
     assert next_line(asker) == "refused"
     assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
 
