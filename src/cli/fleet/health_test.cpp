@@ -39,6 +39,17 @@ class Health : public testing::Test {
   Json& host() { return *survey.hosts[0].status; }
   Json& donor(size_t index) { return *survey.donors[index].status; }
 
+  // Replaces the donors with ones of 100 extents, each given by its domain and its load.
+  void set_donors(const std::vector<std::pair<std::string, uint64_t>>& loads) {
+    survey.donors.resize(loads.size(), Node(survey.donors[0]));
+    for (size_t i = 0; i < loads.size(); ++i) {
+      survey.donors[i].address.port = 100 + i;
+      donor(i)["failure_domain"] = loads[i].first;
+      donor(i)["capacity_bytes"] = 100 * kExtentBytes;
+      donor(i)["committed_bytes"] = loads[i].second * kExtentBytes;
+    }
+  }
+
   [[nodiscard]] std::string verdict() const {
     const Json report = report_on(survey);
     std::string text = report.at("health");
@@ -62,6 +73,20 @@ TEST_F(Health, AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies) {
   EXPECT_EQ(irreplaceable_donors(survey), (std::vector<std::string>{"d0 (4 MiB short)", "d1 (4 MiB short)"}));
   survey.donors.pop_back();  // No room helps one domain.
   EXPECT_TRUE(irreplaceable_donors(survey).empty());
+}
+
+TEST_F(Health, RoomBesideTheSurvivingCopiesJustifiesNoStop) {
+  set_donors({{"b", 78}, {"b", 78}, {"a", 78}, {"c", 78}, {"c", 78}});
+  EXPECT_FALSE(objections_to_stopping(survey, survey.donors[0]).empty());
+  set_donors({{"b", 66}, {"b", 66}, {"a", 66}, {"c", 66}, {"c", 66}});  // At the ceiling.
+  EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
+}
+
+TEST_F(Health, ADrainLeavesTheSmallerOfTwoRacksItsRoomForRepair) {
+  set_donors({{"a", 36}, {"a", 36}, {"a", 36}, {"b", 36}, {"b", 36}, {"b", 36}});
+  EXPECT_FALSE(objections_to_draining(survey, survey.donors[0]).empty());
+  set_donors({{"a", 33}, {"a", 33}, {"a", 33}, {"b", 33}, {"b", 33}, {"b", 33}});
+  EXPECT_TRUE(objections_to_draining(survey, survey.donors[0]).empty());
 }
 
 TEST_F(Health, ASilentHostIsNeitherHealthyNorFullyReplicated) {

@@ -40,6 +40,10 @@ using RoomOn = std::function<uint64_t(const Node&)>;
 
 uint64_t capacity_of(const Node& donor) { return count_of(donor, "capacity_bytes"); }
 
+uint64_t free_on(const Node& donor) {
+  return capacity_of(donor) - std::min(capacity_of(donor), count_of(donor, "committed_bytes"));
+}
+
 // With the capacities that they would have if all grew at once.
 std::vector<Node> growing_together(std::vector<Node> donors) {
   const SharedMemory memory(donors);
@@ -75,9 +79,7 @@ std::optional<std::string> shortage_for(const Node& host, std::vector<Node> dono
   };
   if (std::erase_if(donors, is_cut_off) == 0) return std::nullopt;
   return shortage_among(donors, count_of(host, "committed_bytes"), [&](const Node& donor) {
-    const uint64_t capacity = count_of(donor, "capacity_bytes");
-    return capacity - std::min(capacity, count_of(donor, "committed_bytes")) +
-           view_from(host, donor).value("copies", uint64_t{0}) * kExtentBytes;
+    return free_on(donor) + view_from(host, donor).value("copies", uint64_t{0}) * kExtentBytes;
   });
 }
 
@@ -100,6 +102,22 @@ void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector
     if (view_from(host, donor).value("copies", 0) == 0) continue;
     if (const auto shortage = shortage_for(host, others))
       objections.push_back(fmt::format("the other donors that {} reaches {}", host.name, *shortage));
+  }
+}
+
+// Repair moves no other copy out of its way, so room is of no use in the domain that has the surviving
+// copies. With only two domains left, any room that is enough for everything is in the right place.
+void object_to_misplaced_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
+  RoomByDomain free = room_by_domain(takers_besides(survey, donor), free_on);
+  if (!donor.status || free.size() <= 2) return;
+  uint64_t total = 0;
+  for (const auto& [domain, room] : free) total += room;
+  free.erase(donor.status->at("failure_domain").get<std::string>());
+  const auto& [emptiest, room] = *std::ranges::max_element(free, {}, &RoomByDomain::value_type::second);
+  if (const uint64_t bytes = count_of(donor, "committed_bytes"); bytes > total - room) {
+    objections.push_back(
+        fmt::format("its copies' partners may be in {}, and the donors outside that are {} short of room",
+                    emptiest, format_size(bytes - (total - room))));
   }
 }
 
@@ -153,6 +171,7 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
   object_to_sole_copies(survey, donor, objections);
   object_to_ailing_partners(survey, donor, objections);
   object_to_lack_of_room(survey, donor, objections);
+  if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
   const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
   if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");
   return objections;

@@ -178,11 +178,22 @@ Ceiling ceiling_for(const FleetView& fleet, Claim claim) {
 uint64_t extents_within_ceiling(const FleetView& fleet) {
   const FleetView useful = without_crowded_donors(fleet);
   const FleetView counted = cut_down_to(useful, largest_useful_size(useful));
+  std::map<uint32_t, Domain> domains;
   double total = 0;
   for (const DonorView& donor : counted) {
-    if (donor.health <= Health::silent && !donor.draining) total += donor.capacity_extents;
+    if (donor.health > Health::silent || donor.draining) continue;
+    domains[donor.domain].add(donor);
+    total += donor.capacity_extents;
   }
-  return static_cast<uint64_t>(std::lround(total * safe_fill(counted)) / 2);
+  double copies = total * safe_fill(counted);
+  // The domains beside the widest must hold a copy of everything, even after the loss of a donor.
+  const auto widest =
+      std::ranges::max_element(domains, {}, [](const auto& entry) { return entry.second.total; });
+  for (const auto& [id, domain] : domains) {
+    const double rest = total - widest->second.total - domain.largest;
+    if (id != widest->first && rest > 0) copies = std::min(copies, 2 * rest);
+  }
+  return static_cast<uint64_t>(std::lround(copies) / 2);
 }
 
 FleetView at_its_best(FleetView fleet) {
