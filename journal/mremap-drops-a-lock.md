@@ -6,7 +6,7 @@
 
 **Cause.** Pages are unlocked to be moved, and a failure to lock them again was ignored. Only kind and protection told mappings apart.
 
-**Fix.** The call fails with `EAGAIN` beforehand, as in Linux. Locks, `MADV_DONTFORK` and `MADV_WIPEONFORK` now divide mappings, so a mixed range gives `EFAULT`. The newest Linux can move such a range, though not resize it.
+**Fix.** The call fails with `EAGAIN` beforehand, as in Linux. Locks, `MADV_DONTFORK` and `MADV_WIPEONFORK` now divide mappings, so resizing a mixed range gives `EFAULT`. For moving one, see `mremap-refuses-moves-that-worked.md`.
 
 **Cost.** Two system calls, for locked mappings only.
 

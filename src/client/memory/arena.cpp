@@ -64,6 +64,7 @@ MaybeFailure Arena::serve_faults() {
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
   const Usage usage{Usage::Kind::far, static_cast<uint8_t>(protection), protection != PROT_NONE};
   if ((protection & PROT_WRITE) != 0 && !kernel_would_open(pages)) return FARFENCE_ERROR_SYSTEM;
+  if (!prepare_to_take_back(pages, protection)) return FARFENCE_ERROR_SYSTEM;
   if (const farfence_error error = usage.backed ? commitment_.back(pages) : FARFENCE_OK) return error;
   lowest_ = std::min(lowest_, pages.first);
   const Hold hold = hold_access(pages);
@@ -83,8 +84,7 @@ bool Arena::kernel_would_open(PageRange pages) const {
   uint32_t closed = 0;
   regions_.for_each(pages, [&](const Region& region) {
     has_contents |= (region.usage.backed && !region.usage.unreachable_zeros) || region.usage.is_foreign();
-    if (!region.usage.is_foreign() && (region.usage.protection & PROT_WRITE) == 0)
-      closed += region.pages.count;
+    if ((region.usage.protection & PROT_WRITE) == 0) closed += region.pages.count;
   });
   const auto trial = has_contents && closed != 0 ? regions_.find_free(closed) : std::nullopt;
   if (!trial) return true;
@@ -369,16 +369,29 @@ void Arena::stop_filling(PageRange pages) {
   });
 }
 
-// Puts empty far pages in place of foreign ones. If they are accessible they must be served from their first
-// moment, so they are made elsewhere. The kernel then waits for the daemon to learn of the move.
+// Accessible pages must be served from their first moment, so they are made elsewhere.
+long Arena::map_replacement(PageRange pages, int protection) const {
+  const bool in_place = protection == PROT_NONE;
+  return sys_mmap(in_place ? address_of(pages.first) : 0, bytes_of(pages.count), protection,
+                  kAnonymous | (in_place ? MAP_FIXED : 0));
+}
+
+bool Arena::prepare_to_take_back(PageRange pages, int protection) const {
+  return !regions_.any_of(pages, [&](const Region& region) {
+    if (!region.usage.is_foreign()) return false;
+    const long made = map_replacement(region.pages, protection);
+    if (made >= 0 && protection != PROT_NONE) sys(SYS_munmap, made, bytes_of(region.pages.count));
+    return made < 0;
+  });
+}
+
+// Puts empty far pages in place of foreign ones. The kernel waits for the daemon to learn of a move.
 void Arena::take_back(PageRange pages, int protection) {
   const uintptr_t address = address_of(pages.first);
   const size_t bytes = bytes_of(pages.count);
-  const bool in_place = protection == PROT_NONE;
-  const long made =
-      sys_mmap(in_place ? address : 0, bytes, protection, kAnonymous | (in_place ? MAP_FIXED : 0));
+  const long made = map_replacement(pages, protection);
   long result = made < 0 ? made : enrol(made, bytes);
-  if (result == 0 && !in_place)
+  if (result == 0 && protection != PROT_NONE)
     result = sys(SYS_mremap, made, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   if (result < 0) stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
   set_bits(host_.evictor.channel().foreign, pages, false);

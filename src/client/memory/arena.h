@@ -63,6 +63,9 @@ class Arena {
   void unmap(PageRange pages);
   // Makes way for the caller to map something local over the pages, which it holds until it has.
   void cede(PageRange pages);
+  // Whether the process's limits let the foreign ones among the pages become far. With PROT_NONE, those for
+  // which they do are replaced at once.
+  [[nodiscard]] bool prepare_to_take_back(PageRange pages, int protection) const;
 
   // For far pages.
   farfence_error protect(PageRange pages, int protection);
@@ -116,6 +119,7 @@ class Arena {
   void poison(PageRange pages);
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);
+  [[nodiscard]] long map_replacement(PageRange pages, int protection) const;
   void take_back(PageRange pages, int protection);
   long enrol(uintptr_t address, size_t bytes);
   void prepare_for_no_writing(PageRange pages, int protection);

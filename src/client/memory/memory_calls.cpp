@@ -112,25 +112,43 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
   if (to.outside()) return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
   const Hold hold = arena_.hold_access(to.inside);
-  const long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, 0);
+  long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, to.address);
+  if (resized == -EFAULT && (flags & MREMAP_DONTUNMAP) != 0) {
+    resized = static_cast<long>(from.address);  // Several mappings, which only a fixed move can take.
+  } else {
+    flags &= ~MREMAP_DONTUNMAP;
+  }
   if (resized < 0) return resized;
   arena_.cede(to.inside);
-  const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, MREMAP_MAYMOVE | MREMAP_FIXED, to.address);
+  const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, flags, to.address);
   if (result >= 0) return result;
   if (static_cast<uintptr_t>(resized) != from.address)
     stop_program({"cannot finish moving a mapping: ", cause_of(result)});
-  arena_.unmap(to.inside);
+  unmap_inside(to.inside);
   return result;
 }
 
 long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
   const Span span = span_of(address, bytes);
   if (span.outside()) return sys(SYS_munmap, address, bytes);
-  arena_.unmap(span.inside);
+  if (const long result = unmap_inside(span.inside); result < 0) return result;
   const uintptr_t arena_end = arena_.address_of(kArenaPages);
   if (address < arena_.fence()) sys(SYS_munmap, address, arena_.fence() - address);
   if (span.end() > arena_end) sys(SYS_munmap, arena_end, span.end() - arena_end);
   return 0;
+}
+
+// Beyond RLIMIT_AS nothing can be mapped, so foreign pages are left to the kernel even once they are
+// unmapped.
+long MemoryCalls::unmap_inside(PageRange pages) {
+  const auto unmap_own = [&](PageRange own) { return arena_.unmap(own), 0L; };
+  if (arena_.prepare_to_take_back(pages, PROT_NONE)) return unmap_own(pages);
+  long result = 0;
+  arena_.regions().any_of(pages, [&](const Region& region) {
+    result = region.usage.is_foreign() ? arena_.on_pages(SYS_munmap, region.pages) : unmap_own(region.pages);
+    return result < 0;
+  });
+  return result;
 }
 
 long MemoryCalls::mprotect(uintptr_t address, size_t bytes, int protection) {

@@ -52,12 +52,14 @@ class MemoryCalls {
 
   long map_far(const Span& span, int protection, int flags);
   long move_local_mapping(const Span& from, const Span& to, int flags);
+  long unmap_inside(PageRange pages);
   long protect_far(const Region& region, int protection);
   long advise_far(const Region& region, int advice);
   [[nodiscard]] bool may_lock_more(uint32_t count) const;
   long lock_far(const Region& region, int flags);
   long unlock_far(PageRange pages);
 
+  long move_each_mapping(PageRange from, uintptr_t to, int flags);
   long remap_far(const Span& from, const Span& to, int flags, Usage usage);
   long remap_foreign(const Span& from, const Span& to, int flags);
   void protect_and_lock(const Span& span, Usage usage);

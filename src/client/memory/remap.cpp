@@ -24,6 +24,16 @@ bool are_alike(Usage one, Usage other) {
          one.kept_from_child == other.kept_from_child && one.wiped_in_child == other.wiped_in_child;
 }
 
+PageRange first_mapping_of(const RegionMap& regions, PageRange pages) {
+  PageRange mapping{pages.first, 0};
+  regions.any_of(pages, [&](const Region& region) {
+    const bool differs = !are_alike(region.usage, regions.at(pages.first).usage);
+    if (!differs) mapping.count += region.pages.count;
+    return differs;
+  });
+  return mapping;
+}
+
 bool flags_are_valid(int flags, bool resizing) {
   if ((flags & ~(MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP)) != 0) return false;
   if (flags != 0 && (flags & MREMAP_MAYMOVE) == 0) return false;
@@ -47,7 +57,7 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
     return -EINVAL;
   }
   if (fixed && !to.outside() && !to.wholly_inside()) return -ENOMEM;
-  if (!from_arena) return move_local_mapping(from, to, flags);
+  if (!from_arena) return remap_foreign(from, to, flags);
   if (!arena_.holds(address)) return -EFAULT;
 
   const Usage usage = arena_.regions().at(arena_.page_of(address)).usage;
@@ -57,10 +67,11 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
     return static_cast<long>(address);
   }
   const Span kept = span_of(address, std::min(from.bytes, to.bytes));
-  const bool mixed = arena_.regions().any_of(
-      kept.inside, [&](const Region& region) { return !are_alike(region.usage, usage); });
-  if (mixed || arena_.is_filled_ahead(kept.inside) || (kept.bytes != 0 && !kept.wholly_inside()))
+  if (arena_.regions().any_free(kept.inside) || arena_.is_filled_ahead(kept.inside) ||
+      (kept.bytes != 0 && !kept.wholly_inside()))
     return -EFAULT;
+  if (first_mapping_of(arena_.regions(), kept.inside).count < kept.inside.count)
+    return fixed && from.bytes == to.bytes ? move_each_mapping(from.inside, to.address, flags) : -EFAULT;
 
   const long result = usage.is_far() ? remap_far(kept, to, flags, usage) : remap_foreign(kept, to, flags);
   const bool moved = result >= 0 && static_cast<uintptr_t>(result) != address;
@@ -68,7 +79,20 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   return result;
 }
 
+// As in Linux, a failure does not bring back the mappings that have moved before it.
+long MemoryCalls::move_each_mapping(PageRange from, uintptr_t to, int flags) {
+  for (uint32_t done = 0; done < from.count;) {
+    const Span mapping = span_of(first_mapping_of(arena_.regions(), {from.first + done, from.count - done}));
+    const long result = mremap(mapping.address, mapping.bytes, mapping.bytes, flags, to + bytes_of(done));
+    if (result < 0) return result;
+    done += mapping.inside.count;
+  }
+  return static_cast<long>(to);
+}
+
 long MemoryCalls::remap_foreign(const Span& from, const Span& to, int flags) {
+  // The whole destination is given up, so the source must have no gap, which Linux would skip.
+  if (sys(SYS_msync, from.address, std::min(from.bytes, to.bytes), MS_ASYNC) == -ENOMEM) return -EFAULT;
   if ((flags & MREMAP_FIXED) != 0) return move_local_mapping(from, to, flags);
   // To the kernel the pages above are taken, so it moves the mapping out of the arena or refuses.
   return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, 0);

@@ -35,8 +35,8 @@ int error_under_limit(int resource, size_t bytes, const std::function<void*()>& 
   return error;
 }
 
-void* move_over(Bytes from, Bytes to) {
-  return mremap(from.data(), from.size(), to.size(), MREMAP_MAYMOVE | MREMAP_FIXED, to.data());
+void* move_over(Bytes from, Bytes to, int flags = 0) {
+  return mremap(from.data(), from.size(), to.size(), MREMAP_MAYMOVE | MREMAP_FIXED | flags, to.data());
 }
 
 TEST_P(Mremap, GrowsByMoving) {
@@ -218,6 +218,100 @@ TEST(MixedMremap, DoesNotGrowWhatLinuxKeepsInTwoMappings) {
     must(advice == MADV_NORMAL ? mlock(&block[kPage], kPage) : madvise(&block[kPage], kPage, advice));
     EXPECT_FAILS(mremap(block.data(), block.size(), kMiB, MREMAP_MAYMOVE), EFAULT);
   }
+}
+
+// Linux moves several mappings in one call since 6.17.
+
+TEST(MixedMremap, MovesEachMappingWithItsAttributes) {
+  if (!runs_far()) return;
+  const Bytes source = map_filled(5 * kPage, 1);
+  const Bytes target = map_filled(source.size(), 2);
+  must(mlock(&source[kPage], kPage));
+  advise(pages(source, 2), MADV_WIPEONFORK);
+  protect(pages(source, 3), PROT_READ);
+  ASSERT_EQ(move_over(source, target), target.data());
+  EXPECT_HOLDS(target, 1, source.data());
+  for (size_t page = 0; page < page_count(source); ++page) {
+    EXPECT_TRUE(read_faults(pages(source, page)));
+    EXPECT_EQ(write_faults(pages(target, page)), page == 3);
+  }
+  EXPECT_EQ(status_bytes("VmLck:"), kPage);
+  EXPECT_FAILS(madvise(&target[kPage], kPage, MADV_DONTNEED), EINVAL);
+  EXPECT_TRUE(succeeds(start_child([&] {
+    EXPECT_HOLDS(pages(target, 0, 2), 1, source.data());
+    EXPECT_HOLDS(pages(target, 2), kZeros);
+  })));
+}
+
+TEST(MixedMremap, MovesALocalRangeWithAGuardWhereLinuxDoes) {
+  const auto moves_to = [](Bytes target) {
+    const Bytes local = map(target.size(), kReadWrite, MAP_STACK);
+    fill(local, 1);
+    protect(pages(local, 1), PROT_NONE);
+    if (move_over(local, target, MREMAP_DONTUNMAP) == MAP_FAILED) return false;
+    protect(target, kReadWrite);
+    EXPECT_HOLDS(target, 1, local.data());
+    EXPECT_HOLDS(pages(local, 2), kZeros);
+    return true;
+  };
+  EXPECT_EQ(moves_to(map_filled(3 * kPage, 2)), moves_to(map(3 * kPage, kReadWrite, MAP_STACK)));
+}
+
+TEST(LocalMremap, MovesAMappingWhoseAddressIsLessThanItsLength) {
+  const Bytes local = bytes_at(reinterpret_cast<void*>(8 * kMiB), 16 * kMiB);
+  ASSERT_EQ(mmap(local.data(), local.size(), kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0),
+            local.data());
+  fill(local, 1);
+  const Bytes target = map(local.size());
+  ASSERT_EQ(move_over(local, target, MREMAP_DONTUNMAP), target.data());
+  EXPECT_HOLDS(target, 1, local.data());
+  EXPECT_HOLDS(local, kZeros);
+}
+
+TEST(RefusedMremap, OfALocalRangeWithAGapKeepsBothRanges) {
+  if (!runs_far()) return;
+  const Bytes target = map_filled(3 * kPage, 2);
+  const Bytes local = map(4 * kPage, kReadWrite, MAP_32BIT);
+  fill(local, 1);
+  unmap(pages(local, 1));
+  EXPECT_FAILS(move_over(local.first(target.size()), target), EFAULT);
+  EXPECT_FAILS(move_over(local, target), EFAULT);
+  ASSERT_FALSE(HasFailure());  // A touch under the gap might never end.
+  EXPECT_HOLDS(pages(local, 2, 2), 1);
+  expect_paged(target, 2);
+}
+
+// As a loader does: into addresses that it has reserved.
+Bytes file_mapped_into_reservation(Version version) {
+  const Bytes block = map_filled(4 * kMiB, version);
+  must(reinterpret_cast<long>(
+      mmap(block.data(), block.size(), PROT_READ, MAP_PRIVATE | MAP_FIXED, file_holding(block), 0)));
+  return block;
+}
+
+TEST(FileUnderALimit, OutlivesARefusedMmap) {
+  if (!runs_far()) return;
+  const Bytes file = file_mapped_into_reservation(1);
+  const auto error_of = [&](int resource, size_t limit, int protection) {
+    return error_under_limit(resource, limit, [&] {
+      return mmap(file.data(), file.size(), protection, kAnonymous | MAP_FIXED, -1, 0);
+    });
+  };
+  EXPECT_EQ(error_of(RLIMIT_DATA, status_bytes("VmData:") + kMiB, kReadWrite), ENOMEM);
+  EXPECT_EQ(error_of(RLIMIT_AS, status_bytes("VmSize:") + kMiB, PROT_READ), ENOMEM);
+  EXPECT_EQ(error_of(RLIMIT_AS, 8192 * kMiB, PROT_NONE), ENOMEM);
+  EXPECT_HOLDS(file, 1);
+}
+
+TEST(FileUnderALimit, CanBeUnmapped) {
+  const Bytes file = file_mapped_into_reservation(1);
+  map_over(pages(file, 1));
+  const auto unmap_all = [&] { return munmap(file.data(), file.size()) == 0 ? nullptr : MAP_FAILED; };
+  ASSERT_EQ(error_under_limit(RLIMIT_AS, 8192 * kMiB, unmap_all), 0);
+  for (const size_t page : {0, 1, 2}) EXPECT_FAILS(msync(pages(file, page).data(), kPage, MS_ASYNC), ENOMEM);
+  EXPECT_TRUE(succeeds(start_child([&] { EXPECT_FAILS(msync(file.data(), kPage, MS_ASYNC), ENOMEM); })));
+  map_over(file);
+  expect_paged(file, kZeros);
 }
 
 TEST(LargeMremap, MovesMoreThanTheQuota) {
