@@ -61,6 +61,7 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   Departure::end();
+  Departure::settle_all();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
   // A merged page could not be put back.
@@ -117,6 +118,7 @@ void PageRemover::carry_out(channel::Channel& channel) {
     for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count++] = {step.pages.first + i, &pages[i]};
   }
   if (staged_count != 0) settle(staged_count);
+  Departure::settle_all();
   for (size_t i = 0; i < staged_count; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
     if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
@@ -148,7 +150,7 @@ void PageRemover::return_held(size_t first, size_t end) {
     return;
   }
   for (size_t i = first; i < end; ++i) {
-    // One whose place has changed its protection can only be waited for. One that was dropped is not there at
+    // One that the kernel will not move back can only be waited for. One that was dropped is not there at
     // all.
     for (Outcome& outcome = staged_[i].ordered->outcome; outcome == Outcome::gone;) {
       if (move_run(address_of(staged_[i].page), staged_at(i), 1).pages == 1) {

@@ -1,7 +1,8 @@
-// Each side writes and then reads, in one total order: either the evictor sees the count, or its move is
+// Each side writes and then reads, in one total order: either the evictor sees the wish, or its move is
 // awaited.
 #include "client/evictor/staying_pages.h"
 
+#include <algorithm>
 #include <array>
 
 #include "client/os/message.h"
@@ -15,6 +16,11 @@ constexpr uint32_t kTablePages = 1 << 16;
 
 constinit std::array<std::atomic<Word*>, kArenaPages / kTablePages> tables{};
 alignas(64) constinit std::atomic<PageRange> departing;
+constinit std::atomic<PageRange> unsettled;  // Covers every page that has left but may return.
+constinit Word settlements = 0;
+alignas(64) constinit std::atomic<PageRange> changing;
+
+constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
 
 [[gnu::cold]] void make_table_for(Page page) {
   const long address =
@@ -36,10 +42,17 @@ bool stays(Page page) {
   return count != nullptr && *count != 0;
 }
 
+PageRange covering(PageRange one, PageRange other) {
+  if (one.count == 0) return other;
+  const Page first = std::min(one.first, other.first);
+  return {first, std::max(one.end(), other.end()) - first};
+}
+
+bool overlap(PageRange one, PageRange other) { return one.first < other.end() && other.first < one.end(); }
+
 }  // namespace
 
 void make_page_stay(Page page) {
-  constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
   if (count_of(page) == nullptr) make_table_for(page);
   ++*count_of(page);
   while (departing.load().contains(page)) sys(SYS_nanosleep, &kOneMove, nullptr);
@@ -50,13 +63,29 @@ void let_page_go(Page page) {
   if (stays(page)) --*count_of(page);
 }
 
-Departure::Departure(PageRange pages) : pages_(pages) { departing = pages; }
+MappingChange::MappingChange(PageRange pages) {
+  changing = pages;
+  for (const uint32_t before = settlements; overlap(unsettled, pages) && settlements == before;)
+    sys(SYS_nanosleep, &kOneMove, nullptr);
+}
+
+MappingChange::~MappingChange() { changing.store({}, std::memory_order_release); }
+
+Departure::Departure(PageRange pages) : pages_(pages) {
+  departing = pages;
+  unsettled = covering(unsettled, pages);
+}
+
+void Departure::settle_all() {
+  unsettled = PageRange{};
+  ++settlements;
+}
 
 void Departure::end() { departing.store({}, std::memory_order_release); }
 
 uint32_t Departure::count_free(PageRange rest) const {
   Page page = rest.first;
-  while (pages_.contains(page) && !stays(page)) ++page;
+  while (pages_.contains(page) && !stays(page) && !changing.load().contains(page)) ++page;
   return page - rest.first;
 }
 

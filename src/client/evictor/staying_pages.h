@@ -12,6 +12,15 @@ namespace farfence::client {
 void make_page_stay(Page page);
 void let_page_go(Page page);
 
+// For the length of a call that protects or locks pages, under the host link's mutex. The kernel would not
+// move a page back to such a place. So this waits until none may have to return, and lets no more leave.
+class MappingChange {
+ public:
+  explicit MappingChange(PageRange pages);
+  ~MappingChange();
+  MappingChange(const MappingChange&) = delete;
+};
+
 // On the evictor thread, for as long as it moves these pages.
 class Departure {
  public:
@@ -19,8 +28,10 @@ class Departure {
   ~Departure() { end(); }
   Departure(const Departure&) = delete;
 
-  // Also for a child of fork, which has lost the thread.
+  // These two are also for a child of fork, which has lost the thread.
   static void end();
+  // No page of the departures so far will return.
+  static void settle_all();
 
   // How many of the first pages may go, out of the `rest` of this departure.
   [[nodiscard]] uint32_t count_free(PageRange rest) const;

@@ -1,6 +1,7 @@
 #include "client/memory/arena.h"
 
 #include "base/linux.h"
+#include "client/evictor/staying_pages.h"
 
 namespace farfence::client {
 namespace {
@@ -136,7 +137,7 @@ farfence_error Arena::protect(PageRange pages, int protection) {
   const Hold hold = hold_writes(writable ? PageRange{} : pages);
   if (!writable) prepare_for_no_writing(pages, protection);
   host_.evictor.read_only_pages().unmark(pages);
-  if (on_pages(SYS_mprotect, pages, protection) < 0) {
+  if (change_protection(pages, protection) < 0) {
     mark_protection(pages);
     return FARFENCE_ERROR_SYSTEM;
   }
@@ -149,6 +150,11 @@ farfence_error Arena::protect(PageRange pages, int protection) {
   mark_protection(pages);
   if (writable) brief_protections_.on_giving_writing(pages);
   return FARFENCE_OK;
+}
+
+long Arena::change_protection(PageRange pages, int protection) const {
+  const MappingChange change(protection == kReadWrite ? PageRange{} : pages);
+  return on_pages(SYS_mprotect, pages, protection);
 }
 
 // The kernel moves only writable pages. A dirty page that is read-only leaves slowly, and one that is not
@@ -170,7 +176,7 @@ void Arena::prepare_for_no_writing(PageRange pages, int protection) {
 void Arena::write_back_as_read_only(const Region& region) {
   const auto [pages, usage] = region;
   if (usage.locked || is_filled_ahead(pages) || host_.evictor.channel().unprotected.all(false, pages)) return;
-  if (on_pages(SYS_mprotect, pages, (usage.protection & ~PROT_WRITE) | PROT_READ) == 0) {
+  if (change_protection(pages, (usage.protection & ~PROT_WRITE) | PROT_READ) == 0) {
     host_.evictor.read_only_pages().mark(pages);
     write_back(pages);
     host_.evictor.read_only_pages().unmark(pages);

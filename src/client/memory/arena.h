@@ -122,6 +122,7 @@ class Arena {
   [[nodiscard]] long map_replacement(PageRange pages, int protection) const;
   void take_back(PageRange pages, int protection);
   long enrol(uintptr_t address, size_t bytes);
+  [[nodiscard]] long change_protection(PageRange pages, int protection) const;
   void prepare_for_no_writing(PageRange pages, int protection);
   void write_back_as_read_only(const Region& region);
   void mark_protection(PageRange pages);

@@ -1,5 +1,7 @@
 #include "client/memory/memory_calls.h"
 
+#include "client/evictor/staying_pages.h"
+
 namespace farfence::client {
 namespace {
 
@@ -21,6 +23,11 @@ uint32_t count_unlocked(const RegionMap& regions, PageRange pages) {
   regions.for_each(pages,
                    [&](const Region& region) { count += region.usage.locked ? 0 : region.pages.count; });
   return count;
+}
+
+long lock_in_kernel(const Arena& arena, PageRange pages, int flags) {
+  const MappingChange change(pages);
+  return arena.on_pages(SYS_mlock2, pages, flags);
 }
 
 }  // namespace
@@ -234,7 +241,7 @@ bool MemoryCalls::may_lock_more(uint32_t count) const {
 
 long MemoryCalls::lock_far(const Region& region, int flags) {
   arena_.set_locked(region.pages, true);
-  const long result = arena_.on_pages(SYS_mlock2, region.pages, flags);
+  const long result = lock_in_kernel(arena_, region.pages, flags);
   if (result < 0 && !region.usage.locked) unlock_far(region.pages);
   return result;
 }

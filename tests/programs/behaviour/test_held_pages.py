@@ -2,8 +2,10 @@
 
 import errno
 import os
+import signal
 import socket
 import subprocess
+import sys
 
 import pytest
 
@@ -52,3 +54,45 @@ def test_in_a_server_that_is_handed_the_device_of_an_earlier_mount(cluster, tmp_
         result = subprocess.run(["unshare", "--mount", "bash", "-ec", script, "bash", *map(str, server)], timeout=120,
                                 stdin=theirs, pass_fds=[device.fileno()], capture_output=True, text=True)
     assert (result.returncode, result.stdout, result.stderr) == (0, "", "")
+
+
+# Again and again, it changes pages that are in a pipe just as they are due to leave, and reads them before the pipe.
+SENDER = """
+import ctypes, mmap, os, random, signal, threading, time
+libc = ctypes.CDLL(None)
+def map_far(size):
+    block = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    return block, ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(block)))
+size, other_size = 1 << 16, 16 << 20
+(block, start), (_, other) = map_far(size), map_far(other_size)
+def press():
+    while True:
+        ctypes.memset(other, 1, other_size)
+threading.Thread(target=press, daemon=True).start()
+reader, writer = os.pipe()
+end = time.monotonic() + 4
+while time.monotonic() < end:
+    block[:] = sent = random.randbytes(size)
+    assert libc.vmsplice(writer, (ctypes.c_size_t * 2)(start.value, size), 1, 0) == size
+    for _round in range(300):
+        signal.alarm(30)
+        assert libc.{change} == 0
+        assert block[:] == sent
+        assert libc.{undo} == 0
+        time.sleep(random.random() / 10000)
+    assert os.read(reader, size) == sent
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("change, undo", [
+    ("mlock(start, size)", "munlock(start, size)"),
+    ("mprotect(start, size, mmap.PROT_READ)", "mprotect(start, size, mmap.PROT_READ | mmap.PROT_WRITE)"),
+], ids=["mlock", "mprotect"])
+def test_in_a_pipe_while_their_mapping_changes(cluster, change, undo):
+    """Where /sys is hidden, every dirty page is tested for a holder."""
+    without_sys = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /sys; exec "$@"', "sh"]
+    sender = [*cluster.prefix(limit="8M"), sys.executable, "-c", SENDER.format(change=change, undo=undo)]
+    result = execute([*without_sys, *sender], check=False)
+    assert result.returncode != -signal.SIGALRM, "the sender hung"
+    assert (result.returncode, result.stderr) == (0, "")
