@@ -42,10 +42,11 @@ farfence_error obtain(size_t bytes, int protection, void** address) {
   if (attachment == nullptr) return FARFENCE_ERROR_NOT_ATTACHED;
   if (bytes == 0 || address == nullptr) return FARFENCE_ERROR_INVALID;
   if (bytes > kArenaBytes) return FARFENCE_ERROR_ADDRESS_SPACE;
-  const std::lock_guard lock(attachment->host.mutex);
+  std::unique_lock lock(attachment->host.mutex);
   const std::optional<PageRange> pages = attachment->arena.regions().find_free(pages_for(bytes));
   if (!pages) return FARFENCE_ERROR_ADDRESS_SPACE;
   if (const farfence_error error = attachment->arena.map(*pages, protection)) return error;
+  lock.unlock();  // The result may go to an absent page, and the mutex keeps signals out.
   *address = reinterpret_cast<void*>(attachment->arena.address_of(pages->first));
   return FARFENCE_OK;
 }

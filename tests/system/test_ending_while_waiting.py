@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, wait_until
+from local_cluster import BUILD, wait_until, waits_for_a_page
 from test_library import python
 
 PRELUDE = """
@@ -54,6 +54,13 @@ map_over(MAP_SHARED)
 """
     program = start_without_daemon(cluster, "map_over(MAP_PRIVATE)", cluster.prefix(limit="8M", heap="local"), setup)
     wait_until(lambda: is_in_a_call(program.pid))
+    assert_sigterm_ends(program)
+
+
+def test_while_an_allocation_stores_its_result_in_an_absent_page(cluster):
+    setup = "assert library.farfence_allocate(stretch, ctypes.byref(start)) == 0"
+    program = start_without_daemon(cluster, "library.farfence_allocate(ctypes.c_size_t(4096), start)", setup=setup)
+    wait_until(lambda: waits_for_a_page(program.pid))
     assert_sigterm_ends(program)
 
 
