@@ -1,6 +1,8 @@
 """A signal ends a program that waits for the host daemon, wherever it waits."""
 
 import signal
+import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -110,6 +112,26 @@ def test_while_it_attaches_to_a_paused_daemon(cluster):
     try:
         program = cluster.spawn(python(""), env=cluster.env())
         wait_until(lambda: is_in_a_call(program.pid))
+        assert_sigterm_ends(program)
+    finally:
+        cluster.resume("host0")
+
+
+def test_while_the_kernel_tells_a_paused_daemon_of_a_fork(cluster):
+    source = "import os\nprint('ready')\nwhile True: os.waitpid(os.fork() or os._exit(0), 0)"
+    program = cluster.start([sys.executable, "-u", "-c", source])
+    assert program.stdout.readline() == "ready\n"
+
+    def pause_catches_it():
+        cluster.resume("host0")
+        time.sleep(0.01)
+        cluster.pause("host0")
+        time.sleep(0.01)
+        return "event_wait" in Path(f"/proc/{program.pid}/wchan").read_text()
+
+    try:
+        if not any(pause_catches_it() for _ in range(1000)):
+            pytest.skip("no pause came at the right moment")
         assert_sigterm_ends(program)
     finally:
         cluster.resume("host0")

@@ -148,6 +148,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const std::lock_guard lock(attachment.host.mutex);
+  if (attachment.is_own_process()) attachment.host.mutex.stay_killable();  // clone waits for the daemon.
   const long child = current_attachment() != nullptr ? fork_with_snapshot(attachment, arguments)
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
