@@ -132,6 +132,21 @@ def test_a_failed_up_names_the_cause_and_leaves_nothing(tmp_path, words, cause):
     assert not (tmp_path / "c").exists() and not processes_of(tmp_path / "c")
 
 
+def test_a_key_that_up_did_not_make_outlasts_a_failed_up_and_down(make_cluster):
+    cluster = make_cluster(donors=2)
+    cluster.cli("down")
+    key = cluster.dir / "cluster.key"
+    farfence("keygen", key)
+    secret = key.read_bytes()
+    assert "did not start" in cluster.cli("up", "--host-option", "socket=/proc/none/host.sock", check=False).stderr
+    assert key.read_bytes() == secret
+    cluster.up()
+    cluster.restart("donor0")
+    for _ in range(2):
+        cluster.cli("down")
+        assert key.read_bytes() == secret
+
+
 def test_an_interrupted_up_leaves_nothing(tmp_path):
     directory = tmp_path / "c"
     # These hosts send nothing for ten seconds, so they cannot be ready in time.

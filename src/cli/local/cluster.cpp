@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <fstream>
 #include <regex>
+#include <utility>
 
 #include "admin/protocol.h"
 #include "channel/attach.h"
@@ -23,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 namespace farfence::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, address, flags, forgotten)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, runtime_dir, settings, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, runtime_dir, settings, nodes, made_key)
 
 namespace {
 
@@ -83,7 +84,9 @@ Result<LocalCluster> LocalCluster::load(const fs::path& dir) {
     return fail("there is no cluster in {0}; start one with `farfence up --dir {0}`", dir.string());
   if (!file) return fail_errno("cannot read {}", cluster.record_path().string());
   try {
-    admin::Json::parse(file).get_to(cluster);
+    auto record = admin::Json::parse(file);
+    record.emplace("made_key", false);  // Records from before 0.5.0 do not say.
+    record.get_to(cluster);
   } catch (const admin::Json::exception& error) {
     return fail("{} is not a cluster's record: {}", cluster.record_path().string(), error.what());
   }
@@ -116,7 +119,9 @@ Result<> LocalCluster::prepare() {
     std::error_code ignored;  // The link is a convenience, and the name may be the user's.
     fs::create_directory_symlink(runtime_dir, dir / "run", ignored);
   }
-  if (!fs::exists(key_path())) FARFENCE_TRY(create_key_file(key_path()));
+  if (fs::exists(key_path())) return {};
+  FARFENCE_TRY(create_key_file(key_path()));
+  made_key = true;
   return {};
 }
 
@@ -124,7 +129,7 @@ void LocalCluster::dismantle() {
   if (is_our_runtime_dir(runtime_dir)) fs::remove_all(runtime_dir);
   if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
   for (const LocalNode& node : nodes) fs::remove_all(dir / (node.name + ".identity"));
-  fs::remove(key_path());
+  if (std::exchange(made_key, false)) fs::remove(key_path());
   runtime_dir.clear();
   for (LocalNode& node : nodes) node.forgotten = false;
 }

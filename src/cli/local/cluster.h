@@ -28,6 +28,7 @@ struct LocalCluster {
   std::filesystem::path runtime_dir;                         // Empty once the cluster is down.
   std::map<std::string, std::vector<std::string>> settings;  // Of `up`, as written.
   std::vector<LocalNode> nodes;
+  bool made_key = false;  // Any other key in the directory is the user's.
 
   // Whoever writes the record holds this from before reading it. It keeps the others out until it is closed.
   // Only the cluster's owner gets it, since the record names processes to start and files to remove.
