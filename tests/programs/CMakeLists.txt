@@ -31,6 +31,7 @@ add_executable(behaviour
   behaviour/ring_test.cpp
   behaviour/robust_test.cpp
   behaviour/sandbox_test.cpp
+  behaviour/discarded_signal_test.cpp
   behaviour/signal_test.cpp
   behaviour/thread_test.cpp)
 target_link_libraries(behaviour PRIVATE behaviour_support jemalloc_stand_in GTest::gtest_main uring)

@@ -55,8 +55,8 @@ def test_examples(cluster):
 
 @pytest.mark.parametrize("library, others", [
     ("libfarfence.so", []),
-    ("libfarfence-preload.so", ["fork", "forkpty", "malloc_trim", "msync", "setegid", "seteuid", "setgid", "setregid",
-                                "setresgid", "setresuid", "setreuid", "setuid", "sigaltstack", "syscall"])])
+    ("libfarfence-preload.so", ["fork", "forkpty", "malloc_trim", "msync", "prctl", "setegid", "seteuid", "setgid",
+                                "setregid", "setresgid", "setresuid", "setreuid", "setuid", "sigaltstack", "syscall"])])
 def test_needs_only_libc_and_exports_only_its_interface(library, others):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)

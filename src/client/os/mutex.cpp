@@ -15,11 +15,11 @@ bool has_handler(int signal) {
 // For a thread that blocks every signal, and whose own mask is `mask`.
 void admit_unhandled(uint64_t mask) {
   if (to_programs_mask != nullptr) mask = to_programs_mask(mask);
-  uint64_t unhandled = 0;
+  uint64_t unhandled = harmless_signals();
   for (int signal = 1; signal < NSIG; ++signal) {
     if (!has_handler(signal)) unhandled |= signal_bit(signal);
   }
-  change_signal_mask(SIG_SETMASK, change_signal_mask(SIG_UNBLOCK, unhandled & ~mask));
+  change_signal_mask(SIG_SETMASK, change_signal_mask(SIG_SETMASK, mask | ~unhandled));
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ uint64_t unhandled_requests_to_end() {
 }
 
 void Mutex::lock() {
-  const uint64_t mask = change_signal_mask(SIG_SETMASK, ~uint64_t{0});
+  const uint64_t mask = change_signal_mask(SIG_BLOCK, ~harmless_signals());
   const auto take = [&] {
     uint32_t expected = unheld;
     return state_ == unheld && state_.compare_exchange_strong(expected, held);

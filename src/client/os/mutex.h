@@ -14,6 +14,10 @@ uint64_t unhandled_requests_to_end();
 // thread's mask, it returns the program's own.
 using MaskTranslation = uint64_t (*)(uint64_t mask);
 inline constinit MaskTranslation to_programs_mask = nullptr;
+// The signals that a holder leaves unblocked. Set by code that can put off a handler which one gets
+// meanwhile.
+using SignalChoice = uint64_t (*)();
+inline constinit SignalChoice harmless_signals = [] { return uint64_t{0}; };
 
 // Its holder runs no signal handler, so that what it guards is as atomic to the program as a system call:
 // a handler may call mmap or fork, or jump away.

@@ -54,7 +54,8 @@ void await_adoption(HostLink& host, long child, const Birth& birth) {
 
 // The kernel may have merged a real child's signal with this one's, so a child with news gets another.
 void reap_unseen(long child) {
-  sys(SYS_wait4, child, nullptr, __WALL, nullptr);
+  while (sys(SYS_wait4, child, nullptr, __WALL, nullptr) == -EINTR) {
+  }
   constexpr uint64_t kSigchld = signal_bit(SIGCHLD);
   constexpr timespec kNoWait{};
   siginfo_t pending{};

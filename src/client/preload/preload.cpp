@@ -166,6 +166,15 @@ extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, 
   return static_cast<int>(syscall(SYS_sigaltstack, stack, old));
 }
 
+extern "C" [[gnu::visibility("default")]] int prctl(int option, ...) noexcept {
+  std::array<uint64_t, 4> rest{};
+  va_list list;
+  va_start(list, option);
+  for (uint64_t& argument : rest) argument = va_arg(list, uint64_t);
+  va_end(list);
+  return static_cast<int>(syscall(SYS_prctl, option, rest[0], rest[1], rest[2], rest[3]));
+}
+
 // The one call of libc's whose number is not fixed, and which so has no detour.
 extern "C" [[gnu::visibility("default")]] long syscall(long number, ...) noexcept {
   using namespace farfence::client;

@@ -3,6 +3,7 @@
 #include <linux/close_range.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -221,6 +222,11 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       return set_up_ring(arguments[0], reinterpret_cast<io_uring_params*>(arguments[1]));
     case SYS_pidfd_getfd:
       return take_descriptor(arguments);
+    case SYS_prctl:
+    case SYS_seccomp:
+      if (call.number == SYS_seccomp || static_cast<int>(arguments[0]) == PR_SET_SECCOMP)
+        prepare_for_programs_filter();
+      return std::nullopt;
     case SYS_rt_sigaction:
       return handle_sigaction(attachment, call);
     case SYS_rt_sigprocmask:

@@ -2,14 +2,20 @@
 
 #include <utility>
 
+#include "client/traps/discarded_signals.h"
+
 namespace farfence::client {
 namespace {
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
-// Any more run without a stand-in. Those at odd places have SIGSYS in their masks, unknown to the kernel.
-constexpr size_t kMostHandlers = 256;
-constexpr bool masks_sigsys(size_t index) { return index % 2 != 0; }
+// Any more run without a stand-in. A handler's place tells what the kernel's action does not: that its mask
+// has SIGSYS, or that it did not ask for the signal's details, which a stand-in needs to put the signal off.
+constexpr size_t kMostHandlers = 512;
+constexpr size_t kMasksSigsys = 1;
+constexpr size_t kWantsNoInfo = 2;
+constexpr size_t kKindsOfPlace = 4;
+constexpr bool masks_sigsys(size_t index) { return (index & kMasksSigsys) != 0; }
 
 // Only the program's threads come here.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
@@ -18,10 +24,15 @@ constexpr bool masks_sigsys(size_t index) { return index % 2 != 0; }
 // it, and whenever.
 constinit std::array<std::atomic<uintptr_t>, kMostHandlers> handlers{};
 
+uintptr_t stand_in_at(size_t index);
+
 // The kernel is asked only if there is reason to, since a sandbox may forbid that. A signal that came
 // although it was blocked was let in by a call like sigsuspend, whose mask the context does not show.
 [[gnu::noinline]] void run_handler_at(size_t index, int signal, siginfo_t* info, void* context,
                                       bool called_by_kernel) {
+  if (called_by_kernel &&
+      put_off_if_admitted(stand_in_at(index), signal, *info, *static_cast<ucontext_t*>(context)))
+    return;
   const bool may_block_sigsys = !called_by_kernel || (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] &
                                                       (kSigsysBit | signal_bit(signal))) != 0;
   const bool was_blocked = seems_blocked;
@@ -40,30 +51,41 @@ constexpr auto kStandIns = []<size_t... kIndices>(std::index_sequence<kIndices..
   return std::array<Handler, kMostHandlers>{stand_in<kIndices>...};
 }(std::make_index_sequence<kMostHandlers>());
 
+uintptr_t stand_in_at(size_t index) { return reinterpret_cast<uintptr_t>(kStandIns[index]); }
+
+size_t place_of(uintptr_t stand_in) {
+  return std::ranges::find(kStandIns, reinterpret_cast<Handler>(stand_in)) - kStandIns.begin();
+}
+
 SignalAction as_for_kernel(SignalAction action) {
   if (action.handler <= SignalAction::kIgnore) return action;
-  for (size_t index = (action.mask & kSigsysBit) != 0 ? 1 : 0; index < kMostHandlers; index += 2) {
+  const size_t kind = ((action.mask & kSigsysBit) != 0 ? kMasksSigsys : 0) |
+                      ((action.flags & SA_SIGINFO) == 0 ? kWantsNoInfo : 0);
+  for (size_t index = kind; index < kMostHandlers; index += kKindsOfPlace) {
     uintptr_t found = 0;
     if (!handlers[index].compare_exchange_strong(found, action.handler) && found != action.handler) continue;
-    action.handler = reinterpret_cast<uintptr_t>(kStandIns[index]);
+    action.handler = stand_in_at(index);
     action.mask &= ~kSigsysBit;
+    action.flags |= SA_SIGINFO;
     break;
   }
   return action;
 }
 
 SignalAction as_for_program(SignalAction action) {
-  const size_t index =
-      std::ranges::find(kStandIns, reinterpret_cast<Handler>(action.handler)) - kStandIns.begin();
+  const size_t index = place_of(action.handler);
   if (index == kMostHandlers) return action;
   action.handler = handlers[index];
   if (masks_sigsys(index)) action.mask |= kSigsysBit;
+  if ((index & kWantsNoInfo) != 0) action.flags &= ~uint64_t{SA_SIGINFO};
   return action;
 }
 
 }  // namespace
 
 bool sigsys_seems_blocked() { return seems_blocked; }
+
+bool is_stand_in(uintptr_t handler) { return place_of(handler) != kMostHandlers; }
 
 void unblock_traps() {
   if ((change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) == 0) return;
@@ -111,6 +133,8 @@ std::optional<long> handle_other_sigaction(const SystemCall& call) {
     wanted = &copy;
   }
   const long result = sys(SYS_rt_sigaction, call.arguments[0], wanted, previous, call.arguments[3]);
+  if (result == 0 && copy.handler == SignalAction::kIgnore)
+    note_ignored_signal(static_cast<int>(call.arguments[0]));
   if (result == 0 && previous != nullptr) *previous = as_for_program(*previous);
   return result;
 }

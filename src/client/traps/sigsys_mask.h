@@ -22,5 +22,6 @@ void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* 
 
 // rt_sigaction for any other signal. The kernel gets a stand-in, which goes by run_programs_handler.
 std::optional<long> handle_other_sigaction(const SystemCall& call);
+bool is_stand_in(uintptr_t handler);
 
 }  // namespace farfence::client

@@ -4,6 +4,7 @@
 #include <new>
 
 #include "client/os/pages.h"
+#include "client/traps/discarded_signals.h"
 
 asm(R"(
   .text
@@ -77,7 +78,7 @@ void do_on_spare(void* erased) {
                       .ss_size = kUsableBytes};
   sys(SYS_sigaltstack, &stack, nullptr);
   job.work(job.argument);
-  change_signal_mask(SIG_SETMASK, ~uint64_t{0});
+  change_signal_mask(SIG_BLOCK, ~discarded_signals());
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ void map_first_spare_stack();
 // Whether the kernel has put this frame on a signal stack.
 bool is_on_signal_stack(const ucontext_t& context);
 
-// From a handler, with every signal blocked. If it must change stacks, the spare one is the thread's signal
+// From a handler, which no other can enter. If it must change stacks, the spare one is the thread's signal
 // stack until the handler returns, so that `work` may let signals in.
 void run_with_room(const ucontext_t& context, void (*work)(void*), void* argument);
 

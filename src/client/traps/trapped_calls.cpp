@@ -9,6 +9,7 @@
 
 #include "client/preload/nudges.h"
 #include "client/traps/call_filter.h"
+#include "client/traps/discarded_signals.h"
 #include "client/traps/go_runtime.h"
 #include "client/traps/spare_stacks.h"
 
@@ -32,6 +33,7 @@ constexpr int kFromSeccomp = 1;  // SYS_SECCOMP, which glibc does not define.
 constinit const Attachment* own_attachment = nullptr;
 constinit CallHandler trap_handler = nullptr;
 constinit SignalAction programs_action;
+constinit std::atomic<uint64_t> left_unblocked = 0;  // By the kernel's action.
 // A child of vfork, which borrows this thread's variables, that is to be traced from its exec on.
 [[gnu::tls_model("initial-exec")]] constinit thread_local long traced_from_exec = 0;
 
@@ -44,7 +46,6 @@ struct Masks {
 
 // The comparison also guards against masks that a child which shares this thread's variables has left.
 uint64_t mask_before_trap(uint64_t mask) {
-  constexpr uint64_t kUnblockable = signal_bit(SIGKILL) | signal_bit(SIGSTOP);
   const Masks masks = trap_masks;
   return (mask | kUnblockable) == (masks.while_serving | kUnblockable) ? masks.programs : mask;
 }
@@ -52,8 +53,6 @@ uint64_t mask_before_trap(uint64_t mask) {
 long exchange_action(const SignalAction* action, SignalAction* previous = nullptr) {
   return sys(SYS_rt_sigaction, SIGSYS, action, previous, sizeof action->mask);
 }
-
-uint64_t& mask_of(ucontext_t& context) { return context.uc_sigmask.__val[0]; }
 
 // An inline PTRACE_TRACEME, as in Go's children, comes just before an inline exec. That call's trap would
 // stop the child for a tracer that is still waiting in vfork.
@@ -66,13 +65,13 @@ bool put_off_tracing(uintptr_t caller) {
 // A handler of the program's that came during the call would run on a signal stack that it did not ask for.
 // So it waits, as for any system call, unless the call may block without end or pass the mask to a new
 // program.
-uint64_t mask_while_serving(int number, ucontext_t& context) {
+uint64_t mask_while_serving(int number, ucontext_t& context, uint64_t discarded) {
   const bool lets_handlers_in =
       !is_on_signal_stack(context) || number == SYS_futex || number == SYS_execve || number == SYS_execveat;
-  return lets_handlers_in ? mask_of(context) : mask_of(context) | ~unhandled_requests_to_end();
+  return lets_handlers_in ? mask_of(context) : mask_of(context) | ~(unhandled_requests_to_end() | discarded);
 }
 
-void serve(int number, ucontext_t& context) {
+void serve(int number, ucontext_t& context, uint64_t discarded) {
   greg_t* registers = context.uc_mcontext.gregs;
   const auto value = [&](int name) { return static_cast<uint64_t>(registers[name]); };
   if (number == SYS_ptrace && put_off_tracing(value(REG_RIP))) {
@@ -83,7 +82,8 @@ void serve(int number, ucontext_t& context) {
                   .arguments = {value(REG_RDI), value(REG_RSI), value(REG_RDX), value(REG_R10), value(REG_R8),
                                 value(REG_R9)},
                   .stack = value(REG_RSP)};
-  const Masks masks{.programs = mask_of(context), .while_serving = mask_while_serving(number, context)};
+  const Masks masks{.programs = mask_of(context),
+                    .while_serving = mask_while_serving(number, context, discarded)};
   trap_masks = masks;
   change_signal_mask(SIG_SETMASK, masks.while_serving);
   const std::optional<long> result = trap_handler(call);
@@ -92,24 +92,12 @@ void serve(int number, ucontext_t& context) {
   registers[REG_RSP] = static_cast<greg_t>(call.stack);
 }
 
-// Really blocks the signal, and sends it again so that it stays pending.
-void put_off(siginfo_t& info, ucontext_t& context) {
-  mask_of(context) |= kSigsysBit;
-  change_signal_mask(SIG_BLOCK, kSigsysBit);
-  const long process = sys(SYS_getpid);
-  if (info.si_code == SI_TKILL) {
-    sys(SYS_rt_tgsigqueueinfo, process, sys(SYS_gettid), SIGSYS, &info);
-  } else if (sys(SYS_rt_sigqueueinfo, process, SIGSYS, &info) < 0) {
-    sys(SYS_kill, process, SIGSYS);  // Only the first thread may name the sender.
-  }
-}
-
 // For a SIGSYS that is the program's own.
 void deliver(siginfo_t& info, ucontext_t& context) {
   const bool trapped = info.si_code == kFromSeccomp;
   const bool blocked = sigsys_seems_blocked();
   // If it is really blocked and came anyway, a call like sigsuspend has let it in.
-  if (!trapped && blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(info, context);
+  if (!trapped && blocked && (mask_of(context) & kSigsysBit) == 0) return put_off(SIGSYS, info, context);
 
   const SignalAction action = programs_action;
   if (action.handler == SignalAction::kIgnore && !trapped) return;
@@ -130,27 +118,59 @@ void deliver(siginfo_t& info, ucontext_t& context) {
   run_with_room(context, run);
 }
 
+void renew_own_mask();
+
+// The handler's mask is as old as its action, and the program may have changed other actions unseen.
+uint64_t admit_only_discarded(ucontext_t& context) {
+  const uint64_t discarded = discarded_signals();
+  if (discarded != left_unblocked) {
+    change_signal_mask(SIG_SETMASK, mask_of(context) | ~discarded);
+    renew_own_mask();
+  }
+  return discarded;
+}
+
 void on_sigsys(int /*signal*/, siginfo_t* info, void* saved) {
   auto& context = *static_cast<ucontext_t*>(saved);
   if (info->si_code == kFromSeccomp && info->si_errno == kTrapTag)
-    return run_with_room(context, [&] { serve(info->si_syscall, context); });
-  if (is_nudge(*info)) return await_nudged_page(context.uc_stack);
-  deliver(*info, context);
+    return run_with_room(context, [&] { serve(info->si_syscall, context, admit_only_discarded(context)); });
+  if (!is_nudge(*info)) return deliver(*info, context);
+  admit_only_discarded(context);
+  await_nudged_page(context.uc_stack);
+}
+
+SignalAction own_action() {
+  constexpr uint64_t kHasRestorer = 0x04000000;
+  const uint64_t kept = programs_action.handler <= SignalAction::kIgnore ? SA_RESTART : programs_action.flags;
+  return {.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
+          .flags = (kept & SA_RESTART) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
+          .restorer = reinterpret_cast<uintptr_t>(&farfence_return_from_signal),
+          .mask = ~discarded_signals()};  // No handler of the program's may run on top of a nudge.
+}
+
+// Threads may do this at once, so each checks that what it has set is still right.
+void set_own_action() {
+  SignalAction set;
+  for (SignalAction due = own_action(); due.flags != set.flags || due.mask != set.mask; due = own_action()) {
+    set = due;
+    exchange_action(&set);
+    if (own_attachment->is_own_process()) left_unblocked = ~set.mask;
+  }
 }
 
 void stand_in_for(const SignalAction& action) {
-  constexpr uint64_t kHasRestorer = 0x04000000;
   programs_action = action;
   divert_go_sigaction(action.handler);  // Go resets only the signals for which it has set its handler.
-  const uint64_t kept = action.handler <= SignalAction::kIgnore ? SA_RESTART : action.flags;
-  const SignalAction own{.handler = reinterpret_cast<uintptr_t>(&on_sigsys),
-                         .flags = (kept & SA_RESTART) | SA_SIGINFO | SA_ONSTACK | kHasRestorer,
-                         .restorer = reinterpret_cast<uintptr_t>(&farfence_return_from_signal),
-                         .mask = ~uint64_t{0}};  // No handler of the program's may run on top of a nudge.
-  exchange_action(&own);
+  set_own_action();
 }
 
 bool is_ours(const SignalAction& action) { return action.handler == reinterpret_cast<uintptr_t>(&on_sigsys); }
+
+void renew_own_mask() {
+  SignalAction present;
+  exchange_action(nullptr, &present);
+  if (is_ours(present)) set_own_action();
+}
 
 // A child of vfork shares `programs_action`, and may not change it. Without a handler a trap kills it, but
 // one of its own would hide the trap.
@@ -183,11 +203,18 @@ void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
   own_attachment = &attachment;
   trap_handler = handler;
   to_programs_mask = mask_before_trap;
+  find_ignored_signals();
+  harmless_signals = discarded_signals;
   map_first_spare_stack();
   SignalAction inherited;
   exchange_action(nullptr, &inherited);
   stand_in_for(inherited);
   unblock_traps();
+}
+
+void prepare_for_programs_filter() {
+  stop_admitting_discarded_signals();
+  if (left_unblocked != 0) renew_own_mask();
 }
 
 SigsysForExec::SigsysForExec() {
@@ -212,7 +239,9 @@ std::optional<long> handle_sigaction(Attachment& attachment, const SystemCall& c
     // wait for that holder: it may be how a handler ends the process.
     std::unique_lock lock(attachment.host.mutex, std::defer_lock);
     if (gives_request_to_end_a_handler(call) && attachment.is_own_process()) lock.lock();
-    return handle_other_sigaction(call);
+    const std::optional<long> result = handle_other_sigaction(call);
+    if (call.arguments[1] != 0 && discarded_signals() != left_unblocked) renew_own_mask();
+    return result;
   }
   const auto* wanted = reinterpret_cast<const SignalAction*>(call.arguments[1]);
   auto* previous = reinterpret_cast<SignalAction*>(call.arguments[2]);

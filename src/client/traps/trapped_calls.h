@@ -11,6 +11,9 @@ namespace farfence::client {
 // Once, on the first thread.
 void serve_trapped_calls(const Attachment& attachment, CallHandler handler);
 
+// Before the program installs a seccomp filter, which may kill for rt_sigaction.
+void prepare_for_programs_filter();
+
 // While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.
 // It also begins any tracing that was put off for fear of the signal.
 class SigsysForExec {

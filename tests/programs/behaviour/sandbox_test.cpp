@@ -1,10 +1,12 @@
 // Programs that put a filter of their own on all their threads, and so on ours.
 #include <sched.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <random>
 
 #include "client/os/seccomp.h"
+#include "support/inline_call.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -30,6 +32,18 @@ TEST(Sandbox, PagingGoesOnUnderAFilterOnClone) {
     for (int touches = 0; touches < 5'000; ++touches)
       ASSERT_HOLDS(pages(block, random() % page_count(block)), 1);
   })));
+}
+
+// As the unprivileged half of sshd has.
+TEST(Sandbox, MemoryCallsGoOnUnderAFilterOnSigaction) {
+  std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_rt_sigaction, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  EXPECT_EQ(inline_call(SYS_munmap, map_filled(kPage, 1).data(), kPage), 0);
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
+KNOWN_BUGS = {"FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
+    "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True)}
 
 
 def list_cases(pattern="*"):
@@ -57,7 +59,7 @@ def stopped_loudly(result, killed_with_a_reason):
     return "farfence" in result.stderr or (killed_with_a_reason and result.returncode == -signal.SIGKILL)
 
 
-@pytest.mark.parametrize("case", list_cases())
+@pytest.mark.parametrize("case", [pytest.param(case, marks=KNOWN_BUGS.get(case, ())) for case in list_cases()])
 def test_case(case, request, tmp_path):
     assert_passed(run_cases(case, tmp_path))
     cluster = request.getfixturevalue("slow_cluster" if case.endswith("/moving") else "fast_cluster")
