@@ -75,6 +75,14 @@ TEST_F(HalfUpgradedRescueTest, AnEarlierReleasesPagesGoOnlyToStoresThatItCanRead
   EXPECT_EQ(nodes[1]->store->count_copies(caller), 8);
 }
 
+TEST_F(HalfUpgradedRescueTest, ARescueShowsThatItsHostHasBeenUpgraded) {
+  nodes[1]->dead = true;
+  nodes[0]->store->add_rescue({.id = caller, .boot = 2, .home = 7}, kExtent);
+  ASSERT_EQ(write(0, rescues().at(0).second, 0, 9), Status::ok);
+  run_for(60s);
+  EXPECT_EQ(count_holders(0, 9), 2);
+}
+
 TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   hold(0, {9});
   run_for(60s);

@@ -27,6 +27,11 @@ void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
     const std::lock_guard lock(catalog_mutex_);
     const auto* known = catalog_.find(host.id);
     if (known == nullptr) return;
+    // The host has been upgraded since it last joined, so its pages no longer need a store of format 1.
+    if (layout::OwnerRecord record = known->record; has_format_1_ && record.home == 0 && host.home != 0) {
+      record.home = host.home;
+      if (!catalog_.put_owner(record)) return;
+    }
     if (known->record.rescue_salt == 0 &&
         !put_salt(catalog_, known->record, Dice(generation(), ++salts_drawn_).next() | 1)) {
       return;
