@@ -110,8 +110,8 @@ def unsalt_pages(path):
             os.pwrite(file.fileno(), struct.pack("Q16sQ", version, seal, (checksum + offset) % 2**64), label)
 
 
-def forge_pages(path):
-    overwrite(path, [page for _, page in slots(path, 1)])
+def forge_pages(path, but=()):
+    overwrite(path, [page for label, page in slots(path, 1) if (label, page) not in but])
     unsalt_pages(path)
 
 

@@ -14,7 +14,6 @@ namespace farfence::host {
 struct OpenedReply {
   struct Item : wire::PageItem {
     bool genuine = false;  // It opened under the version that the item gives.
-    bool forged = false;   // It did not, though its checksum is right, so no accident has changed it.
   };
   absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;
   std::vector<std::byte> plain = std::vector<std::byte>(wire::kMaxPagesPerMessage * kPageBytes);

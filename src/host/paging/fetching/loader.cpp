@@ -184,10 +184,8 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
   for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
     const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
     std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
-    const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
-    const bool forged =
-        sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum;
-    reply.items.push_back({item, genuine, forged});
+    reply.items.push_back(
+        {item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain)});
   }
 }
 
@@ -204,7 +202,7 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
     } else if (item.version != context_.table.version(item.tag)) {
       continue;
     } else if (!item.genuine) {
-      on_forgery(item, now);
+      on_forgery(item.tag);
     } else {
       claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
     }
@@ -235,10 +233,8 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
   }
 }
 
-void Loader::on_forgery(const OpenedReply::Item& item, Instant now) {
-  const Copy* copy = context_.map.find(extent_of(item.tag), item.copy);
-  if (item.forged && copy != nullptr) context_.fleet.note_forgery(copy->donor(), now);
-  Load* const load = load_of(item.tag);
+void Loader::on_forgery(Page page) {
+  Load* const load = load_of(page);
   if (load == nullptr || !std::exchange(load->mend, true))
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
 }

@@ -106,7 +106,7 @@ class Loader {
   void abandon(Page page);
 
   void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
-  void on_forgery(const OpenedReply::Item& item, Instant now);
+  void on_forgery(Page page);
   void claim_page(Page page, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
