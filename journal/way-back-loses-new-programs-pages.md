@@ -6,6 +6,6 @@
 
 **Fix.** Each boot's names start at a random one of 2^45 numbers.
 
-**Left,** by the finder's reading. 0.4.0 also erases a rescue whose record has a lower boot than its host's.
+**Later.** The way back could also [erase rescues](way-back-erases-rescues.md).
 
 **Test.** `test_each_boot_has_other_names_for_its_copies` in `tests/faults/test_identity.py`. The finder's script, which needs a build of 0.4.0, now passes.

@@ -120,6 +120,7 @@ bool Catalog::put_owner(const layout::OwnerRecord& record) {
   const bool other_boot = record.boot != owner.record.boot;
   if (other_boot) {  // First, since the next start could not tell which is the later.
     shelve_copies(owner);
+    if (has_first_format_) raise_rescues(owner, record.boot);
     erase_record(owner);
   }
   const uint32_t slot = pop(free_owner_slots_);
@@ -177,6 +178,7 @@ void Catalog::remove_copy(const CopyKey& key) {
   if (copy->boot == owner.record.boot) {
     erase_record(*copy);
   } else {
+    set_raised_boot(key, owner.copies.at(key.copy), 0);
     shelf_.push_back({key, *copy});
   }
   owner.by_ticket.erase({copy->ticket, key.copy});
@@ -193,8 +195,10 @@ void Catalog::attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body)
 }
 
 void Catalog::write_record(const CopyKey& key, const Copy& copy, uint32_t body, layout::Tenancy tenancy) {
-  const layout::CopyRecord record{
-      .owner = key.owner, .boot = copy.boot, .copy = key.copy, .ticket = copy.ticket};
+  const layout::CopyRecord record{.owner = key.owner,
+                                  .boot = std::max(copy.boot, copy.raised_boot),
+                                  .copy = key.copy,
+                                  .ticket = copy.ticket};
   tables_.write(view_.copy(copy.slot), record, layout::check_of(record, body, tenancy));
 }
 
@@ -208,6 +212,22 @@ void Catalog::erase_record(Owner& owner) {
   if (!owner.slot) return;
   tables_.write(view_.front().owners[*owner.slot].check, 0);
   free_owner_slots_.push_back(*std::exchange(owner.slot, std::nullopt));
+}
+
+// An earlier release may yet open this store, and would erase any record of a lower boot than its owner's.
+void Catalog::raise_rescues(Owner& owner, uint64_t boot) {
+  for (auto& [id, copy] : owner.copies) {
+    if (wire::is_rescue(id)) set_raised_boot({owner.record.id, id}, copy, boot > copy.boot ? boot : 0);
+  }
+}
+
+// A kill could tear a record that changed in place. So it moves, or with no free slot stays as it is.
+void Catalog::set_raised_boot(const CopyKey& key, Copy& copy, uint64_t boot) {
+  if (copy.raised_boot == boot || free_copy_slots_.empty()) return;
+  const Copy vacated{.slot = std::exchange(copy.slot, pop(free_copy_slots_))};
+  copy.raised_boot = boot;
+  write_record(key, copy, copy.body ? copy.body->slot() : layout::kNoBody, /*tenancy=*/0);
+  erase_record(vacated);
 }
 
 // Their records name their boot, so nothing in the medium changes.

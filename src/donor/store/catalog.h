@@ -24,7 +24,8 @@ class Catalog {
  public:
   struct Copy {
     uint32_t slot = 0;
-    uint64_t boot = 0;  // By which the owner was known when it was added.
+    uint64_t boot = 0;         // By which the owner was known when it was added.
+    uint64_t raised_boot = 0;  // If not zero, its record names this one instead.
     uint64_t ticket = 0;
     std::shared_ptr<Body> body;  // Null until the first write.
   };
@@ -83,10 +84,13 @@ class Catalog {
   void write_record(const CopyKey& key, const Copy& copy, uint32_t body, layout::Tenancy tenancy);
   void erase_record(const Copy& copy);
   void erase_record(Owner& owner);
+  void raise_rescues(Owner& owner, uint64_t boot);
+  void set_raised_boot(const CopyKey& key, Copy& copy, uint64_t boot);
   void shelve_copies(Owner& owner);
   void unshelve_copies(Owner& owner);
 
   layout::View view_;
+  const bool has_first_format_ = view_.front().header.format_version == 1;
   Tables& tables_;
   std::map<CallerId, Owner> owners_;
   std::deque<Shelved> shelf_;

@@ -163,6 +163,34 @@ TEST_P(EarlierStore, KeepsItsFormatUntilItsReleasesCopiesAreGone) {
   EXPECT_NE(view.body(kThirdBody).labels[0].placed_checksum, page.checksum);
 }
 
+// The earlier release erases any record of a lower boot than its owner's.
+TEST_P(EarlierStore, ItsReleaseWouldKeepARescueFromBeforeTheDonorHeardOfAReboot) {
+  constexpr CallerId kUpgraded{2};
+  constexpr uint64_t kTicket = 2;
+  const auto store = open();
+  store->set_draining(false);
+  store->join(kUpgraded, {.home = 7, .boot = 1}, 1);
+  store->add_rescue({.id = kUpgraded, .boot = 3}, kTicket);
+  const auto record = [&] {
+    std::vector<layout::CopyRecord> found;
+    std::ranges::copy_if(view.groups()[0].copies, std::back_inserter(found), [&](const auto& each) {
+      return each.owner == kUpgraded && each.check == layout::check_of(each, each.body(), each.tenancy());
+    });
+    EXPECT_EQ(found.size(), 1);
+    return found.at(0);
+  };
+
+  ASSERT_EQ(store->join(kUpgraded, {.home = 7, .boot = 3, .ended_boot = 1}, 2), wire::Status::ok);
+  EXPECT_EQ(record().boot, 3);
+  wire::PageItem item{.copy = record().copy, .version = 20};
+  const wire::SealedPage page = make_page(20);
+  store->write(kUpgraded, {&item, 1}, {&page, 1});
+  EXPECT_EQ(std::tuple(item.status, record().boot), std::tuple(wire::Status::ok, 3));
+
+  store->free({kUpgraded, item.copy});  // It is shelved, since the new boot may be a twin's.
+  EXPECT_EQ(record().boot, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, EarlierStore, testing::Values("0.3.0", "0.4.0"));
 
 }  // namespace
