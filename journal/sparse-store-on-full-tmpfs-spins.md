@@ -8,6 +8,6 @@
 
 **Fix.** A body that is loaded gets memory for its labels. Where there is none, it knows that they are empty, and leaves them alone until a write can back them.
 
-**Left,** by reading. A store that is cut short while in use can still cause this, if another file takes all the room at once.
+**Later.** [A store that was cut short](cut-store-on-full-tmpfs-spins.md) did the same.
 
 **Test.** `test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs` in `tests/faults/test_full_tmpfs.py`. Its first form used `fallocate --dig-holes`, and passed without the fix.

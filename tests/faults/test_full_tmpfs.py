@@ -1,11 +1,13 @@
 """Another program fills the tmpfs that holds a donor's store, or a host's state."""
 
 import contextlib
+import os
 import signal
 import sys
 
 import pytest
 
+import store
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 
@@ -124,6 +126,36 @@ def test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs(make_rig, tmpfs):
         rig.restart("host0")  # So that no copy counts until it has been audited.
         rig.await_health()
         rig.kill("donor0", signal_number=signal.SIGTERM)
+
+
+def test_a_donor_ends_if_its_store_is_cut_short_and_another_file_takes_the_room(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=64)
+    move_to(rig, "donor0", tmpfs, 70, "store")
+    rig.clean_recorder(size=8 * MiB)
+    rig.pause("donor0")
+    os.truncate(tmpfs / "store", 0)
+    with filled(tmpfs):
+        rig.resume("donor0")
+        assert rig.await_exit("donor0") == -signal.SIGBUS
+        assert "no room" in rig.logs()["donor0"]
+    rig.start_node("donor0")
+    rig.await_health()
+    rig.verify()
+
+
+def test_a_store_that_was_cut_while_stopped_is_served_from_a_full_tmpfs(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=64)
+    move_to(rig, "donor0", tmpfs, 70, "store")
+    rig.clean_recorder(size=8 * MiB)
+    rig.kill("donor0", signal_number=signal.SIGTERM)
+    os.truncate(tmpfs / "store", store.slots(tmpfs / "store", 1)[0][1])
+    (tmpfs / "spare").write_bytes(bytes(16 << 10))  # For its tables.
+    with filled(tmpfs):
+        (tmpfs / "spare").unlink()
+        rig.revive("donor0")
+        wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_damaged"), PATIENCE)
+    rig.await_health()
+    rig.verify()
 
 
 def test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was(make_rig, tmpfs):

@@ -11,6 +11,15 @@ namespace farfence::donor {
 using wire::SealedPage;
 using wire::Version;
 
+namespace {
+
+// Even reading a hole takes room.
+bool can_read(Medium& medium, std::span<std::byte> range) {
+  return medium.has_memory(range) || medium.back(range);
+}
+
+}  // namespace
+
 Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, layout::Tenancy tenancy, bool empty)
     : pool_(pool),
       data_(pool.view_.body(slot)),
@@ -18,10 +27,11 @@ Body::Body(BodyPool& pool, uint32_t slot, const CallerId& owner, layout::Tenancy
       salt_(pool.header_.format_version == 1 ? 0 : layout::salt_of_body(pool.header_.identity, slot, owner)),
       relabelled_(tenancy * kExtentPages) {
   marks_.fill(empty ? kAbsent : kUnseen);
-  if (empty || pool.medium_.has_memory(layout::bytes_of(data_.labels))) return;
+  if (empty) return;
+  may_be_cut_ = !pool.medium_.has_memory(layout::bytes_of(data_.pages.back()));
+  if (pool.medium_.has_memory(layout::bytes_of(data_.labels))) return;
   for (uint32_t sheet = 0; sheet < is_hole_.size(); ++sheet)
-    is_hole_[sheet] =
-        !pool.medium_.has_memory(bytes_of_sheet(sheet)) && !pool.medium_.back(bytes_of_sheet(sheet));
+    is_hole_[sheet] = !can_read(pool.medium_, bytes_of_sheet(sheet));
 }
 
 Body::~Body() {
@@ -68,7 +78,9 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
   const layout::PageLabel found = label;
   const Mark mark = std::exchange(marks_[offset], kAbsent);
   if (found.version == 0 && mark <= kAbsent) return 0;
-  if (found.version != 0 && (mark == kUnseen || mark == mark_of(found))) {
+  const bool cut_off =
+      may_be_cut_ && mark == kUnseen && !can_read(pool_.medium_, layout::bytes_of(data_.pages[offset]));
+  if (found.version != 0 && !cut_off && (mark == kUnseen || mark == mark_of(found))) {
     page.ciphertext = data_.pages[offset];
     page.seal = found.seal;
     page.checksum = page_checksum(page, found.version);

@@ -97,6 +97,7 @@ class Body {
   std::array<Mark, kExtentPages> marks_;  // Each under its page's lock.
   std::array<std::atomic<uint64_t>, kExtentPages / 64> seen_intact_{};
   std::array<std::atomic<bool>, kExtentPages / kLabelsOfSheet> is_hole_{};
+  bool may_be_cut_ = false;  // Labels may then name pages that are holes.
   std::atomic<bool> digest_is_stale_ = true;
   uint64_t digest_ = 0;  // Under the first page's lock.
 };

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -62,12 +63,24 @@ std::filesystem::path directory_of(const std::filesystem::path& path) {
 int guarded_file = -1;
 std::span<std::byte> guarded_bytes;
 
+// On tmpfs even reading a hole takes room. Without any, the instruction would fault for ever.
+bool find_room_for_page(uintptr_t offset) {
+  const auto start = static_cast<off_t>(offset / kPageBytes * kPageBytes);
+  if (fallocate(guarded_file, FALLOC_FL_KEEP_SIZE, start, kPageBytes) == 0 || errno != ENOSPC) return true;
+  constexpr std::string_view kLastWords =
+      "farfence: part of the store was cut off, and its tmpfs has no room for it now; make room there, and "
+      "start the donor again\n";
+  if (pollfd log{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0}; poll(&log, 1, 0) == 1)
+    std::ignore = write(log.fd, kLastWords.data(), kLastWords.size());
+  return false;
+}
+
 // Returning runs the faulting instruction again.
 void regrow_file(int signal, siginfo_t* info, void* /*context*/) {
   const auto offset =
       reinterpret_cast<uintptr_t>(info->si_addr) - reinterpret_cast<uintptr_t>(guarded_bytes.data());
   if (info->si_code != BUS_ADRERR || offset >= guarded_bytes.size() ||
-      ftruncate(guarded_file, static_cast<off_t>(guarded_bytes.size())) != 0) {
+      ftruncate(guarded_file, static_cast<off_t>(guarded_bytes.size())) != 0 || !find_room_for_page(offset)) {
     std::signal(signal, SIG_DFL);
     std::raise(signal);
   }
