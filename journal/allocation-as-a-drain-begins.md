@@ -12,6 +12,6 @@
 
 **Cost.** `drain` takes 10 s longer to return if a host cannot reach that donor.
 
-**Left.** A host that does not answer the command, or hears nothing of the donor for those 10 s, is not held back until it does hear. Status then shows `NO_REPAIR_ROOM`.
+**Left.** A host that does not answer the command, or hears nothing of the donor for those 10 s, [is not held back](silent-host-takes-a-drains-room.md) until it does hear. Status then shows `NO_REPAIR_ROOM`.
 
 **Tests.** `test_what_is_granted_during_a_drain_leaves_that_room_too[allocate]` and `test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_accepted`, in `tests/faults/test_repair_room.py`.

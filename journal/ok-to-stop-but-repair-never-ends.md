@@ -10,6 +10,6 @@
 
 **Cost.** On a fleet that is over its ceiling, the command can say no to a stop that would have been repaired.
 
-**Left.** After a second loss that nobody asked about, repair can still end in that way until a donor is added, and `NO_REPAIR_ROOM` does not foresee it. Moving safe extents to make room was not tried.
+**Later.** A second loss that nobody asked about could end in the same way. [Safe copies now make way](repair-sticks-beside-room.md).
 
 **Test.** `Health.RoomBesideTheSurvivingCopiesJustifiesNoStop`.

@@ -158,6 +158,47 @@ def test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_a
     rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == ("up" if drain.returncode else "draining"))
 
 
+@pytest.mark.known_bug("silent-host-takes-a-drains-room", shows="both were accepted")
+def test_nor_are_they_if_the_host_does_not_answer_the_drain(make_rig):
+    rig = make_rig(donors=4, donor_mib=256)
+    program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})
+    assert next_line(program) == "ready"
+    rig.cut(["host0"], ["donor0"])
+    await_down(rig, "donor0")
+    rig.pause("host0")
+    drain = rig.cli("drain", "donor0", "--no-wait", check=False)
+    rig.resume("host0")
+    assert drain.returncode != 0 or ask(program, "allocate") == "refused", "both were accepted"
+
+
+FILLER = """
+import mmap, sys
+pieces = []
+print("ready", flush=True)
+for line in sys.stdin:
+    if line == "grow\\n":
+        pieces.append(mmap.mmap(-1, 4 << 20, flags=mmap.MAP_PRIVATE))
+        pieces[-1][::1 << 15] = bytes([len(pieces)]) * 128
+    checked = enumerate(pieces if line == "check\\n" else [], 1)
+    print("right" if all(piece[::1 << 15] == bytes([mark]) * 128 for mark, piece in checked) else "wrong", flush=True)
+"""
+
+
+def test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack(make_rig):
+    rig = make_rig(donors=6, donor_mib=64, domains="abcabc")
+    program = rig.start([sys.executable, "-c", FILLER], limit="8M", **{"class": "latency"})
+    assert next_line(program) == "ready"
+    # What is left in the end has room for 32 extents.
+    while sum(store.holdings(rig.store(donor))["copies"].total() for donor in rig.donors) < 2 * 30:
+        assert ask(program, "grow") == "right"
+    for donor in "donor0", "donor1":
+        rig.kill(donor)
+        await_down(rig, donor)
+        rig.await_two_copies()
+    rig.restart("donor2", "donor5", empty=True)
+    assert ask(program, "check") == "right"
+
+
 def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):
     rig = make_rig(donors=4, donor_mib=96)
     rig.clean_recorder(size=104 * MiB)

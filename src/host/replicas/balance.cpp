@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace farfence::host {
 namespace {
@@ -27,6 +28,12 @@ struct Pool {
 // A late donor does too, or a passing doubt would shift the mean and start moves among the others.
 bool takes_part(const DonorView& donor) {
   return donor.up() && !donor.ailing() && !donor.draining && donor.capacity_extents != 0;
+}
+
+std::vector<Move> one_round_of(std::vector<Move> moves, std::mt19937_64& random) {
+  std::ranges::shuffle(moves, random);
+  moves.resize(std::min(moves.size(), kMovesPerRound));
+  return moves;
 }
 
 }  // namespace
@@ -66,9 +73,26 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     const auto count = static_cast<size_t>(share + std::uniform_real_distribution()(random));
     moves.insert(moves.end(), std::min(count, kMovesPerRound), {static_cast<DonorIndex>(index), ceiling});
   }
-  std::ranges::shuffle(moves, random);
-  moves.resize(std::min(moves.size(), kMovesPerRound));
-  return moves;
+  return one_round_of(std::move(moves), random);
+}
+
+std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies,
+                                    std::mt19937_64& random) {
+  std::set<uint32_t> with_room;
+  for (const DonorView& donor : fleet) {
+    if (takes_part(donor) && has_room(donor, wire::kFullCeiling)) with_room.insert(donor.domain);
+  }
+  if (with_room.size() != 1) return {};
+  std::vector<Move> moves;
+  std::set<uint32_t> full;
+  for (size_t index = 0; index < fleet.size(); ++index) {
+    if (!takes_part(fleet[index]) || with_room.contains(fleet[index].domain)) continue;
+    full.insert(fleet[index].domain);
+    moves.insert(moves.end(), std::min(own_copies[index], kMovesPerRound),
+                 {static_cast<DonorIndex>(index), wire::kFullCeiling, *with_room.begin()});
+  }
+  if (full.size() < 2) return {};  // Every extent has a copy there already.
+  return one_round_of(std::move(moves), random);
 }
 
 }  // namespace farfence::host

@@ -15,6 +15,7 @@ namespace farfence::host {
 struct Move {
   DonorIndex from = 0;
   Ceiling ceiling;
+  std::optional<uint32_t> only_room;  // The domain that has it, if no other does.
 };
 
 inline constexpr Duration kBalanceRound = 1s;
@@ -23,5 +24,10 @@ inline constexpr size_t kMovesPerRound = 8;
 // One round's moves. `own_copies` is how many copies this host has on each donor.
 std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own_copies,
                              std::mt19937_64& random);
+
+// A repair is stuck if the only room is in its surviving copy's domain. These moves take other extents'
+// copies there, which makes room elsewhere. There are none unless just one domain has room.
+std::vector<Move> moves_to_make_way(const FleetView& fleet, std::span<const size_t> own_copies,
+                                    std::mt19937_64& random);
 
 }  // namespace farfence::host

@@ -261,7 +261,8 @@ Instant Fleet::balance(Instant now) {
   if (repairs_ != 0) return next_balance_;  // The last round's moves are among them.
   std::vector<size_t> own_copies;
   for (const Donor& donor : donors_) own_copies.push_back(donor.copies.size());
-  moves_ = plan_moves(view_, own_copies, random_);
+  if (!all_extents_safe()) moves_ = moves_to_make_way(view_, own_copies, random_);
+  if (moves_.empty()) moves_ = plan_moves(view_, own_copies, random_);
   if (!moves_.empty()) {
     ++balance_round_;
     ++revision_;

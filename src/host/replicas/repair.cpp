@@ -170,10 +170,14 @@ void Repair::start_moves(Instant now) {
 void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const Copies copies = map_.copies(extent);
   if (copies.size() != 2) return;
-  const auto move = std::ranges::find_if(
-      moves, [&](const Move& offer) { return std::ranges::count(copies, offer.from, &Copy::donor) != 0; });
+  const auto domain_of = [&](const Copy& copy) { return map_.view()[copy.donor()].domain; };
+  const auto move = std::ranges::find_if(moves, [&](const Move& offer) {
+    return std::ranges::count(copies, offer.from, &Copy::donor) != 0 &&
+           std::ranges::count(copies, offer.only_room, domain_of) == 0;
+  });
   if (move == moves.end() || !map_.committed(extent) || !map_.safe(extent) || jobs_.contains(extent)) return;
-  const auto [from, ceiling] = *move;
+  const DonorIndex from = move->from;
+  const Ceiling ceiling = move->ceiling;
   moves.erase(move);
   const size_t leaving = copies[0].donor() == from ? 0 : 1;
   if (fleet_.claim_move(from) &&
