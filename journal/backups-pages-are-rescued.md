@@ -10,7 +10,7 @@ Under a record of another time the pages count as damaged, at any later start, a
 
 **Costs.** After a fork, the first write to each extent that is no longer shared rewrites its 1,024 labels. A backup of a store in use loses all of a body that changed hands while it was read, even the pages that did not change.
 
-**What is left,** by reading. Tenancies wrap, so about one in 128 of the bodies that changed hands many times during a backup still matches. So can one that changed hands across a restart of the donor during the backup. The host's audit finds those.
+**What is left,** by reading. Tenancies wrap, so about one in 128 of the bodies that changed hands many times during a backup still matches. So can one that changed hands across a restart of the donor during the backup. The host's audit finds those, but [a rescue does not](matching-tenancy-is-rescued.md).
 
 **Tried first.** A donor doubted a store that was not closed in order, and kept its copies out of rescues. The doubt ended at the second start, and a store with one zeroed record was not rescued at all.
 

@@ -14,7 +14,8 @@ from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from runs import next_line
 from test_full_tmpfs import start_writer
-from test_repair_room import await_down, await_repair, measure_room, mount_tmpfs, move_stores, take_all  # noqa: F401
+from test_repair_room import HOARDER, await_down, await_repair, measure_room, move_stores, take_all
+from test_repair_room import mount_tmpfs  # noqa: F401
 
 ASKER = """
 import mmap, time
@@ -225,6 +226,20 @@ def test_status_counts_the_room_of_a_shared_tmpfs_once(mount_tmpfs, make_rig):  
     rig.await_two_copies()
     crowded(tmpfs, 64)  # What is left would do for either survivor, but not for both.
     await_no_repair_room(rig)
+
+
+@pytest.mark.known_bug("repair-room-is-not-set-aside", shows="no room for repair")
+@pytest.mark.parametrize("rival", ["another donor", "a later file"])
+def test_the_room_for_repair_is_safe_from(mount_tmpfs, make_rig, rival):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=128)
+    mounts = [mount_tmpfs(140)] * 3 if rival == "another donor" else [crowded(mount_tmpfs(140), 64) for _ in rig.donors]
+    move_stores(rig, mounts)
+    assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
+    for tmpfs in mounts if rival == "a later file" else []:
+        crowded(tmpfs, 0)
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    await_repair(rig)
 
 
 def test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one(mount_tmpfs, make_rig):  # noqa: F811

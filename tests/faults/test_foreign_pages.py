@@ -6,6 +6,8 @@ import sys
 from operator import gt
 from pathlib import Path
 
+import pytest
+
 import store
 from local_cluster import wait_until
 from record import PATIENCE
@@ -154,8 +156,8 @@ def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(m
     check_donor0_alone(rig, program)
 
 
-def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
-    rig = make_rig(donors=2, donor_mib=192)
+def restore_records_while_the_host_is_away(rig):
+    """Leaves donor0 stopped. Returns the program, its pages' versions, and the tickets that have others on donor0."""
     program, records, _ = fork_after_a_backup_of_the_records(rig)
     rig.kill("donor0")
     rig.wait_for(lambda status: status["single_copy_bytes"])  # So donor1 has every write that reached donor0.
@@ -165,6 +167,12 @@ def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_ri
     spoilt = [ticket for ticket in right.keys() & restored.keys()
               if sum(map(gt, restored[ticket], right[ticket])) > 512]
     assert spoilt
+    return program, right, spoilt
+
+
+def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
+    rig = make_rig(donors=2, donor_mib=192)
+    program, right, _ = restore_records_while_the_host_is_away(rig)
     rig.revive("donor0")
     rig.kill("donor0", signal_number=signal.SIGTERM)  # A second start must know as much as the first.
     rig.revive("donor0")
@@ -179,3 +187,18 @@ def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_ri
     rig.restart("donor1", empty=True)
     rig.start_node("host0")
     assert ask(program, "check") == RIGHT
+
+
+@pytest.mark.known_bug("matching-tenancy-is-rescued", shows="foreign pages were rescued")
+def test_so_they_do_if_a_tenancy_matches_by_ill_luck(make_rig):
+    """Pages without salt stand for that."""
+    rig = make_rig(donors=2, donor_mib=192)
+    _, right, spoilt = restore_records_while_the_host_is_away(rig)
+    store.unsalt_pages(rig.store("donor0"))
+    rig.revive("donor0")
+
+    def agreed_versions():
+        one, other = (store.extents(rig.store(donor)).get(spoilt[0]) for donor in rig.donors)
+        return one == other and one
+
+    assert wait_until(agreed_versions, PATIENCE) == right[spoilt[0]], "foreign pages were rescued"

@@ -248,8 +248,15 @@ def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
     assert program.wait(PATIENCE) == -signal.SIGKILL
 
 
-def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig):
+@pytest.mark.parametrize("backup_is_of, patience", [
+    ("this boot", PATIENCE),
+    pytest.param("an earlier boot", 5, marks=pytest.mark.known_bug("earlier-boots-backup-strands-programs",
+                                                                   shows="it waits for ever"))])
+def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_is_of, patience):
     def start_program():
+        if backup_is_of == "an earlier boot":
+            rig.restart("host0", empty=True)
+            rig.await_health()
         program = rig.start([sys.executable, "-c", MARKER], limit="8M")
         assert next_line(program) == "ready"
         assert ask(program, "write") == RIGHT
@@ -258,7 +265,7 @@ def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig):
     program = restore_state_and_identity_after(rig, start_program)
     with contextlib.suppress(BrokenPipeError):
         os.write(program.stdin.fileno(), b"read\n")
-    assert select.select([program.stdout], [], [], PATIENCE)[0], "it waits for ever"
+    assert select.select([program.stdout], [], [], patience)[0], "it waits for ever"
     assert next_line(program) in (RIGHT, f"ended with status {-signal.SIGKILL}")
 
 
