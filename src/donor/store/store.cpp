@@ -232,7 +232,8 @@ void Store::review_memory() {
 
 bool Store::stock_up(uint64_t free_bytes) {
   const uint32_t capacity = lendable_;
-  const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() >= capacity;
+  // With none to spare, a neighbour may be waiting for the stock.
+  const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() > capacity;
   return pool_.stock_up(ample && !draining_ ? std::min(capacity, 2 * committed_extents()) : 0);
 }
 

@@ -173,6 +173,10 @@ TEST_F(StoreTest, ItStocksUpForAForkOnlyWhileMemoryIsAmple) {
   for (const CopyId copy : {1, 2, 3}) rig.grant(copy);
   EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), 6);
   EXPECT_EQ(bodies_with_memory(sizeof(layout::Body)), 3);
+
+  for (CopyId copy = 4; copy <= kCapacity / 2; ++copy) rig.grant(copy);
+  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), kCapacity);
+  EXPECT_EQ(bodies_with_memory(0), kCapacity / 2) << "though it had its whole size";
 }
 
 TEST_F(StoreTest, DamageThatNoAuditCanHaveMissedCallsForNoOther) {
