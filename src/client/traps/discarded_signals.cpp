@@ -57,7 +57,7 @@ uint64_t discarded_signals() {
 
 void stop_admitting_discarded_signals() { admitting = false; }
 
-bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t& info, ucontext_t& context) {
+bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t* info, ucontext_t& context) {
   const uint64_t mask = mask_of(context);
   if ((ever_ignored & ~mask & signal_bit(signal)) == 0 || !is_own_mask(mask)) return false;
   SignalAction action = action_of(signal).value_or(SignalAction{});
@@ -65,7 +65,8 @@ bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t& info, uconte
     action.handler = stand_in;
     sys(SYS_rt_sigaction, signal, &action, nullptr, sizeof action.mask);
   }
-  put_off(signal, info, context);
+  siginfo_t for_this_thread{.si_signo = signal, .si_code = SI_TKILL};
+  put_off(signal, info != nullptr ? *info : for_this_thread, context);
   return true;
 }
 

@@ -21,8 +21,9 @@ uint64_t discarded_signals();
 void stop_admitting_discarded_signals();
 
 // For a stand-in whose handler may have been set after its signal was left unblocked. If so, the signal
-// stays pending until the library has finished, and this returns true.
-bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t& info, ucontext_t& context);
+// stays pending until the library has finished, and this returns true. Without `info`, the signal
+// waits for this thread, even if it was for the process.
+bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t* info, ucontext_t& context);
 
 // From a signal's handler: really blocks it, and sends it again so that it stays pending.
 void put_off(int signal, siginfo_t& info, ucontext_t& context);

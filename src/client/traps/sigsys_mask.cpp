@@ -9,8 +9,8 @@ namespace {
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
-// Any more run without a stand-in. A handler's place tells what the kernel's action does not: that its mask
-// has SIGSYS, or that it did not ask for the signal's details, which a stand-in needs to put the signal off.
+// Any more run without a stand-in. A handler's place tells its stand-in whether its mask has SIGSYS, and
+// whether the kernel fills in the signal's details.
 constexpr size_t kMostHandlers = 512;
 constexpr size_t kMasksSigsys = 1;
 constexpr size_t kWantsNoInfo = 2;
@@ -30,8 +30,9 @@ uintptr_t stand_in_at(size_t index);
 // although it was blocked was let in by a call like sigsuspend, whose mask the context does not show.
 [[gnu::noinline]] void run_handler_at(size_t index, int signal, siginfo_t* info, void* context,
                                       bool called_by_kernel) {
+  siginfo_t* const details = (index & kWantsNoInfo) != 0 ? nullptr : info;
   if (called_by_kernel &&
-      put_off_if_admitted(stand_in_at(index), signal, *info, *static_cast<ucontext_t*>(context)))
+      put_off_if_admitted(stand_in_at(index), signal, details, *static_cast<ucontext_t*>(context)))
     return;
   const bool may_block_sigsys = !called_by_kernel || (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] &
                                                       (kSigsysBit | signal_bit(signal))) != 0;
@@ -66,7 +67,6 @@ SignalAction as_for_kernel(SignalAction action) {
     if (!handlers[index].compare_exchange_strong(found, action.handler) && found != action.handler) continue;
     action.handler = stand_in_at(index);
     action.mask &= ~kSigsysBit;
-    action.flags |= SA_SIGINFO;
     break;
   }
   return action;
@@ -77,7 +77,6 @@ SignalAction as_for_program(SignalAction action) {
   if (index == kMostHandlers) return action;
   action.handler = handlers[index];
   if (masks_sigsys(index)) action.mask |= kSigsysBit;
-  if ((index & kWantsNoInfo) != 0) action.flags &= ~uint64_t{SA_SIGINFO};
   return action;
 }
 
