@@ -1,6 +1,9 @@
 // Linux discards an ignored signal, unless the thread that it is for blocks it. Then it interrupts another.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -78,6 +81,28 @@ TEST(DiscardedSignal, InterruptsNobodyDuringAnInlineCall) {
 
 TEST(DiscardedSignal, InterruptsNobodyDuringAPageFault) {
   EXPECT_EQ(interruptions_beside(missing_pages()), 0);
+}
+
+TEST(OwnFilter, LeavesIgnoredSignalsHarmless) {
+  sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  const sock_fprog filter{1, &allow};
+  must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  EXPECT_EQ(interruptions_beside(map_and_unmap), 0) << "an ignored signal interrupted a call";
+}
+
+// Code that chains handlers calls the old one if it has SA_SIGINFO.
+TEST(OneShotHandler, LeavesTheFlagsThatItWasSetWith) {
+  for (const int details : {0, SA_SIGINFO}) {
+    struct sigaction action{};
+    action.sa_handler = [](int /*number*/) {};
+    action.sa_flags = static_cast<int>(SA_RESETHAND) | details;
+    must(sigaction(SIGUSR1, &action, nullptr));
+    must(raise(SIGUSR1));
+    must(sigaction(SIGUSR1, nullptr, &action));
+    EXPECT_EQ(action.sa_handler, SIG_DFL);
+    EXPECT_EQ(action.sa_flags & SA_SIGINFO, details);
+  }
 }
 
 std::atomic<int> handled;

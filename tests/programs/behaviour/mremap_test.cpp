@@ -281,6 +281,28 @@ TEST(RefusedMremap, OfALocalRangeWithAGapKeepsBothRanges) {
   expect_paged(target, 2);
 }
 
+TEST(RefusedMremap, AtTheLimitOnMappingsKeepsTheDestination) {
+  if (!runs_far()) return;
+  constexpr size_t kMostMappings = size_t{1} << 16;
+  const Bytes block = map_filled(3 * kPage, 2);
+  must(mlock(block.data(), block.size()));  // Giving up its middle then takes two more mappings.
+  const Bytes target = pages(block, 1);
+  const Bytes local = map(kPage, kReadWrite, MAP_32BIT);
+  void* const file = mmap(nullptr, kMostMappings * kPage, PROT_NONE, MAP_PRIVATE, file_holding(local), 0);
+  ASSERT_NE(file, MAP_FAILED);
+  const auto spare = [&](size_t page) { return static_cast<char*>(file) + (page * kPage); };
+  for (size_t page = 1; page < kMostMappings; page += 2) {
+    if (mprotect(spare(page), kPage, PROT_READ) != 0) break;
+  }
+  bool kept = true;
+  for (size_t page = 0; kept && move_over(local, target) == MAP_FAILED; ++page) {
+    kept = msync(target.data(), kPage, MS_ASYNC) == 0;
+    must(munmap(spare(page), kPage));
+  }
+  must(munmap(file, kMostMappings * kPage));
+  EXPECT_TRUE(kept) << "the destination is unmapped";
+}
+
 // As a loader does: into addresses that it has reserved.
 Bytes file_mapped_into_reservation(Version version) {
   const Bytes block = map_filled(4 * kMiB, version);

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 from ctypes.util import find_library
+from pathlib import Path
 
 import pytest
 
@@ -15,8 +16,16 @@ LINKED_PROGRAM = BUILD / "tests/programs/linked_behaviour"
 LOADED_PROGRAM = BUILD / "tests/programs/loaded_behaviour"
 QUOTA = 8 * MiB
 ALLOCATORS = ["libjemalloc.so.2", find_library("mimalloc") or "libmimalloc.so.2", "libtcmalloc_minimal.so.4"]
-KNOWN_BUGS = {"FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
-    "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True)}
+MAX_MAP_COUNT = int(Path("/proc/sys/vm/max_map_count").read_text())
+KNOWN_BUGS = {
+    "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
+        "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True),
+    "OwnFilter.LeavesIgnoredSignalsHarmless": pytest.mark.known_bug(
+        "ignored-signal-under-own-filter", shows="an ignored signal interrupted a call", depends_on_timing=True),
+    "RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination": [
+        pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised"),
+        pytest.mark.known_bug("mremap-at-the-limit-on-mappings", shows="the destination is unmapped")],
+}
 
 
 def list_cases(pattern="*"):
