@@ -461,7 +461,8 @@ TEST_F(LedgerTest, PinnerWaitsForAStalledNeighbourOnlyWhileThatWritesBack) {
   account.report({.held = 2000, .mapped = 2000, .stuck = 2000});
   ASSERT_TRUE(account.overdraw(2000, host::Overdraft::for_pins));
   for (const uint64_t leaving : {2000, 0}) {
-    slow.process.account().report({.held = slow.process.held(), .mapped = slow.process.held() - leaving});
+    slow.process.account().report(
+        {.held = slow.process.held(), .mapped = slow.process.held() - 2000, .in_outbox = leaving});
     for (int step = 0; step < 20; ++step) {
       account.ask(32);
       run_for(100ms);

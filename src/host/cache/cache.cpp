@@ -73,6 +73,7 @@ class OpenRun final : public CacheRun {
       holding.allowance += member.allowance;
       if (!has_reservation) holding.reserved += std::min(with_slack(member.reserved), member.allowance);
       holding.valued += std::min(member.valued, member.earned);
+      holding.pins += std::min(member.pins, member.notice.held.load());
       if (member.allowance > largest) holding.scanning = member.scanning;
       largest = std::max(largest, member.allowance);
     }

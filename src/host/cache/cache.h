@@ -85,6 +85,7 @@ class CacheRun {
     uint64_t held = 0;
     uint64_t allowance = 0;
     uint64_t valued = 0;    // The pages that may be used again.
+    uint64_t pins = 0;      // Others, which it has lately found unable to leave.
     uint64_t reserved = 0;  // With eviction's slack.
     uint64_t promised = 0;  // Its reservation, with what it has asked for or is owed.
     uint64_t processes = 0;

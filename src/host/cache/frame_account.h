@@ -11,6 +11,7 @@ struct FrameUsage {
   uint64_t held = 0;  // Mapped, loading, or waiting for acknowledgements.
   uint64_t mapped = 0;
   uint64_t stuck = 0;           // Mapped, and found unable to leave.
+  uint64_t in_outbox = 0;       // Being written back, which takes no help from the process.
   uint64_t total_admitted = 0;  // Pages brought in, for any reason.
   uint64_t total_misses = 0;    // Pages that a thread waited for from a donor.
   Duration total_stall{};       // Summed over those misses.

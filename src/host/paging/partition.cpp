@@ -245,6 +245,7 @@ void Partition::publish(Instant now) {
   context_.usage.held = context_.table.held();
   context_.usage.mapped = context_.table.mapped();
   context_.usage.stuck = context_.table.stuck();
+  context_.usage.in_outbox = context_.table.count(PageState::outbox);
   context_.frames.report(context_.usage);
   scanning_.store(
       !context_.run.latency_class && context_.policy.headroom() != 0 && context_.link.urgent_reads_about(now),

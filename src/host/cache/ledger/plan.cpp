@@ -104,7 +104,7 @@ class Planner {
   // It would be killed if it were told that none are coming. They are, if stalled members are writing back.
   [[nodiscard]] bool awaits_frames_for_pins(const Member& member) const {
     const auto writes_back = [](const Member& other) {
-      return other.stalled && other.notice.held > other.notice.mapped + kWorkingMinimum;
+      return other.stalled && other.notice.in_outbox > kWorkingMinimum;
     };
     return stalls_ != Stalls::ignored && member.pins != 0 &&
            std::ranges::any_of(

@@ -63,7 +63,9 @@ std::vector<uint64_t> divide_room(uint64_t room, std::span<const CacheRun::Holdi
   std::vector<uint64_t> parts = split_by_tier(room, holdings, [&](const auto& holding, Tier tier) {
     // What a job looks up beside its scan would otherwise grow, look by look, to an even share.
     const bool waits = tier == Tier::quota && holding.scanning && !holding.latency;
-    const uint64_t worth = waits ? window : worth_in(tier, holding.valued, holding.scanning, window);
+    // Pinned pages stay whatever their part is, so the others must make room for them.
+    const uint64_t pages = holding.pins + (waits ? 0 : holding.valued);
+    const uint64_t worth = worth_in(tier, pages, holding.scanning, window);
     return FrameClaim{holding.reserved, std::min(in_hand(holding) + step, worth)};
   });
   for (size_t i = 0; i < parts.size(); ++i) {

@@ -41,6 +41,13 @@ TEST(DivideRoom, WhatAScanLooksUpComesAfterAServicesPages) {
   EXPECT_EQ(runs[0].held, 50'000);
 }
 
+TEST(DivideRoom, AServiceMakesRoomForWhatAScanPins) {
+  const auto runs =
+      settle({{.held = kRoom, .valued = kRoom, .latency = true}, {.pins = 20'000, .scanning = true}},
+             {kRoom, 20'000});
+  EXPECT_EQ(runs[1].held, 20'000);
+}
+
 TEST(DivideRoom, AnUnusedReservationIsNotLent) {
   EXPECT_LE(settle({{.reserved = 50'000}, {}}, {0, kRoom})[1].held, kRoom - 50'000);
 }

@@ -1,0 +1,32 @@
+"""A run that pins pages gets room from its neighbours, or is told that it cannot."""
+
+import os
+import signal
+import time
+
+from local_cluster import wait_until
+from runs import ask, tell
+from tenants import Tenant, make_cgroup
+
+__all__ = ["make_cgroup"]
+
+
+def test_it_does_not_wait_for_a_stopped_neighbour(rig):
+    job = Tenant(rig, "job", "fill 60")
+    time.sleep(2)  # For it to count as idle.
+    os.kill(job.pid, signal.SIGSTOP)
+    pinner = Tenant(rig, "pinner").process
+    tell(pinner, "fill-pinned 30")
+    assert pinner.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
+
+
+def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig):
+    """Its overdraft, an eighth of the cache, is more than the cgroup has to spare."""
+    cgroup, rig = make_cgroup(192), make_rig(cache="512M")
+    neighbour = Tenant(rig, "neighbour", "fill 150", *["serve"] * 4, cgroup=cgroup, reserve="32M")
+    pinner = Tenant(rig, "pinner", cgroup=cgroup)
+    for _ in range(60):
+        assert ask(pinner.process, "fill-pinned 1") == "0", "it was killed"
+        time.sleep(0.1)  # The neighbour meanwhile shows that it uses its pages again.
+        wait_until(lambda: neighbour.mib() + pinner.mib() < 165, timeout=6, what="the neighbour to make room")
+    neighbour.do("check")
