@@ -5,6 +5,7 @@
 
 #include <array>
 #include <chrono>
+#include <cstring>
 #include <iostream>
 #include <random>
 #include <sstream>
@@ -168,6 +169,14 @@ long discard_in_child(Heap& heap) {
   return status;
 }
 
+// As for one of 50 requests a second.
+void use_buffer(size_t bytes) {
+  void* const buffer = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, kAnonymous, -1, 0);
+  std::memset(buffer, 1, bytes);
+  munmap(buffer, bytes);
+  usleep(20'000);
+}
+
 // The child takes the orders from now on.
 long hand_over(bool parent_stays) {
   if (fork() == 0) return getpid();
@@ -188,6 +197,8 @@ long obey(Heap& heap, const std::string& line) {
       for (int touch = 0; touch < 16; ++touch) heap.touch_any(random);
       usleep(500);
     });
+  } else if (order == "requests") {
+    repeat([number] { use_buffer(static_cast<size_t>(number) << 10); });
   } else if (order == "scan" || order == "rewrite") {
     repeat([&heap, writing = order == "rewrite"] { heap.sweep(writing); });
   } else if (order == "check" || order == "write") {
