@@ -23,7 +23,6 @@ enum class Ailment : uint8_t {
   lossy,  // It passes trials, but writes or grants do not reach it.
   out_of_memory,
   restarting,  // More often than its copies can be audited.
-  forging,     // It has lately served a wrong page with a right checksum.
   mute,        // It answers nothing on its bulk port, so it counts as silent, and then as down.
 };
 
@@ -35,7 +34,6 @@ constexpr std::string_view describe(Ailment ailment) {
       "member",
       "out of memory: something else has filled its tmpfs, or its memory limit has fallen",
       "restarting again and again: read its log",
-      "serving forged pages: find out who has changed its store or its traffic, then drain and empty it",
       "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
   return kWords[static_cast<size_t>(ailment)];
 }

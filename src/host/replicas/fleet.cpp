@@ -85,11 +85,6 @@ void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
   trials_.on_out_of_memory(donor, now);
 }
 
-void Fleet::note_forgery(DonorIndex donor, Instant now) {
-  const std::lock_guard lock(mutex_);
-  trials_.on_forgery(donor, now);
-}
-
 bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   const std::lock_guard lock(mutex_);
   bool heard = true;

@@ -38,8 +38,6 @@ constexpr Duration kLapseIsRecent = 1min;
 constexpr int kLapsesToAil = 3;
 constexpr int kMostLapses = 6;  // Each doubles the time for which it is avoided, up to 16 s.
 
-constexpr Duration kForgeryIsRecent = 60min;
-
 }  // namespace
 
 void Trials::reset(DonorIndex donor) {
@@ -62,18 +60,12 @@ void Trials::on_out_of_memory(DonorIndex donor, Instant now) {
   fleet_.wake();
 }
 
-void Trials::on_forgery(DonorIndex donor, Instant now) {
-  donors_[donor].forger_until = now + kForgeryIsRecent;
-  if (!view_[donor].ailing()) fleet_.wake();
-}
-
 Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
   judge_work(index, now);
   donor.restarts.note(view.generation, fleet_.all_extents_safe(), now);
-  const Ailment lasting = donor.lasting_ailment(now);
-  if (lasting != Ailment::none && !view.ailing()) convict(index, lasting, now);
+  if (donor.restarts.too_frequent(now) && !view.ailing()) convict(index, Ailment::restarting, now);
   if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
     donor.trial.reset();
     return kNever;
@@ -267,7 +259,7 @@ void Trials::acquit(DonorIndex index, Instant now) {
   // No work may be left on a donor that was avoided, to show it up again.
   const Duration rest = kRestWhenSound + Duration(random_() % kRestWhenSound.count());
   donor.rest(now, view_[index].avoided() ? kRestWhenAiling : rest);
-  announce(index, donor.lasting_ailment(now), now);
+  announce(index, donor.restarts.too_frequent(now) ? Ailment::restarting : Ailment::none, now);
 }
 
 void Trials::convict(DonorIndex index, Ailment ailment, Instant now) {
@@ -290,11 +282,6 @@ void Trials::announce(DonorIndex index, Ailment ailment, Instant now) {
   view.ailment = ailment;
   view.late = false;
   fleet_.update(index, view);
-}
-
-Ailment Trials::Donor::lasting_ailment(Instant now) const {
-  if (now < forger_until) return Ailment::forging;
-  return restarts.too_frequent(now) ? Ailment::restarting : Ailment::none;
 }
 
 // However it is hurried, trials take up at most half of the time.

@@ -48,7 +48,6 @@ class Trials {
   Instant tick(DonorIndex index, Instant now);
   void on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
   void on_out_of_memory(DonorIndex donor, Instant now);
-  void on_forgery(DonorIndex donor, Instant now);
   // By its last heartbeat.
   void set_busy(DonorIndex donor, bool busy) { donors_[donor].busy = busy; }
 
@@ -69,10 +68,7 @@ class Trials {
     int lapses = 0;  // The times that its work belied its trials, each soon after the last.
     Instant lapsed_at{};
     Restarts restarts;
-    Instant forger_until{};
 
-    // One that passing a trial does not cure.
-    [[nodiscard]] Ailment lasting_ailment(Instant now) const;
     void rest(Instant now, Duration time);
     void hurry_trial() { next_trial = std::min(next_trial, earliest_trial); }
   };
