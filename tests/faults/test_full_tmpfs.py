@@ -170,3 +170,22 @@ def test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was(make_rig, tmp
         rig.start_node("donor0")
         rig.await_health()
     rig.verify()
+
+
+def test_so_it_does_a_sparse_copy_whose_own_tables_only_just_fit(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=64)
+    move_to(rig, "donor0", tmpfs, 140, "store")
+    rig.clean_recorder(size=8 * MiB)
+    rig.kill("donor0")
+    execute(["cp", "--sparse=always", tmpfs / "store", tmpfs / "copy"])
+    (tmpfs / "copy").rename(tmpfs / "store")
+    length = (tmpfs / "store").stat().st_size
+    (tmpfs / "room").write_bytes(bytes(540 << 10))
+    with filled(tmpfs):
+        (tmpfs / "room").unlink()
+        refusal = execute(rig.command_of("donor0", size="4G"), check=False)
+        assert refusal.returncode != 0 and "no room" in refusal.stderr
+        assert (tmpfs / "store").stat().st_size == length
+        rig.start_node("donor0")
+    rig.await_health()
+    rig.verify()

@@ -103,6 +103,18 @@ bool is_a_store(int file, size_t size) {
          header.check == layout::check_of(header);
 }
 
+// In a sparse copy of a store, most of their pages are holes.
+uint64_t memory_of_tables(const Fd& file, off_t size) {
+  constexpr off_t kFirstGroup = sizeof(layout::Front);
+  static_assert(sizeof(layout::Group::copies) == kPageBytes);
+  uint64_t bytes = 0;
+  for (off_t page = 0; page < size;
+       page += page < kFirstGroup ? off_t{kPageBytes} : off_t{sizeof(layout::Group)}) {
+    if (lseek(file.get(), page, SEEK_DATA) == page) bytes += kPageBytes;
+  }
+  return bytes;
+}
+
 Result<Fd> open_locked(const std::filesystem::path& path) {
   FARFENCE_TRY(TmpfsMedium::check(path));
   Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
@@ -151,8 +163,7 @@ Result<> TmpfsMedium::check_fit(const std::filesystem::path& path, size_t size) 
       return fail_errno("cannot read {}", path.string());
     if (const auto header = layout::intact_header(*front)) FARFENCE_TRY(layout::check_format(*header));
     const struct stat status = stat_of(file.get());
-    const uint64_t tables = layout::bytes_used(std::max<size_t>(status.st_size, sizeof *front), 0);
-    used = std::min<uint64_t>(status.st_blocks * S_BLKSIZE, tables);
+    used = memory_of_tables(file, status.st_size);
     size = std::max<size_t>(size, status.st_size);
   }
   const std::filesystem::space_info space = std::filesystem::space(directory_of(path));
