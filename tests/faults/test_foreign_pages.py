@@ -157,31 +157,32 @@ def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(m
 
 
 def restore_records_while_the_host_is_away(rig):
-    """Leaves donor0 stopped. Returns the program, its pages' versions, and the tickets that have others on donor0."""
+    """Leaves donor0 stopped. Returns the program, the versions that donor0 had, and the tickets that now differ."""
     program, records, _ = fork_after_a_backup_of_the_records(rig)
-    rig.kill("donor0")
-    rig.wait_for(lambda status: status["single_copy_bytes"])  # So donor1 has every write that reached donor0.
-    rig.kill("host0")
+    rig.kill("host0", "donor0")
+    written = store.extents(rig.store("donor0"))
     overwrite(rig, records)
     right, restored = store.extents(rig.store("donor1")), store.extents(rig.store("donor0"))
     spoilt = [ticket for ticket in right.keys() & restored.keys()
               if sum(map(gt, restored[ticket], right[ticket])) > 512]
     assert spoilt
-    return program, right, spoilt
+    return program, written, spoilt
 
 
 def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
     rig = make_rig(donors=2, donor_mib=192)
-    program, right, _ = restore_records_while_the_host_is_away(rig)
+    program, written, _ = restore_records_while_the_host_is_away(rig)
     rig.revive("donor0")
     rig.kill("donor0", signal_number=signal.SIGTERM)  # A second start must know as much as the first.
     rig.revive("donor0")
     rig.add_donor()
 
     def have_second_copies():
-        others = [store.extents(rig.store(donor)) for donor in ("donor0", "donor2")]
+        """But for pages whose last write reached only donor0. The host still has those."""
+        right, *others = (store.extents(rig.store(donor)) for donor in ("donor1", "donor0", "donor2"))
         return all(any(ticket in other and other[ticket][page] == version for other in others)
-                   for ticket in right for page, version in enumerate(right[ticket]) if version)
+                   for ticket in right for page, version in enumerate(right[ticket])
+                   if version and version >= written.get(ticket, right[ticket])[page])
 
     wait_until(have_second_copies, PATIENCE, what="the right pages to have two copies")
     rig.restart("donor1", empty=True)
@@ -193,7 +194,8 @@ def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_ri
 def test_so_they_do_if_a_tenancy_matches_by_ill_luck(make_rig):
     """Pages without salt stand for that."""
     rig = make_rig(donors=2, donor_mib=192)
-    _, right, spoilt = restore_records_while_the_host_is_away(rig)
+    _, _, spoilt = restore_records_while_the_host_is_away(rig)
+    right = store.extents(rig.store("donor1"))
     store.unsalt_pages(rig.store("donor0"))
     rig.revive("donor0")
 
