@@ -23,7 +23,8 @@ try:
         os.read(awaited, 1)
         os._exit(0 if is_right() else 1)
 except OSError as error:
-    sys.exit(print(error.strerror, flush=True))
+    print(error.strerror, flush=True)
+    os._exit(0)  # Python's own exit rewrites its heap, and with one donor left writes wait.
 print("forked", flush=True)
 input()
 os.write(release, b".")
