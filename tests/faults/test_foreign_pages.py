@@ -139,10 +139,12 @@ def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(m
     rig = make_rig(donors=2, donor_mib=192)
     program, records, places = fork_after_a_backup_of_the_records(rig)
     os.kill(int(Path(f"/proc/{program.pid}/task/{program.pid}/children").read_text()), signal.SIGKILL)
-    wait_until(lambda: len(places - places_in_use(rig)) >= 8, PATIENCE, what="the child's bodies to be freed")
-    freed = places - places_in_use(rig)
+    # The parent keeps the body of each extent to which the child's pages were written first.
+    wait_until(lambda: len(places - places_in_use(rig)) >= 4, PATIENCE, what="the child's bodies to be freed")
+    freed = set()
 
     def are_used_again():
+        freed.update(places - places_in_use(rig))
         other = writer(rig, 0, "2 1")
         reused = len(freed & places_in_use(rig)) >= 4
         if not reused:
