@@ -2,8 +2,10 @@
 #pragma once
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <string>
 #include <system_error>
@@ -28,6 +30,8 @@ template <typename... Args>
 }
 
 [[noreturn]] inline void abort_on_bug(const char* condition, const char* file, int line) {
+  std::signal(SIGALRM, [](int) { std::abort(); });
+  alarm(1);  // The log may be stuck.
   fmt::print(stderr, "farfence: bug at {}:{}: expected {}\n", file, line, condition);
   std::abort();
 }

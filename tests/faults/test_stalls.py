@@ -4,11 +4,15 @@ import contextlib
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
-from local_cluster import SLOWNESS, MiB, wait_until
+from local_cluster import SLOWNESS, MiB, execute, wait_until
 from record import CLIENTS, PATIENCE, await_ok
+from runs import tell
+from test_identity import Machines
+from test_lookalikes import copy_state_between_writes
 
 
 def start_stopwatch(rig, mib, threads=1, pinned_mib=0, **terms):
@@ -71,6 +75,23 @@ def test_a_daemon_ends_while_its_log_is_stuck(unread_pipe, make_rig, node):
     assert rig.spawn(rig.command_of(node)).wait(PATIENCE) == 1  # Its files are in use.
     os.kill(rig.pid(node), signal.SIGTERM)
     assert rig.await_exit(node) == 0
+
+
+def test_a_daemon_aborts_while_its_log_is_stuck(unread_pipe, own_network, make_cluster):
+    rig = make_cluster(Machines, donors=2)
+    path, fill = unread_pipe
+    rig.wrap("host0", ["sh", "-c", 'exec "$@" >"$0" 2>&1', path])
+    rig.restart("host0")
+    rig.await_health()
+    program, original, copy = copy_state_between_writes(rig, kill=False)
+    fill()
+    rig.pause("host0")
+    for file in filter(Path.is_file, copy.iterdir()):
+        execute(["dd", "conv=notrunc,sparse", "bs=4K", f"if={file}", f"of={original / file.name}"])
+    rig.resume("host0")
+    tell(program, "read")
+    wait_until(lambda: rig.daemon("host0").poll() is not None, PATIENCE, what="the daemon to end")
+    assert rig.await_exit("host0") == -signal.SIGABRT
 
 
 def test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again(make_rig):
