@@ -165,6 +165,29 @@ def test_a_state_from_before_a_reboot_is_refused(rig):
     rig.verify()
 
 
+@pytest.mark.parametrize("place", ["machine", "container"])
+def test_an_idle_hosts_backup_is_refused_in_another(rig, place):
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    disk, state = rig.image_of("host0"), shutil.copytree(rig.state("host0"), rig.memory / "backup")
+    assert start_host(rig) is None
+    rig.recorder()
+    twin = rig.add_host(cache="16M")
+    rig.kill(twin)
+    rig.configure(twin, identity_dir=disk, state_dir=state)
+    apart = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
+             "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")]
+    rig.start_under(apart + (rig.with_new(KERNEL_BOOT) if place == "machine" else []), twin)
+    assert "remove that directory" in rig.refusal(twin)
+    rig.verify()
+
+
+def test_an_operators_file_is_no_program_of_another_pid_namespace(rig):
+    contained = ["unshare", "--pid", "--fork", "--mount-proc"]
+    rig.kill("host0")
+    (rig.state("host0") / "partition-7.bak").touch()
+    execute([*contained, *rig.command_of("host0"), "--check-config"])
+
+
 def test_a_state_may_be_moved_but_not_copied(rig):
     rig.load()
     original, copy = rig.state("host0"), rig.memory / "copy"

@@ -133,7 +133,8 @@ def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
         rig.kill(clones[-1])
         rig.configure(clones[-1], identity_dir=rig.image_of("host0"), state_dir=rig.memory / clones[-1],
                       listen=rig.address("host0"))
-        rig.start_under(rig.with_new(KERNEL_BOOT), clones[-1])
+        rig.wrap(clones[-1], rig.with_new(KERNEL_BOOT))
+        rig.start_node(clones[-1])
         wait_until(lambda: f"listens on {rig.address('host0')}" in rig.logs()[clones[-1]])
         rig.kill(clones[-1])
         rig.configure(clones[-1], listen=rig.address(clones[-1]))

@@ -92,6 +92,33 @@ def test_down_leaves_a_file_that_is_no_store_or_is_anothers(elsewhere, make_clus
     assert (elsewhere / "notes").read_text() == "mine" and (elsewhere / "taken").stat().st_ino == inode
 
 
+@pytest.mark.parametrize("rebooted, kept", [
+    (True, "state/host"), (True, "pages"), (False, "state/host"),
+    pytest.param(False, "pages", marks=pytest.mark.known_bug("down-removes-anothers-store", shows="pages went"))])
+def test_down_leaves_what_another_cluster_has_put_in_its_place(elsewhere, make_cluster, rebooted, kept):
+    def start_and_kill():
+        cluster = make_cluster(donors=2, host_option=f"state-dir={elsewhere}/state")
+        cluster.up(donors=3, donor_option=f"store={elsewhere}/pages")
+        for node in "host0", "donor0", "donor1", "donor2":
+            cluster.kill(node)
+        return cluster
+
+    old = start_and_kill()
+    shutil.rmtree(elsewhere / "state")
+    (elsewhere / "pages").unlink()
+    if rebooted:
+        shutil.rmtree((old.dir / "run").resolve())
+    start_and_kill()
+    old.cli("down")
+    assert (elsewhere / kept).exists(), f"another cluster's {kept} went"
+
+
+def test_a_failed_up_leaves_no_state_elsewhere(elsewhere, tmp_path, make_cluster):
+    shared = farfence("up", "--dir", tmp_path / "c", "--hosts=2", f"--host-option=state-dir={elsewhere}", check=False)
+    assert shared.returncode == 1
+    make_cluster(donors=2, host_option=f"state-dir={elsewhere}").run(["true"])
+
+
 def test_up_again_starts_only_what_is_not_running(cluster):
     holder = Holder(cluster)
     before = cluster.status()

@@ -115,9 +115,7 @@ Result<int> down(const Invocation& call) {
     if (const auto pid = cluster->pid_of(node)) running.push_back(*pid);
   }
   FARFENCE_TRY(stop_processes(running));
-  if (!cluster->is_down()) {
-    for (const LocalNode& node : cluster->nodes) cluster->discard_pages(node);
-  }
+  for (const LocalNode& node : cluster->nodes) cluster->discard_pages(node);
   cluster->dismantle();
   FARFENCE_TRY(cluster->save());
   say(fmt::format("The cluster in {} is down; stopped {}.", dir.string(), running.size()));

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <regex>
 #include <utility>
 
 #include "admin/protocol.h"
@@ -15,6 +14,7 @@
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
 #include "donor/store/layout.h"
+#include "host/state/state_dir.h"
 #include "net/address.h"
 
 namespace farfence {
@@ -52,15 +52,6 @@ fs::path path_after(std::string_view flag, const std::vector<std::string>& words
 bool is_a_store(const Fd& file) {
   decltype(donor::layout::Header::magic) magic{};
   return read(file.get(), magic.data(), magic.size()) > 0 && magic == donor::layout::kMagic;
-}
-
-// The directory may have other uses.
-void remove_state_from(const fs::path& dir) {
-  const std::regex ours("host|(partition|run)-[0-9]+");
-  std::error_code no_directory;
-  for (const auto& entry : fs::directory_iterator(dir, no_directory)) {
-    if (std::regex_match(entry.path().filename().string(), ours)) fs::remove_all(entry.path());
-  }
 }
 
 }  // namespace
@@ -128,19 +119,26 @@ Result<> LocalCluster::prepare() {
 void LocalCluster::dismantle() {
   if (is_our_runtime_dir(runtime_dir)) fs::remove_all(runtime_dir);
   if (fs::is_symlink(dir / "run")) fs::remove(dir / "run");
-  for (const LocalNode& node : nodes) fs::remove_all(dir / (node.name + ".identity"));
+  for (const LocalNode& node : nodes) {
+    const fs::path identity_dir = dir / (node.name + ".identity");
+    // Without its key, a state would only keep the next daemon from starting.
+    host::StateDir::discard(path_after("--state-dir=", command_line(node)), identity_dir);
+    fs::remove_all(identity_dir);
+  }
   if (std::exchange(made_key, false)) fs::remove(key_path());
   runtime_dir.clear();
   for (LocalNode& node : nodes) node.forgotten = false;
 }
 
 void LocalCluster::discard_pages(const LocalNode& node) const {
-  const fs::path path = path_after(node.is_host() ? "--state-dir=" : "--store=", command_line(node));
+  if (!is_our_runtime_dir(runtime_dir)) return;  // Since the reboot, others may have taken its paths.
+  const std::vector<std::string> words = command_line(node);
+  if (node.is_host())
+    return host::StateDir::discard(path_after("--state-dir=", words), path_after("--identity-dir=", words));
+  const fs::path path = path_after("--store=", words);
   if (path == runtime_path(node, ".store")) fs::remove(path);  // However damaged it is.
   const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0) return;
-  if (node.is_host()) return remove_state_from(path);
-  if (is_a_store(file)) fs::remove(path);
+  if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && is_a_store(file)) fs::remove(path);
 }
 
 LocalNode* LocalCluster::node_at(Address address) {

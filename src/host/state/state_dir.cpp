@@ -5,6 +5,9 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <regex>
+
+#include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
 #include "host/state/living_programs.h"
 
@@ -31,6 +34,11 @@ bool is_record(const fs::directory_entry& entry) {
   const std::string name = entry.path().filename();
   return name.starts_with(kRecordPrefix) &&
          name.find_first_not_of("0123456789", kRecordPrefix.size()) == std::string::npos;
+}
+
+bool is_of_a_program(const fs::directory_entry& entry) {
+  static const std::regex run("run-[0-9]+");
+  return is_record(entry) || std::regex_match(entry.path().filename().string(), run);
 }
 
 Custody custody_of(const fs::path& state_dir) {
@@ -84,10 +92,20 @@ Result<std::optional<FoundState>> StateDir::look_into(const fs::path& state_dir)
         state_dir.string(), format, kStateFormat);
   }
   found.copied_in_use = custody.inode != 0 && custody != custody_of(state_dir);
-  found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), [](const auto& entry) {
-    return entry.path().filename() != kHostRecordName;
-  });
+  found.has_records = std::ranges::any_of(fs::directory_iterator(state_dir), is_of_a_program);
   return found;
+}
+
+void StateDir::discard(const fs::path& state_dir, const fs::path& identity_dir) {
+  const Fd directory(::open(state_dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || flock(directory.get(), LOCK_EX | LOCK_NB) != 0) return;
+  const auto state = look_into(state_dir).value_or(std::nullopt);
+  const auto key = read_key_file(identity_dir / kKeyName);
+  if (!state || !key || state->boot.founder != public_key_of(*key)) return;
+  for (const auto& entry : fs::directory_iterator(state_dir)) {
+    if (is_of_a_program(entry)) fs::remove_all(entry.path());
+  }
+  fs::remove(state_dir / kHostRecordName);
 }
 
 Result<> StateDir::check(const Places& places) {

@@ -105,14 +105,15 @@ Result<> check_is_latest(const Places& places, const Boot& boot, const LastStart
               places.state_dir.string());
 }
 
-// Under other numbers, the records' processes would pass for ended, or strangers for them.
+// Under other numbers, the records' processes would pass for ended, or strangers for them. Even with no
+// record, a state from elsewhere would take the place of the host that still runs there.
 Result<> check_numbers(const Places& places, const FoundState& state, const std::string& channel) {
-  if (!state.has_records) return {};
   if (state.kernel_boot != own_kernel_boot()) {
-    return fail("the programs in {} ran before a reboot, or on another machine; remove that directory",
+    return fail("the state in {} is from before a reboot, or from another machine; remove that directory",
                 places.state_dir.string());
   }
   if (state.boot.pid_namespace == own_pid_namespace()) return {};
+  if (!state.has_records && state.boot.home == home_of(site_of(places))) return {};
   if (sees_into(state.boot.pid_namespace) && living_programs(channel).empty()) return {};
   return fail(
       "the programs in {} were served from another pid namespace ({}); start the daemon there, or remove "

@@ -1,0 +1,15 @@
+# A host's backup, started elsewhere, freed the running host's pages
+
+**Found by:** A model.
+
+**How it showed.** An idle host's `state-dir` and `identity-dir` were copied, and later started on a second machine, which namespaces simulated. Donors refused the first, and its program got `SIGBUS`.
+
+**Cause.** A state with no program was taken from anywhere. Once [starts followed the uptime](restored-state-repeats-numbers.md), even an old one outranked the running daemon.
+
+**Fix.** A state from another boot of the kernel is always refused. So is one from a pid namespace that cannot be seen, if the address differs too. An operator's file in `state-dir` no longer counts as a program there.
+
+**Cost.** An idle host's container that comes back at a new address must have its state removed.
+
+**Left.** In another container at the same address, the backup passes for the original, and the programs that began since lose their pages.
+
+**Test.** `test_an_idle_hosts_backup_is_refused_in_another` and `test_an_operators_file_is_no_program_of_another_pid_namespace` in `tests/faults/test_identity.py`.
