@@ -39,6 +39,7 @@ Json status(const Donor& donor, Instant now) {
   return {{"name", donor.config().name.view()},
           {"role", "donor"},
           {"pid", getpid()},
+          {"uptime_seconds", to_seconds(report.uptime)},
           {"identity", fmt::format("{:016x}", store.identity())},
           {"failure_domain", donor.config().failure_domain.view()},
           {"state", store.draining() ? "draining" : "up"},

@@ -334,6 +334,7 @@ void Donor::keep_up(Instant now) {
 
 DonorReport Donor::report() const {
   DonorReport report{.donors = directory_.entries(),
+                     .uptime = progress_.listened_for(clock_now()),
                      .syncs_pending = syncer_.pending(),
                      .pages_read = pages_read_,
                      .pages_written = pages_written_,

@@ -29,6 +29,7 @@ struct HostReport {
 struct DonorReport {
   std::vector<Directory::Entry> donors;
   std::vector<HostReport> hosts;
+  Duration uptime{};
   size_t syncs_pending = 0;
   uint64_t pages_read = 0;
   uint64_t pages_written = 0;

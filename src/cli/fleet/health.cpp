@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/fleet/objections.h"
 #include "net/address.h"
+#include "wire/messages.h"
 
 namespace farfence::cli {
 namespace {
@@ -31,11 +32,20 @@ uint64_t unverified_bytes(const Survey& survey) {
 // Zero is a claim, which needs witnesses.
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
 
+// Seeds that have just rebooted know no host, or only those that rebooted with them.
+bool know_every_host(std::vector<Node> donors) {
+  std::erase_if(donors, [](const Node& donor) { return !donor.status; });
+  return failure_domains_of(donors) >= 2 || std::ranges::any_of(donors, [](const Node& donor) {
+           return donor.status->value("uptime_seconds", 0.0) >= to_seconds(wire::kHostAwayAfter);
+         });
+}
+
 Json totals_of(const Survey& survey) {
-  // Seeds that have just rebooted know no host, however many there are.
-  const bool hosts_known = !survey.hosts.empty();
-  const bool all_hosts_heard = hosts_known && silent_among(survey.hosts).empty();
-  const bool all_copies_seen = all_hosts_heard || (hosts_known && silent_among(survey.donors).empty());
+  const bool a_donor_silent = !silent_among(survey.donors).empty();
+  const bool hosts_known = !survey.hosts.empty() && know_every_host(survey.donors);
+  const bool hosts_answer = !survey.hosts.empty() && silent_among(survey.hosts).empty();
+  const bool all_hosts_heard = hosts_answer && (hosts_known || a_donor_silent);
+  const bool all_copies_seen = hosts_known && (hosts_answer || !a_donor_silent);
   const bool a_donor_heard = any_answers(survey.donors);
   const uint64_t unverified = unverified_bytes(survey);
   return {

@@ -82,6 +82,11 @@ TEST_F(Health, RoomBesideTheSurvivingCopiesJustifiesNoStop) {
   EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
 }
 
+TEST_F(Health, ADomainHasNoMorePartnersThanCopies) {
+  set_donors({{"a", 68}, {"b", 62}, {"c", 67}, {"d", 67}});
+  for (const Node& node : survey.donors) EXPECT_TRUE(objections_to_stopping(survey, node).empty());
+}
+
 TEST_F(Health, ADrainLeavesTheSmallerOfTwoRacksItsRoomForRepair) {
   set_donors({{"a", 36}, {"a", 36}, {"a", 36}, {"b", 36}, {"b", 36}, {"b", 36}});
   EXPECT_FALSE(objections_to_draining(survey, survey.donors[0]).empty());
@@ -127,6 +132,16 @@ TEST_F(Health, WhatNobodyCanVouchForIsNotZero) {
     EXPECT_TRUE(report_on(survey).at(key).is_null()) << key;
   }
   EXPECT_FALSE(objections_to_forgetting(survey, survey.donors[0], /*is_host=*/false).empty());
+}
+
+TEST_F(Health, AHostThatRebootedWithTheSeedVouchesForNoOther) {
+  survey.donors.erase(survey.donors.begin() + 1, survey.donors.end());
+  for (const char* key : {"single_copy_bytes", "lost_bytes"}) {
+    donor(0)["uptime_seconds"] = 1;
+    EXPECT_TRUE(report_on(survey).at(key).is_null()) << key;
+    donor(0)["uptime_seconds"] = 11;
+    EXPECT_EQ(report_on(survey).at(key), 0) << key;
+  }
 }
 
 TEST_F(Health, ARefusalIsAProblemForAMinute) {

@@ -105,6 +105,15 @@ void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector
   }
 }
 
+uint64_t held_in(const Survey& survey, const std::string& domain) {
+  uint64_t bytes = 0;
+  for (const Node& donor : survey.donors) {
+    if (donor.status && donor.status->at("failure_domain") == domain)
+      bytes += count_of(donor, "committed_bytes");
+  }
+  return bytes;
+}
+
 // Repair moves no other copy out of its way, so room is of no use in the domain that has the surviving
 // copies. With only two domains left, any room that is enough for everything is in the right place.
 void object_to_misplaced_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
@@ -113,11 +122,12 @@ void object_to_misplaced_room(const Survey& survey, const Node& donor, std::vect
   uint64_t total = 0;
   for (const auto& [domain, room] : free) total += room;
   free.erase(donor.status->at("failure_domain").get<std::string>());
-  const auto& [emptiest, room] = *std::ranges::max_element(free, {}, &RoomByDomain::value_type::second);
-  if (const uint64_t bytes = count_of(donor, "committed_bytes"); bytes > total - room) {
-    objections.push_back(
+  for (const auto& [domain, room] : free) {
+    const uint64_t partners = std::min(count_of(donor, "committed_bytes"), held_in(survey, domain));
+    if (partners <= total - room) continue;
+    return objections.push_back(
         fmt::format("its copies' partners may be in {}, and the donors outside that are {} short of room",
-                    emptiest, format_size(bytes - (total - room))));
+                    domain, format_size(partners - (total - room))));
   }
 }
 
