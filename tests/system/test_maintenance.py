@@ -75,7 +75,7 @@ def test_forgetting_the_last_copy_takes_force(make_cluster):
     assert "--force" in cluster.cli("forget", "donor0", check=False).stderr
     for donor in "donor0", "donor1":
         cluster.cli("forget", donor, "--force")
-    assert cluster.wait_for(lambda status: status["lost_bytes"] > 0)["health"] == "error"
+    assert cluster.wait_for(lambda status: status["lost_bytes"])["health"] == "error"
 
 
 def test_forgetting_a_dead_host_frees_its_copies_alone(make_cluster):

@@ -57,7 +57,7 @@ def test_mremap_of_lost_pages_fails(make_cluster, tmp_path):
     await_waiting(program)
     cluster.kill("donor0")
     cluster.restart("donor1", empty=True)
-    cluster.wait_for(lambda status: status["lost_bytes"] > 0)
+    cluster.wait_for(lambda status: status["lost_bytes"])
     program.communicate("\n", timeout=120)
     assert program.returncode == 0
 
