@@ -205,4 +205,5 @@ def test_so_they_do_if_a_tenancy_matches_by_ill_luck(make_rig):
         one, other = (store.extents(rig.store(donor)).get(spoilt[0]) for donor in rig.donors)
         return one == other and one
 
-    assert wait_until(agreed_versions, PATIENCE) == right[spoilt[0]], "foreign pages were rescued"
+    are_right = wait_until(agreed_versions, PATIENCE) == right[spoilt[0]]  # pytest would take minutes to diff them.
+    assert are_right, "foreign pages were rescued"
