@@ -30,3 +30,15 @@ def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig
         time.sleep(0.1)  # The neighbour meanwhile shows that it uses its pages again.
         wait_until(lambda: neighbour.mib() + pinner.mib() < 165, timeout=6, what="the neighbour to make room")
     neighbour.do("check")
+
+
+def test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing(make_cgroup, make_rig):
+    cgroup, rig = make_cgroup(192), make_rig(cache="1G")
+    service = Tenant(rig, "service", "fill 120", cgroup=cgroup, reserve="120M")
+    pinner = Tenant(rig, "pinner", cgroup=cgroup).process
+    for _ in range(90):
+        tell(pinner, "fill-pinned 1")
+    wait_until(lambda: pinner.poll() or service.process.poll(), timeout=60, what="one of them to be killed")
+    assert service.process.poll() is None, "the service was killed"
+    assert "pinned" in rig.logs()["host0"]
+    service.do("check")
