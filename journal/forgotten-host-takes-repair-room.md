@@ -6,7 +6,7 @@
 
 **Cause.** The returning host asked for its copies again as a repair, which may fill a donor.
 
-**Fix.** If the hosts together have more than the fleet would admit with every donor up, an extent without a complete copy gets only the latency class's ceiling. That does not apply for ten minutes after a host has seen a store go, which explains the excess.
+**Fix.** If the hosts together have more than the fleet would admit with every donor up, an extent without a complete copy gets only the latency class's ceiling. For ten minutes after a host has seen a store go, [the earlier fleet counts](forgotten-host-after-a-donors-reboot.md).
 The first attempt missed the audit of an unwritten extent, which is itself a grant.
 
 **Cost.** On a full fleet, the forgotten host's writes wait for room, and status shows `HOST_BLOCKED`. So can another host's, for extents that have no complete copy within reach, on a fleet that has stayed overfull since a donor was forgotten.

@@ -271,13 +271,17 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     await_repair(rig)
 
 
-def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig):
+@pytest.mark.parametrize("reboot", [False, True], ids=["to the same stores", "after a reboot"])
+def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, reboot):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
     rig.kill("host0")
     rig.restart(*rig.donors)  # So that `forget` need not wait for them to miss the host.
     rig.status_of_all_donors()
     rig.cli("forget", "host0", "--force")
+    if reboot:
+        rig.restart("donor2", empty=True)
+        rig.restart("host1")  # So that it meets the new store at once.
     rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])] == ["up"] * 3)
     take_all(rig, host=1)
     rig.start_node("host0")

@@ -151,10 +151,15 @@ bool Fleet::leaves_room_for_repair(size_t extents) const {
   return !copies_are_due || extents_of_all_hosts() + extents <= extents_within_ceiling(view_);
 }
 
-// No host would have been granted so much, and no donor has left to explain it.
 bool Fleet::is_overcommitted() const {
   const std::lock_guard lock(mutex_);
-  return last_tick_ >= repairs_due_ && extents_of_all_hosts() > extents_within_ceiling(at_its_best(view_));
+  return extents_of_all_hosts() > most_extents_admitted();
+}
+
+// By the fleet as it is, or as it was before a recent loss of a store.
+uint64_t Fleet::most_extents_admitted() const {
+  const uint64_t admitted = extents_within_ceiling(at_its_best(view_));
+  return last_tick_ < repairs_due_ ? std::max(admitted, admitted_before_loss_) : admitted;
 }
 
 uint64_t Fleet::extents_of_all_hosts() const {

@@ -205,6 +205,7 @@ class Fleet final : private Trials::Surroundings {
   void count_release(DonorIndex donor);
   [[nodiscard]] uint32_t unsafe_extents() const;
   [[nodiscard]] uint64_t extents_of_all_hosts() const;
+  [[nodiscard]] uint64_t most_extents_admitted() const;
   Instant balance(Instant now);
   CopyRef register_copy(DonorIndex donor);
 
@@ -246,6 +247,7 @@ class Fleet final : private Trials::Surroundings {
   uint64_t last_request_ = 0;  // Its id.
   bool restoring_ = options_.restoring;
   bool watching_ = false;  // Until then, partitions may still restore copies, even of a gone donor.
+  uint64_t admitted_before_loss_ = 0;
   Instant first_tick_ = kNever;
   Instant last_tick_{};
   Instant repairs_due_{};  // Of every host, after the last loss of a store.

@@ -386,6 +386,7 @@ void Fleet::move_to(DonorIndex donor, Address address) {
 
 void Fleet::give_up(DonorIndex donor) {
   record_.donors[donor].gone = true;
+  admitted_before_loss_ = most_extents_admitted();
   repairs_due_ = last_tick_ + kLongestRepair;
   move_to(donor, {});
   DonorView view = view_[donor];
