@@ -59,6 +59,18 @@ map_over(MAP_SHARED)
     assert_sigterm_ends(program)
 
 
+def test_inside_a_locked_mmap(cluster):
+    setup = "assert libc.munmap(address, ctypes.c_size_t(4096)) == 0"
+    program = start_without_daemon(cluster, """
+from mmap import MAP_ANONYMOUS, MAP_PRIVATE, PROT_READ, PROT_WRITE
+MAP_FIXED, MAP_LOCKED = 0x10, 0x2000
+flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_LOCKED
+libc.mmap(address, ctypes.c_size_t(4096), PROT_READ | PROT_WRITE, flags, -1, None)
+""", cluster.prefix(limit="8M", heap="local"), setup)
+    wait_until(lambda: is_in_a_call(program.pid))
+    assert_sigterm_ends(program)
+
+
 def test_while_an_allocation_stores_its_result_in_an_absent_page(cluster):
     setup = "assert library.farfence_allocate(stretch, ctypes.byref(start)) == 0"
     program = start_without_daemon(cluster, "library.farfence_allocate(ctypes.c_size_t(4096), start)", setup=setup)

@@ -66,7 +66,8 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
     return sys_mmap(address, bytes, protection, flags, fd, offset);
   }
   const std::lock_guard lock(attachment.host.mutex);
-  if (has_foreign_pages(attachment.arena, address, bytes)) stay_killable(attachment);
+  if ((flags & MAP_LOCKED) != 0 || has_foreign_pages(attachment.arena, address, bytes))
+    stay_killable(attachment);
   return attachment.calls.mmap(address, bytes, protection, flags, fd, offset);
 }
 
