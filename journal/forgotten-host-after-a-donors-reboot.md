@@ -8,8 +8,10 @@
 
 **Fix.** A loss explains only as much as the fleet admitted before it.
 
+That cured the test, but not the first case, which then failed without the reboot too. A log showed a second cause: the host had returned before the other's next heartbeat, so the donors still gave the other's count as zero. The host now also counts the others' copies on the donors.
+
 **Cost.** On a fleet that has been overfull for more than ten minutes, a reboot no longer lifts the ceiling. Writes to extents without a complete copy wait for room.
 
-**What remains.** By reading: if a donor has just been forgotten too, the returning host may fill the donors while the hosts' sum would have fitted the larger fleet.
+**What remains.** By reading: if a donor has just been forgotten too, the returning host may fill the donors while the hosts' sum would have fitted the larger fleet. Grants that it has not yet heard of, or whose donors have not answered it yet, do not count.
 
-**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair[after a reboot]` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair` in `tests/faults/test_repair_room.py`, with a case for each cause.

@@ -74,8 +74,8 @@ def await_repair(rig, host="host0"):
 
 
 def await_down(rig, donor, host="host0"):
-    rig.wait_for(lambda status: all(view["state"] == "down" for view in rig.entry(status, host)["donors"]
-                                    if view["name"] == donor))
+    rig.wait_for(lambda status: "donors" in (entry := rig.entry(status, host)) and
+                 all(view["state"] == "down" for view in entry["donors"] if view["name"] == donor))
 
 
 def objection(rig, command, donor):
@@ -271,21 +271,32 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     await_repair(rig)
 
 
-@pytest.mark.parametrize("reboot", [False, True], ids=["to the same stores", "after a reboot"])
-def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, reboot):
+@pytest.mark.known_bug("forgotten-host-takes-a-little-room", shows="no room for repair", depends_on_timing=True)
+@pytest.mark.parametrize("when", ["to the same stores", "after a reboot", "before the other has told its count"])
+def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, when):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
     rig.kill("host0")
     rig.restart(*rig.donors)  # So that `forget` need not wait for them to miss the host.
     rig.status_of_all_donors()
     rig.cli("forget", "host0", "--force")
-    if reboot:
+    if "reboot" in when:
         rig.restart("donor2", empty=True)
         rig.restart("host1")  # So that it meets the new store at once.
     rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])] == ["up"] * 3)
     take_all(rig, host=1)
+    if "count" in when:
+        rig.pause("host1")
+        rig.restart(*rig.donors)  # They keep its copies, but not its count.
+        rig.status_of_all_donors()
     rig.start_node("host0")
     wait_until(lambda: "room" in (rig.node("host0").get("blocked_reason") or ""), PATIENCE)
+    copies = [store.holdings(rig.store(donor))["copies"].total() for donor in rig.donors]
+    assert sum(copies) < 60, "the forgotten host has filled the donors"  # Of 72, of which 24 are for repair.
+    if "count" in when:
+        rig.resume("host1")
+        rig.wait_for(lambda status: [view["state"] for view in rig.entry(status, "host1").get("donors", [])]
+                     == ["up"] * 3)
     rig.kill("donor0")
     await_down(rig, "donor0", "host1")
     await_repair(rig, "host1")

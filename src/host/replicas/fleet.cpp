@@ -151,9 +151,14 @@ bool Fleet::leaves_room_for_repair(size_t extents) const {
   return !copies_are_due || extents_of_all_hosts() + extents <= extents_within_ceiling(view_);
 }
 
+// The hosts' counts lag behind their grants, so the copies are counted too.
 bool Fleet::is_overcommitted() const {
   const std::lock_guard lock(mutex_);
-  return extents_of_all_hosts() > most_extents_admitted();
+  uint64_t others_copies = 0;
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].up()) others_copies += donors_[donor].others_copies;
+  }
+  return std::max(extents_of_all_hosts(), (others_copies / 2) + committed_extents_) > most_extents_admitted();
 }
 
 // By the fleet as it is, or as it was before a recent loss of a store.

@@ -170,6 +170,7 @@ class Fleet final : private Trials::Surroundings {
     uint64_t ended_boot = 0;      // The one by which it knew this host.
     bool refuses = false;         // This host, by its last answer.
     uint64_t last_answered = 0;   // The number of a heartbeat.
+    uint32_t others_copies = 0;
     // By its own word. The load in the view also falls for copies that it never granted.
     bool has_copies_to_move = false;
     // If it has no identity, but answers with another entry's: in which generation, and after which request.

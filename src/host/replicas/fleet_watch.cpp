@@ -183,6 +183,8 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
+  donors_[asked].others_copies =
+      info->committed_extents - std::min(info->callers_copies, info->committed_extents);
   donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;
   donors_[asked].listens_at = info->listens_at;
   on_directory(header.count, reader);
