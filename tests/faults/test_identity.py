@@ -165,7 +165,7 @@ def test_a_state_from_before_a_reboot_is_refused(rig):
     rig.verify()
 
 
-@pytest.mark.parametrize("place", ["machine", "container"])
+@pytest.mark.parametrize("place", ["machine", "container", "mount namespace"])
 def test_an_idle_hosts_backup_is_refused_in_another(rig, place):
     rig.kill("host0", signal_number=signal.SIGTERM)
     disk, state = rig.image_of("host0"), shutil.copytree(rig.state("host0"), rig.memory / "backup")
@@ -174,8 +174,8 @@ def test_an_idle_hosts_backup_is_refused_in_another(rig, place):
     twin = rig.add_host(cache="16M")
     rig.kill(twin)
     rig.configure(twin, identity_dir=disk, state_dir=state)
-    apart = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc",
-             "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")]
+    own_pids = [] if place == "mount namespace" else ["--pid", "--fork", "--kill-child", "--mount-proc"]
+    apart = ["unshare", "--mount", *own_pids, "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")]
     rig.start_under(apart + (rig.with_new(KERNEL_BOOT) if place == "machine" else []), twin)
     assert "remove that directory" in rig.refusal(twin)
     rig.verify()

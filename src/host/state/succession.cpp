@@ -112,12 +112,12 @@ Result<> check_numbers(const Places& places, const FoundState& state, const std:
     return fail("the state in {} is from before a reboot, or from another machine; remove that directory",
                 places.state_dir.string());
   }
-  if (state.boot.pid_namespace == own_pid_namespace()) return {};
+  if (state.has_records && state.boot.pid_namespace == own_pid_namespace()) return {};
   if (!state.has_records && state.boot.home == home_of(site_of(places))) return {};
   if (sees_into(state.boot.pid_namespace) && living_programs(channel).empty()) return {};
   return fail(
-      "the programs in {} were served from another pid namespace ({}); start the daemon there, or remove "
-      "that directory once they have ended",
+      "the programs in {} were served from another pid namespace ({}) or address; start the daemon there, "
+      "or remove that directory once they have ended",
       places.state_dir.string(), state.boot.pid_namespace);
 }
 
