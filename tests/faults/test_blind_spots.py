@@ -4,6 +4,8 @@ import json
 import re
 import signal
 
+import pytest
+
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
 from test_rescue import OneSeed
@@ -63,3 +65,14 @@ def test_a_rebooted_seed_that_has_heard_nobody_vouches_for_no_copy(own_network, 
     assert (status["single_copy_bytes"], status["lost_bytes"]) == (None, None)
     rig.heal()
     rig.await_health()
+
+
+@pytest.mark.known_bug("cut-off-rack-says-nothing-is-single", shows="status vouches for two copies")
+def test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host(own_network, make_cluster):
+    rig = make_cluster(OneSeed, donors=2, hosts=2)
+    Holder(rig)
+    rig.cut(["donor0", "host1"], ["donor1", "host0"])
+    rig.restart("donor0", "host1", empty=True)
+    status = rig.wait_for(lambda status: rig.entry(status, "donor0").get("uptime_seconds", 0) > 10
+                          and rig.entry(status, "host1").get("state") == "up")
+    assert status["single_copy_bytes"] != 0, "status vouches for two copies"

@@ -199,6 +199,19 @@ def test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack(make_r
     assert ask(program, "check") == "right"
 
 
+@pytest.mark.known_bug("other-hosts-make-no-way", shows="other hosts to make way", depends_on_timing=True)
+def test_so_do_those_of_other_hosts(make_rig):
+    rig = make_rig(donors=6, hosts=4, donor_mib=64, domains="abcabc", cache="16M")
+    for host in range(4):
+        rig.recorder(f"service{host}", host, size=32 * MiB, run_class="latency")
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    rig.await_two_copies()
+    rig.kill("donor1")
+    await_down(rig, "donor1")
+    wait_until(lambda: rig.status()["single_copy_bytes"] == 0, 15, what="other hosts to make way")
+
+
 def test_status_says_when_the_next_loss_could_not_be_repaired(make_rig):
     rig = make_rig(donors=4, donor_mib=96)
     rig.clean_recorder(size=104 * MiB)

@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from local_cluster import wait_until
 from runs import ask, tell
 from tenants import Tenant, make_cgroup
@@ -18,6 +20,15 @@ def test_it_does_not_wait_for_a_stopped_neighbour(rig):
     pinner = Tenant(rig, "pinner").process
     tell(pinner, "fill-pinned 30")
     assert pinner.wait(30) == -signal.SIGKILL and "pinned" in rig.logs()["host0"]
+
+
+@pytest.mark.known_bug("pinner-starves-beside-a-writer", shows="its pins", depends_on_timing=True)
+def test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link(make_rig):
+    rig = make_rig(link="100Mbit")
+    Tenant(rig, "job", "fill 56", "rewrite")
+    pinner = Tenant(rig, "pinner")
+    tell(pinner.process, "fill-pinned 22")
+    wait_until(lambda: pinner.process.poll() is None and pinner.mib() >= 22, timeout=20, what="its pins")
 
 
 def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig):

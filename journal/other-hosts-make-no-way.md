@@ -1,0 +1,11 @@
+# Other hosts do not make way for a stuck repair (open)
+
+**Found by:** A model, testing [the fix for one host](repair-sticks-beside-room.md).
+
+**How it shows.** Three racks of two donors serve three hosts. Two racks lose a donor in turn, which leaves the rest 97% full. After 40 s, 4-8 MiB were still single beside 28-32 MiB of room.
+
+**Cause,** by reading. That room is in the surviving copies' rack, and the copies that could move there are other hosts'. A host moves copies out of the way only for its own repairs.
+
+**Still open.** Hosts would have to learn of each other's stuck repairs. That was not built. Another donor ends the wait.
+
+**Test.** `test_so_do_those_of_other_hosts` in `tests/faults/test_repair_room.py`, expected to fail.
