@@ -1,13 +1,12 @@
-# A run that pinned past its part of a cgroup got a reserved neighbour killed
+# A run that pins past its part of a cgroup gets a reserved neighbour killed (open)
 
 **Found by:** A model, testing [the fix that makes room for pins](pinner-overfills-its-cgroup.md).
 
 **How it showed.** In a cgroup of 256 MiB a service had reserved 160. Another run slowly pinned 90, and the kernel killed the service, which was the larger.
 
-**Cause.** The overdraft for pins was bounded by an eighth of the cache, and not by the cgroup.
+**Cause.** The overdraft for pins is bounded by an eighth of the cache, and not by the cgroup.
 
-**Fix.** It must also fit the run's part of its cgroup. Past that the pinner is killed, with the usual message.
+**Tried, and undone.** The overdraft had to fit the run's part of its cgroup too, and the pinner was then killed in the service's place. But a tester showed that this part can be far below what the cgroup has free.
+A reserved service with 56 MiB pinned was killed in a half-empty cgroup, once a neighbour had ten sleeping children. That is worse, since it takes no misbehaving program. Bounding pins by the cgroup's real use is untried.
 
-**Cost.** It is killed at the cgroup's margin, before the limit: at 37 MiB in that run.
-
-**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/test_room_for_pins.py`.
+**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/test_room_for_pins.py`, expected to fail.

@@ -43,6 +43,7 @@ def test_a_neighbour_in_its_cgroup_makes_room_for_its_pins(make_cgroup, make_rig
     neighbour.do("check")
 
 
+@pytest.mark.known_bug("pinner-gets-a-reserved-neighbour-killed", shows="the kernel killed", depends_on_timing=True)
 def test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing(make_cgroup, make_rig):
     cgroup, rig = make_cgroup(192), make_rig(cache="1G")
     service = Tenant(rig, "service", "fill 120", cgroup=cgroup, reserve="120M")
@@ -50,6 +51,5 @@ def test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing(make_cgr
     for _ in range(90):
         tell(pinner, "fill-pinned 1")
     wait_until(lambda: pinner.poll() or service.process.poll(), timeout=60, what="one of them to be killed")
-    assert service.process.poll() is None, "the service was killed"
-    assert "pinned" in rig.logs()["host0"]
+    assert service.process.poll() is None and "pinned" in rig.logs()["host0"], "the kernel killed a program"
     service.do("check")

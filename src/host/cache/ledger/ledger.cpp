@@ -99,9 +99,8 @@ bool Ledger::overdraw(Member& member, uint64_t frames, Overdraft reach) {
     member.pins = std::max<uint64_t>(member.pins, member.notice.stuck);
   }
   if (overdraft_of(*member.run) + frames > overdraft_bound()) return false;
-  if (reach == Overdraft::within_cache && frames > available()) return false;
-  // In a full cgroup the kernel would kill the largest program, which may be a neighbour.
-  if (reach != Overdraft::beyond_cache && frames > left_in_cgroups(member)) return false;
+  if (reach == Overdraft::within_cache && frames > std::min(available(), left_in_cgroups(member)))
+    return false;
   member.overdraft += frames;
   uint64_t drawn = 0;
   for (const RunEntry& run : runs_) drawn += overdraft_of(run);
