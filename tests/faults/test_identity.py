@@ -165,8 +165,13 @@ def test_a_state_from_before_a_reboot_is_refused(rig):
     rig.verify()
 
 
-@pytest.mark.parametrize("place", ["machine", "container", "mount namespace"])
-def test_an_idle_hosts_backup_is_refused_in_another(rig, place):
+@pytest.mark.parametrize("place, has_a_program", [
+    ("machine", False), ("container", False), ("mount namespace", False),
+    pytest.param("mount namespace", True,
+                 marks=pytest.mark.known_bug("backup-twin-kills-programs", shows="the daemon started"))])
+def test_a_hosts_backup_is_refused_in_another(rig, place, has_a_program):
+    if has_a_program:
+        rig.clean_recorder("earlier")
     rig.kill("host0", signal_number=signal.SIGTERM)
     disk, state = rig.image_of("host0"), shutil.copytree(rig.state("host0"), rig.memory / "backup")
     assert start_host(rig) is None

@@ -284,8 +284,10 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     await_repair(rig)
 
 
-@pytest.mark.known_bug("forgotten-host-takes-a-little-room", shows="no room for repair", depends_on_timing=True)
-@pytest.mark.parametrize("when", ["to the same stores", "after a reboot", "before the other has told its count"])
+@pytest.mark.parametrize("when", [
+    "to the same stores", "before the other has told its count",
+    pytest.param("after a reboot", marks=pytest.mark.known_bug("forgotten-host-takes-a-little-room",
+                                                               shows="no room for repair", depends_on_timing=True))])
 def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, when):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"

@@ -1,0 +1,11 @@
+# A stale store's rescue closes the way back to 0.4.0 (open)
+
+**Found by:** A model, testing [the fix that caused it](upgraded-host-taken-for-old-is-not-rescued.md).
+
+**How it shows.** A fleet goes back to 0.4.0 but keeps one newer store and the hosts' `identity-dir`, both against the manual. After a second upgrade, a program that was missed cannot be brought back. It showed in 7 runs of 7.
+
+**Cause,** by reading. `Store::add_rescue` takes any offer that names a home as proof that its host has been upgraded, even one from an earlier boot.
+
+**Still open.** The bug that the fix cured needs no operator's mistake, so it was not undone. Keeping that home in memory only is untried.
+
+**Test.** None, since it takes the programs of 0.4.0.
