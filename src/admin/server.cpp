@@ -18,6 +18,14 @@ bool finished(const std::shared_future<std::string>& reply) {
   return reply.wait_for(0s) == std::future_status::ready;
 }
 
+// A command's thread that got no heap could not even word its error.
+const std::string& text_of(const std::shared_future<std::string>& reply) try {
+  return reply.get();
+} catch (const std::bad_alloc&) {
+  static const std::string kOutOfMemory = to_text(error("the daemon is out of memory"));
+  return kOutOfMemory;
+}
+
 }  // namespace
 
 void Server::answer(net::ListenerPort& port, const net::Request& request) {
@@ -39,7 +47,7 @@ void Server::answer(net::ListenerPort& port, const net::Request& request) {
       find_or_start(request.caller, asked->id, {reinterpret_cast<const char*>(text.data()), text.size()});
   if (job == nullptr || !finished(job->reply)) return reply_with(wire::Status::working);
 
-  const Bytes reply = std::as_bytes(std::span(job->reply.get()));
+  const Bytes reply = std::as_bytes(std::span(text_of(job->reply)));
   const Slice slice{.offset = static_cast<uint32_t>(std::min<size_t>(wanted->offset, reply.size())),
                     .total = static_cast<uint32_t>(reply.size())};
   port.reply(request.path, wire::Writer().put(header).put(slice).bytes(),

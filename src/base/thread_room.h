@@ -1,7 +1,9 @@
 #pragma once
 
+#include <pthread.h>
 #include <sys/mman.h>
 
+#include <cstdlib>
 #include <system_error>
 
 namespace farfence {
@@ -13,6 +15,14 @@ inline void require_room_for_thread() {
   void* const room = mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (room == MAP_FAILED) throw std::system_error(errno, std::generic_category());
   munmap(room, kBytes);
+}
+
+// Call first in a daemon's thread. malloc maps a thread's heap at its first allocation, so that is made now,
+// while there is room.
+inline void begin_thread(const char* name) {
+  pthread_setname_np(pthread_self(), name);
+  void* volatile const first = std::malloc(1);
+  std::free(first);
 }
 
 }  // namespace farfence

@@ -1,6 +1,7 @@
 #include "donor/copier.h"
 
 #include "base/scheduling.h"
+#include "base/thread_room.h"
 
 namespace farfence::donor {
 namespace {
@@ -14,7 +15,7 @@ Copier::Copier(Store& store, net::Listener& listener, size_t threads, Serve serv
     : store_(store), serve_(std::move(serve)) {
   while (threads_.size() < threads) {
     threads_.emplace_back([this, &listener](const std::stop_token& stop) {
-      pthread_setname_np(pthread_self(), "donor-copy");
+      begin_thread("donor-copy");
       set_precedence(Precedence::ordinary);
       work(stop, *listener.open_port(Traffic::bulk));
     });

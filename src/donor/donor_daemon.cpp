@@ -8,6 +8,7 @@
 #include "base/log_writer.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
+#include "base/thread_room.h"
 #include "base/units.h"
 #include "donor/server.h"
 #include "donor/store_watch.h"
@@ -72,7 +73,7 @@ Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int si
   // Or it would give up the stock that it found, only to take it again once the store is mapped.
   if (!options.unbacked) (*store)->stock_up(medium.free_bytes());
   std::jthread mapper([&](const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "donor-map");
+    begin_thread("donor-map");
     set_precedence(Precedence::ordinary);
     medium.map_existing(stop);
     if (!options.unbacked) keep_stocked(**store, medium, stop);

@@ -99,7 +99,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
 }
 
 void Server::serve_urgent() {
-  pthread_setname_np(pthread_self(), "donor-urgent");
+  begin_thread("donor-urgent");
   set_precedence(Precedence::serves_waiters);
   const auto port = listener_.open_port(Traffic::urgent);
   Spinner spinner;
@@ -122,7 +122,7 @@ void Server::serve_urgent() {
 }
 
 void Server::serve_bulk(size_t index) {
-  pthread_setname_np(pthread_self(), "donor-bulk");
+  begin_thread("donor-bulk");
   set_precedence(Precedence::stores_pages);
   const auto port = listener_.open_port(Traffic::bulk);
   BulkThread& self = bulk_[index];
@@ -179,7 +179,7 @@ Result<> Server::run(net::Caller& caller, int stop_fd) {
   std::vector<std::jthread> others;
   for (size_t index = 1; index < ports.size(); ++index) {
     others.emplace_back([&, index] {
-      pthread_setname_np(pthread_self(), "donor-pull");
+      begin_thread("donor-pull");
       pull(index, *ports[index], stop_fd);
     });
   }

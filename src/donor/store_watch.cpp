@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
+#include "base/thread_room.h"
 #include "net/waiter.h"
 
 namespace farfence::donor {
@@ -12,7 +13,7 @@ StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& s
   FARFENCE_CHECK(halt_);
   thread_ = std::jthread([this, signal_fd](const std::stop_token& stop) {
     constexpr Duration kBetweenLooks = 250ms;
-    pthread_setname_np(pthread_self(), "donor-watch");
+    begin_thread("donor-watch");
     while (!stop.stop_requested() && !must_move() && !medium_.make_room_for_overflow() &&
            net::wait_readable({signal_fd}, clock_now() + kBetweenLooks) == 0) {
     }

@@ -9,6 +9,7 @@
 #include "base/log_writer.h"
 #include "base/scheduling.h"
 #include "base/stop_signals.h"
+#include "base/thread_room.h"
 #include "base/units.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
@@ -24,7 +25,7 @@ namespace {
 // A thread that calls `step` when it is due, when `bell` rings, or when `fd` is readable.
 std::jthread keep_ticking(const char* name, Bell& bell, int fd, std::function<Instant()> step) {
   return std::jthread([name, &bell, fd, step = std::move(step)](const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), name);
+    begin_thread(name);
     const std::stop_callback wake(stop, [&] { bell.ring(); });
     for (bell.take(); !stop.stop_requested(); bell.take()) {
       bell.sleep(step(), fd);

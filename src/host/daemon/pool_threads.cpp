@@ -67,7 +67,7 @@ class PoolThreads::Thread final : public Worker {
 
   void run(const std::stop_token& stop) {
     const bool urgent = &pool_ == &owner_.pools_.urgent;
-    pthread_setname_np(pthread_self(), urgent ? "urgent" : "bulk");
+    begin_thread(urgent ? "urgent" : "bulk");
     set_precedence(urgent ? Precedence::serves_waiters : Precedence::ordinary);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
@@ -161,7 +161,7 @@ void PoolThreads::look_for_spare_cores(Instant now) {
 }
 
 void PoolThreads::stand_by(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "standby");
+  begin_thread("standby");
   set_precedence(Precedence::serves_waiters);
   const std::stop_callback wake(stop, [&] { standby_bell_.ring(); });
   Duration gap = kLongestGap;

@@ -92,7 +92,7 @@ bool Door::add_porter() try {
 }
 
 void Door::attend() {
-  pthread_setname_np(pthread_self(), "door");
+  begin_thread("door");
   for (;;) {
     epoll_event event{};
     const bool woken = epoll_wait(epoll_.get(), &event, 1, kLongestSleep.count()) == 1;

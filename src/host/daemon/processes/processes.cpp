@@ -1,6 +1,7 @@
 #include "host/daemon/processes/processes.h"
 
 #include "base/scheduling.h"
+#include "base/thread_room.h"
 
 namespace farfence::host {
 
@@ -105,7 +106,7 @@ void Processes::premake() {
 void Processes::tend(int stop) {
   const auto start = [](Tender& tender, Precedence precedence) {
     return std::jthread([&tender, precedence](const std::stop_token& stopped) {
-      pthread_setname_np(pthread_self(), "tender");
+      begin_thread("tender");
       set_precedence(precedence);
       tender.serve(stopped);
     });
