@@ -10,6 +10,6 @@
 
 **A second cause.** The new test still failed once in a full run, and in 11 runs of 72 on a loaded machine. Backtraces showed small allocations failing in two threads that had been idle since the start.
 `malloc` maps a thread's heap only at its first allocation, and by then there was no room. Each named thread now makes one as it begins.
-That left 2 failures in 272. In one, a command's thread had no heap, probably since the limit was lowered just as it started, and its exception ended the daemon. Such a command now fails instead. The other left no trace but a hung-up connection.
+That left 2 failures in 272. In one, a command's thread had no heap, probably since the limit was lowered just as it started, and its exception ended the daemon. Such a command now fails instead. The other was [a hung-up connection](short-daemon-hangs-up.md), as was the only failure in 200 more runs.
 
 **Test.** `test_a_daemon_starts_no_thread_in_the_last_of_its_address_space`, in `tests/faults/test_host_shortages.py`.
