@@ -9,7 +9,7 @@
 **Cost.** A list takes 24 bytes for each copy instead of 8.
 
 **Tests.** `test_copies_that_were_replaced_are_the_last_when_the_host_returns` in `tests/faults/test_giving_up.py`. `AFreeThatAListHasOvertakenIsVoid`,
-`AListVoidsNoFreeOfAnotherDaemon` and `ALateGrantDoesNotMakeAFreedCloneAgain` in `src/donor/donor_test.cpp`. `ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere` in `src/host/replicas/fleet_test.cpp`.
+`AListVoidsNoFreeOfAnotherDaemon` and `ALateGrantDoesNotMakeAFreedCloneAgain` in `src/donor/donor_test.cpp`. `ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere` in `src/host/fleet/fleet_test.cpp`.
 
 **Mistakes on the way.** A donor at another's address can grant a copy, so two donors may hold one name. The grant that was pending for the first kept the second
 from being confirmed, in 2 of 13,000 simulated runs. And the order of frees and lists at first assumed that incarnations rise across a reboot, which they do not.

@@ -21,4 +21,4 @@ Neither change of precedence was kept.
 **Left.** In the three logs of the last two rows, two or three of the four donors really were away for over 3 s, so the refusal was right.
 The test starts donors in its own session, where the 11 ms of work before a daemon can raise its precedence competes at nice 0 with threads at -20, and took up to 4 s. Under systemd each has its own cgroup.
 
-**Test.** `RestartsThatOverlapRefuseNoAllocation` in `src/host/replicas/fleet_test.cpp`.
+**Test.** `RestartsThatOverlapRefuseNoAllocation` in `src/host/fleet/fleet_test.cpp`.

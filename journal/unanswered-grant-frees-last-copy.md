@@ -13,5 +13,5 @@ starts any census again. No page is called lost while a grant for its extent is 
 
 **Cost.** One more listing of a donor that returns with frees waiting. Room whose free has expired comes back only after that.
 
-**Tests.** `AFreeThatHasWaitedLongForItsDonorIsVoid` and `ACopyWhoseGrantWentUnansweredIsNotFreedUnseen` in `src/host/replicas/fleet_test.cpp`. The rule about unanswered
+**Tests.** `AFreeThatHasWaitedLongForItsDonorIsVoid` and `ACopyWhoseGrantWentUnansweredIsNotFreedUnseen` in `src/host/fleet/fleet_test.cpp`. The rule about unanswered
 grants and lost pages was reasoned out, and has no test of its own.

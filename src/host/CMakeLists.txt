@@ -2,6 +2,12 @@ add_subdirectory(cache)
 
 # The logic: no clocks, threads or sockets. The simulator links it too.
 add_library(farfence_pager STATIC
+  fleet/balance.cpp
+  fleet/copy_register.cpp
+  fleet/fleet.cpp
+  fleet/fleet_watch.cpp
+  fleet/placement.cpp
+  fleet/trials.cpp
   link/link_scheduler.cpp
   link/weighted_queue.cpp
   paging/calls/calls.cpp
@@ -25,23 +31,17 @@ add_library(farfence_pager STATIC
   pools/pools.cpp
   pools/roster.cpp
   pools/turn_queue.cpp
-  replicas/balance.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
-  replicas/copy_register.cpp
   replicas/extent_map.cpp
-  replicas/fleet.cpp
-  replicas/fleet_watch.cpp
   replicas/grants.cpp
   replicas/inquest.cpp
-  replicas/placement.cpp
   replicas/repair.cpp
-  replicas/trials.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
-farfence_unit_test(replicas_test SOURCES replicas/fleet_test.cpp replicas/pulse_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)

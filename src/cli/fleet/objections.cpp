@@ -6,7 +6,7 @@
 #include "base/geometry.h"
 #include "base/units.h"
 #include "cli/fleet/shared_memory.h"
-#include "host/replicas/placement.h"
+#include "host/fleet/placement.h"
 
 namespace farfence::cli {
 namespace {

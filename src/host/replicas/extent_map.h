@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/mapping.h"
-#include "host/replicas/fleet.h"
+#include "host/fleet/fleet.h"
 
 namespace farfence::host {
 

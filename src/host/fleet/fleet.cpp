@@ -1,5 +1,5 @@
 // The fleet's services to partitions. fleet_watch.cpp keeps its view current.
-#include "host/replicas/fleet.h"
+#include "host/fleet/fleet.h"
 
 #include <algorithm>
 #include <ranges>

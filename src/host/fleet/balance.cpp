@@ -1,4 +1,4 @@
-#include "host/replicas/balance.h"
+#include "host/fleet/balance.h"
 
 #include <algorithm>
 #include <map>

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/dice.h"
-#include "host/replicas/fleet.h"
+#include "host/fleet/fleet.h"
 
 namespace farfence::host {
 namespace {

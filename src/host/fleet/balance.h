@@ -7,7 +7,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "host/replicas/placement.h"
+#include "host/fleet/placement.h"
 
 namespace farfence::host {
 

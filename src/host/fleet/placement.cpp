@@ -1,4 +1,4 @@
-#include "host/replicas/placement.h"
+#include "host/fleet/placement.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "host/replicas/pulse.h"
+#include "host/fleet/pulse.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "host/replicas/trials.h"
+#include "host/fleet/trials.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-#include "host/replicas/copy_register.h"
+#include "host/fleet/copy_register.h"
 
 #include <algorithm>
 

@@ -4,12 +4,12 @@
 #include <deque>
 #include <random>
 
+#include "host/fleet/donor_trial.h"
+#include "host/fleet/donor_view.h"
+#include "host/fleet/pulse.h"
+#include "host/fleet/restarts.h"
 #include "host/link/outgoing.h"
 #include "host/link/retries.h"
-#include "host/replicas/donor_trial.h"
-#include "host/replicas/donor_view.h"
-#include "host/replicas/pulse.h"
-#include "host/replicas/restarts.h"
 
 namespace farfence::host {
 

@@ -8,11 +8,11 @@
 #include <set>
 #include <string>
 
-#include "host/replicas/absences.h"
-#include "host/replicas/balance.h"
-#include "host/replicas/blind_spell.h"
-#include "host/replicas/copy_register.h"
-#include "host/replicas/trials.h"
+#include "host/fleet/absences.h"
+#include "host/fleet/balance.h"
+#include "host/fleet/blind_spell.h"
+#include "host/fleet/copy_register.h"
+#include "host/fleet/trials.h"
 
 namespace farfence::host {
 

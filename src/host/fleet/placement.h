@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "channel/channel.h"
-#include "host/replicas/donor_view.h"
+#include "host/fleet/donor_view.h"
 #include "host/state/records.h"
 
 namespace farfence::host {

@@ -1,4 +1,4 @@
-#include "host/replicas/fleet.h"
+#include "host/fleet/fleet.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
