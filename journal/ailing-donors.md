@@ -36,7 +36,7 @@ narrows the path, and one probe that comes back widens it. A wrong guess costs a
 
 ## Measured
 
-`tests/faults/test_ailing.py`, one run each, on a machine with a load average of 100 to 190 on 24 CPUs. One donor of four is affected.
+`tests/faults/donors/test_ailing.py`, one run each, on a machine with a load average of 100 to 190 on 24 CPUs. One donor of four is affected.
 
 | Fault | Longest read, ms | Longest write | Longest allocation |
 |---|--:|--:|--:|

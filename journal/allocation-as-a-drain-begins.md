@@ -14,4 +14,4 @@
 
 **Left.** A host that does not answer the command, or hears nothing of the donor for those 10 s, [is not held back](silent-host-takes-a-drains-room.md) until it does hear. Status then shows `NO_REPAIR_ROOM`.
 
-**Tests.** `test_what_is_granted_during_a_drain_leaves_that_room_too[allocate]` and `test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_accepted`, in `tests/faults/test_repair_room.py`.
+**Tests.** `test_what_is_granted_during_a_drain_leaves_that_room_too[allocate]` and `test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_accepted`, in `tests/faults/repair/test_room_for_repair.py`.

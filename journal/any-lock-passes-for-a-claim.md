@@ -8,4 +8,4 @@ counted as a promise, so the donor refused grants while it was held. No page was
 **Fix.** The locks are gone. [A grant takes its memory](granted-memory-is-not-backed.md), so the kernel's own counts include every promise.
 Process-owned locks, a private file and a secret in the lock's offset had been considered: the first two fail between containers, and the secret shows in `/proc/locks`.
 
-**Test.** `tests/faults/test_donor_ledger.py`.
+**Test.** `tests/faults/stores/test_other_users.py`.

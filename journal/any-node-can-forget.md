@@ -9,4 +9,4 @@
 - Shelving a forgotten host's copies. Any holder of the key can also be a host, and take the shelf's room by grants.
 - Obeying only commands from the donor's own machine. `forget` would then have to be run on every donor, which is another design of operation.
 
-**Test.** `test_the_key_that_every_node_has_frees_no_hosts_pages` in `tests/faults/test_after_a_loss.py` is expected to fail.
+**Test.** `test_the_key_that_every_node_has_frees_no_hosts_pages` in `tests/faults/repair/test_after_a_loss.py` is expected to fail.

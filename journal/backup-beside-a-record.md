@@ -6,4 +6,4 @@
 
 **Fix.** Only a number may follow. The same goes for `run-`, where a backup would have reopened its run twice.
 
-**Test.** `test_a_backup_beside_its_record_is_ignored` in `tests/faults/test_lookalikes.py`.
+**Test.** `test_a_backup_beside_its_record_is_ignored` in `tests/faults/hosts/test_copied_disks.py`.

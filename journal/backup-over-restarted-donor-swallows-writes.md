@@ -10,4 +10,4 @@
 
 **Cost.** The first audit after a start also checks the pages that are dirty at the host.
 
-**Test.** `test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places` in `tests/faults/test_foreign_pages.py`.
+**Test.** `test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places` in `tests/faults/stores/test_misplaced_pages.py`.

@@ -9,4 +9,4 @@ That takes a backup with a program's record, or the original's address.
 
 **Still open.** Undoing that would bring back a loss that takes only a plain restore. The two refusals that were added tell the copy from the original by its kernel, or by its address and lack of programs. Neither can tell this one from a host whose `listen` was changed.
 
-**Test.** `test_a_hosts_backup_is_refused_in_another` in `tests/faults/test_identity.py`, expected to fail with a program.
+**Test.** `test_a_hosts_backup_is_refused_in_another` in `tests/faults/hosts/test_identity.py`, expected to fail with a program.

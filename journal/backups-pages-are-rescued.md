@@ -20,6 +20,6 @@ Under a record of another time the pages count as damaged, at any later start, a
 - Bodies that never pass on while the parent lives. Every clone would have to move at the parent's first write, and a body that is freed and used again would still need a salt of its own, for which its record has no room.
 - Trusting no copy that its host has not audited since the donor started. A rescue holds one version of each page, so every such extent would need two.
 
-**Tests.** `test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use` in `tests/faults/test_foreign_pages.py`. As an expected failure it demanded the second copies of the third donor. It now takes them on either other donor, then empties the good one and reads the pages back.
+**Tests.** `test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use` in `tests/faults/stores/test_misplaced_pages.py`. As an expected failure it demanded the second copies of the third donor. It now takes them on either other donor, then empties the good one and reads the pages back.
 The host and the donor are killed together, so a write can have reached only that donor. The other's older version of that page needs no second copy.
 `src/donor/store/store_test.cpp` has `AnOldRecordDoesNotClaimTheBodyThatItsCloneKept` and the two after it.

@@ -12,4 +12,4 @@ A load waits only while pages have been ordered out in the last 100 ms, so neith
 
 **Cost.** Until it has come down to its quota, a child's own pages get half of its write-backs.
 
-**Tests.** The two of busy children in `tests/faults/test_inherited_pages.py`.
+**Tests.** The two of busy children in `tests/faults/cache/test_inherited_pages.py`.

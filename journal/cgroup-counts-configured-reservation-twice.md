@@ -8,4 +8,4 @@
 
 **Fix.** The run that is about to give it up is left out of the sum.
 
-**Test.** `test_a_cgroup_that_holds_it_once_admits_the_run_that_takes_it_over`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_cgroup_that_holds_it_once_admits_the_run_that_takes_it_over`, in `tests/faults/cache/test_run_terms.py`.

@@ -11,4 +11,4 @@ and the job still held 88 of its 96 MiB. The likely cause is that the evictor is
 
 **Still open.** A wider margin only moves the size of the jump. Under version 2, a `memory.high` below `memory.max` should slow the newcomer, but the cgroup is not the daemon's to change, and this was not tried.
 
-**Test.** `test_local_memory_that_jumps_in_a_cgroup_kills_nobody`, in `tests/faults/test_fence.py`.
+**Test.** `test_local_memory_that_jumps_in_a_cgroup_kills_nobody`, in `tests/faults/cache/test_fence.py`.

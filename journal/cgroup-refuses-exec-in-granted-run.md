@@ -8,4 +8,4 @@
 
 **Fix.** Only an opening and a `set` are judged. See [the design](run-records.md).
 
-**Test.** `test_a_cgroup_refuses_no_program_of_an_admitted_run`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_cgroup_refuses_no_program_of_an_admitted_run`, in `tests/faults/cache/test_run_terms.py`.

@@ -12,4 +12,4 @@ original exists, or if a later daemon has run. A state that is copied in use, an
 **Cost.** Such a start reads every process's mappings, and a refusal takes a second, in case the programs are just ending.
 
 **Tests.** `test_state_dir_changes_only_once_its_programs_have_ended`, `test_a_state_may_be_moved_but_not_copied` and
-`test_a_host_with_a_new_address_and_state_can_go_back` in `tests/faults/test_identity.py`.
+`test_a_host_with_a_new_address_and_state_can_go_back` in `tests/faults/hosts/test_identity.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check reopens the recorded runs in a scratch cache, by the daemon's own code, and names what would fall short. That alone would leave a race, since a run can start between the check and the restart. So the daemon also starts anyway. Running programs keep their reservations, the rest is owed, and `status` shows `RESERVATION_SHORT`.
 
-**Test.** `test_settings_without_room_for_running_programs_fail_the_check_but_not_the_start`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_settings_without_room_for_running_programs_fail_the_check_but_not_the_start`, in `tests/faults/cache/test_run_terms.py`.

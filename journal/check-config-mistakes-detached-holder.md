@@ -8,4 +8,4 @@
 
 **Fix.** In the check, whoever has a configured reservation keeps it.
 
-**Test.** `test_the_check_leaves_a_configured_reservation_with_a_service_that_has_detached`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_the_check_leaves_a_configured_reservation_with_a_service_that_has_detached`, in `tests/faults/cache/test_run_terms.py`.

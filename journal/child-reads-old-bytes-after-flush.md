@@ -10,4 +10,4 @@
 
 **Cost.** No work is added. A kill at that moment leaves the pages of one order unmapped until they are next read.
 
-**Test.** `test_a_kill_during_mprotect_leaves_no_page_mapped_unseen`, in `tests/faults/test_kept_reservations.py`.
+**Test.** `test_a_kill_during_mprotect_leaves_no_page_mapped_unseen`, in `tests/faults/cache/test_kept_reservations.py`.

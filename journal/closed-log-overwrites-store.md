@@ -10,4 +10,4 @@ finds them as they were. A store has a spare header, and the loss of both is log
 
 **Cost.** None.
 
-**Tests.** `test_no_file_takes_the_place_of_a_closed_log` in `tests/faults/test_store_upkeep.py`.
+**Tests.** `test_no_file_takes_the_place_of_a_closed_log` in `tests/faults/stores/test_damage_in_use.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A run that gets a configured reservation is charged nothing for it. `set --reserve` refuses, and says where to change it. A `set --limit` below it, which had no effect either, is refused too.
 
-**Test.** `test_it_does_not_count_against_its_user_and_set_cannot_change_it`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_it_does_not_count_against_its_user_and_set_cannot_change_it`, in `tests/faults/cache/test_run_terms.py`.

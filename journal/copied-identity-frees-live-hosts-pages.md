@@ -14,4 +14,4 @@ Forgetting a host that has pages waits until it has been silent for 10 s.
 
 **Tests.** `test_clones_of_a_disk_are_hosts_of_their_own`, `test_another_machine_at_the_same_address_frees_nothing`,
 `test_donors_refuse_a_machine_that_was_given_only_the_key` and `test_a_host_that_only_the_operator_cannot_reach_is_not_forgotten` in
-`tests/faults/test_identity.py`.
+`tests/faults/hosts/test_identity.py`.

@@ -9,4 +9,4 @@ By reading, it is 0 for a moment too if seeds in two domains all reboot with a h
 
 **Still open.** They look just like a new fleet with one domain. Giving null for every such fleet was tried, and then one that is really so never showed 0. Naming a seed in every domain avoids it.
 
-**Test.** `test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host` in `tests/faults/test_blind_spots.py`, expected to fail.
+**Test.** `test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host` in `tests/faults/reports/test_unseen_nodes.py`, expected to fail.

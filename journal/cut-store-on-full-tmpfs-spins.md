@@ -13,4 +13,4 @@ A cut in use can meet any instruction, so there the handler takes room for the p
 
 **Cost.** What is left of such a store is out of reach until the donor starts again, which needs room for its tables.
 
-**Tests,** in `tests/faults/test_full_tmpfs.py`: `test_a_donor_ends_if_its_store_is_cut_short_and_another_file_takes_the_room` and `test_a_store_that_was_cut_while_stopped_is_served_from_a_full_tmpfs`.
+**Tests,** in `tests/faults/stores/test_full_tmpfs.py`: `test_a_donor_ends_if_its_store_is_cut_short_and_another_file_takes_the_room` and `test_a_store_that_was_cut_while_stopped_is_served_from_a_full_tmpfs`.

@@ -11,4 +11,4 @@
 **Still open** for `daemon`, whose success ends those threads anyway. Libraries may use that name for a variable or a function of their own, which a replacement would break.
 A handler of `pthread_atfork` cannot fail the fork, so the fork would wait twice and pass its bound.
 
-**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/test_slow_forks.py`. Its `daemon` case is an expected failure.
+**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/calls/test_slow_forks.py`. Its `daemon` case is an expected failure.

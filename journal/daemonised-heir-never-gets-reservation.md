@@ -8,4 +8,4 @@
 
 **Fix.** If all the runs of the name are spent, the one that holds most gets it. It must hold twice what a spent holder does, so that two do not trade it back and forth.
 
-**Test.** `test_it_passes_to_a_small_service_that_has_detached_when_its_holder_ends`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_it_passes_to_a_small_service_that_has_detached_when_its_holder_ends`, in `tests/faults/cache/test_run_terms.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The lock is let go first, and the newcomer is refused with the cause. The donor makes do with the threads that it has.
 
-**Test.** `test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest` and `test_a_donor_that_can_start_no_thread_makes_do`, in `tests/faults/test_host_shortages.py`.
+**Test.** `test_a_daemon_that_can_map_no_more_refuses_newcomers_and_serves_the_rest` and `test_a_donor_that_can_start_no_thread_makes_do`, in `tests/faults/hosts/test_shortages.py`.
 
 The donor's test needs four cores to show anything, since with fewer a donor has only one bulk thread.

@@ -11,4 +11,4 @@ Now the loss of a page that the donor has not checked since its start leaves the
 
 **Cost.** None. Damage to a page that has been checked still costs an audit of all the donor's copies, but such finds share them.
 
-**Tests.** `test_a_store_with_a_damaged_page_in_every_copy_is_mended` in `tests/faults/test_repair_progress.py`, and `DamageThatNoAuditCanHaveMissedCallsForNoOther`.
+**Tests.** `test_a_store_with_a_damaged_page_in_every_copy_is_mended` in `tests/faults/repair/test_progress.py`, and `DamageThatNoAuditCanHaveMissedCallsForNoOther`.

@@ -10,4 +10,4 @@
 
 **Cost.** While a donor's bulk port is firewalled, the socket for heartbeats changes its port every few seconds, and repeats those that were under way.
 
-**Test.** `test_an_idle_hosts_trials_find_another_flow` in `tests/faults/test_bad_paths.py`.
+**Test.** `test_an_idle_hosts_trials_find_another_flow` in `tests/faults/network/test_bad_paths.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a host counts all its extents as unsafe, and the count never falls, so [donors take over](rescue-by-progress.md) after 10 s.
 
-**Test.** `test_a_host_that_is_heard_but_cannot_repair[deaf]` in `tests/faults/test_rescue.py`.
+**Test.** `test_a_host_that_is_heard_but_cannot_repair[deaf]` in `tests/faults/repair/test_rescue.py`.

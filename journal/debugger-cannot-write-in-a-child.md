@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. The daemon has no event to act on, and leaving those pages unprotected would bring back [the overfilled host](forked-workers-overfill-the-host.md), which is worse.
 
-**Test.** The `child` case of `test_it_can_write_a_page_that_the_program_has_written`, in `tests/faults/test_debuggers.py`, is an expected failure.
+**Test.** The `child` case of `test_it_can_write_a_page_that_the_program_has_written`, in `tests/faults/calls/test_debuggers.py`, is an expected failure.

@@ -10,5 +10,5 @@
 
 **Left** (not tried). A host that stops within those 100 ms, or is cut off from a donor, still leaves an old count there.
 
-**Test.** `test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job` in `tests/faults/test_repair_room.py`.
+**Test.** `test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job` in `tests/faults/repair/test_room_for_repair.py`.
 Its first forms passed without the fix. The rig keeps asking for the status, which prompts heartbeats.

@@ -9,6 +9,6 @@ The host remembers the cut for 30 s, and places copies around it. A `fork` fails
 
 **Cost.** While no donor can reach a source, its extents keep two useless copies each, one of which is replaced again and again.
 
-**Tests.** `test_repair_tries_one_donor_after_another_until_one_reaches_the_source` and `test_a_fork_is_refused_if_no_donor_can_reach_the_last_copy` in `tests/faults/test_giving_up.py`.
+**Tests.** `test_repair_tries_one_donor_after_another_until_one_reaches_the_source` and `test_a_fork_is_refused_if_no_donor_can_reach_the_last_copy` in `tests/faults/repair/test_freeing_copies.py`.
 
 **A first try** chose again at random. Donors that cannot fill their copies stay the emptiest, so they won nearly every draw, and some of eight extents were still single after 60 s.

@@ -11,4 +11,4 @@ Before that fix the reservation was refused. A smaller reservation beside a stop
 
 **Cost.** More of a stopped job's pages can lie beside the cache, and the host needs the free memory for all of them before it displaces any.
 
-**Tests.** `test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job[stopped]`, in `tests/faults/test_fence.py`, and `JobThatMadeUpForAStoppedOne...` in `tests/cache_sim/ledger_test.cpp`.
+**Tests.** `test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job[stopped]`, in `tests/faults/cache/test_fence.py`, and `JobThatMadeUpForAStoppedOne...` in `tests/cache_sim/ledger_test.cpp`.

@@ -10,4 +10,4 @@
 
 **Cost.** 256 KiB for each process, and its slack of at least 128 KiB. With only the larger of the two, 16 sleeping workers once had 47.6 of 48 MiB. It comes from the unreserved cache, and may exceed the run's limit.
 
-**Test.** `test_many_workers_have_the_whole_of_a_divided_reservation`, in `tests/faults/test_kept_reservations.py`.
+**Test.** `test_many_workers_have_the_whole_of_a_divided_reservation`, in `tests/faults/cache/test_kept_reservations.py`.

@@ -14,4 +14,4 @@
 
 **What remains,** by reading. Until the workers have filled the reservation once, a sleeping one's unused part is withheld from the others for a second.
 
-**Tests.** `test_a_divided_reservation_stays_mapped_through_restarts`, in `tests/faults/test_kept_reservations.py`, again allows no shortfall and waits for nothing. `NewChildKeepsItsOwnPages...` and `StalledWorker...` are in `tests/cache_sim/ledger_test.cpp`.
+**Tests.** `test_a_divided_reservation_stays_mapped_through_restarts`, in `tests/faults/cache/test_kept_reservations.py`, again allows no shortfall and waits for nothing. `NewChildKeepsItsOwnPages...` and `StalledWorker...` are in `tests/cache_sim/ledger_test.cpp`.

@@ -13,4 +13,4 @@ The newcomer grows into the reservation's slack, so a worker that has not grown 
 
 **Cost.** In a full cache a part moves by about the reservation's slack, a thirty-second of it, in each tick of 10 ms.
 
-**Tests.** `test_so_have_a_few_whose_needs_have_just_changed`, in `tests/faults/test_kept_reservations.py`, and `DividedReservationStaysMapped...` in `tests/cache_sim/ledger_test.cpp`.
+**Tests.** `test_so_have_a_few_whose_needs_have_just_changed`, in `tests/faults/cache/test_kept_reservations.py`, and `DividedReservationStaysMapped...` in `tests/cache_sim/ledger_test.cpp`.

@@ -12,4 +12,4 @@ Keeping the first home for good, or naming earlier homes, was rejected: a clone 
 **Cost.** 8 bytes in a heartbeat. A donor that is away for a move and more than 16 reboots still refuses the host, until its store is removed.
 
 **Tests.** `test_a_donor_misses_a_hosts_moves_and_reboots` and `test_a_clone_at_the_address_that_a_host_has_left_frees_nothing` in
-`tests/faults/test_identity.py`, and `ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd` in `src/donor/store/store_test.cpp`.
+`tests/faults/hosts/test_identity.py`, and `ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd` in `src/donor/store/store_test.cpp`.

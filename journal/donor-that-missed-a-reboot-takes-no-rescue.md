@@ -9,4 +9,4 @@ Letting another donor's word end the old boot was rejected: boots have no order 
 
 **Cost.** While the host is away, the returned donor's copies of the old boot are rescued too, and take room until the host is back.
 
-**Tests.** `test_a_donor_that_missed_the_hosts_reboot_takes_rescues` in `tests/faults/test_rescue.py`, and `ARescueOutlastsABootAndDoesNotSpeakForALostOwnersRecord`.
+**Tests.** `test_a_donor_that_missed_the_hosts_reboot_takes_rescues` in `tests/faults/repair/test_rescue.py`, and `ARescueOutlastsABootAndDoesNotSpeakForALostOwnersRecord`.

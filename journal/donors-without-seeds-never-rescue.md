@@ -9,4 +9,4 @@ It is the address that the donor gives for itself, since a host's alias would be
 
 **Cost.** 8 bytes in a heartbeat and in its reply, and one more heartbeat when a donor's list changes and still lacks another.
 
-**Test.** `test_donors_that_only_a_host_knows_rescue_its_pages` in `tests/faults/test_seedless_donors.py`.
+**Test.** `test_donors_that_only_a_host_knows_rescue_its_pages` in `tests/faults/repair/test_rescue_without_seeds.py`.

@@ -15,4 +15,4 @@ The second cannot be asked of a working program, since a drain does not copy pag
 **What they catch.** With a planted bug that gives up the drained copy once one other is complete, both fail by status. With that check taken out, one failed, and the other was still waiting when it was stopped after 100 s.
 A drain that itself made a donor silent would now pass, if no page fell to one copy.
 
-**Tests.** `tests/faults/test_drains.py`.
+**Tests.** `tests/faults/donors/test_drains.py`.

@@ -10,4 +10,4 @@
 
 **Left.** Status does not say when a fleet is past its ceiling for another reason, such as a donor that was lost or made smaller.
 
-**Test.** `test_a_drain_leaves_the_room_to_repair_a_later_loss` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_drain_leaves_the_room_to_repair_a_later_loss` in `tests/faults/repair/test_room_for_repair.py`.

@@ -12,5 +12,5 @@ The manual says to empty a forger, and not to drain it.
 
 **What is left,** by reading. A donor that is ailing, or falls silent during the move, is replaced from its partner, which may be forged.
 
-**Test.** `test_a_donor_that_has_served_a_forged_page_still_hands_on_its_good_ones` in `tests/faults/test_forgeries.py`. It forges different pages at two donors. A first version drained a forger instead, and passed without the fix.
+**Test.** `test_a_donor_that_has_served_a_forged_page_still_hands_on_its_good_ones` in `tests/faults/stores/test_forged_pages.py`. It forges different pages at two donors. A first version drained a forger instead, and passed without the fix.
 In the finder's case the program now read every page rightly, 4 times of 4. Its scan of the stores had left out the added donor. With it, three runs counted 0, 0 and 8 pages without a right copy. The 8 are probably ones that the host no longer relied on.

@@ -8,4 +8,4 @@
 
 **Not tried.** That search could cover all the host's boots. But a daemon started on a backup, beside the real one, would then kill the real one's programs.
 
-**Test.** The second case of `test_a_program_that_a_restored_state_lacks_is_not_left_waiting` in `tests/faults/test_lookalikes.py` is expected to fail.
+**Test.** The second case of `test_a_program_that_a_restored_state_lacks_is_not_left_waiting` in `tests/faults/hosts/test_copied_disks.py` is expected to fail.

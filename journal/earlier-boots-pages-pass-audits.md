@@ -9,4 +9,4 @@ If the clock has gone back to before that boot, they are still shown up by their
 
 **Rejected.** A count of boots in the top bits. It would be in `identity-dir`, which can come from a backup too.
 
-**Test.** `test_a_donor_that_starts_on_pages_from_before_a_reboot_does_not_count_them` in `tests/faults/test_foreign_pages.py`. Two tests beside it needed foreign pages with later versions, and now take them from a host that started later.
+**Test.** `test_a_donor_that_starts_on_pages_from_before_a_reboot_does_not_count_them` in `tests/faults/stores/test_misplaced_pages.py`. Two tests beside it needed foreign pages with later versions, and now take them from a host that started later.

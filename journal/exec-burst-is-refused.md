@@ -8,4 +8,4 @@
 
 **Fix.** The daemon answers that it is busy, and the caller tries again every 100 ms. The caller now reads an answer even if the daemon has hung up without reading the greeting, which the kernel reports first.
 
-**Test.** `test_a_program_waits_its_turn_behind_a_burst_of_its_users`, in `tests/faults/test_isolation.py`.
+**Test.** `test_a_program_waits_its_turn_behind_a_burst_of_its_users`, in `tests/faults/hosts/test_isolation.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A run has its own record, which names the processes that hold it. See [the design](run-records.md).
 
-**Test.** `test_a_run_keeps_its_terms_through_an_exec_while_the_daemon_is_away` and `test_a_run_that_has_not_attached_keeps_its_reservation_through_a_restart`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_run_keeps_its_terms_through_an_exec_while_the_daemon_is_away` and `test_a_run_that_has_not_attached_keeps_its_reservation_through_a_restart`, in `tests/faults/cache/test_run_terms.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only `farfence run` marks its run as outlasting `exec`. Any other ends with its partition.
 
-**Test.** `test_a_library_user_that_replaces_itself_gets_its_reservation_again`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_library_user_that_replaces_itself_gets_its_reservation_again`, in `tests/faults/cache/test_run_terms.py`.

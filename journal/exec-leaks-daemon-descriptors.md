@@ -8,4 +8,4 @@
 
 **Fix.** A run has a set of holders, by the pidfd's inode.
 
-**Test.** `test_execs_and_ended_runs_leave_nothing_in_the_daemon`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_execs_and_ended_runs_leave_nothing_in_the_daemon`, in `tests/faults/cache/test_run_terms.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A process that bears an admitted run's token just joins.
 
-**Test.** `test_a_run_starts_programs_while_a_set_waits_and_fails`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_run_starts_programs_while_a_set_waits_and_fails`, in `tests/faults/cache/test_run_terms.py`.
 
 The first version of the test only looked for a death, and passed on 0.4.0, because the `set` happened to see the refusal first. It now also requires that the programs do not wait.
 

@@ -13,8 +13,8 @@ The promises are in [guarantees.md](../docs/guarantees.md) and [fault-check.md](
 |---|---|
 | Overlapping faults ran on one fleet only: equal, roomy donors and a fast link | `soak.py` has seven: also slow links, 1,500-byte packets, unequal donors and domains, two nearly full, and small caches |
 | A read's reply is no longer covered by the transport's tag, yet no real packet was ever altered | The soak garbles datagrams. It also drains donors, stops programs, and leaves a donor dead until repair ends |
-| A full tmpfs, under a donor or under the host's state | `test_full_tmpfs.py`. Both tests failed at first |
-| A fork with one donor left must fail, not hang | A test in `test_forks.py` |
+| A full tmpfs, under a donor or under the host's state | `stores/test_full_tmpfs.py`. Both tests failed at first |
+| A fork with one donor left must fail, not hang | A test in `calls/test_forks.py` |
 | A fork or a repair of gigabytes; keepers' threads under signals | Run by hand, below |
 
 ## What was run
@@ -59,7 +59,7 @@ Every edit since `3ec3aa4` was read. Those not listed only add cases, or follow 
 | Simulator: small discards, protections and reads from the outbox (`16c69e0`, `66b61d6`) | New cases. They change what each seed does, and the planted bugs are still caught |
 | Inline calls must work, where they might have stopped loudly (`0107c54`) | Stricter. The ring cases moved, and none was lost |
 | `placement_test.cpp` is gone (`3a5da0d`) | Sound. So is the code that it tested |
-| `test_donors_restart_at_random_moments` has larger donors, and clean recorders wait a second | The checker's own, for the findings above. The first no longer forks near a donor's ceiling; `test_forks.py` and the soak do |
+| `test_donors_restart_at_random_moments` has larger donors, and clean recorders wait a second | The checker's own, for the findings above. The first no longer forks near a donor's ceiling; `calls/test_forks.py` and the soak do |
 | The inline `exec` keeps its signal action in the heap (`b08e096`) | **Narrowed.** The old form now dies of `SIGSYS`. Accepted: that is loud where an ignored handler was silent, and the manual lists it |
 
 ## The repeat on 3e830a0
@@ -97,7 +97,7 @@ On 28 cores shared between the suites, at a load of about 200. No run was repeat
 | `scripts/test system`, once | All pass |
 | `plant_bugs.py` | All eight caught, by 349, 75, 20, 12, 495, 106, 33 and 8 of 500 seeds |
 | Forks from a far stack: eight runs of 60 host restarts | None hung or failed |
-| Fill, drain, cancel, fill again and kill, as above | Two copies of everything. With the old ceiling, the new test in `test_admission.py` fails |
+| Fill, drain, cancel, fill again and kill, as above | Two copies of everything. With the old ceiling, the new test in `calls/test_admission.py` fails |
 | Two empty donors added to two full ones; fill again, and kill an old one | Two copies of everything. With the old ceiling, 112 MiB were single 12 s later |
 
 | Question | Answer |
@@ -118,7 +118,7 @@ From `54fed5a`, again on `d3a0134` with the first fixes, and on `c973c00` with t
 
 | Gap | Now |
 |---|---|
-| No recorder discarded as an allocator does, grew a thread's heap or started programs under faults | `test_allocators.py`, `test_starts.py` |
+| No recorder discarded as an allocator does, grew a thread's heap or started programs under faults | `calls/test_allocators.py`, `calls/test_starts.py` |
 | Nothing ran a release's programs under the next one's daemons | `upgrade.py` |
 | Nothing compared ordinary programs with the release | By hand: 56 stressors, ten tools and five sanitizer builds, on `203ec19` and `54fed5a` |
 

@@ -14,4 +14,4 @@ That cured the test, but not the first case, which then failed without the reboo
 
 **What remains.** By reading: if a donor has just been forgotten too, the returning host may fill the donors while the hosts' sum would have fitted the larger fleet. Grants that it has not yet heard of, or whose donors have not answered it yet, do not count.
 
-**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair` in `tests/faults/test_repair_room.py`, with a case for each cause.
+**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair` in `tests/faults/repair/test_room_for_repair.py`, with a case for each cause.

@@ -11,4 +11,4 @@ The first attempt missed the audit of an unwritten extent, which is itself a gra
 
 **Cost.** On a full fleet, the forgotten host's writes wait for room, and status shows `HOST_BLOCKED`. So can another host's, for extents that have no complete copy within reach, on a fleet that has stayed overfull since a donor was forgotten.
 
-**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair` in `tests/faults/repair/test_room_for_repair.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** A forgotten seed is no longer listed, but is still called. **Cost:** a heartbeat a second from each donor, until the address leaves `seeds`.
 
-**Test.** `test_an_only_seed_that_was_forgotten_can_join_again` in `tests/faults/test_rescue.py`.
+**Test.** `test_an_only_seed_that_was_forgotten_can_join_again` in `tests/faults/repair/test_rescue.py`.

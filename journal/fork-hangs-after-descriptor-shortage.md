@@ -8,4 +8,4 @@
 
 **Fix.** Twice a second the daemon looks whether a userfaultfd still has something to read. Retrying on the error would not do: a read that delivers a fault first hides the error.
 
-**Test.** `test_a_fork_returns_once_the_daemon_has_descriptors_again`, in `tests/faults/test_host_shortages.py`.
+**Test.** `test_a_fork_returns_once_the_daemon_has_descriptors_again`, in `tests/faults/hosts/test_shortages.py`.

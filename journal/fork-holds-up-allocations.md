@@ -10,4 +10,4 @@
 
 **Cost.** Two more calls to the daemon for each `fork`. Other threads still wait if a donor fails in the moment after the last look, while copies move off a donor that has no room for their clones, and under a lock that the program itself holds, such as Python's.
 
-**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair` in `tests/faults/test_slow_forks.py`, which calls both `mmap` and `malloc`.
+**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair` in `tests/faults/calls/test_slow_forks.py`, which calls both `mmap` and `malloc`.

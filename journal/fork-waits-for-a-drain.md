@@ -8,4 +8,4 @@
 
 **Cost.** A drain has the children's copies to move too. A parent that is stopped inside `fork` holds up a drain for 5 s, not 1 s, before the fork is called off: a large fork that began during the drain must have time to finish.
 
-**Test.** `test_a_fork_does_not_wait_for_a_drain` in `tests/faults/test_slow_forks.py`.
+**Test.** `test_a_fork_does_not_wait_for_a_drain` in `tests/faults/calls/test_slow_forks.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** The outbox counts among the pages that a process joins with, after a restart too. The longest write took 9 ms.
 
-**Test.** `test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_child_gets_a_frame_before_it_has_written_its_inheritance_back`, in `tests/faults/cache/test_fence.py`.
 
 ## It came back with guarded pages
 
@@ -17,4 +17,4 @@ Once [a child's copies were bounded](guarded-pages.md), the longest write took 0
 - No copy could leave until the inherited outbox was down to 2 MiB. Now one page may enter it for every two that leave.
 - Copies that were only set aside during a stall counted as having left, so up to 640 shared pages got a turn in a row. Now only pages that are ordered out count.
 
-The longest write then took about 0.1 s. `test_its_writes_do_not_wait_for_the_outbox_that_it_has_inherited`, in `tests/faults/test_inherited_pages.py`, shows the first cause.
+The longest write then took about 0.1 s. `test_its_writes_do_not_wait_for_the_outbox_that_it_has_inherited`, in `tests/faults/cache/test_inherited_pages.py`, shows the first cause.

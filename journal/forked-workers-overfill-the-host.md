@@ -14,4 +14,4 @@
 
 **Still open** (`parent-rewrites-outgrow-the-overdraft`). A parent that rewrites its heap leaves the old pages with its child, until that has written them back. To stop that, a service's writes to its own reservation would have to wait.
 
-**Tests.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit` and `test_a_forked_worker_stays_within_the_limit_and_overdraft`, in `tests/faults/test_fence.py`. The expected failure is `test_so_does_a_parent_that_rewrites_its_heap`.
+**Tests.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit` and `test_a_forked_worker_stays_within_the_limit_and_overdraft`, in `tests/faults/cache/test_fence.py`. The expected failure is `test_so_does_a_parent_that_rewrites_its_heap`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are the child's [debt](debts.md). The newcomer has its 20 MiB, and hits 99.8%.
 
-**Test.** `test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_neighbour_that_keeps_forking_leaves_a_newcomer_its_share`, in `tests/faults/cache/test_fence.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The partition reports the time since the first of those calls, for as long as they go on.
 
-**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/test_slow_forks.py`, now also waits for that problem.
+**Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/calls/test_slow_forks.py`, now also waits for that problem.

@@ -10,4 +10,4 @@
 
 **Left** (not tried). No pace is asked for, so a host that repairs one extent every 9 s still keeps donors away.
 
-**Test.** `test_frees_do_not_pass_for_repair` in `tests/faults/test_rescue.py`, and `HostProgressTest.FreesAreNoProgress`.
+**Test.** `test_frees_do_not_pass_for_repair` in `tests/faults/repair/test_rescue.py`, and `HostProgressTest.FreesAreNoProgress`.

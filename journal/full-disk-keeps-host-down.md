@@ -9,4 +9,4 @@ rejected, since it is what exposes an old copy of the state.
 
 **Limit.** The very first start needs room, and so does every start on a file system that never overwrites in place, such as Btrfs.
 
-**Test.** `test_a_daemon_starts_again_on_a_full_disk` in `tests/faults/test_identity.py`, on a small tmpfs.
+**Test.** `test_a_daemon_starts_again_on_a_full_disk` in `tests/faults/hosts/test_identity.py`, on a small tmpfs.

@@ -8,7 +8,7 @@
 
 **Cost.** A list takes 24 bytes for each copy instead of 8.
 
-**Tests.** `test_copies_that_were_replaced_are_the_last_when_the_host_returns` in `tests/faults/test_giving_up.py`. `AFreeThatAListHasOvertakenIsVoid`,
+**Tests.** `test_copies_that_were_replaced_are_the_last_when_the_host_returns` in `tests/faults/repair/test_freeing_copies.py`. `AFreeThatAListHasOvertakenIsVoid`,
 `AListVoidsNoFreeOfAnotherDaemon` and `ALateGrantDoesNotMakeAFreedCloneAgain` in `src/donor/donor_test.cpp`. `ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere` in `src/host/fleet/fleet_test.cpp`.
 
 **Mistakes on the way.** A donor at another's address can grant a copy, so two donors may hold one name. The grant that was pending for the first kept the second

@@ -26,7 +26,7 @@ Unused bodies keep their memory through a restart. The ledger of claims is gone.
 
 **Left.** The room for repair is taken only while memory is ample. If another program pushes a shared cgroup past its limit, the kernel chooses whom to kill, and the systemd unit exempts the donor.
 
-**Tests.** `test_granted_memory_can_be_written_after_another_program_has_filled_the_tmpfs` in `tests/faults/test_repair_room.py`, the two tests of another program in the cgroup in `tests/system/test_limits.py`,
+**Tests.** `test_granted_memory_can_be_written_after_another_program_has_filled_the_tmpfs` in `tests/faults/repair/test_room_for_repair.py`, the two tests of another program in the cgroup in `tests/system/test_limits.py`,
 and `WhatWasGrantedCanBeWrittenOnAFullFileSystemEvenAfterARestart`. The first of those two replaces a test that lowered a limit below memory that was granted and not yet taken, of which there is none now.
 
 **The first reproduction's premise is gone.** It filled the tmpfs with one `fallocate` of the room that it had just measured, which fails now that donors take memory meanwhile. With a filler that takes every block as it comes free, it passes.

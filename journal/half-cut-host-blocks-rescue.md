@@ -6,4 +6,4 @@
 
 **Fix.** That donor now vouches for the host only while it [shows progress](rescue-by-progress.md). The others also fill the host's empty copies.
 
-**Test.** `test_a_host_that_is_heard_but_cannot_repair[half cut off]` in `tests/faults/test_rescue.py`.
+**Test.** `test_a_host_that_is_heard_but_cannot_repair[half cut off]` in `tests/faults/repair/test_rescue.py`.

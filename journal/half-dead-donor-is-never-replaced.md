@@ -9,7 +9,7 @@ So a donor that is silent for over a tenth of the time is replaced.
 
 **Cost.** A donor that keeps flapping has its copies moved, where it used to keep them.
 
-**Tests.** `test_a_donor_that_runs_for_a_moment_every_two_seconds_is_replaced` in `tests/faults/test_repair_progress.py`.
+**Tests.** `test_a_donor_that_runs_for_a_moment_every_two_seconds_is_replaced` in `tests/faults/repair/test_progress.py`.
 
 **A first try** tolerated nothing. Eight quick restarts then started a repair, which `test_a_flapping_donor_starts_no_repair_of_pages_at_rest` forbids.
 

@@ -11,4 +11,4 @@ A process whose own cgroup could never hold the reservation does not become its 
 
 **Cost.** In a crowded cgroup, a new owner or a raised reservation gets its room at the next look, within a second. A reservation is no longer kept when the limit falls below it.
 
-**Tests,** in `tests/faults/test_fence.py`: `test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation` and the three after it.
+**Tests,** in `tests/faults/cache/test_fence.py`: `test_a_helper_is_paged_in_a_cgroup_that_is_smaller_than_its_runs_reservation` and the three after it.

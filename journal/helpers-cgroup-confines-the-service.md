@@ -10,4 +10,4 @@
 
 **Cost.** The daemon reads a child's cgroups at each `fork`. The processes of a run that is only partly in a cgroup each have a share of it.
 
-**Test.** `test_a_helpers_cgroup_confines_only_the_helper`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_helpers_cgroup_confines_only_the_helper`, in `tests/faults/cache/test_fence.py`.

@@ -11,4 +11,4 @@
 Pages from before a reboot [needed another fix](earlier-boots-pages-pass-audits.md).
 The salt cannot have the boot, since a rescue outlasts one and its clones share its body.
 
-**Tests,** in `tests/faults/test_foreign_pages.py`: `test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used` and `test_a_donor_that_starts_on_another_hosts_pages_does_not_count_them`.
+**Tests,** in `tests/faults/stores/test_misplaced_pages.py`: `test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used` and `test_a_donor_that_starts_on_another_hosts_pages_does_not_count_them`.

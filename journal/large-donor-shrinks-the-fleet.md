@@ -9,4 +9,4 @@ A donor that is treated as smaller than it is can still be absorbed, and repair 
 
 **Cost.** A fleet of unequal donors works out up to five ceilings for each allocation. Most of the large donor stays unused, as it must.
 
-**Tests.** `test_adding_a_large_donor_takes_no_room_away` in `tests/faults/test_repair_room.py`, which then kills the large donor, and `AFarLargerDonorDoesNotLowerWhatIsAdmitted`.
+**Tests.** `test_adding_a_large_donor_takes_no_room_away` in `tests/faults/repair/test_room_for_repair.py`, which then kills the large donor, and `AFarLargerDonorDoesNotLowerWhatIsAdmitted`.

@@ -12,4 +12,4 @@
 `malloc` maps a thread's heap only at its first allocation, and by then there was no room. Each named thread now makes one as it begins.
 That left 2 failures in 272. In one, a command's thread had no heap, probably since the limit was lowered just as it started, and its exception ended the daemon. Such a command now fails instead. The other was [a hung-up connection](short-daemon-hangs-up.md), as was the only failure in 200 more runs.
 
-**Test.** `test_a_daemon_starts_no_thread_in_the_last_of_its_address_space`, in `tests/faults/test_host_shortages.py`.
+**Test.** `test_a_daemon_starts_no_thread_in_the_last_of_its_address_space`, in `tests/faults/hosts/test_shortages.py`.

@@ -41,7 +41,7 @@ When no donor takes pages, all are named after six seconds but stay up for 30 s 
 
 ## Measured
 
-`test_ailing.py` ran ten times on the final code, with eight fleets on eight cores, and all 120 tests passed. So did 240 on the commit before it. Each figure is a run's longest access or allocation.
+`donors/test_ailing.py` ran ten times on the final code, with eight fleets on eight cores, and all 120 tests passed. So did 240 on the commit before it. Each figure is a run's longest access or allocation.
 
 | Fault | Median, s | Worst |
 |---|--:|--:|

@@ -16,4 +16,4 @@ In a cgroup the newcomer now grows only as they leave.
 
 **Still open** is [a launcher that does more than wait](busy-launcher-owns-the-reservation.md).
 
-**Tests.** `test_a_large_launcher_leaves_the_reservation_to_its_service` and those after it, in `tests/faults/test_kept_reservations.py`, and `test_a_launcher_and_its_service_do_not_overfill_their_cgroup`, in `tests/faults/test_fence.py`.
+**Tests.** `test_a_large_launcher_leaves_the_reservation_to_its_service` and those after it, in `tests/faults/cache/test_kept_reservations.py`, and `test_a_launcher_and_its_service_do_not_overfill_their_cgroup`, in `tests/faults/cache/test_fence.py`.

@@ -11,4 +11,4 @@ A donor that is killed just after a backup has overwritten its store leaves the 
 
 **Cost.** 8 bytes in a sync, and one more pass over a copy's labels. While a host is away, donors [tell such pages by their tenancy](backups-pages-are-rescued.md).
 
-**Tests.** `test_a_backups_records_are_older_than_its_pages` in `tests/faults/test_store_backups.py`, and `ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone` in `src/donor/store/store_test.cpp`.
+**Tests.** `test_a_backups_records_are_older_than_its_pages` in `tests/faults/stores/test_backups.py`, and `ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone` in `src/donor/store/store_test.cpp`.

@@ -7,4 +7,4 @@
 **Fix.** A guess waits for 1 ms at most. A thread spins for 150 µs, so by then one that needs the page has faulted in earnest.
 Dropping guesses at once would have cost a whole spin whenever a frame was a few microseconds late.
 
-**Test.** `tests/faults/test_idle_services.py`.
+**Test.** `tests/faults/reports/test_idle_services.py`.

@@ -8,4 +8,4 @@
 
 **Not tried.** A record has no room for a longer tenancy.
 
-**Test.** `test_so_they_do_if_a_tenancy_matches_by_ill_luck` in `tests/faults/test_foreign_pages.py` is expected to fail. It simulates the chance, by taking the salt out of the checksums.
+**Test.** `test_so_they_do_if_a_tenancy_matches_by_ill_luck` in `tests/faults/stores/test_misplaced_pages.py` is expected to fail. It simulates the chance, by taking the salt out of the checksums.

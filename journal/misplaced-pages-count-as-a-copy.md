@@ -12,4 +12,4 @@ pages, and newer ones that a partial restore of a stopped store puts back in the
 **Cost.** The store's format is 2. Format 1 is taken over in place (`src/donor/store/earlier_stores_test.cpp` has stores that 0.3.0 and
 0.4.0 wrote), once it has none of their pages ([why](upgraded-store-has-no-way-back.md)). An earlier release then refuses the store.
 
-**Tests.** `test_pages_in_another_copys_place_do_not_count` in `tests/faults/test_store_upkeep.py`.
+**Tests.** `test_pages_in_another_copys_place_do_not_count` in `tests/faults/stores/test_damage_in_use.py`.

@@ -10,4 +10,4 @@ In the run that was recorded in full, the copies had bodies 0 to 6 and 8, and th
 
 **Fix.** The test takes the bodies from the copies' records. It still asks for exactly 1,024.
 
-**Test.** `test_pages_in_another_copys_place_do_not_count` in `tests/faults/test_store_upkeep.py`.
+**Test.** `test_pages_in_another_copys_place_do_not_count` in `tests/faults/stores/test_damage_in_use.py`.

@@ -8,4 +8,4 @@
 
 **Left.** The old address is listed as down until it is forgotten, as in 0.4.0.
 
-**Test.** `test_a_donor_that_has_moved_counts_once` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_donor_that_has_moved_counts_once` in `tests/faults/repair/test_room_for_repair.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A daemon fills those holes as it takes a process over. If it cannot, it exits with the cause, and programs wait until there is room. The time that this adds to a restart was not measured.
 
-**Test.** `test_a_state_dir_that_was_moved_needs_no_more_room_for_granted_memory` in `tests/faults/test_full_tmpfs.py`.
+**Test.** `test_a_state_dir_that_was_moved_needs_no_more_room_for_granted_memory` in `tests/faults/stores/test_full_tmpfs.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Every page of a drain now leaves through the draining donor's link. By reading, about half did before.
 
-**Test.** `test_a_drain_moves_its_own_pages_and_not_a_forgers` in `tests/faults/test_forgeries.py`.
+**Test.** `test_a_drain_moves_its_own_pages_and_not_a_forgers` in `tests/faults/stores/test_forged_pages.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more copy of each reserved dirty page, within the `mprotect`.
 
-**Test.** `test_a_memory_call_leaves_a_reservation_mapped`, in `tests/faults/test_kept_reservations.py`.
+**Test.** `test_a_memory_call_leaves_a_reservation_mapped`, in `tests/faults/cache/test_kept_reservations.py`.

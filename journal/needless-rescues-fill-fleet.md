@@ -8,4 +8,4 @@
 
 **Cost.** Discarded pages are copied, into room that was already granted.
 
-**Test.** `test_copies_that_differ_in_discarded_pages_take_no_more_room` in `tests/faults/test_rescue.py`.
+**Test.** `test_copies_that_differ_in_discarded_pages_take_no_more_room` in `tests/faults/repair/test_rescue.py`.

@@ -11,4 +11,4 @@
 **Why it was taken back.** The pages still leave at the link's pace, so the host held more than its cache at each such start, with no fault anywhere.
 That is what `test_a_new_reservation_takes_frames_from_whoever_can_give_them` forbids. With dirty pages, either the time or the cache's size can be kept, but not both. A reservation in the host's configuration never waits.
 
-**Test,** expected to fail: `test_nor_does_one_whose_pages_leave_slowly`, in `tests/faults/test_kept_reservations.py`.
+**Test,** expected to fail: `test_nor_does_one_whose_pages_leave_slowly`, in `tests/faults/cache/test_kept_reservations.py`.

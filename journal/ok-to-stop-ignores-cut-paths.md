@@ -8,4 +8,4 @@
 
 **Cost.** A rolling restart waits until the path is mended, or a donor is added.
 
-**Test.** `test_a_donor_that_a_host_cannot_reach_is_of_no_use_to_it` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_donor_that_a_host_cannot_reach_is_of_no_use_to_it` in `tests/faults/repair/test_room_for_repair.py`.

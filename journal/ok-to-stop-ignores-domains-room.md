@@ -10,4 +10,4 @@ The check is necessary and not sufficient: with three or more unequal domains, t
 
 **Cost.** The commands say no more often.
 
-**Test.** `test_room_in_one_rack_is_of_no_use_to_the_other` in `tests/faults/test_repair_room.py`.
+**Test.** `test_room_in_one_rack_is_of_no_use_to_the_other` in `tests/faults/repair/test_room_for_repair.py`.

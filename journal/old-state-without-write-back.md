@@ -13,4 +13,4 @@
 
 **What is left,** by reading. A restorer that wrote a file's end before its start would have a moment unseen. A program that began after the backup [waits](program-younger-than-the-state-waits.md).
 
-**Tests,** in `tests/faults/test_lookalikes.py`: `test_a_state_from_before_an_allocation_is_not_served` and `test_an_old_state_that_is_written_under_a_running_daemon_is_not_served`.
+**Tests,** in `tests/faults/hosts/test_copied_disks.py`: `test_a_state_from_before_an_allocation_is_not_served` and `test_an_old_state_that_is_written_under_a_running_daemon_is_not_served`.

@@ -10,4 +10,4 @@
 
 **Cost.** As beside a dead donor, a further loss may then not be repairable, and status shows `NO_REPAIR_ROOM`. A donor whose tmpfs or cgroup is simply small still holds the ceiling down, like any small donor.
 
-**Test.** `test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one` in `tests/faults/test_backing.py`.
+**Test.** `test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one` in `tests/faults/stores/test_competing_for_memory.py`.

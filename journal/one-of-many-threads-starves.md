@@ -12,4 +12,4 @@ These were tried on a busy machine, and none brought the longest access under a 
 | The timed access also touches the far heap | A stopwatch with only local variables | 1.0-1.3 |
 | The neighbours' start takes the link | The program was started last | 1.0-1.5 |
 
-**Test.** `test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link` in `tests/faults/test_stalls.py`, expected to fail.
+**Test.** `test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link` in `tests/faults/hosts/test_unrelated_stalls.py`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Still open.** No default can fix it. Neither a reservation nor committed memory may be taken back, so a default would have to refuse the first user before a second exists. That would refuse a host's only user what works today.
 
-**Test.** `test_by_default_one_user_leaves_another_something_to_reserve`, in `tests/faults/test_kept_reservations.py`.
+**Test.** `test_by_default_one_user_leaves_another_something_to_reserve`, in `tests/faults/cache/test_kept_reservations.py`.

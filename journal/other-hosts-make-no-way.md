@@ -8,4 +8,4 @@
 
 **Still open.** Hosts would have to learn of each other's stuck repairs. That was not built. Another donor ends the wait.
 
-**Test.** `test_so_do_those_of_other_hosts` in `tests/faults/test_repair_room.py`, expected to fail.
+**Test.** `test_so_do_those_of_other_hosts` in `tests/faults/repair/test_room_for_repair.py`, expected to fail.

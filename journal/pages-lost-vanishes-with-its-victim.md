@@ -11,4 +11,4 @@ names the runs, the alert follows that problem, and `farfence_host_lost_bytes_to
 **Cost.** The verdict stays ERROR, and `doctor` fails, for ten minutes after a loss. `test_two_donors_are_destroyed` expected OK at once,
 and now expects that problem alone.
 
-**Tests.** `test_a_loss_is_reported_after_its_victim_and_its_daemon_have_died` in `tests/faults/test_blind_spots.py`.
+**Tests.** `test_a_loss_is_reported_after_its_victim_and_its_daemon_have_died` in `tests/faults/reports/test_unseen_nodes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The ledger reads a `RunningClock`, which counts at most 250 ms of a gap between two readings.
 
-**Test.** `test_a_pause_of_the_daemon_refuses_no_reservation`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_pause_of_the_daemon_refuses_no_reservation`, in `tests/faults/cache/test_run_terms.py`.

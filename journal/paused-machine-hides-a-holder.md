@@ -13,4 +13,4 @@ The daemons were real. The pause was simulated by a time namespace, which sets t
 
 **Left.** If the donors' dates are wrong too, by as much as the pause, nothing shows it.
 
-**Tests.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host whose clocks were paused, in `tests/faults/test_few_seeds.py`, and `AWrongDateNeitherHidesOneNorKeepsItGoing`.
+**Tests.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host whose clocks were paused, in `tests/faults/repair/test_rescue_with_few_seeds.py`, and `AWrongDateNeitherHidesOneNorKeepsItGoing`.

@@ -10,4 +10,4 @@
 
 **What is no bug.** The service still dips by up to 2.4 MiB once the cache is full, when 512 pages are evicted to see whether it scans, and 64 as probes.
 
-**Test.** `test_nor_do_its_pinned_pages_go_before_those_of_a_service_that_has_just_started`, in `tests/faults/test_fence.py`.
+**Test.** `test_nor_do_its_pinned_pages_go_before_those_of_a_service_that_has_just_started`, in `tests/faults/cache/test_fence.py`.

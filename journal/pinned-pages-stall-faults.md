@@ -9,4 +9,4 @@ Retrying a slice at a time was considered. It would not help in the first pass, 
 
 **Cost.** A pass can take 2.5 MiB of overdraft a second. Once the overdraft is spent, a fault waits for the pass as before.
 
-**Test.** `test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again` in `tests/faults/test_stalls.py`.
+**Test.** `test_a_fault_does_not_wait_while_every_pinned_page_is_tried_again` in `tests/faults/hosts/test_unrelated_stalls.py`.

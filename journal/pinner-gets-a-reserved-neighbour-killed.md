@@ -9,4 +9,4 @@
 **Tried, and undone.** The overdraft had to fit the run's part of its cgroup too, and the pinner was then killed in the service's place. But a tester showed that this part can be far below what the cgroup has free.
 A reserved service with 56 MiB pinned was killed in a half-empty cgroup, once a neighbour had ten sleeping children. That is worse, since it takes no misbehaving program. Bounding pins by the cgroup's real use is untried.
 
-**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/test_room_for_pins.py`, expected to fail.
+**Test.** `test_pins_beyond_its_cgroups_room_cost_a_reserved_neighbour_nothing` in `tests/faults/cache/test_room_for_pins.py`, expected to fail.

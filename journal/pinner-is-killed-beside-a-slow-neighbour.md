@@ -13,4 +13,4 @@ A pinner now keeps its target while a stalled neighbour has pages on their way o
 
 **Cost.** Such a process waits for its neighbours' write-backs, and one that pins too much is stopped later. Beside a stopped neighbour it is still killed, since it might wait for ever.
 
-**Tests.** `test_it_waits_for_a_neighbour_whose_pages_leave_slowly`, in `tests/faults/test_fence.py`, and `PinnerWaitsForAStalledNeighbour...` in `tests/cache_sim/ledger_test.cpp`.
+**Tests.** `test_it_waits_for_a_neighbour_whose_pages_leave_slowly`, in `tests/faults/cache/test_fence.py`, and `PinnerWaitsForAStalledNeighbour...` in `tests/cache_sim/ledger_test.cpp`.

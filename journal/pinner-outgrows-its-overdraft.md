@@ -10,4 +10,4 @@
 
 **Cost.** The cache can stay overfilled by one overdraft, which is an eighth of its unreserved part.
 
-**Test.** `test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_service`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_neighbour_that_pins_more_than_the_cache_is_stopped_at_no_cost_to_a_service`, in `tests/faults/cache/test_fence.py`.

@@ -8,5 +8,5 @@
 
 **Fix.** In a cgroup, pinned pages claim room as reused ones do, also those of a batch scan. The service now goes down to 66 MiB, and the cgroup peaks at 168.
 
-**Tests.** `test_a_neighbour_in_its_cgroup_makes_room_for_its_pins`, in `tests/faults/test_room_for_pins.py`, and `AServiceMakesRoomForWhatAScanPins`.
+**Tests.** `test_a_neighbour_in_its_cgroup_makes_room_for_its_pins`, in `tests/faults/cache/test_room_for_pins.py`, and `AServiceMakesRoomForWhatAScanPins`.
 Two versions of the first passed without the fix. One pinned without a pause. The other waited 30 s for room, which came in the end, probably because pins are forgotten after ten.

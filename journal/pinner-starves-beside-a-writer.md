@@ -8,4 +8,4 @@
 
 **Still open.** Undoing the wait would get the pinner killed again, which is worse. No other fix was tried.
 
-**Test.** `test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link` in `tests/faults/test_room_for_pins.py`, expected to fail.
+**Test.** `test_it_gets_its_share_from_a_job_that_keeps_writing_on_a_slow_link` in `tests/faults/cache/test_room_for_pins.py`, expected to fail.

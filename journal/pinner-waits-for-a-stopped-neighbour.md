@@ -8,5 +8,5 @@
 
 **Fix.** A partition reports the pages in its outbox, which leave without the process's help, and a pinner waits only for those. Beside a stopped neighbour it is again killed, with the reason.
 
-**Tests.** `test_it_does_not_wait_for_a_stopped_neighbour`, in `tests/faults/test_room_for_pins.py`. It passes without the fix if the job is stopped straight after its last write.
+**Tests.** `test_it_does_not_wait_for_a_stopped_neighbour`, in `tests/faults/cache/test_room_for_pins.py`. It passes without the fix if the job is stopped straight after its last write.
 The stopped neighbour of `PinnerWaitsForAStalledNeighbour...` now has such an order too.

@@ -10,4 +10,4 @@
 
 **Cost.** A pinner can take a neighbour down to that neighbour's fair share.
 
-**Test.** `test_a_new_run_may_pin_most_of_its_fair_share_beside_a_busy_neighbour`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_new_run_may_pin_most_of_its_fair_share_beside_a_busy_neighbour`, in `tests/faults/cache/test_fence.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A run that pins much gets its frames in steps.
 
-**Test.** `test_a_scan_that_pins_a_buffer_takes_little_more_than_that_from_a_service`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_scan_that_pins_a_buffer_takes_little_more_than_that_from_a_service`, in `tests/faults/cache/test_fence.py`.

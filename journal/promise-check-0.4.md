@@ -100,7 +100,7 @@ We read those from `f85139e` to `2b04092`, except for some of the fleet model's 
 | The simulator has new scenarios and long absences | Stricter in kind. But they take about a third of the roomy seeds from mixed faults, and a sixth of the daemon's kills |
 | The simulator counts rescues as holders, with two donors damaged | As strict. They never stand in for a host's own two copies |
 | The simulator judges an owner that has forked; the ledger's test wants the whole reservation behind a wrapper | Stricter. The old case of a child's share now runs with the flag that keeps that behaviour |
-| `test_ailing.py` no longer asks what a long wait is for | **Looser,** after a failure that was not traced. The test is new in this release, and still requires the wait to be reported |
+| `donors/test_ailing.py` no longer asks what a long wait is for | **Looser,** after a failure that was not traced. The test is new in this release, and still requires the wait to be reported |
 | Library recorders that fork, seal or make memory calls, and the linked behaviour cases, run under `--heap local` | As strict for that form. **The library alone is tested for less,** since it promises less |
 | Deleted: the inline forks' warden, `SIGSYS` by address, the fixed executable, earlier rings, the comparison of descriptor tables | Mechanisms that are gone. The general cases of `fork`, discards and far stacks moved, and kept their assertions |
 | Deleted: two tests that a program runs without `mbind` | **A behaviour that is gone.** Such a program is now refused, which a test checks and the changelog says |
@@ -175,7 +175,7 @@ The faults were shorter, no daemon stayed away, and one donor also had its bulk 
 | Its firewalled donor | **Writes on two hosts stalled for 1.1 and 1.2 s,** where the guarantees allow less than one. The run's longest allocation took 1.4 s. Status named the donor within a second |
 | Simulator, 16,000 new seeds | **Seed 9253193 fails, and was not traced.** Of donors of 10, 12 and 4 extents, the largest dies just after its memory is taken. One extent then stays single for lack of room, and two writes wait |
 | `soak.py` on two fleets and `soak_services.py` on two seeds, 60 s each | All passed |
-| `test_ailing.py`, three times | All passed |
+| `donors/test_ailing.py`, three times | All passed |
 | The three tests of ailing donors that failed when starved, twice each | Four of six failed, as before |
 
 `f1331b7` then changed when donors spin. It had only 500 new seeds of the simulator, which passed, and seed 9253193, which still fails.

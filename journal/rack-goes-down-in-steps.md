@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_rack_goes_down_one_donor_after_another` in `tests/faults/test_giving_up.py`.
+**Tests.** `test_a_rack_goes_down_one_donor_after_another` in `tests/faults/repair/test_freeing_copies.py`.

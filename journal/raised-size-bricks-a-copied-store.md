@@ -6,4 +6,4 @@
 
 **Fix.** The check looks at each page of the tables.
 
-**Test.** `test_so_it_does_a_sparse_copy_whose_own_tables_only_just_fit` in `tests/faults/test_full_tmpfs.py`.
+**Test.** `test_so_it_does_a_sparse_copy_whose_own_tables_only_just_fit` in `tests/faults/stores/test_full_tmpfs.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The check counts only the tables that exist, so it refuses before the file is changed.
 
-**Test.** `test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was` in `tests/faults/test_full_tmpfs.py`.
+**Test.** `test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was` in `tests/faults/stores/test_full_tmpfs.py`.

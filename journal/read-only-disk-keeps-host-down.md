@@ -9,4 +9,4 @@ So a daemon goes on, with a warning, if the disk is read-only and the record wou
 
 **Left.** Any other start is refused, such as the first after a reboot, and `--check-config` fails. Copy the directory to a disk that can be written, and set `identity-dir` to it.
 
-**Tests.** `tests/faults/test_read_only_disk.py`, with a read-only bind mount.
+**Tests.** `tests/faults/hosts/test_read_only_disk.py`, with a read-only bind mount.

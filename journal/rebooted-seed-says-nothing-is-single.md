@@ -10,4 +10,4 @@
 
 **Cost.** A fleet that truly has no host shows null there too.
 
-**Test.** `test_a_rebooted_seed_that_has_heard_nobody_vouches_for_no_copy` in `tests/faults/test_blind_spots.py`.
+**Test.** `test_a_rebooted_seed_that_has_heard_nobody_vouches_for_no_copy` in `tests/faults/reports/test_unseen_nodes.py`.

@@ -12,4 +12,4 @@ have changed too.
 **Cost.** 64 bytes of memory for each copy: 32 MiB at 2 TiB.
 
 **Tests.** `test_a_store_that_was_cut_off_in_use_is_whole_at_the_next_start` and
-`test_damaged_records_are_written_again_before_a_donor_stops` in `tests/faults/test_store_upkeep.py`.
+`test_damaged_records_are_written_again_before_a_donor_stops` in `tests/faults/stores/test_damage_in_use.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both punch a hole in the record's file. `MADV_REMOVE` would have needed no descriptor, but Linux refuses it on the daemon's locked mappings. So the daemon keeps one more descriptor for each process, and a release costs one more system call.
 
-**Test.** `test_memory_that_a_program_does_not_have_keeps_no_page_table`, in `tests/faults/test_host_shortages.py`.
+**Test.** `test_memory_that_a_program_does_not_have_keeps_no_page_table`, in `tests/faults/hosts/test_shortages.py`.

@@ -9,4 +9,4 @@ Under a cgroup's limit every step is now 64 KiB, so 256 of them fit in what is l
 
 **Cost.** Under such a limit, a first `mmap` of 1 GiB on two donors took 3.5 to 5.0 s, against 1.2 to 1.8 s before (three runs each, on crowded cores).
 
-**Tests.** `test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup` and `test_donors_that_stall_while_their_cgroup_fills_are_not_killed`, in `tests/faults/test_backing.py`. In the second, `strace` makes the stall.
+**Tests.** `test_a_refused_allocation_kills_no_donor_of_a_shared_cgroup` and `test_donors_that_stall_while_their_cgroup_fills_are_not_killed`, in `tests/faults/stores/test_competing_for_memory.py`. In the second, `strace` makes the stall.

@@ -10,4 +10,4 @@
 
 **Cost.** When the donor changes sides its generation rises, so its copies are audited once. With two donors and two idle hosts, either host may win.
 
-**Test.** `test_a_refused_machine_does_not_keep_a_donor_that_it_reaches_first` in `tests/faults/test_identity.py`.
+**Test.** `test_a_refused_machine_does_not_keep_a_donor_that_it_reaches_first` in `tests/faults/hosts/test_identity.py`.

@@ -11,4 +11,4 @@ By then repair had taken the new donors' room. Taking memory at the grant had be
 
 **Left.** A `fork` that has found no room for its clones still waits for all of them.
 
-**Tests.** `AnAllocationThatOneDonorsReturnMakesPossibleWaitsForNoOther`, and `test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair` in `tests/faults/test_forks.py`, which is unchanged.
+**Tests.** `AnAllocationThatOneDonorsReturnMakesPossibleWaitsForNoOther`, and `test_a_parent_on_two_full_donors_forks_and_leaves_room_for_repair` in `tests/faults/calls/test_forks.py`, which is unchanged.

@@ -8,4 +8,4 @@
 
 **Not tried.** Donors could take that memory in advance. Until then, give each a tmpfs of its own, and heed `NO_REPAIR_ROOM`.
 
-**Test.** Both cases of `test_the_room_for_repair_is_safe_from` in `tests/faults/test_backing.py` are expected to fail.
+**Test.** Both cases of `test_the_room_for_repair_is_safe_from` in `tests/faults/stores/test_competing_for_memory.py` are expected to fail.

@@ -14,4 +14,4 @@ Remembering the lost donor's last load was the first idea. But an idle host's fi
 
 **Left.** A host that boots after the loss has not seen it. A donor that has restarted knows nothing of a host that is still paused.
 
-**Test.** `test_a_paused_host_finds_its_room_for_repair_untaken` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_paused_host_finds_its_room_for_repair_untaken` in `tests/faults/repair/test_room_for_repair.py`.

@@ -10,4 +10,4 @@
 
 **Left,** by reading. Such a repair goes at the pace of moves, at most 32 MiB a second for each host. A host with nothing to repair makes way for others only by ordinary rebalancing, which is slower, and leaves the last few places unused.
 
-**Test.** `test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack` in `tests/faults/test_repair_room.py`.
+**Test.** `test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack` in `tests/faults/repair/test_room_for_repair.py`.

@@ -7,4 +7,4 @@
 **Fix.** Donors fill the empty places of a host's own copies, which needs no room. For pages that are outdated there, a holder takes a rescue beside its copy if no other donor can.
 A rescue beside every unfinished copy was the first idea, but a full fleet of three has no room for that. [The design](rescue-by-progress.md) has the cost.
 
-**Test.** `test_the_only_other_donor_has_a_copy_that_lacks_pages` in `tests/faults/test_rescue.py`.
+**Test.** `test_the_only_other_donor_has_a_copy_that_lacks_pages` in `tests/faults/repair/test_rescue.py`.

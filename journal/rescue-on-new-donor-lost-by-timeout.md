@@ -10,7 +10,7 @@ A donor that is in no seed list and no directory cannot be waited for. So a lost
 
 **Cost.** While a dead address is in `seeds`, a true loss makes reads wait until that address is forgotten, again after each start of the daemon.
 
-**Tests.** `test_a_donor_that_holds_only_rescues_is_waited_for_and_not_forgotten` and `test_lost_pages_come_back_with_a_donor_that_was_forgotten` in `tests/faults/test_verdicts.py`.
+**Tests.** `test_a_donor_that_holds_only_rescues_is_waited_for_and_not_forgotten` and `test_lost_pages_come_back_with_a_donor_that_was_forgotten` in `tests/faults/repair/test_proof_of_loss.py`.
 
 **Still possible.** If the only holder is out of reach, is in no host's `seeds`, and every donor that knew it has restarted, an access in that time gets `SIGBUS`.
 No node within reach has any trace of the holder, so the host sees exactly what it sees after a true loss.

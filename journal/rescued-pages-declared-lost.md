@@ -8,4 +8,4 @@
 
 **Cost.** A true loss shows about 200 ms later, and not while any donor is out of reach.
 
-**Tests.** `test_a_host_that_kept_one_donor_hears_the_rescuers_last` in `tests/faults/test_verdicts.py`.
+**Tests.** `test_a_host_that_kept_one_donor_hears_the_rescuers_last` in `tests/faults/repair/test_proof_of_loss.py`.

@@ -9,4 +9,4 @@ Rescues in a store of 0.4.0 count as listed, and stay until their host returns o
 
 **Cost.** A donor that goes away again has its pages copied again.
 
-**Tests.** `test_rescues_give_their_room_back_when_the_missing_donor_returns` in `tests/faults/test_rescue.py`, and `RescueTest.AThirdCopyGoesUnlessItsHostHasListedIt`.
+**Tests.** `test_rescues_give_their_room_back_when_the_missing_donor_returns` in `tests/faults/repair/test_rescue.py`, and `RescueTest.AThirdCopyGoesUnlessItsHostHasListedIt`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both add up the reservations in each cgroup. A reservation counts where its run's largest process is, so a helper in a small cgroup of its own refuses nothing.
 
-**Test.** `test_the_reservations_in_a_cgroup_must_fit_it_together`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_the_reservations_in_a_cgroup_must_fit_it_together`, in `tests/faults/cache/test_run_terms.py`.

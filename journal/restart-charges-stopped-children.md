@@ -10,7 +10,7 @@
 
 **Cost.** One word in the record. A child in debt evicts nothing for it until the takeover ends.
 
-**Test.** `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/test_fence.py`.
+**Test.** `test_nor_does_it_once_the_host_daemon_has_restarted`, in `tests/faults/cache/test_fence.py`.
 
 **A second cause.** The test later failed in 11 of 16 runs. A trace of the ledger showed that the youngest child had no debt in its record: the daemon had been killed before the first tick after the fork.
 The next daemon then gave it frames for all of its parent's pages. The debt is now recorded as the child joins.

@@ -8,4 +8,4 @@
 
 **Fix.** Its pages are its allowance and its demand at once. The run kept 67 MiB through three restarts.
 
-**Test.** `test_a_divided_reservation_stays_mapped_through_restarts`, in `tests/faults/test_kept_reservations.py`.
+**Test.** `test_a_divided_reservation_stays_mapped_through_restarts`, in `tests/faults/cache/test_kept_reservations.py`.

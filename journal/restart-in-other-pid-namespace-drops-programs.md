@@ -11,4 +11,4 @@ and finds no program. With an empty state and no such view, it becomes a new hos
 `state-dir` removed, if that survived, and then the old identity forgotten. A container that shares the machine's pid namespace needs
 neither.
 
-**Tests.** `test_a_start_from_which_the_programs_cannot_be_seen` in `tests/faults/test_identity.py`.
+**Tests.** `test_a_start_from_which_the_programs_cannot_be_seen` in `tests/faults/hosts/test_identity.py`.

@@ -8,4 +8,4 @@ A running daemon whose bulk traffic was blocked did the same, as did one that wa
 **Fix.** A heartbeat counts the host's unsafe extents, and donors stand back only while that is zero or reaches new lows. A daemon that is still restoring gives no count.
 [The design](rescue-by-progress.md) has the cost.
 
-**Tests.** `test_a_host_that_is_heard_but_cannot_repair` in `tests/faults/test_rescue.py`, with `fails to start`, `crashes` and `firewalled`, and `HostProgressTest`.
+**Tests.** `test_a_host_that_is_heard_but_cannot_repair` in `tests/faults/repair/test_rescue.py`, with `fails to start`, `crashes` and `firewalled`, and `HostProgressTest`.

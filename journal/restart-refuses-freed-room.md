@@ -8,4 +8,4 @@
 
 **Fix.** Its copies are released from the record before anybody is served, and a refusal for capacity waits, up to 4 s, for the restart to end.
 
-**Test.** `test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile`, in `tests/faults/test_host_shortages.py`.
+**Test.** `test_a_restarting_daemon_gives_the_room_of_a_program_that_ended_meanwhile`, in `tests/faults/hosts/test_shortages.py`.

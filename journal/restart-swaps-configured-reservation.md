@@ -8,4 +8,4 @@
 
 **Fix.** The run's record says that it has the configured reservation, and such runs are reopened first. See [the design](run-records.md).
 
-**Test.** `test_a_configured_reservation_stays_with_its_holder`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_configured_reservation_stays_with_its_holder`, in `tests/faults/cache/test_run_terms.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A heartbeat every 10 s to a donor that is gone and not forgotten. Donors that have lost their stores still need a seed, or a call from another.
 
-**Test.** `test_donors_that_restart_after_their_only_seed_is_lost_find_each_other` in `tests/faults/test_rescue.py`.
+**Test.** `test_donors_that_restart_after_their_only_seed_is_lost_find_each_other` in `tests/faults/repair/test_rescue.py`.

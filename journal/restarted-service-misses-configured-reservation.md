@@ -8,4 +8,4 @@
 
 **Fix.** It passes to the oldest namesake when its holder ends or is spent, with its frames in escrow. See [the design](run-records.md).
 
-**Test.** `test_it_passes_to_a_namesake_when_its_holder_ends`, `test_a_lingering_child_of_the_last_run_does_not_keep_it` and `test_a_service_that_has_detached_keeps_it_from_a_namesake`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_it_passes_to_a_namesake_when_its_holder_ends`, `test_a_lingering_child_of_the_last_run_does_not_keep_it` and `test_a_service_that_has_detached_keeps_it_from_a_namesake`, in `tests/faults/cache/test_run_terms.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Four quick restarts, while any repair is under way, start some needless copying. Once the donor has run for twice its last life, balancing fills it again.
 
-**Test.** `test_a_donor_that_restarts_before_its_audit_can_end_is_replaced` in `tests/faults/test_repair_progress.py`.
+**Test.** `test_a_donor_that_restarts_before_its_audit_can_end_is_replaced` in `tests/faults/repair/test_progress.py`.

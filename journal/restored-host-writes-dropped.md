@@ -11,4 +11,4 @@ holds under another ticket.
 
 **Cost.** None.
 
-**Tests.** `test_a_machine_boots_from_a_backup`, with one start, in `tests/faults/test_identity.py`.
+**Tests.** `test_a_machine_boots_from_a_backup`, with one start, in `tests/faults/hosts/test_identity.py`.

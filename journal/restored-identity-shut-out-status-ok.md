@@ -10,4 +10,4 @@ process has a new random key, so no nonce repeats under one key. A refusal that 
 
 **Cost.** One more heartbeat to each donor after a reboot.
 
-**Tests.** `test_a_machine_boots_from_a_backup` in `tests/faults/test_identity.py`.
+**Tests.** `test_a_machine_boots_from_a_backup` in `tests/faults/hosts/test_identity.py`.

@@ -14,4 +14,4 @@
 
 **Since then,** [two more forms](old-state-without-write-back.md) were shown and fixed.
 
-**Tests.** `test_an_old_state_that_is_written_over_the_original_is_not_served` and `test_a_state_and_an_identity_from_one_backup_serve_no_old_page` in `tests/faults/test_lookalikes.py`.
+**Tests.** `test_an_old_state_that_is_written_over_the_original_is_not_served` and `test_a_state_and_an_identity_from_one_backup_serve_no_old_page` in `tests/faults/hosts/test_copied_disks.py`.

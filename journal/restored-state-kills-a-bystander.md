@@ -8,4 +8,4 @@
 
 **Rejected.** Taking the records for ended, and going on. The state's other contents, such as its times, are of the old boot too.
 
-**Test.** `test_a_state_from_before_a_reboot_is_refused` in `tests/faults/test_identity.py`, with a boot id that is mounted over the real one.
+**Test.** `test_a_state_from_before_a_reboot_is_refused` in `tests/faults/hosts/test_identity.py`, with a boot id that is mounted over the real one.

@@ -17,4 +17,4 @@ We tried for that wrong answer in 20 runs, and got only forks that did not succe
 
 **Left,** by reading. A daemon that has been starting over four times a second runs ahead of the clock, and a state from before a reboot is ahead of it too. Donors can then refuse a restored one as before, and status shows `HOST_REFUSED`. If the date is set back too, versions can repeat, though not within one copy.
 
-**Tests.** `test_a_child_gets_no_number_of_one_that_a_restored_state_lacks` and `test_donors_take_a_daemon_whose_state_is_several_starts_old` in `tests/faults/test_lookalikes.py`.
+**Tests.** `test_a_child_gets_no_number_of_one_that_a_restored_state_lacks` and `test_donors_take_a_daemon_whose_state_is_several_starts_old` in `tests/faults/hosts/test_copied_disks.py`.

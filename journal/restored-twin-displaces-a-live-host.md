@@ -12,4 +12,4 @@
 
 **Left.** In another container at the same address, the backup passes for the original, and the programs that began since lose their pages.
 
-**Test.** `test_a_hosts_backup_is_refused_in_another` and `test_an_operators_file_is_no_program_of_another_pid_namespace` in `tests/faults/test_identity.py`.
+**Test.** `test_a_hosts_backup_is_refused_in_another` and `test_an_operators_file_is_no_program_of_another_pid_namespace` in `tests/faults/hosts/test_identity.py`.

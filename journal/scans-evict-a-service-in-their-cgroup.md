@@ -10,4 +10,4 @@
 
 **Limit.** The controller's quotas play no part within a cgroup, so two runs that both reuse their pages still get even shares of it, whatever their class.
 
-**Test.** `test_scans_take_nothing_from_a_service_in_their_cgroup`, in `tests/faults/test_fence.py`.
+**Test.** `test_scans_take_nothing_from_a_service_in_their_cgroup`, in `tests/faults/cache/test_fence.py`.

@@ -10,4 +10,4 @@
 
 **Not chosen.** Applying the cap only within a run would let idle children multiply the run's claim against its neighbours.
 
-**Test.** `test_scans_take_nothing_from_a_service_that_starts_a_child`, in `tests/faults/test_fence.py`.
+**Test.** `test_scans_take_nothing_from_a_service_that_starts_a_child`, in `tests/faults/cache/test_fence.py`.

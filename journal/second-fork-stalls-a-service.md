@@ -11,4 +11,4 @@ The kernel's count of the parent's page faults bounds that.
 
 **What remains.** A parent that has rewritten more than the overdraft still waits for its children's write-backs, and so does one with more children in debt than the overdraft has 4 MiB for.
 
-**Tests.** `test_a_service_that_has_an_idle_child_forks_again_at_once`, in `tests/faults/test_fence.py`, and `tests/faults/test_inherited_pages.py`.
+**Tests.** `test_a_service_that_has_an_idle_child_forks_again_at_once`, in `tests/faults/cache/test_fence.py`, and `tests/faults/cache/test_inherited_pages.py`.

@@ -34,7 +34,7 @@ A model that had written none of these changes compared them with 0.4.0's tests.
 
 ## New cases
 
-**Reordered and repeated packets.** In `test_disorder.py` the tunnel delays a tenth of all packets by up to 2 s, and sends half of those on time too, while nodes die and restart. Nothing failed in 10 runs.
+**Reordered and repeated packets.** In `network/test_reordering.py` the tunnel delays a tenth of all packets by up to 2 s, and sends half of those on time too, while nodes die and restart. Nothing failed in 10 runs.
 
 **A reservation whose owner discards and protects.** Its samples and the count at each eviction never came within 32 pages of it. A recorder that also calls `mremap` is still not judged:
 in two runs of three, one eviction left it short, by 1 and by 14 pages. It frees up to 128 pages at once by moving over them, which the promise allows and the count cannot tell apart. That was **not traced.**

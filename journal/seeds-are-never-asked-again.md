@@ -9,4 +9,4 @@ Entering them all at once was rejected on paper: a forgotten seed that stays sil
 
 **Cost.** One small message a second for each such seed, while the host is cut off.
 
-**Test.** `test_a_host_finds_donors_that_return_to_its_seeds` in `tests/faults/test_moved_donors.py`.
+**Test.** `test_a_host_finds_donors_that_return_to_its_seeds` in `tests/faults/donors/test_changed_addresses.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A reservation that only a service could have served at once now waits for the slow job, or half a second for a stopped one. Batch runs still make up for each other.
 
-**Tests.** `test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job`, in `tests/faults/test_fence.py`, and `ServiceMakesUpForAStoppedJob...` in `tests/cache_sim/ledger_test.cpp`.
+**Tests.** `test_a_service_does_not_pay_while_a_new_reservation_waits_for_a_job`, in `tests/faults/cache/test_fence.py`, and `ServiceMakesUpForAStoppedJob...` in `tests/cache_sim/ledger_test.cpp`.

@@ -11,4 +11,4 @@ Those push valued pages out, which lowers the claim, and so on down to the windo
 **Tried.** Adding those frames to the valued pages of a service that counts as reusing. With 256 KiB it then sank more slowly, to 12 or 13 MiB after 15 s.
 With 1 and 4 MiB it still fell to 1.5, perhaps because it then counts as filling. That was undone. A fix has to tell such a service from a scan's first pass.
 
-**Test.** `test_a_job_takes_nothing_from_a_service_that_maps_a_buffer_for_each_request`, in `tests/faults/test_fence.py`, is an expected failure.
+**Test.** `test_a_job_takes_nothing_from_a_service_that_maps_a_buffer_for_each_request`, in `tests/faults/cache/test_fence.py`, is an expected failure.

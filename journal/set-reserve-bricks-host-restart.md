@@ -8,4 +8,4 @@
 
 **Fix.** `set` is an admission, with every check. A restart judges nothing. See [the design](run-records.md).
 
-**Test.** `test_set_keeps_to_the_users_limit` and `test_rules_for_newcomers_do_not_stop_a_restart`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_set_keeps_to_the_users_limit` and `test_rules_for_newcomers_do_not_stop_a_restart`, in `tests/faults/cache/test_run_terms.py`.

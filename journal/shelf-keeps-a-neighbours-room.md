@@ -9,4 +9,4 @@
 **Still open.** No fix was built. Giving up the shelf whenever memory is short would let a twin machine destroy the first one's pages at once. Giving it up on demand needs a new message between donors, and a capacity that counts the neighbours' shelves.
 `farfence drain`, and then `--cancel`, empties a shelf.
 
-**Test,** expected to fail: `test_a_shelf_yields_to_a_neighbour_on_its_tmpfs` in `tests/faults/test_backing.py`.
+**Test,** expected to fail: `test_a_shelf_yields_to_a_neighbour_on_its_tmpfs` in `tests/faults/stores/test_competing_for_memory.py`.

@@ -10,4 +10,4 @@
 
 **Left.** A donor that is not drained still keeps its shelf from a neighbour. Emptying it whenever memory is not ample was rejected on paper: on any such donor a twin would destroy the first machine's pages at once.
 
-**Test.** `test_a_drained_donor_gives_up_its_shelf` in `tests/faults/test_backing.py`.
+**Test.** `test_a_drained_donor_gives_up_its_shelf` in `tests/faults/stores/test_competing_for_memory.py`.

@@ -12,4 +12,4 @@ That alone left the original case failing: it also gave the daemon only 512 desc
 
 **Cost.** A step that waits for the daemon itself, as for a reservation's frames, still has a thread. A daemon that is stopped now drops the handshakes under way instead of waiting up to 30 s for them, and their callers try again as after a kill.
 
-**Test.** `test_silent_callers_cost_the_daemon_few_threads`, in `tests/faults/test_kept_reservations.py`, and `test_one_users_silent_callers_leave_the_daemon_descriptors_for_another`, in `tests/faults/test_isolation.py`.
+**Test.** `test_silent_callers_cost_the_daemon_few_threads`, in `tests/faults/cache/test_kept_reservations.py`, and `test_one_users_silent_callers_leave_the_daemon_descriptors_for_another`, in `tests/faults/hosts/test_isolation.py`.

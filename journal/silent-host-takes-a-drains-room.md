@@ -8,4 +8,4 @@
 
 **Not tried.** `drain` could refuse while any host is silent, but one dead host would then block every drain. Other donors could pass the news on, which changes the protocol.
 
-**Test.** `test_nor_are_they_if_the_host_does_not_answer_the_drain` in `tests/faults/test_repair_room.py` is expected to fail.
+**Test.** `test_nor_are_they_if_the_host_does_not_answer_the_drain` in `tests/faults/repair/test_room_for_repair.py` is expected to fail.

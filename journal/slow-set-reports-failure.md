@@ -8,4 +8,4 @@
 
 **Fix.** `set` waits for as long as the host says so. The host itself gives up after 2 s without a frame.
 
-**Test.** `test_a_set_that_takes_over_half_a_minute_reports_its_outcome`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_set_that_takes_over_half_a_minute_reports_its_outcome`, in `tests/faults/cache/test_run_terms.py`.

@@ -10,4 +10,4 @@
 
 **Left.** Donors that share a tmpfs, a machine or a cgroup each advertise up to all of it, and lower that only once a grant has failed.
 
-**Test.** `test_a_donor_lends_no_more_than_its_tmpfs_holds` in `tests/faults/test_repair_room.py`.
+**Test.** `test_a_donor_lends_no_more_than_its_tmpfs_holds` in `tests/faults/repair/test_room_for_repair.py`.

@@ -10,4 +10,4 @@ Ending the grace by the parent's count of faults was weighed, and not built. It 
 
 **Why it stays.** The frames could come only from the owner's reservation, or from beyond the limit that the user set, and each breaks a promise. Its run's overdraft is no better, since pinned pages and stalled reads rely on it.
 
-**Test,** expected to fail: `test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation`, in `tests/faults/test_kept_reservations.py`.
+**Test,** expected to fail: `test_a_snapshots_child_has_room_to_work_when_the_limit_is_the_reservation`, in `tests/faults/cache/test_kept_reservations.py`.

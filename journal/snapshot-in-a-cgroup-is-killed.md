@@ -12,4 +12,4 @@
 - Making `fork` wait until the cgroup could hold everything twice stalls every service that only starts a helper, and could never end for a reservation of over half the cgroup.
 - Keeping half of each cgroup free costs every program that never forks.
 
-**Test.** `test_nor_does_such_a_parent_overfill_its_cgroup`, in `tests/faults/test_fence.py`, is an expected failure.
+**Test.** `test_nor_does_such_a_parent_overfill_its_cgroup`, in `tests/faults/cache/test_fence.py`, is an expected failure.

@@ -7,4 +7,4 @@ When the daemon returned, pages stayed single and writes waited, although two li
 
 **Fix and cost.** As for [a rack that goes down in steps](rack-goes-down-in-steps.md): the least useful copy leaves its slot.
 
-**Test.** `test_both_rescues_take_writes_when_three_slots_name_dead_donors` in `tests/faults/test_spares.py`. On 0.4.0, pages were still single after a minute.
+**Test.** `test_both_rescues_take_writes_when_three_slots_name_dead_donors` in `tests/faults/repair/test_spare_copies.py`. On 0.4.0, pages were still single after a minute.

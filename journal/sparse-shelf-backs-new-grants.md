@@ -8,4 +8,4 @@
 
 **Cost.** All the sparse copies go at once, not only as many as are needed.
 
-**Test.** `test_a_sparse_shelf_backs_no_grant` in `tests/faults/test_backing.py`.
+**Test.** `test_a_sparse_shelf_backs_no_grant` in `tests/faults/stores/test_competing_for_memory.py`.

@@ -10,4 +10,4 @@
 
 **Later.** [A store that was cut short](cut-store-on-full-tmpfs-spins.md) did the same.
 
-**Test.** `test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs` in `tests/faults/test_full_tmpfs.py`. Its first form used `fallocate --dig-holes`, and passed without the fix.
+**Test.** `test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs` in `tests/faults/stores/test_full_tmpfs.py`. Its first form used `fallocate --dig-holes`, and passed without the fix.

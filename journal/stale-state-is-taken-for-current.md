@@ -12,4 +12,4 @@
 
 **Since then,** [the channel shows up](restored-state-and-identity.md) a stale copy that passes these checks.
 
-**Tests.** `test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone`, in `tests/faults/test_lookalikes.py`, and `test_a_state_leaves_its_file_system_after_an_orderly_stop`.
+**Tests.** `test_a_state_that_was_copied_in_use_is_not_served_once_the_original_is_gone`, in `tests/faults/hosts/test_copied_disks.py`, and `test_a_state_leaves_its_file_system_after_an_orderly_stop`.

@@ -14,5 +14,5 @@
 | A quota of 10% of a core for all its daemons | 0.50 |
 | A quota of 3% | 1.30 |
 
-**Test.** `test_no_access_waits_a_second_beside_a_firewalled_donor` in `tests/faults/test_starved.py`, an expected failure. It uses the quota of 3%, which takes nothing from other tests.
+**Test.** `test_no_access_waits_a_second_beside_a_firewalled_donor` in `tests/faults/donors/test_short_of_cores.py`, an expected failure. It uses the quota of 3%, which takes nothing from other tests.
 A quota holds up every thread alike, so it shows the missed bound, and not that cause. Better priorities alone would not make it pass.

@@ -11,4 +11,4 @@ Its heartbeat says that requests wait unread. That keeps it from being called la
 **Tried,** to show it with a small fleet. Up to 12 hosts and 6 donors on one core, beside up to 30 busy loops at nice -20, had donors called late at most. Quotas of 1% and 5% of a core
 stop the heartbeats too, so those donors were rightly called silent.
 
-**Test.** `test_donors_whose_bulk_threads_all_lack_a_core_are_not_blamed` in `tests/faults/test_starved.py`, an expected failure. It imitates the starvation, by stopping those threads for 8 s.
+**Test.** `test_donors_whose_bulk_threads_all_lack_a_core_are_not_blamed` in `tests/faults/donors/test_short_of_cores.py`, an expected failure. It imitates the starvation, by stopping those threads for 8 s.

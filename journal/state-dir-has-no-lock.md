@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_state_is_for_one_daemon_and_one_identity` in `tests/faults/test_identity.py`.
+**Tests.** `test_a_state_is_for_one_daemon_and_one_identity` in `tests/faults/hosts/test_identity.py`.

@@ -11,5 +11,5 @@ That alone would make [one full tmpfs stop allocations](one-full-tmpfs-stops-all
 
 **Left.** Other programs can still [take the room for repair](repair-room-is-not-set-aside.md) after memory has been granted. Hosts do not know which donors share their free memory, so they can keep too little of it back. Status warns of both.
 
-**Tests,** in `tests/faults/test_backing.py`: `test_room_that_other_files_have_does_not_count_for_repair`, `test_status_says_when_other_files_take_the_room_for_repair` and `test_status_counts_the_room_of_a_shared_tmpfs_once`.
+**Tests,** in `tests/faults/stores/test_competing_for_memory.py`: `test_room_that_other_files_have_does_not_count_for_repair`, `test_status_says_when_other_files_take_the_room_for_repair` and `test_status_counts_the_room_of_a_shared_tmpfs_once`.
 The first used to ask `ok-to-stop` about memory that is now refused. The second asks that instead.

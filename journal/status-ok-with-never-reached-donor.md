@@ -9,4 +9,4 @@
 
 **Cost.** A new donor is a warning for the few seconds until every host has heard of it.
 
-**Tests.** `test_a_donor_that_a_host_has_never_reached_is_reported` in `tests/faults/test_blind_spots.py`.
+**Tests.** `test_a_donor_that_a_host_has_never_reached_is_reported` in `tests/faults/reports/test_unseen_nodes.py`.

@@ -10,4 +10,4 @@ It is not the grants' ceiling, which allows for the worst placement. A loss that
 
 **Cost.** Such a fleet's verdict is WARN.
 
-**Tests.** `test_status_says_when_the_next_loss_could_not_be_repaired` in `tests/faults/test_repair_room.py`, and `AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies`.
+**Tests.** `test_status_says_when_the_next_loss_could_not_be_repaired` in `tests/faults/repair/test_room_for_repair.py`, and `AFleetIsTooFullOnceTheOthersCouldNotTakeADonorsCopies`.

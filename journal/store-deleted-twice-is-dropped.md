@@ -9,4 +9,4 @@ started again empty. With two such donors, the program lost its pages.
 
 **Cost.** A donor needs `/proc` to map its store.
 
-**Test.** `test_every_store_is_deleted_again_while_it_is_written_back` in `tests/faults/test_store_upkeep.py`.
+**Test.** `test_every_store_is_deleted_again_while_it_is_written_back` in `tests/faults/stores/test_damage_in_use.py`.

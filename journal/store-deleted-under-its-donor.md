@@ -12,4 +12,4 @@ all stores are deleted.
 **Cost.** The donor is away while it moves its pages. A kill meanwhile loses those not yet moved, as it would have lost all.
 
 **Tests.** `test_every_store_loses_its_file_in_use` and `test_a_donor_whose_store_cannot_be_written_back_is_drained` in
-`tests/faults/test_store_upkeep.py`.
+`tests/faults/stores/test_damage_in_use.py`.

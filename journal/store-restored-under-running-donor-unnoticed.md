@@ -13,4 +13,4 @@ backup was taken during writes, and the torn pages gave it away.
 **Cost.** 0.05% of the store in memory, within the margin that a donor already asks for. One changed page in 65,536 keeps its 16 bits, but
 the audit that its neighbours set off finds it if it is older.
 
-**Tests.** `test_a_backup_is_copied_over_a_store_in_use` in `tests/faults/test_store_upkeep.py`.
+**Tests.** `test_a_backup_is_copied_over_a_store_in_use` in `tests/faults/stores/test_damage_in_use.py`.

@@ -12,4 +12,4 @@ A move that began on a queued extent could also be counted twice against those 1
 
 **Cost.** None measured.
 
-**Tests.** `test_extents_that_no_donor_can_fill_do_not_hold_up_the_rest` in `tests/faults/test_repair_progress.py`.
+**Tests.** `test_extents_that_no_donor_can_fill_do_not_hold_up_the_rest` in `tests/faults/repair/test_progress.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An alarm aborts it after a second.
 
-**Test.** `test_a_daemon_aborts_while_its_log_is_stuck` in `tests/faults/test_stalls.py`.
+**Test.** `test_a_daemon_aborts_while_its_log_is_stuck` in `tests/faults/hosts/test_unrelated_stalls.py`.

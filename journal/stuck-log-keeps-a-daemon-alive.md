@@ -10,4 +10,4 @@
 
 **Left.** A complaint about the settings, which comes before anything is served, still waits for the log. `SIGTERM` ends that wait.
 
-**Test.** `test_a_daemon_ends_while_its_log_is_stuck` in `tests/faults/test_stalls.py`.
+**Test.** `test_a_daemon_ends_while_its_log_is_stuck` in `tests/faults/hosts/test_unrelated_stalls.py`.

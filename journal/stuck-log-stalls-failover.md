@@ -11,4 +11,4 @@
 **The same mistake elsewhere.** A donor wrote its own log, so with a stuck one it did no repair after its first line. It now uses the same writer.
 A daemon's process still [did not end](stuck-log-keeps-a-daemon-alive.md) until its log moved. Detaching the writer did not change that.
 
-**Tests.** `test_writes_go_around_a_dead_donor_while_the_log_is_stuck` and `test_a_donor_serves_while_its_log_is_stuck` in `tests/faults/test_stalls.py`.
+**Tests.** `test_writes_go_around_a_dead_donor_while_the_log_is_stuck` and `test_a_donor_serves_while_its_log_is_stuck` in `tests/faults/hosts/test_unrelated_stalls.py`.

@@ -10,6 +10,6 @@ A child is repaired and counted from the start of its partition. The second spar
 
 **Cost.** Such a fork is made twice.
 
-**Tests.** `tests/faults/test_stopped_forks.py`, which holds the parent or the child with `ptrace`.
+**Tests.** `tests/faults/calls/test_stopped_forks.py`, which holds the parent or the child with `ptrace`.
 
 **A first try** left the clones out of status during that second. Two reboots 0.3 s apart then still lost pages, in three of seven runs of the test.

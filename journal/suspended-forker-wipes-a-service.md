@@ -8,4 +8,4 @@
 
 **Fix.** A child is charged only for frames that were free. The rest is its [debt](debts.md), for which nobody makes up. The service keeps its 100 MiB.
 
-**Test.** `test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service`, in `tests/faults/test_fence.py`.
+**Test.** `test_a_job_that_is_suspended_after_forking_takes_nothing_from_a_service`, in `tests/faults/cache/test_fence.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Two readings of the clock for each tick of the fleet, and each answer to a heartbeat.
 
-**Test.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host that was suspended, in `tests/faults/test_few_seeds.py`.
+**Test.** `test_a_last_holder_that_nobody_remembers_is_waited_for`, by a host that was suspended, in `tests/faults/repair/test_rescue_with_few_seeds.py`.

@@ -8,5 +8,5 @@
 
 **Cost.** Eight bytes for each source. After a source restarts or finds damage, a verdict waits one heartbeat.
 
-**Tests.** `AnotherDonorAtASourcesAddressDeniesNothing` in `src/donor/donor_test.cpp`. `test_two_donors_swap_addresses_during_a_repair` in `tests/faults/test_verdicts.py` depends on timing:
+**Tests.** `AnotherDonorAtASourcesAddressDeniesNothing` in `src/donor/donor_test.cpp`. `test_two_donors_swap_addresses_during_a_repair` in `tests/faults/repair/test_proof_of_loss.py` depends on timing:
 in its form with two swaps it failed in one of three runs on 0.4.0.

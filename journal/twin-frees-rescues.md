@@ -10,4 +10,4 @@
 
 **What is left,** by reading. A donor that had missed the first machine's last reboot shelves them under the boot before, and so gives them back only when it restarts.
 
-**Test.** `test_a_twin_leaves_the_first_machine_its_rescues` in `tests/faults/test_lookalikes.py`.
+**Test.** `test_a_twin_leaves_the_first_machine_its_rescues` in `tests/faults/hosts/test_copied_disks.py`.

@@ -18,5 +18,5 @@ old boot. So they must either use that room or never return a rebooted host's by
 No further secret helps. Whatever outlasts a reboot is on the disk or in the firmware, and the twin has both. Waiting does not either, since a daemon may be away for any time.
 Only an operator's word after every reboot would, and that breaks the promise that a rebooted host's room returns.
 
-**Tests,** in `tests/faults/test_lookalikes.py`: `test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing`, and `test_a_twin_that_needs_all_the_room_frees_nothing`, which is expected to fail.
-`test_another_machine_at_the_same_address_frees_nothing` in `tests/faults/test_identity.py` has the product UUID.
+**Tests,** in `tests/faults/hosts/test_copied_disks.py`: `test_a_second_machine_with_the_same_disk_id_and_address_frees_nothing`, and `test_a_twin_that_needs_all_the_room_frees_nothing`, which is expected to fail.
+`test_another_machine_at_the_same_address_frees_nothing` in `tests/faults/hosts/test_identity.py` has the product UUID.

@@ -11,4 +11,4 @@ If a store turns up under another name, the address that it leaves is waited for
 
 **Cost.** While a twin runs, accesses to lost pages wait. If it came during the other's pause, so do those to the other's pages, until it is stopped or emptied. A donor that is both moved and renamed has to be forgotten at its old address.
 
-**Test.** `test_a_donor_on_a_copy_of_anothers_store_does_not_deny_its_pages` in `tests/faults/test_store_backups.py`.
+**Test.** `test_a_donor_on_a_copy_of_anothers_store_does_not_deny_its_pages` in `tests/faults/stores/test_backups.py`.

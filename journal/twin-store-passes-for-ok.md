@@ -8,4 +8,4 @@
 
 **What is left.** Twins that have one name too show only as `NAME_SHARED`.
 
-**Test.** `test_a_donor_on_a_copy_of_anothers_store_is_named_and_is_used_once_it_is_emptied` in `tests/faults/test_store_backups.py`.
+**Test.** `test_a_donor_on_a_copy_of_anothers_store_is_named_and_is_used_once_it_is_emptied` in `tests/faults/stores/test_backups.py`.

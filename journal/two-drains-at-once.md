@@ -9,4 +9,4 @@ Each begins before it looks, so at least one sees the other. Both may then be ca
 
 **Cost.** One more round of questions to the donors.
 
-**Tests.** `test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move` and `test_two_drains_that_begin_together_are_not_both_accepted` in `tests/faults/test_repair_room.py`.
+**Tests.** `test_a_second_drain_counts_the_copies_that_the_first_has_yet_to_move` and `test_two_drains_that_begin_together_are_not_both_accepted` in `tests/faults/repair/test_room_for_repair.py`.

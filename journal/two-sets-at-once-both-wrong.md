@@ -8,4 +8,4 @@
 
 **Fix.** A run has a lock, held from reading its terms until the new ones are recorded.
 
-**Test.** `test_two_sets_at_once_both_hold`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_two_sets_at_once_both_hold`, in `tests/faults/cache/test_run_terms.py`.

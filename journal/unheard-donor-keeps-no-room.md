@@ -11,4 +11,4 @@ When a large donor died later, pages stayed single and writes waited.
 
 **Left.** Donors keep that list in memory, so it is lost if all the others restart during the absence.
 
-**Test.** `test_room_is_kept_for_a_donor_that_the_host_has_not_heard` in `tests/faults/test_repair_room.py`.
+**Test.** `test_room_is_kept_for_a_donor_that_the_host_has_not_heard` in `tests/faults/repair/test_room_for_repair.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The record keeps no more of it than the configured reservation.
 
-**Test.** `test_a_run_that_loses_its_configured_reservation_gets_no_larger_one_of_its_own`, in `tests/faults/test_run_terms.py`.
+**Test.** `test_a_run_that_loses_its_configured_reservation_gets_no_larger_one_of_its_own`, in `tests/faults/cache/test_run_terms.py`.

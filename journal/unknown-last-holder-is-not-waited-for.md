@@ -14,4 +14,4 @@ If every donor started 8 s or more after that, which is the least that a rescue 
 
 **What is left,** by reading. [A suspension](suspension-hides-a-holder.md) and [a paused virtual machine](paused-machine-hides-a-holder.md) hid the gap, until later fixes. A host that is heard but stalled can be rescued sooner, but then the newcomer must come, fill and go between two heartbeats.
 
-**Test.** `test_a_last_holder_that_nobody_remembers_is_waited_for` in `tests/faults/test_few_seeds.py`. It used to ask that status name the donor, which nobody can.
+**Test.** `test_a_last_holder_that_nobody_remembers_is_waited_for` in `tests/faults/repair/test_rescue_with_few_seeds.py`. It used to ask that status name the donor, which nobody can.

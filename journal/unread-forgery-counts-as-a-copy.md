@@ -9,4 +9,4 @@
 **Considered.** Only the host has the key, so it would have to read every copy back, again and again. Even that proves nothing of a donor that lies, which can answer checks truly and change the page afterwards.
 Having the donor forget the page would make the access fail instead of waiting. That rests on the forger's help, and saves no page.
 
-**Tests,** in `tests/faults/test_forgeries.py`, both expected to fail: `test_copies_leave_a_donor_that_has_served_a_forged_page` and `test_forged_pages_that_nobody_has_read_do_not_count`.
+**Tests,** in `tests/faults/stores/test_forged_pages.py`, both expected to fail: `test_copies_leave_a_donor_that_has_served_a_forged_page` and `test_forged_pages_that_nobody_has_read_do_not_count`.

@@ -8,4 +8,4 @@
 
 **Cost.** The restorer's file takes room until it is closed.
 
-**Test.** `test_a_restorer_that_is_still_writing_shares_no_file_with_the_donor` in `tests/faults/test_store_backups.py`.
+**Test.** `test_a_restorer_that_is_still_writing_shares_no_file_with_the_donor` in `tests/faults/stores/test_backups.py`.

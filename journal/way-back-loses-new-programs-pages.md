@@ -8,4 +8,4 @@
 
 **Later.** The way back could also [erase rescues](way-back-erases-rescues.md).
 
-**Test.** `test_each_boot_has_other_names_for_its_copies` in `tests/faults/test_identity.py`. The finder's script, which needs a build of 0.4.0, now passes.
+**Test.** `test_each_boot_has_other_names_for_its_copies` in `tests/faults/hosts/test_identity.py`. The finder's script, which needs a build of 0.4.0, now passes.

@@ -8,5 +8,5 @@
 
 **Cost.** Up to two heartbeats for each copy that is given up, at most one a millisecond to each donor. Its room comes back a round trip later.
 
-**Tests.** `test_a_host_wakes_to_old_news_of_a_drain` in `tests/faults/test_giving_up.py`, `ACopyIsFreedOnlyOnceBothKeepersHaveAnsweredAnew` in `src/host/fleet/fleet_test.cpp`,
+**Tests.** `test_a_host_wakes_to_old_news_of_a_drain` in `tests/faults/repair/test_freeing_copies.py`, `ACopyIsFreedOnlyOnceBothKeepersHaveAnsweredAnew` in `src/host/fleet/fleet_test.cpp`,
 and `AFreeThatWasHeldUpPastItsDeadlineIsVoid` in `src/donor/donor_test.cpp`. The last two stand for a suspended machine. None was really suspended.

@@ -13,4 +13,4 @@ Trying the write again on the spot was rejected on paper: a neighbour keeps what
 
 **Left.** Memory that was set aside but never written is not moved. It is taken again afterwards, if it is still free.
 
-**Test.** `test_a_write_back_whose_room_is_taken_loses_nothing` in `tests/faults/test_backing.py`.
+**Test.** `test_a_write_back_whose_room_is_taken_loses_nothing` in `tests/faults/stores/test_competing_for_memory.py`.

@@ -16,7 +16,7 @@ import store
 from local_cluster import MiB, wait_until
 from record import PATIENCE, Sampler
 from soak import SECONDS, disturb
-from test_ailing import firewalled, rules, set_mtu, slowed
+from donors.test_ailing import firewalled, rules, set_mtu, slowed
 
 SERVICES = {"steady": "rws", "forking": "wf", "starting": "we"}
 OTHERS = {"purging": "px", "moving": "v", "heaping": "k", "trimming": "j"}

@@ -8,7 +8,7 @@ import pytest
 
 from local_cluster import MiB, execute, wait_until
 from record import CLIENTS
-from test_full_tmpfs import filled, move_to, tmpfs  # noqa: F401
+from stores.test_full_tmpfs import filled, move_to, tmpfs  # noqa: F401
 
 LONGEST_STALL = 1
 NAMED_WITHIN = 10

@@ -6,8 +6,8 @@ import store
 from local_cluster import wait_until
 from record import PATIENCE
 from runs import ask
-from test_ailing import copies_on, problem
-from test_foreign_pages import RIGHT, revive_donor0, writer
+from donors.test_ailing import copies_on, problem
+from stores.test_misplaced_pages import RIGHT, revive_donor0, writer
 
 
 def forge_at_donor0(rig):

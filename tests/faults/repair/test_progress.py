@@ -6,7 +6,7 @@ import time
 
 import store
 from local_cluster import GiB, MiB
-from test_rescue import repeating
+from repair.test_rescue import repeating
 
 # One page of each extent, so that many extents take little memory.
 SPARSE = """

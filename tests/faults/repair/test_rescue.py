@@ -16,7 +16,7 @@ import store
 from local_cluster import MiB, farfence, flags, wait_until
 from record import PATIENCE
 from rig import Rig
-from test_ailing import rules
+from donors.test_ailing import rules
 
 # The least time between two losses. It is otherwise what the rescue takes, which is about 15 s.
 APART = float(os.environ.get("FARFENCE_LOSSES_APART", 0))

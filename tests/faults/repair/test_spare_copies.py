@@ -3,7 +3,7 @@
 import store
 from local_cluster import MiB, wait_until
 from record import PATIENCE
-from test_rescue import await_rescue, destroy
+from repair.test_rescue import await_rescue, destroy
 
 
 def test_both_rescues_take_writes_when_three_slots_name_dead_donors(make_rig):

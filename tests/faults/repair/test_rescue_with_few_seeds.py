@@ -8,7 +8,7 @@ from history import Kind
 from local_cluster import flags, wait_until
 from record import PATIENCE
 from rig import Rig
-from test_rescue import await_rescue, destroy
+from repair.test_rescue import await_rescue, destroy
 
 
 class TwoSeeds(Rig):

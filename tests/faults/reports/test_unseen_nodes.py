@@ -8,7 +8,7 @@ import pytest
 
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
-from test_rescue import OneSeed
+from repair.test_rescue import OneSeed
 
 
 def problem(status, code):

@@ -12,7 +12,7 @@ import store
 from local_cluster import wait_until
 from record import PATIENCE
 from runs import ask, next_line
-from test_store_backups import FORKER
+from stores.test_backups import FORKER
 
 # Is told a number and a stride. It writes that number to those pages, and counts the pages that are wrong.
 WRITER = """

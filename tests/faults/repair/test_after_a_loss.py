@@ -8,8 +8,8 @@ import pytest
 from local_cluster import BUILD, ROOT, farfence, flags, wait_until
 from record import PATIENCE
 from runs import ask, next_line
-from test_rescue import count_copies
-from test_verdicts import await_waiting_for
+from repair.test_rescue import count_copies
+from repair.test_proof_of_loss import await_waiting_for
 
 # For each line, has a child read every page, and prints how it ended. Before that it may have the kernel read them.
 FORKER = """

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import store
-from test_forks import next_step, start_parent
+from calls.test_forks import next_step, start_parent
 
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_GETEVENTMSG, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4201, 0x4206, 0x4207
 TRACESYSGOOD, TRACEFORK = 1, 2

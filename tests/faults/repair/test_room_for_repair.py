@@ -12,7 +12,7 @@ import store
 from local_cluster import FARFENCE, MiB, execute, wait_until
 from record import PATIENCE
 from runs import ask, next_line
-from test_full_tmpfs import filled, start_writer
+from stores.test_full_tmpfs import filled, start_writer
 
 HOARDER = """
 import mmap

@@ -10,7 +10,7 @@ from check import has_two_copies
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from rig import Rig
-from test_ailing import await_named, problem, rules, set_mtu, verify_stalls
+from donors.test_ailing import await_named, problem, rules, set_mtu, verify_stalls
 
 EPHEMERAL_PORTS = Path("/proc/sys/net/ipv4/ip_local_port_range")  # Each network namespace has its own.
 

@@ -6,7 +6,7 @@ import store
 from local_cluster import wait_until
 from record import PATIENCE
 from rig import Rig
-from test_rescue import await_rescue, destroy
+from repair.test_rescue import await_rescue, destroy
 
 
 def rig_with(seeds):

@@ -13,9 +13,9 @@ from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from runs import next_line
-from test_full_tmpfs import start_writer
-from test_repair_room import HOARDER, await_down, await_repair, measure_room, move_stores, take_all
-from test_repair_room import mount_tmpfs  # noqa: F401
+from stores.test_full_tmpfs import start_writer
+from repair.test_room_for_repair import HOARDER, await_down, await_repair, measure_room, move_stores, take_all
+from repair.test_room_for_repair import mount_tmpfs  # noqa: F401
 
 ASKER = """
 import mmap, time

@@ -5,7 +5,7 @@ import pytest
 import store
 from local_cluster import MiB, wait_until
 from record import PATIENCE
-from test_forks import start_parent
+from calls.test_forks import start_parent
 
 
 def whole_extents(rig, donor, original):

@@ -5,8 +5,8 @@ import sys
 import pytest
 
 from runs import next_line
-from test_ailing import set_mtu
-from test_bad_paths import run
+from donors.test_ailing import set_mtu
+from network.test_bad_paths import run
 
 WRITER = """
 import mmap

@@ -10,8 +10,8 @@ import pytest
 from cgroups import CpuCgroup, made_or_skipped
 from local_cluster import MiB
 from record import await_ok
-from test_ailing import LONGEST_STALL, firewalled
-from test_long_waits import SLEEPING_CALLS, stop_in_its_sleep
+from donors.test_ailing import LONGEST_STALL, firewalled
+from reports.test_long_waits import SLEEPING_CALLS, stop_in_its_sleep
 
 FUTEX = "202"
 

@@ -11,8 +11,8 @@ import pytest
 from local_cluster import SLOWNESS, MiB, execute, wait_until
 from record import CLIENTS, PATIENCE, await_ok
 from runs import tell
-from test_identity import Machines
-from test_lookalikes import copy_state_between_writes
+from hosts.test_identity import Machines
+from hosts.test_copied_disks import copy_state_between_writes
 
 
 def start_stopwatch(rig, mib, threads=1, pinned_mib=0, **terms):

@@ -8,7 +8,7 @@ import store
 from history import Kind
 from local_cluster import MiB, wait_until
 from record import PATIENCE
-from test_rescue import await_rescue, destroy
+from repair.test_rescue import await_rescue, destroy
 
 
 def await_waiting_for(rig, donor):

@@ -6,7 +6,7 @@ import pytest
 
 from local_cluster import wait_until
 from runs import ask, next_line, tell
-from test_ailing import LONGEST_STALL
+from donors.test_ailing import LONGEST_STALL
 
 FILL = """
 import ctypes, mmap, os, sys, threading, time

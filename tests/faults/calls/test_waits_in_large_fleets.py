@@ -5,9 +5,9 @@ import sys
 from pathlib import Path
 
 from runs import next_line
-from test_ailing import firewalled, problem
-from test_forks import start_parent
-from test_host_shortages import allocator
+from donors.test_ailing import firewalled, problem
+from calls.test_forks import start_parent
+from hosts.test_shortages import allocator
 
 LONGEST_WAIT = 40
 

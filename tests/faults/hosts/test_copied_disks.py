@@ -15,8 +15,8 @@ import store
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from runs import ask, next_line, restart_host, shell, start_host, tell
-from test_identity import KERNEL_BOOT, Machines
-from test_rescue import await_rescue, count_copies, destroy
+from hosts.test_identity import KERNEL_BOOT, Machines
+from repair.test_rescue import await_rescue, count_copies, destroy
 
 # Marks one half of its pages for each "write", and counts those without a mark at any other line.
 MARKER = """

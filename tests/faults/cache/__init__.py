@@ -1,0 +1,1 @@
+"""Each run keeps its share of the cache."""

@@ -1,0 +1,1 @@
+"""Programs' memory calls, forks and starts, while nodes fail."""

@@ -1,0 +1,1 @@
+"""Donors that die, restart, move, drain or half work."""

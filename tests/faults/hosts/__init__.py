@@ -1,0 +1,1 @@
+"""Host daemons that are killed, rebooted, copied or short of something."""

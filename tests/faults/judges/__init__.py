@@ -1,0 +1,1 @@
+"""The checkers are shown what they must catch."""

@@ -1,0 +1,1 @@
+"""Getting back to two copies, freeing copies, and calling pages lost."""

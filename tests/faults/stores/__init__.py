@@ -1,0 +1,1 @@
+"""Donors' stores that are damaged, copied, forged or short of memory."""
