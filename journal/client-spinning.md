@@ -1,6 +1,6 @@
 # A process spins for the daemon only while its CPU is idle
 
-The evictor spins briefly before it sleeps, to save a wake-up, as a calling thread [once did](own-seccomp-list-kills-malloc.md). The first version yielded in that
+The evictor spins briefly before it sleeps, to save a wake-up, as a calling thread [once did](bugs/own-seccomp-list-kills-malloc.md). The first version yielded in that
 spin, and was slow on a busy machine: a sleeper is run as soon as it is woken, but a thread that has yielded waits for its turn.
 µs for one write fault and one discard, as median (range) of 7 interleaved runs, at a load average of about 100 on 32 vCPUs:
 

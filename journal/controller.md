@@ -95,4 +95,4 @@ A cliff is seen only after a whole pass over it. At full size a scattered loop o
 pass, and has no floor until then. Frames were still changing hands nine minutes into that simulation.
 
 Moves that restore a floor are not held, and floors follow the time of a miss. Two `steady` runs that shared eight cores with
-several other clusters, starting and stopping, had 9 and 15 reversals of one process. We suspected those floors, and [a simulation later bore that out](quota-reverses-despite-its-hold.md).
+several other clusters, starting and stopping, had 9 and 15 reversals of one process. We suspected those floors, and [a simulation later bore that out](bugs/quota-reverses-despite-its-hold.md).

@@ -8,7 +8,7 @@ whenever the target has room and frames are free. So a fork on an idle host cost
 
 The price is that debt is real memory beside the cache, once its pages have been copied. Two bounds keep it small:
 
-- A `fork` waits while what running relatives owe, and [may have copied](guarded-pages.md), is more than the run's overdraft. See [what that leaves open](forked-workers-overfill-the-host.md).
+- A `fork` waits while what running relatives owe, and [may have copied](guarded-pages.md), is more than the run's overdraft. See [what that leaves open](bugs/forked-workers-overfill-the-host.md).
 - Overdrafts are debt only up to one run's bound for the whole host. Beyond that they are charged as before, since 48 runs could otherwise hold six more caches.
 
 Counting shared pages exactly was not tried. The kernel gives that only by walking the page tables, which is too slow to bound a process that copies a gigabyte a second.

@@ -1,8 +1,8 @@
 # A child's inherited pages are write-protected
 
-A child could copy every dirty page that it inherited, unseen. Making `fork` wait bounded that at one heap, and [stalled services](second-fork-stalls-a-service.md) whose children copied nothing.
+A child could copy every dirty page that it inherited, unseen. Making `fork` wait bounded that at one heap, and [stalled services](bugs/second-fork-stalls-a-service.md) whose children copied nothing.
 
-Now the daemon protects those pages before the child runs. While the cache has no frames for them all, it counts the pages that the child writes or loads. Beyond 1 MiB, those leave first, [in turns](busy-child-never-gives-up-inheritance.md) with the shared ones.
+Now the daemon protects those pages before the child runs. While the cache has no frames for them all, it counts the pages that the child writes or loads. Beyond 1 MiB, those leave first, [in turns](bugs/busy-child-never-gives-up-inheritance.md) with the shared ones.
 Beyond 2 MiB a further copy or load waits. A shared page is copied as it leaves, so only 2 MiB of them are in the outbox at a time.
 
 - A new daemon tells clean pages by their protection, which is why this was first rejected. The channel's `guarded` bits now mark the exceptions. `unprotected` would not do, since it is cleared before an order is issued.

@@ -20,5 +20,5 @@ derives from the key and a random salt. The state keeps its own salt, so going b
 Without an order, a boot that was taken for ended could end its successor in turn, as when a paused machine wakes after a copy has
 taken its address. So only a daemon that has just started, and that a donor has never let in, ends a boot that it hears and has copies of.
 
-**Limits.** [A twin](twin-passes-for-a-reboot.md) can pass for a reboot. A clone of a running machine's memory
+**Limits.** [A twin](bugs/twin-passes-for-a-reboot.md) can pass for a reboot. A clone of a running machine's memory
 passes for a change of address. Other machines were simulated, by bind mounts over the two ids.

@@ -29,7 +29,7 @@ With the ring the same trial gave no zeros in 40 runs. Over four runs each in tu
 
 ## The orphan that now waits
 
-This was the first search. It now [rests on proof](threaded-orphan-waits.md).
+This was the first search. It now [rests on proof](bugs/threaded-orphan-waits.md).
 
 No later daemon can get the descriptor, so such a child would hold its pipes open for ever. The state files could name it, but they go when its parent does, a
 second before the kill. So a daemon that starts looks for one-threaded processes that map a channel with this host's name which it does not serve, and kills

@@ -27,5 +27,5 @@ Those are three runs of 200,000 calls, on a machine with a load of 45. Each proc
 
 ## What is left
 
-The kernel itself still [writes a trap's frame](trap-writes-to-signal-stack.md) on the program's stack. An inline `sigaltstack` is not seen, so the
+The kernel itself still [writes a trap's frame](bugs/trap-writes-to-signal-stack.md) on the program's stack. An inline `sigaltstack` is not seen, so the
 first nudge after it lands on the new stack, and only then does the thread withdraw.

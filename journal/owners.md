@@ -16,7 +16,7 @@ promise 3. The fault tests had stopped sampling recorders that fork, and so did 
 
 The rule can be wrong in two ways. A service that stays under the threshold loses the reservation to a child that passes it, and so does one that
 starts after a large helper. We did not let an older process take it back, since a supervisor that grew slowly would then take it from its service.
-A launcher that only waits [does yield](launcher-owns-the-reservation.md).
+A launcher that only waits [does yield](bugs/launcher-owns-the-reservation.md).
 
 The owner's record says that it is one, and a new daemon takes that process over first. Otherwise it could choose a child that is just as large.
 

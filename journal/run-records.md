@@ -30,4 +30,4 @@ The escrow moves with it, so no neighbour is asked for frames. The reservation p
 ## What remains
 
 - A `set` that changes both the reservation and the limit applies the limit while it waits, and takes it back if it fails.
-- A run ends if no process of it is attached or holds it. A child of `posix_spawn` whose parent ends first is admitted anew, on [the run's last terms](late-child-loses-set-terms.md).
+- A run ends if no process of it is attached or holds it. A child of `posix_spawn` whose parent ends first is admitted anew, on [the run's last terms](bugs/late-child-loses-set-terms.md).

@@ -16,7 +16,7 @@ A model that had written none of these changes compared them with 0.4.0's tests.
 | Donors in a cgroup of 300 MiB may grant 128, not 100 | Looser for the figure, and right: granted memory is now taken, so 110 is real use. No donor may be killed, as before |
 | No test lowers a cgroup's limit below what was granted | Right for writes, which cannot lack memory that is taken. The old test fails on unbacked donors, whose capacity does not follow the limit |
 | The copying threads must progress, not end in 10 s | As strict about the livelock, and they must still end |
-| A divided reservation is sampled once its workers settle | **Looser.** It is [strict again](divided-reservation-loses-pages.md) |
+| A divided reservation is sampled once its workers settle | **Looser.** It is [strict again](bugs/divided-reservation-loses-pages.md) |
 
 ## What had been loosened earlier
 

@@ -30,7 +30,7 @@ Three things came from 6.13, and none was needed for a right answer.
 | From 6.13 | In its place | Cost |
 |---|---|---|
 | `process_madvise` that discards | A range that it leaves is tried with `madvise`, and only then page by page | A TLB flush for each range, as in every kernel before 6.16. [A probe](memory-mechanism.md) gave 27 µs against 1.8 µs for a scattered page, and no difference for long runs. We did not measure whole programs |
-| Guard marks, for holes beyond 8,192 regions | `mprotect` | A mapping for each hole. At `vm.max_map_count` further holes are [poisoned](too-many-holes.md) |
+| Guard marks, for holes beyond 8,192 regions | `mprotect` | A mapping for each hole. At `vm.max_map_count` further holes are [poisoned](bugs/too-many-holes.md) |
 | `PIDFD_GET_INFO` | The pidfd's `fdinfo`, on every kernel | One small read at each attach |
 
 ## What else a stock system showed

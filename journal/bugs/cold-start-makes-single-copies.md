@@ -1,0 +1,18 @@
+# A cold start on slow links leaves single copies
+
+**Found** [earlier](../overload.md#what-is-left), and shown again by a model that tested 0.4.0. Hosts with no `link` setting begin to write over links of 120 Mbit/s with queues of 100 ms. No node fails, but some pages have one complete copy for a moment. **Open.**
+
+**Cause.** The rate starts at 25 Gbit/s, so the queues fill. Heartbeats then take over 60 ms, sound donors are called silent, and writes go around them.
+
+**Tried:** a first rate of 100 Mbit/s. Each row is four fleets, of 2 to 12 hosts and four donors, run once.
+
+| | Donors called silent | Longest write |
+|---|--:|--:|
+| Before [one repeat went first](one-bad-flow-hangs-writes.md) | 70 times | 0.51 s |
+| Today | 54 times | 0.42 s |
+| Starting at 100 Mbit/s | Once | 0.14 s |
+
+That nearly cures it, but was not kept. The rate rises only under load, so every node on a fast link would begin its first scan or repair at a 250th of its speed, and neither that cost nor the other tests were run.
+It is the next thing to try. Counting the pages that donors pulled showed nothing: they pulled more with fewer silences, probably to rebalance.
+
+**Test.** `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, expected to fail.

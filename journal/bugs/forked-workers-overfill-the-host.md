@@ -1,0 +1,17 @@
+# Forked workers made a run hold many times its limit
+
+**Found by:** A model, testing 0.4.0.
+
+**How it showed.** A run limited to 128 MiB, on a cache of 256, filled 100 MiB and forked 12 workers that wrote to it. The kernel counted 860-885 MiB.
+
+**Cause.** A child inherits dirty pages unprotected, so the daemon sees none of its copies, and nothing bounded the number of such children.
+
+**Fix.** A `fork` waits while running relatives hold more inherited pages than the run has frames and overdraft for. The same run peaked at 172 MiB.
+
+**Cost.** A run that has no frames for its children forks only as fast as each child writes its inheritance back, calls `exec` or exits. Other threads' memory calls wait with the `fork`.
+
+**A second fix.** That still let one child exceed the limit and overdraft by a whole heap. Its copies are now [bounded](../guarded-pages.md), and a fork waits only for real memory.
+
+**Still open** (`parent-rewrites-outgrow-the-overdraft`). A parent that rewrites its heap leaves the old pages with its child, until that has written them back. To stop that, a service's writes to its own reservation would have to wait.
+
+**Tests.** `test_forked_workers_hold_at_most_one_heap_beyond_their_limit` and `test_a_forked_worker_stays_within_the_limit_and_overdraft`, in `tests/faults/cache/test_fence.py`. The expected failure is `test_so_does_a_parent_that_rewrites_its_heap`.

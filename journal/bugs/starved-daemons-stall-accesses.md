@@ -1,0 +1,18 @@
+# Daemons that are short of cores stall accesses for over a second
+
+**Found** by a model, running the fault tests six at a time on two cores: 4 of 60 missed the second that is promised beside an ailing donor, by up to 0.4 s. **Open.**
+
+**Cause,** inferred. A fault that needs a frame waits for the host's bulk threads and then for two donors'. Those have the daemons' lowest priorities, and
+[waited up to 1.1 s for a core](../late-donors.md). No byte was wrong.
+
+**Tried,** to show it alone, in one run each beside a firewalled donor. No fix was built, since bulk threads that come first would delay demand reads.
+
+| The fleet has | Longest access, s |
+|---|--:|
+| One core, beside 30 busy loops at nice 0 | 0.26 |
+| One core, beside 4 and 12 at nice -20, which the programs have too | 0.60, 0.84 |
+| A quota of 10% of a core for all its daemons | 0.50 |
+| A quota of 3% | 1.30 |
+
+**Test.** `test_no_access_waits_a_second_beside_a_firewalled_donor` in `tests/faults/donors/test_short_of_cores.py`, an expected failure. It uses the quota of 3%, which takes nothing from other tests.
+A quota holds up every thread alike, so it shows the missed bound, and not that cause. Better priorities alone would not make it pass.

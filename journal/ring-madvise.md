@@ -1,37 +1,0 @@
-# With the library alone, a ring discarded far pages unseen (partly open)
-
-**Found by** a model, when the library got [an allocator's contract](library-contract.md), and shown again on 0.4.0. `IORING_OP_MADVISE` succeeded. Absent pages then came back with
-their old contents, and resident ones raised `SIGBUS`. It breaks the contract's first rule.
-
-**Cause.** The operation is no system call, so seccomp cannot see it. A run restricts each ring as it is made. The library alone does not see that happen.
-
-**Fix.** Such a process's userfaultfd has `UFFD_FEATURE_EVENT_REMOVE`. The daemon kills it, with a message, for any discard that it did not order, and maps no page between reading a report and judging it.
-
-Every discard then waits for the daemon, and holds up its fills. With nothing else changed, a scan fell from 529-646 MiB/s to 200-219. So the evictor moves clean pages to its staging area,
-which has a second userfaultfd that reports nothing.
-
-**Cost,** with the library alone. Three runs in turn, on four cores of a machine with a load of 100, which hides any small difference:
-
-| | Before | After |
-|---|--:|--:|
-| Random reads a second | 5,000-11,800 | 6,100-13,800 |
-| A scan, MiB/s | 702-1,058 | 779-1,176 |
-| A write fault and `farfence_discard` of that page, µs | 42-74 | 166-273 |
-
-An earlier series, with the moves alone, made the scan 513-542 MiB/s against 529-646. Each move flushes the TLB, which should cost more where many threads run on idle cores; that was not measured.
-A discard or free of resident pages always waits for the daemon. So does the drop of a clean page that cannot be moved, as when it is pinned. The evictor has one more descriptor.
-
-**Still open.** The program is killed, where every other such call gets an error. Old contents can still come back if the daemon is killed between reading the report and judging it,
-if the evictor is dropping those very pages the slow way, or after a ring installs and removes a guard region, which the kernel does not report. None of these was staged.
-
-| Idea | Outcome |
-|---|---|
-| Carry the discard out | The report does not tell `MADV_FREE` from `MADV_DONTNEED`. After the first, our removing a dirty page could lose a later write. After the second, evicting it before the kernel does would keep its old contents |
-| `IORING_REGISTER_BPF_FILTER` for the attaching thread, which Linux 7.0 added | Built, and removed. Our 7.3 kernel answered `EINVAL`, even on a ring, so it could not be tested. It would miss earlier rings and threads, and Linux 6.12 |
-| Trap `io_uring_setup`, as 0.3.0 did | The programs that it starts inherit the filter without the handler. Guessing whose call it was gave wrong answers |
-| Refuse every ring | Rings may read and write far memory, so programs that follow the manual would stop working, and so would their children |
-| Lock the arena on fault, which makes the advice fail | It needs 256 GiB of `RLIMIT_MEMLOCK` |
-
-Under `farfence run --heap local` the operation fails with `EACCES`.
-
-**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`, and, expected to fail, `test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all`.
