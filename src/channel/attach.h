@@ -21,7 +21,7 @@
 
 namespace farfence::channel {
 
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
 
 enum class Class : uint32_t { unstated, latency, batch };

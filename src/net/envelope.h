@@ -11,7 +11,7 @@ namespace farfence::net {
 
 inline constexpr uint16_t kMagic = 0xfe4c;
 // Covers src/wire too: raise it with any change that an older node would misread.
-inline constexpr uint8_t kProtocolVersion = 5;
+inline constexpr uint8_t kProtocolVersion = 6;
 
 enum class Purpose : uint8_t {
   // A listener's refusals: a bare envelope, not authenticated, with the token of what it refuses.

@@ -20,7 +20,7 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 6;
+inline constexpr uint64_t kStateFormat = 7;
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
