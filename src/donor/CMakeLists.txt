@@ -1,5 +1,5 @@
 add_library(farfence_donor STATIC
-  commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp rescuer.cpp server.cpp
+  commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp joining.cpp rescuer.cpp server.cpp
   store_watch.cpp syncer.cpp taker.cpp
   store/body.cpp store/catalog.cpp store/layout.cpp store/memory_budget.cpp
   store/rescues.cpp store/store.cpp store/tables.cpp store/tmpfs_medium.cpp)

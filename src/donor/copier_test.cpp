@@ -4,6 +4,7 @@
 
 #include <latch>
 
+#include "donor/joining.h"
 #include "donor/store/memory_medium.h"
 #include "donor/test_pages.h"
 
@@ -30,7 +31,7 @@ struct DeafListener : net::Listener {
 
 class CopierTest : public testing::Test {
  protected:
-  CopierTest() { store->join(kHost, {.boot = 1}, 1); }
+  CopierTest() { join_host(*store, kHost, {.boot = 1}, 1); }
 
   // The id's tens are its process.
   void grant(CopyId copy, CopyId clone_of) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "donor/joining.h"
+
 namespace farfence::donor {
 
 using wire::Kind;
@@ -137,7 +139,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     const bool same_boot = store_.boot_of(caller) == beat->boot;
     const auto last = sightings_.find(caller);
     const bool holds_on = last && !last->yields && hears(caller, exchange.now);
-    const Status status = store_.join(caller, *beat, exchange.header.stamp, holds_on);
+    const Status status = join_host(store_, caller, *beat, exchange.header.stamp, holds_on);
     if (status == Status::other_boot)
       return exchange.send(exchange.begin_reply(0, status).put(store_.boot_of(caller).value_or(0)));
     if (status != Status::ok) {

@@ -1,3 +1,4 @@
+#include "donor/joining.h"
 #include "donor/test_donors.h"
 
 namespace farfence::donor {
@@ -40,7 +41,7 @@ class RescueTest : public DonorTest {
 
   void fill_up(uint32_t node, uint32_t slots_left) {
     Store& store = *nodes[node]->store;
-    store.join({1}, {.boot = 1}, 1);
+    join_host(store, {1}, {.boot = 1}, 1);
     for (CopyId copy = 100; store.committed_extents() + slots_left < 40; ++copy) {
       wire::GrantItem item{.copy = copy};
       store.grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});

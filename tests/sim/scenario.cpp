@@ -225,7 +225,8 @@ class Scenario {
   [[nodiscard]] size_t copies_held() const {
     size_t copies = 0;
     for (const DonorNode& donor : world_.donors) {
-      if (donor.store() != nullptr) copies += donor.store()->committed_extents();
+      if (donor.store() == nullptr) continue;
+      for (const donor::OwnerSummary& owner : donor.store()->owners()) copies += owner.copies;
     }
     return copies;
   }

@@ -171,8 +171,6 @@ uint64_t Body::digest() {
   return digest_;
 }
 
-bool Body::has_memory() const { return pool_.medium_.has_memory(layout::bytes_of(data_)); }
-
 bool Body::back(uint32_t first, uint32_t count) {
   for (uint32_t sheet = first / kLabelsOfSheet; sheet * kLabelsOfSheet < first + count; ++sheet) {
     if (!is_hole_[sheet]) continue;
@@ -307,18 +305,6 @@ bool BodyPool::falls_short_of(uint32_t bodies) {
 void BodyPool::doubt(const std::shared_ptr<Body>& body) {
   const Lock lock(memory_mutex_);
   if (doubted_.empty()) doubted_.push_back(body);
-}
-
-bool BodyPool::has_doubts() {
-  const Lock lock(memory_mutex_);
-  return !doubted_.empty();
-}
-
-void BodyPool::recycle_all() {
-  Lock lock(memory_mutex_);
-  while (recycle(lock)) continue;
-  std::erase_if(doubted_, [](const auto& body) { return body.expired(); });
-  full_ = false;
 }
 
 bool BodyPool::stock_up(uint32_t bodies) {

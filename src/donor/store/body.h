@@ -44,7 +44,6 @@ class Body {
   // Equal for bodies whose labels have the same versions, and zero if those are all zero.
   uint64_t digest();
 
-  [[nodiscard]] bool has_memory() const;
   // Must succeed before those pages are written.
   [[nodiscard]] bool back(uint32_t first, uint32_t count);
   // Keeps an intact page of that version or a later one instead.
@@ -132,9 +131,6 @@ class BodyPool {
   [[nodiscard]] bool falls_short_of(uint32_t bodies);
   // Its memory may not all be there.
   void doubt(const std::shared_ptr<Body>& body);
-  [[nodiscard]] bool has_doubts();
-  // Returned bodies count as having memory. After this, they do have it, or no longer count.
-  void recycle_all();
 
   [[nodiscard]] uint64_t generation() const { return generation_; }
   [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }

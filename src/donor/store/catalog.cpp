@@ -102,7 +102,7 @@ const Catalog::Copy* Catalog::find(const CopyKey& key) const {
 }
 
 std::optional<CopyKey> Catalog::next_after(const CopyKey& key) const {
-  if (copy_count() == 0) return std::nullopt;
+  if (copy_count() == shelf_.size()) return std::nullopt;
   for (auto owner = owners_.lower_bound(key.owner); owner != owners_.end(); ++owner) {
     const auto& copies = owner->second.copies;
     const auto next = owner->first == key.owner ? copies.upper_bound(key.copy) : copies.begin();
@@ -143,16 +143,22 @@ void Catalog::remove_owner(const CallerId& id) {
   erase_record(node.mapped());
 }
 
-void Catalog::trim_shelf(uint32_t most) {
-  for (; shelf_.size() > most; shelf_.pop_front()) erase_record(shelf_.front().copy);
+std::vector<EndedBoot> Catalog::ended_boots() const {
+  std::map<std::pair<CallerId, uint64_t>, uint32_t> counts;
+  for (const auto& [key, copy] : shelf_) ++counts[{key.owner, copy.boot}];
+  std::vector<EndedBoot> ended;
+  ended.reserve(counts.size());
+  for (const auto& [of, copies] : counts)
+    ended.push_back({of.first, owners_.at(of.first).record.name, of.second, copies});
+  return ended;
 }
 
-bool Catalog::drop_sparse_shelved() {
-  return 0 != std::erase_if(shelf_, [&](const Shelved& shelved) {
-           const bool sparse = shelved.copy.body && !shelved.copy.body->has_memory();
-           if (sparse) erase_record(shelved.copy);
-           return sparse;
-         });
+uint32_t Catalog::remove_shelved(const CallerId& owner, uint64_t boot) {
+  return std::erase_if(shelf_, [&](const Shelved& shelved) {
+    const bool named = shelved.key.owner == owner && shelved.copy.boot == boot;
+    if (named) erase_record(shelved.copy);
+    return named;
+  });
 }
 
 void Catalog::add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body) {

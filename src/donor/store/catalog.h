@@ -9,6 +9,7 @@
 #include <map>
 
 #include "donor/store/body.h"
+#include "donor/store/owner.h"
 #include "donor/store/tables.h"
 
 namespace farfence::donor {
@@ -44,9 +45,8 @@ class Catalog {
   [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] const Owner* find(const CallerId& id) const;
   [[nodiscard]] const Copy* find(const CopyKey& key) const;
-  [[nodiscard]] uint32_t copy_count() const {
-    return view_.slots() - free_copy_slots_.size() - shelf_.size();
-  }
+  // With those on the shelf.
+  [[nodiscard]] uint32_t copy_count() const { return view_.slots() - free_copy_slots_.size(); }
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
@@ -56,11 +56,8 @@ class Catalog {
   void remove_owner(const CallerId& id);
 
   // The *shelf* has the copies of boots that were taken for ended, which a twin machine can bring about.
-  [[nodiscard]] uint32_t shelved_count() const { return shelf_.size(); }
-  // Removes the oldest.
-  void trim_shelf(uint32_t most);
-  // Destroys the shelved copies whose bodies lack memory. False if there is none.
-  bool drop_sparse_shelved();
+  [[nodiscard]] std::vector<EndedBoot> ended_boots() const;
+  uint32_t remove_shelved(const CallerId& owner, uint64_t boot);
 
   // The owner is known, the copy is not, and there are fewer copies than the capacity.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);

@@ -1,6 +1,7 @@
 // Stores that earlier releases wrote must open whole.
 #include <gtest/gtest.h>
 
+#include "donor/joining.h"
 #include "donor/store/memory_medium.h"
 #include "donor/store/store.h"
 #include "donor/test_pages.h"
@@ -144,7 +145,7 @@ TEST_P(EarlierStore, KeepsItsFormatUntilItsReleasesCopiesAreGone) {
   constexpr CallerId kUpgraded{2};
   constexpr uint32_t kThirdBody = 2;
   auto store = open();
-  store->join(kUpgraded, {.home = 7, .boot = 1}, 1);
+  join_host(*store, kUpgraded, {.home = 7, .boot = 1}, 1);
   wire::GrantItem granted{.copy = 1};
   store->set_draining(false);
   store->grant(kUpgraded, {.ticket = 2, .ceiling_millionths = wire::kFullCeiling}, {&granted, 1});
@@ -169,7 +170,7 @@ TEST_P(EarlierStore, ItsReleaseWouldKeepARescueFromBeforeTheDonorHeardOfAReboot)
   constexpr uint64_t kTicket = 2;
   const auto store = open();
   store->set_draining(false);
-  store->join(kUpgraded, {.home = 7, .boot = 1}, 1);
+  join_host(*store, kUpgraded, {.home = 7, .boot = 1}, 1);
   store->add_rescue({.id = kUpgraded, .boot = 3}, kTicket);
   const auto record = [&] {
     std::vector<layout::CopyRecord> found;
@@ -180,7 +181,7 @@ TEST_P(EarlierStore, ItsReleaseWouldKeepARescueFromBeforeTheDonorHeardOfAReboot)
     return found.at(0);
   };
 
-  ASSERT_EQ(store->join(kUpgraded, {.home = 7, .boot = 3, .ended_boot = 1}, 2), wire::Status::ok);
+  ASSERT_EQ(join_host(*store, kUpgraded, {.home = 7, .boot = 3, .ended_boot = 1}, 2), wire::Status::ok);
   EXPECT_EQ(record().boot, 3);
   wire::PageItem item{.copy = record().copy, .version = 20};
   const wire::SealedPage page = make_page(20);

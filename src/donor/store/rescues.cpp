@@ -19,7 +19,10 @@ bool put_salt(Catalog& catalog, layout::OwnerRecord record, uint64_t salt) {
 }  // namespace
 
 void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
-  if (!boot_of(host.id)) join(host.id, {.name = host.name, .home = host.home, .boot = host.boot}, 0);
+  revise_owner(host.id, [&](const std::optional<OwnerSummary>& known) -> Revision {
+    if (known) return tl::unexpected(wire::Status::ok);
+    return OwnerState{.name = host.name, .boot = host.boot, .home = host.home};
+  });
   const auto held = holdings_with(host.id, {&ticket, 1});
   if (!held.empty() && wire::is_rescue(held.back().copy)) return;
   wire::GrantItem item;

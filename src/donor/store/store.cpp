@@ -28,6 +28,13 @@ void write_headers(layout::Front& front, const layout::Header& header) {
   }
 }
 
+OwnerSummary summary_of(const Catalog::Owner& owner) {
+  const layout::OwnerRecord& record = owner.record;
+  return {{record.name, record.boot, record.incarnation, record.home},
+          record.id,
+          static_cast<uint32_t>(owner.copies.size())};
+}
+
 Status check_page(const PageItem& item, const SealedPage& page) {
   if (item.offset >= kExtentPages || item.version == 0) return Status::malformed;
   return page_checksum(page, item.version) == page.checksum ? Status::ok : Status::bad_checksum;
@@ -126,27 +133,18 @@ void Store::set_peers(std::span<const Address> addresses) {
   tables_.write(front_.peers, record, layout::check_of(record));
 }
 
-Status Store::join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation, bool heard) {
-  if (incarnation > UINT32_MAX) return Status::malformed;
-  if (joined(owner, incarnation) && boot_of(owner) == beat.boot) return Status::ok;
+Status Store::revise_owner(const CallerId& id,
+                           const std::function<Revision(const std::optional<OwnerSummary>&)>& decide) {
   const std::lock_guard no_grants(granting_);
   const std::lock_guard lock(catalog_mutex_);
-  const auto* known = catalog_.find(owner);
-  if (known != nullptr && known->record.boot != beat.boot) {
-    const bool elsewhere = known->record.home != 0 && known->record.home != beat.home;
-    if (beat.settled != 0 && heard && !known->copies.empty()) return Status::other_home;
-    if (beat.ended_boot != known->record.boot) return Status::other_boot;
-    const bool missed_a_move = known->record.incarnation < beat.ended_before;
-    if (elsewhere && !missed_a_move && (heard || !known->copies.empty())) return Status::other_home;
-    if (beat.settled != 0) pool_.note_loss();  // It may count on copies that have since left the shelf.
-  } else if (known != nullptr && incarnation < known->record.incarnation) {
-    return Status::not_joined;
-  }
-  const layout::OwnerRecord record{.id = owner,
-                                   .name = beat.name,
-                                   .boot = beat.boot,
-                                   .incarnation = static_cast<uint32_t>(incarnation),
-                                   .home = beat.home,
+  const auto* known = catalog_.find(id);
+  const Revision state = decide(known == nullptr ? std::nullopt : std::optional(summary_of(*known)));
+  if (!state) return state.error();
+  const layout::OwnerRecord record{.id = id,
+                                   .name = state->name,
+                                   .boot = state->boot,
+                                   .incarnation = state->incarnation,
+                                   .home = state->home,
                                    .rescue_salt = known == nullptr ? 0 : known->record.rescue_salt};
   return catalog_.put_owner(record) ? Status::ok : Status::no_room;
 }
@@ -160,10 +158,7 @@ bool Store::joined(const CallerId& owner, uint64_t incarnation) const {
 std::vector<OwnerSummary> Store::owners() const {
   const std::shared_lock lock(catalog_mutex_);
   std::vector<OwnerSummary> summaries;
-  for (const auto& [id, owner] : catalog_.owners()) {
-    summaries.push_back({id, owner.record.name, owner.record.boot, static_cast<uint32_t>(owner.copies.size()),
-                         owner.record.home});
-  }
+  for (const auto& [id, owner] : catalog_.owners()) summaries.push_back(summary_of(owner));
   return summaries;
 }
 
@@ -179,47 +174,26 @@ void Store::forget(const CallerId& owner) {
   pool_.note_loss();
 }
 
+std::vector<EndedBoot> Store::ended_boots() const {
+  const std::shared_lock lock(catalog_mutex_);
+  return catalog_.ended_boots();
+}
+
+uint32_t Store::free_ended_boot(const CallerId& owner, uint64_t boot) {
+  const std::lock_guard lock(catalog_mutex_);
+  return catalog_.remove_shelved(owner, boot);
+}
+
 uint32_t Store::extents_in(uint64_t bytes) const {
   const uint64_t tables = layout::bytes_used(medium_.bytes().size(), 0);
   return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
-}
-
-// Leaves on the shelf what fits beside so many copies, and returns how many that is.
-uint32_t Store::shelve_within(uint32_t bodies, uint32_t copies) {
-  const uint32_t most = bodies - std::min(bodies, copies);
-  if (const std::shared_lock lock(catalog_mutex_); catalog_.shelved_count() <= most)
-    return catalog_.shelved_count();
-  drop_sparse_shelf();
-  const std::lock_guard lock(catalog_mutex_);
-  catalog_.trim_shelf(most);
-  return catalog_.shelved_count();
-}
-
-// Such bodies count as room, but have none to give. False if there was none.
-bool Store::drop_sparse_shelf() {
-  if (!pool_.has_doubts()) return false;
-  if (const std::lock_guard lock(catalog_mutex_); !catalog_.drop_sparse_shelved()) return false;
-  pool_.recycle_all();
-  return true;
-}
-
-// The shelf gives way to them.
-BodyPool::Provision Store::provide(uint32_t copies) {
-  uint32_t shelved = shelve_within(lendable_, copies);
-  const BodyPool::Provision room = pool_.provide(copies + shelved);
-  if (room.full && drop_sparse_shelf()) return provide(copies);
-  if (room.full) shelved = shelve_within(room.bodies, copies);
-  const uint32_t bodies = room.bodies - std::min(room.bodies, shelved);
-  return {.bodies = bodies, .full = room.full && bodies < copies};
 }
 
 void Store::review_memory() {
   const std::lock_guard lock(granting_);
   const uint32_t committed = committed_extents();
   lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
-  const uint32_t held = committed + shelve_within(draining_ ? 0 : lendable_.load(), committed);
-  pool_.review(held);
-  if (held > committed && pool_.falls_short_of(held)) shelve_within(held - 1, committed);
+  pool_.review(committed);
   const uint64_t within_reach = medium_.free_bytes() / sizeof(layout::Body) + pool_.bodies_with_memory();
   obtainable_ = std::min<uint64_t>(lendable_, std::max<uint64_t>(committed, within_reach));
   // A medium that was full may have room again.
@@ -255,7 +229,7 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const uint64_t allowed = open ? obtainable_ * ceiling / wire::kFullCeiling : 0;
   const uint32_t committed = committed_extents();
   const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
-  const BodyPool::Provision room = provide(wanted);
+  const BodyPool::Provision room = pool_.provide(wanted);
   if (room.full) {
     capacity_ = std::min(std::max(room.bodies, committed), obtainable_);
   } else if (wanted > capacity_) {

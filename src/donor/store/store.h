@@ -5,25 +5,16 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 
 #include "base/result.h"
 #include "base/spinning_mutex.h"
 #include "donor/store/catalog.h"
+#include "donor/store/owner.h"
 
 namespace farfence::donor {
 
 using PageSet = std::bitset<kExtentPages>;
-
-struct OwnerSummary {
-  CallerId id{};
-  Name name;
-  uint64_t boot = 0;
-  uint32_t copies = 0;
-  uint32_t home = 0;
-
-  // In a store of format 1. Hosts of the releases that wrote it name no home.
-  [[nodiscard]] bool is_of_earlier_release() const { return home == 0 && copies != 0; }
-};
 
 class Store {
  public:
@@ -45,6 +36,7 @@ class Store {
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] bool has_format_1() const { return has_format_1_; }
   [[nodiscard]] uint64_t generation() const { return pool_.generation(); }
+  void note_loss() { pool_.note_loss(); }
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // Less than was configured while the medium has no room for more.
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
@@ -60,15 +52,20 @@ class Store {
   [[nodiscard]] std::vector<Address> peers() const;
   void set_peers(std::span<const Address> addresses);
 
-  // Another boot takes the place of the known one, whose copies are shelved, only if it names it and has the
-  // same home. The home may differ if the known one ended after it last joined, or has no copy and is not
-  // `heard`. One that has copies and is heard gives way only to a daemon that has not settled.
-  wire::Status join(const CallerId& owner, const wire::Heartbeat& beat, uint64_t incarnation,
-                    bool heard = false);
+  // Writes an owner's record, unless `decide` gives a refusal. That is shown what is known, which cannot
+  // change meanwhile, and may call nothing here but `note_loss`. A change of boot shelves the owner's copies,
+  // and brings back any of the new boot's.
+  using Revision = tl::expected<OwnerState, wire::Status>;
+  wire::Status revise_owner(const CallerId& id,
+                            const std::function<Revision(const std::optional<OwnerSummary>&)>& decide);
   [[nodiscard]] bool joined(const CallerId& owner, uint64_t incarnation) const;
   [[nodiscard]] std::vector<OwnerSummary> owners() const;
   [[nodiscard]] std::optional<uint64_t> boot_of(const CallerId& owner) const;
   void forget(const CallerId& owner);
+  // Their copies count as committed, and stay until they are freed here or their owner is forgotten.
+  [[nodiscard]] std::vector<EndedBoot> ended_boots() const;
+  // Returns how many copies that was. None if it is the owner's present boot.
+  uint32_t free_ended_boot(const CallerId& owner, uint64_t boot);
 
   // Sets each item's status. A copy is granted once memory is set aside for it, and is `working` until then.
   void grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items);
@@ -133,9 +130,6 @@ class Store {
   Store(Medium& medium, const Options& options);
 
   [[nodiscard]] uint32_t extents_in(uint64_t bytes) const;
-  uint32_t shelve_within(uint32_t bodies, uint32_t copies);
-  bool drop_sparse_shelf();
-  BodyPool::Provision provide(uint32_t copies);
   [[nodiscard]] size_t count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const;
   wire::Status grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit);
   [[nodiscard]] Binding binding_of(const CopyKey& key) const;

@@ -10,7 +10,8 @@
 #include <optional>
 #include <vector>
 
-#include "wire/messages.h"
+#include "base/result.h"
+#include "donor/store/owner.h"
 
 namespace farfence::donor {
 
@@ -21,16 +22,6 @@ struct CopyKey {
   wire::CopyId copy = 0;
 
   auto operator<=>(const CopyKey&) const = default;
-};
-
-struct OwnerSummary {
-  CallerId id{};
-  Name name;
-  uint64_t boot = 0;
-  uint32_t copies = 0;
-  uint32_t home = 0;
-
-  [[nodiscard]] bool is_of_earlier_release() const { return home == 0; }
 };
 
 // In the model, a caller's id is its node's number.
@@ -60,8 +51,8 @@ class Store {
     return joined(owner, 0) ? owners_[node_of(owner)].copies : 0;
   }
 
-  wire::Status join(const CallerId& owner, const wire::Heartbeat& /*beat*/, uint64_t /*incarnation*/,
-                    bool /*heard*/) {
+  using Revision = tl::expected<OwnerState, wire::Status>;
+  wire::Status revise_owner(const CallerId& owner, const auto& /*decide*/) {
     owners_.resize(std::max<size_t>(owners_.size(), node_of(owner) + 1));
     return wire::Status::ok;
   }
@@ -144,6 +135,9 @@ class Store {
   static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
+  static std::vector<EndedBoot> ended_boots() { return {}; }
+  static uint32_t free_ended_boot(const CallerId& /*owner*/, uint64_t /*boot*/) { return 0; }
+  static void note_loss() {}
   static void scrub_next() {}
   static bool tend_memory() { return false; }
   static void review_memory() {}
