@@ -1,0 +1,149 @@
+# The journal
+
+Each entry has a problem, the options that were tried, their numbers, and the choice. Entries are not kept up to date: [the manual](../README.md#documentation) describes today's product.
+[`bugs`](bugs) has a report for each bug, open or fixed. The README lists the open ones.
+
+## Paging
+
+| Entry | Decision |
+|---|---|
+| [memory-mechanism](memory-mechanism.md) | Far memory is private anonymous memory under userfaultfd |
+| [held-pages](held-pages.md) | Pages that the kernel holds without a pin are found by trying to migrate them |
+| [uncounted-moves](uncounted-moves.md) | The kernel's count of moved pages is not trusted |
+| [holds](holds.md) | A memory call holds other threads' faults, so it is one step |
+| [memory-tie](memory-tie.md) | Every address space holds its own userfaultfd |
+| [restart](restart.md) | The host daemon survives its own death by storing almost nothing |
+| [full-tmpfs](full-tmpfs.md) | A full tmpfs refuses memory, and kills no daemon |
+
+## The time of a miss
+
+| Entry | Decision |
+|---|---|
+| [fault-latency](fault-latency.md) | What a fault costs, and which wake-ups were removed |
+| [round-trip](round-trip.md) | The network's part of a miss, step by step |
+| [pools](pools.md) | Two pools of workers serve all processes |
+| [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
+| [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
+| [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
+| [store-stalls](store-stalls.md) | What holds graph stores back |
+| [client-spinning](client-spinning.md) | A process spins for the daemon only while its CPU is idle |
+| [crowded-hosts](crowded-hosts.md) | Urgent threads are raised, instead of bulk ones lowered |
+| [processor](processor.md) | The daemons' weight among cgroups and sessions |
+| [light-hosts](light-hosts.md) | What a lightly used host costs |
+| [fewer-misses](fewer-misses.md) | Two cures for services' misses, and compression, were not kept |
+
+## Scans
+
+| Entry | Decision |
+|---|---|
+| [read-ahead](read-ahead.md) | One page of each batch is left out, and its fault asks for the next |
+| [scans](scans.md), [scan-pipeline](scan-pipeline.md) | Scans move in batches, with few turns at the lock and a deep window |
+| [short-runs](short-runs.md), [sweeps](sweeps.md) | Read-ahead for column stores |
+
+## Dividing the cache
+
+| Entry | Decision |
+|---|---|
+| [allocation-research](allocation-research.md) | What is known about dividing a cache, and what was taken from it |
+| [replacement](replacement.md) | Replacement works without seeing hits |
+| [miss-curves](miss-curves.md) | Where miss curves come from |
+| [controller](controller.md) | Floors first, then weighted slowdown, with smoothing and hysteresis |
+| [explain](explain.md) | What `explain` shows at the quota |
+| [owners](owners.md) | One process owns a run's reservation |
+| [shrinking](shrinking.md) | How neighbours hand frames to a new reservation |
+| [debts](debts.md) | Pages that arrive without a frame are their own run's debt |
+| [run-records](run-records.md) | A run is admitted once |
+
+## Programs
+
+| Entry | Decision |
+|---|---|
+| [interposition](interposition.md) | Memory becomes far by detours in libc, not by a new allocator |
+| [glibc-sites](glibc-sites.md) | How every place that makes a diverted call is found |
+| [unseen-calls](unseen-calls.md) | Every route to a discard is trapped or refused |
+| [sigsys](sigsys.md) | Calls that the filter cannot attribute |
+| [handler-stand-ins](handler-stand-ins.md) | Each handler runs through a stand-in |
+| [own-signal-stacks](own-signal-stacks.md) | Our signals use only our own stacks |
+| [robust-mutexes](robust-mutexes.md) | How robust mutexes in far memory survive their owner |
+| [runtimes](runtimes.md) | What language runtimes and servers needed |
+| [library-contract](library-contract.md) | The library has an allocator's contract |
+| [overheads](overheads.md) | A process discards resident pages by itself |
+| [resident-programs](resident-programs.md) | Heaps open ahead, and resident pages move in `mremap` |
+| [spared-pages](spared-pages.md) | An allocator's small discards are zeroed in place |
+
+## Fork
+
+| Entry | Decision |
+|---|---|
+| [fork-in-the-client](fork-in-the-client.md) | Fork is served inside the system call |
+| [guarded-pages](guarded-pages.md) | A child's inherited pages are write-protected |
+| [unserved-children](unserved-children.md) | What has far memory but no partition is killed |
+| [births](births.md) | A new partition uses what was made ready |
+| [fair-births](fair-births.md) | Runs take turns at making processes |
+
+## Copies and failures
+
+| Entry | Decision |
+|---|---|
+| [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
+| [scatter](scatter.md) | Copies are scattered over all donors |
+| [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
+| [fresh-proof](fresh-proof.md), [leads-about-proof](leads-about-proof.md) | A free or a loss needs fresh proof |
+| [rescue](rescue.md), [rescue-by-progress](rescue-by-progress.md) | Donors repair for a host that shows no progress |
+| [stalls](stalls.md) | What stalled accesses when a donor failed |
+| [ailing-donors](ailing-donors.md), [late-donors](late-donors.md) | Hosts try donors with test pages, and go around one before judging it |
+| [overload](overload.md) | How overload is told from a fault |
+| [real-work-judges-donors](real-work-judges-donors.md) | Lost writes count against a donor that passes its trials |
+| [host-identity](host-identity.md) | What proves a reboot |
+
+## Donors
+
+| Entry | Decision |
+|---|---|
+| [donor-store](donor-store.md) | The store is one file on tmpfs |
+| [limits](limits.md) | A donor heeds its cgroup and its machine |
+
+## The network
+
+| Entry | Decision |
+|---|---|
+| [transport](transport.md) | UDP for everything, with sessions and an injected link |
+| [link-rate](link-rate.md) | Nodes find their link's rate from delay |
+| [link-sharing](link-sharing.md) | The classes share the link by weight |
+| [credit](credit.md) | A donor gives each host a rate |
+
+## Operating
+
+| Entry | Decision |
+|---|---|
+| [operating](operating.md) | Commands ask every node themselves |
+| [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
+| [upgrade-to-0.4](upgrade-to-0.4.md) | The upgrade from 0.3.0, as it was checked |
+
+## Tests
+
+| Entry | Subject |
+|---|---|
+| [test-stages](test-stages.md) | The stages of `make test` |
+| [promise-tests](promise-tests.md) | Which test checks which promise |
+| [simulator](simulator.md), [simulator-coverage](simulator-coverage.md) | The simulator, what it found, and what it covers |
+| [testing-programs](testing-programs.md) | Each memory call meets pages in each state |
+| [stock-kernels](stock-kernels.md) | Debian 13's kernel, in a guest |
+| [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
+| [strict-again](strict-again.md), [second-reading](second-reading.md) | Tests that had been loosened, and what that hid |
+| [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md) | Independent checks of the promises |
+
+## Measurements
+
+| Entry | Subject |
+|---|---|
+| [benchmark-method](benchmark-method.md), [benchmark-details](benchmark-details.md) | How the benchmarks measure, and why |
+| [baseline](baseline.md), [figures-0.3](figures-0.3.md) | The figures of the first working version, and of 0.3.0 |
+| [program-costs](program-costs.md) | What real programs pay |
+| [quota-figures](quota-figures.md) | The controller's figures |
+| [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
+| [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
+
+## Details that are too fine for the manual
+
+[The design](design-details.md), [the cache](quota-details.md), [the transport](transport-details.md), [programs](rare-calls.md) and [commands](command-details.md).
