@@ -1,9 +1,13 @@
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "admin/client.h"
+#include "admin/operators.h"
 #include "admin/server.h"
+#include "crypto/key_agreement.h"
 #include "net/address.h"
 
 namespace farfence::admin {
@@ -12,11 +16,27 @@ namespace {
 constexpr Key kKey{7};
 constexpr Duration kEndless = 20s;
 
-std::unique_ptr<Service> serve(Handler handler) {
-  return Service::start({.cluster_key = kKey, .address = {net::kLoopbackIp, 0}}, std::move(handler)).value();
+constexpr Key kOperator{0, 1};  // X25519 ignores the first three bits.
+
+std::string line_of(const Key& key) { return public_key_text(public_key_of(key)); }
+
+// One file serves every test.
+std::filesystem::path operators_file(const std::string& text) {
+  static const Fd kFile(memfd_create("operators", MFD_CLOEXEC));
+  std::filesystem::path path = fmt::format("/proc/self/fd/{}", kFile.get());
+  std::ofstream(path) << text;
+  return path;
 }
 
-Client client(const Key& key = kKey) { return Client::create(key, net::kLoopbackIp).value(); }
+std::unique_ptr<Service> serve(Handler handler) {
+  return Service::start({.cluster_key = kKey, .address = {net::kLoopbackIp, 0}},
+                        operators_file(line_of(kOperator)), std::move(handler))
+      .value();
+}
+
+Client client(const Key& key = kKey, const Key& operator_key = kOperator) {
+  return Client::create(key, net::kLoopbackIp, operator_key).value();
+}
 
 TEST(Admin, ASlowCommandRunsOnceAndItsLongReplyArrivesWhole) {
   std::string text;
@@ -59,6 +79,39 @@ TEST(Admin, AnotherClustersKeyRunsNothing) {
   const auto service = serve([&](const Json&) { return Json{{"runs", ++runs}}; });
   EXPECT_FALSE(client(Key{8}).ask(service->address(), {{"command", "x"}}, 200ms));
   EXPECT_EQ(runs, 0);
+}
+
+TEST(Admin, OnlyAnOperatorWhoIsListedJustThenChangesAnything) {
+  constexpr Key kOther{0, 2};
+  std::atomic<int> runs = 0;
+  const auto service = serve([&](const Json&) { return Json{{"runs", ++runs}}; });
+  const auto ask = [&](const Key& key, const char* command) {
+    return client(kKey, key).ask(service->address(), {{"command", command}}, kEndless);
+  };
+  EXPECT_FALSE(ask(kOther, "drain"));
+  EXPECT_FALSE(ask(kKey, "drain"));
+  EXPECT_EQ(ask(kOther, "status").value().at("operators"), Json::array({line_of(kOperator)}));
+  EXPECT_EQ(ask(kOperator, "drain").value().at("runs"), 2);
+  EXPECT_EQ(ask(kOperator, "drain").value().at("runs"), 3);
+  operators_file(line_of(kOther));
+  EXPECT_FALSE(ask(kOperator, "drain"));
+  operators_file(line_of(kOther) + "\nrubbish");
+  EXPECT_FALSE(ask(kOther, "drain"));
+  EXPECT_TRUE(ask(kOther, "status").value().contains("operators_error"));
+  EXPECT_EQ(runs, 4);
+}
+
+TEST(Admin, AnOperatorsFileReadsAsPeopleSaveIt) {
+  const std::string line = line_of(kOperator);
+  for (const std::string& text :
+       {line, "\xEF\xBB\xBF" + line + "\r\n", "# keys\n\n  " + line + "\tnight shift\n"})
+    EXPECT_EQ(read_operators(operators_file(text)).value(), std::set{line});
+  EXPECT_TRUE(read_operators("/nonexistent").value().empty());
+  EXPECT_FALSE(read_operators("/"));
+  const std::string private_key(64, 'a');
+  const std::string cause = read_operators(operators_file("\n" + private_key)).error();
+  EXPECT_NE(cause.find(":2: expected a public key"), std::string::npos);
+  EXPECT_EQ(cause.find(private_key), std::string::npos);
 }
 
 }  // namespace

@@ -91,9 +91,9 @@ class Exchange {
 
 }  // namespace
 
-Result<Client> Client::create(const Key& cluster_key, uint32_t bind_ip) {
-  auto caller = net::Caller::create(
-      {.cluster_key = cluster_key, .identity_key = random_value<Key>(), .bind_ip = bind_ip});
+Result<Client> Client::create(const Key& cluster_key, uint32_t bind_ip, const Key& operator_key) {
+  auto caller =
+      net::Caller::create({.cluster_key = cluster_key, .identity_key = operator_key, .bind_ip = bind_ip});
   FARFENCE_TRY(caller);
   auto port = (*caller)->open_port();
   FARFENCE_TRY(port);

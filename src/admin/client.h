@@ -16,7 +16,9 @@ class Client {
   static constexpr Duration kPatience = 1500ms;     // How long a node may stay silent.
   static constexpr Duration kLongestCommand = 30s;  // And how much longer it may say that it is working.
 
-  static Result<Client> create(const Key& cluster_key, uint32_t bind_ip);
+  // Without an operator's key it can only make queries.
+  static Result<Client> create(const Key& cluster_key, uint32_t bind_ip,
+                               const Key& operator_key = random_value<Key>());
 
   // An object, or an error for silence and for an {"error"} reply.
   Result<Json> ask(Address node, const Json& request, Duration patience = kPatience,
@@ -31,7 +33,7 @@ class Client {
 
   std::unique_ptr<net::Caller> caller_;
   std::unique_ptr<net::CallerPort> port_;
-  uint64_t next_id_ = 1;
+  uint64_t next_id_ = random_value<uint64_t>();  // An operator's earlier commands had the same key.
 };
 
 }  // namespace farfence::admin

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/operators.h"
 #include "base/thread_room.h"
 #include "net/waiter.h"
 #include "wire/codec.h"
@@ -68,38 +69,56 @@ const Server::Job* Server::find_or_start(const CallerId& caller, uint64_t id, co
   }
   try {
     require_room_for_thread();
-    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, text)});
+    jobs_.push_back({caller, id, std::async(std::launch::async, &Server::run, this, caller, text)});
   } catch (const std::system_error&) {
     std::promise<std::string> reply;  // Out of threads, perhaps for good. Other clients wait meanwhile.
-    reply.set_value(run(text));
+    reply.set_value(run(caller, text));
     jobs_.push_back({caller, id, reply.get_future()});
   }
   return &jobs_.back();
 }
 
-std::string Server::run(const std::string& text) const {
+std::string Server::run(const CallerId& caller, const std::string& text) const {
   try {
     const Json request = Json::parse(text);
     if (!request.at("command").is_string()) return to_text(error("the command is not a string"));
-    std::string reply = to_text(handler_(request));
+    std::string reply = to_text(obey(caller, request));
     return reply.size() <= kMaxReplyBytes ? reply : to_text(error("the reply is too large"));
   } catch (const std::exception& exception) {
     return to_text(error(fmt::format("bad request: {}", exception.what())));
   }
 }
 
-Result<std::unique_ptr<Service>> Service::start(const net::Listener::Options& options, Handler handler) {
+Json Server::obey(const CallerId& caller, const Json& request) const {
+  const auto operators = read_operators(operators_file_);
+  if (!is_query(request)) {
+    if (!operators) return error(operators.error());
+    if (!operators->contains(public_key_text(caller)))
+      return error("that needs an operator's key which is listed in " + operators_file_.string());
+  }
+  Json reply = handler_(request);
+  if (request.at("command") == "status") {
+    reply["operators"] = operators.value_or(std::set<std::string>());
+    if (!operators) reply["operators_error"] = operators.error();
+  }
+  return reply;
+}
+
+Result<std::unique_ptr<Service>> Service::start(const net::Listener::Options& options,
+                                                std::filesystem::path operators_file, Handler handler) {
   auto listener = net::Listener::create(options);
   FARFENCE_TRY(listener);
   Fd stopped(eventfd(0, EFD_CLOEXEC));
   if (!stopped) return fail_errno("cannot make an eventfd");
-  return std::unique_ptr<Service>(new Service(std::move(*listener), std::move(stopped), std::move(handler)));
+  return std::unique_ptr<Service>(
+      new Service(std::move(*listener), std::move(stopped), std::move(operators_file), std::move(handler)));
 }
 
-Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, Handler handler)
+Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, std::filesystem::path operators_file,
+                 Handler handler)
     : listener_(std::move(listener)),
       stopped_(std::move(stopped)),
-      server_(std::move(handler)),
+      server_(std::move(handler), std::move(operators_file)),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 void Service::serve(const std::stop_token& stop) {

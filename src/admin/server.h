@@ -1,6 +1,7 @@
 // The daemons' side of the operators' protocol.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <future>
 #include <list>
@@ -20,7 +21,9 @@ using Handler = std::function<Json(const Json& request)>;
 // For a daemon that serves a listener itself. Safe for any thread. Destruction waits for running handlers.
 class Server {
  public:
-  explicit Server(Handler handler) : handler_(std::move(handler)) {}
+  // The file is read for each command, so a change to it needs no restart. See operators.h.
+  Server(Handler handler, std::filesystem::path operators_file)
+      : handler_(std::move(handler)), operators_file_(std::move(operators_file)) {}
 
   // Takes a whole request of kind admin, header included. Never waits for the handler.
   void answer(net::ListenerPort& port, const net::Request& request);
@@ -33,9 +36,11 @@ class Server {
   };
 
   const Job* find_or_start(const CallerId& caller, uint64_t id, const std::string& text);
-  [[nodiscard]] std::string run(const std::string& text) const;
+  [[nodiscard]] std::string run(const CallerId& caller, const std::string& text) const;
+  [[nodiscard]] Json obey(const CallerId& caller, const Json& request) const;
 
   Handler handler_;
+  std::filesystem::path operators_file_;
   std::mutex mutex_;
   std::list<Job> jobs_;  // Least recently asked for first.
 };
@@ -43,12 +48,14 @@ class Server {
 // A listener and a thread that serve nothing but operators, until destroyed.
 class Service {
  public:
-  static Result<std::unique_ptr<Service>> start(const net::Listener::Options& options, Handler handler);
+  static Result<std::unique_ptr<Service>> start(const net::Listener::Options& options,
+                                                std::filesystem::path operators_file, Handler handler);
 
   [[nodiscard]] Address address() const { return listener_->address(); }
 
  private:
-  Service(std::unique_ptr<net::Listener> listener, Fd stopped, Handler handler);
+  Service(std::unique_ptr<net::Listener> listener, Fd stopped, std::filesystem::path operators_file,
+          Handler handler);
   void serve(const std::stop_token& stop);
 
   std::unique_ptr<net::Listener> listener_;

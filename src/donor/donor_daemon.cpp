@@ -41,7 +41,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
-  Server server(donor, **listener, options.polls);
+  Server server(donor, **listener, options.polls, options.operators_file);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));
   on_ready(address);

@@ -21,6 +21,7 @@ struct DonorOptions {
   Address listen;
   std::vector<Address> seeds;
   std::vector<net::SeedName> seed_names;
+  std::filesystem::path operators_file;
   std::filesystem::path store_path;  // A file on tmpfs.
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import store
 from check import Verdict, has_two_copies
-from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, wait_until
+from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, make_keys, wait_until
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
 
@@ -38,7 +38,7 @@ class Rig(Cluster):
     def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
            unbacked=False, **host_options):
         """`donor_mib` and `domains` may have an entry for each donor."""
-        farfence("keygen", self.dir / "key")
+        make_keys(self.dir)
         self._link, self._latency = link, latency
         self._first_donors, self._unbacked = donors, unbacked
         for index in range(donors):

@@ -41,7 +41,8 @@ def recipe(heading, language):
 @pytest.fixture(scope="module", autouse=True)
 def fleet():
     shell("apt-get install --yes ./dist/farfence_*.deb ./dist/farfence-dbgsym_*.ddeb; useradd analytics;"
-          "mkdir -p /etc/farfence; farfence keygen /etc/farfence/cluster.key")
+          "mkdir -p /etc/farfence; farfence keygen /etc/farfence/cluster.key;"
+          "farfence keygen --operator /etc/farfence/operator.key > /etc/farfence/operators")
     Path("/etc/farfence/farfence.toml").write_text(CONFIGURATION)
     Path("/usr/local/lib/holder.py").write_text(HOLDER)
     shell("systemd-run --unit second-donor --service-type notify farfence donor --name second --failure-domain second"

@@ -68,6 +68,12 @@ def process_state(pid):
         return None
 
 
+def make_keys(directory):
+    """The cluster's, as `key`, and an operator's where commands and nodes look for it."""
+    farfence("keygen", f"{directory}/key")
+    Path(directory, "operators").write_text(farfence("keygen", "--operator", f"{directory}/operator.key").stdout)
+
+
 class Cluster:
     """A context manager. Options are those of `farfence up`; nodes are named host0, donor0 and so on."""
 

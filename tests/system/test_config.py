@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import FARFENCE, ROOT, MiB, execute, farfence, wait_until
+from local_cluster import FARFENCE, ROOT, MiB, execute, farfence, make_keys, wait_until
 
 VALID = 'seeds = ["127.0.0.1:7400"]\n[host]\ncache = "64 MiB"\n'
 
@@ -129,7 +129,7 @@ class Fleet:
         self.daemons = {}
         with open(self.config, "w") as file:
             file.write(f'key-file = "key"\nseeds = ["{self.ip}:7400"]\n[host]\ncache = "32M"\n[donor]\nsize = "256M"\n')
-        farfence("keygen", f"{directory}/key")
+        make_keys(directory)
 
     def start(self, role, index, *words, prefix=()):
         name = f"{role}-{index}"

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "admin/operators.h"
 #include "base/scheduling.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/start_checks.h"
@@ -57,7 +58,9 @@ Result<int> be_daemon(const Invocation& call) {
 }
 
 Result<int> make_key(const Invocation& call) {
-  FARFENCE_TRY(create_key_file(call.settings.get("FILE")));
+  const std::string path = call.settings.get("FILE");
+  FARFENCE_TRY(call.settings.flag("operator") ? admin::create_operator_key(path).map(say)
+                                              : create_key_file(path).map([](const Key&) {}));
   return 0;
 }
 
@@ -74,10 +77,12 @@ Command donor_command() {
 }
 
 Command keygen_command() {
-  return {"keygen",
-          "Make a new cluster key",
-          {{"FILE", Type::path, "Where to write it", "", Form::operand}},
-          make_key};
+  return {
+      "keygen",
+      "Make a new cluster key, or an operator's",
+      {{"FILE", Type::path, "Where to write it", "", Form::operand},
+       {"operator", Type::flag, "Make an operator's key, and print its line for the nodes' operators-file"}},
+      make_key};
 }
 
 }  // namespace farfence::cli

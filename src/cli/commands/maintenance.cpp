@@ -166,6 +166,7 @@ Result<int> forget_unknown_donors(const Settings& settings, Fleet& fleet, const 
   if (!settings.flag("force"))
     return fail("pages that only a stopped donor has would be lost. If every donor is running, add --force");
   if (no_seed_answers(survey)) return fail("no seed answers; see `farfence status`");
+  FARFENCE_TRY(fleet.check_operator(survey.hosts));
   const auto missed = fleet.tell_all(survey.hosts, {{"command", "forget-unknown"}});
   say("Hosts no longer wait for donors that they have not heard of.");
   if (!missed.empty()) complain("not told: " + some_of(missed));
@@ -180,6 +181,7 @@ Result<int> forget(const Invocation& call) {
     return forget_unknown_donors(call.settings, *fleet, survey);
   std::vector<Node> nodes = survey.hosts;
   nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
+  FARFENCE_TRY(fleet->check_operator(nodes));
   const auto found = find_node(nodes, call.settings.get("NODE"), "host or donor");
   FARFENCE_TRY(found);
   const Node& node = **found;

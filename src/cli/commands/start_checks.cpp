@@ -2,6 +2,7 @@
 
 #include <pwd.h>
 
+#include "admin/operators.h"
 #include "base/directories.h"
 #include "cli/machine.h"
 #include "crypto/key_file.h"
@@ -28,6 +29,8 @@ Result<> prepare_node(const Settings& settings, NodeOptions& options) {
         "key-file", key.error() + "; copy the fleet's key there, or make the first with `farfence keygen`");
   }
   options.cluster_key = *key;
+  // A start goes on in spite of this, since it stops only operators' commands.
+  if (settings.flag("check-config")) FARFENCE_TRY(admin::read_operators(options.operators_file));
   return of_option(settings, "listen", net::UdpSocket::bind({options.listen.ip, 0}));
 }
 

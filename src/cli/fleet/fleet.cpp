@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/operators.h"
 #include "cli/commands/commands.h"
+#include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
 #include "net/address.h"
 
@@ -65,9 +67,14 @@ Result<Fleet> Fleet::open(const Settings& settings) {
   if (!key) return fail("{}; this command needs the cluster key, so run it as the key's owner", key.error());
   const bool all_loopback = std::ranges::all_of(
       seeds.names, [](const net::SeedName& seed) { return seed.address && is_loopback(*seed.address); });
-  auto client = admin::Client::create(*key, all_loopback ? net::kLoopbackIp : 0);
+  const auto operator_key = read_key_file(local && !settings.has("operator-key")
+                                              ? local->operator_key_path()
+                                              : beside_cluster_key(settings, "operator-key", "operator.key"));
+  auto client = admin::Client::create(*key, all_loopback ? net::kLoopbackIp : 0,
+                                      operator_key.value_or(random_value<Key>()));
   FARFENCE_TRY(client);
-  return Fleet(std::move(*client), seeds, std::move(local));
+  return Fleet(std::move(*client), seeds, std::move(local),
+               operator_key.map(public_key_of).map(admin::public_key_text));
 }
 
 Survey Fleet::first_nodes() {
@@ -155,7 +162,25 @@ void Fleet::ask_status(const std::vector<Node*>& nodes) {
   }
 }
 
+Result<> Fleet::check_operator(const std::vector<Node>& nodes) const {
+  if (!public_key_) {
+    return fail("{}; this command needs an operator's key, which `farfence keygen --operator` makes",
+                public_key_.error());
+  }
+  std::vector<std::string> refusing;
+  for (const Node& node : nodes) {
+    const Json& listed = list_of(node, "operators");
+    if (!node.status || std::find(listed.begin(), listed.end(), *public_key_) != listed.end()) continue;
+    const std::string cause = node.status->value("operators_error", "");
+    refusing.push_back(cause.empty() ? node.name : fmt::format("{} ({})", node.name, cause));
+  }
+  if (refusing.empty()) return {};
+  return fail("this operator's key is not in the operators-file of {}; add the line {}", some_of(refusing),
+              *public_key_);
+}
+
 Result<Json> Fleet::ask(const Node& node, const Json& request, Duration longest) {
+  if (!admin::is_query(request)) FARFENCE_TRY(check_operator({node}));
   return client_.ask(node.address, request, admin::Client::kPatience, longest)
       .map_error([&](const std::string& cause) { return node.name + ": " + cause; });
 }

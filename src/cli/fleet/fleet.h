@@ -29,6 +29,9 @@ class Fleet {
   // Asks these nodes again.
   void refresh(std::vector<Node>& nodes);
 
+  // Whether all that answered would obey this operator. A command that tells several asks this before it
+  // changes anything.
+  [[nodiscard]] Result<> check_operator(const std::vector<Node>& nodes) const;
   Result<Json> ask(const Node& node, const Json& request, Duration longest = admin::Client::kLongestCommand);
   // Sends a command to those of `nodes` that answered. Returns the names of all that did not carry it out.
   std::vector<std::string> tell_all(const std::vector<Node>& nodes, const Json& request);
@@ -37,8 +40,11 @@ class Fleet {
   Result<> retire(const Node& node);
 
  private:
-  Fleet(admin::Client client, Seeds seeds, std::optional<LocalCluster> local)
-      : client_(std::move(client)), seeds_(std::move(seeds)), local_(std::move(local)) {}
+  Fleet(admin::Client client, Seeds seeds, std::optional<LocalCluster> local, Result<std::string> public_key)
+      : client_(std::move(client)),
+        seeds_(std::move(seeds)),
+        local_(std::move(local)),
+        public_key_(std::move(public_key)) {}
 
   Survey first_nodes();
   void ask_status(const std::vector<Node*>& nodes);
@@ -46,6 +52,7 @@ class Fleet {
   admin::Client client_;
   Seeds seeds_;
   std::optional<LocalCluster> local_;
+  Result<std::string> public_key_;  // The operator's.
 };
 
 }  // namespace farfence::cli

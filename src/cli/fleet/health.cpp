@@ -255,6 +255,31 @@ void check_names(const Survey& survey, Problems& problems) {
                       "Give each its own `name`, and restart it."});
 }
 
+void check_operators(const Survey& survey, Problems& problems) {
+  std::map<Json, std::vector<std::string>> by_list;
+  std::vector<std::string> behind;
+  for (const std::vector<Node>* nodes : {&survey.hosts, &survey.donors}) {
+    for (const Node& node : *nodes) {
+      if (!node.status) continue;
+      if (const std::string cause = node.status->value("operators_error", ""); cause.empty()) {
+        by_list[list_of(node, "operators")].push_back(node.name);
+      } else {
+        behind.push_back(fmt::format("{} ({})", node.name, cause));
+      }
+    }
+  }
+  const auto commonest =
+      std::ranges::max_element(by_list, {}, [](const auto& entry) { return entry.second.size(); });
+  for (const auto& [list, names] : by_list) {
+    if (list != commonest->first) behind.insert(behind.end(), names.begin(), names.end());
+  }
+  if (behind.empty()) return;
+  problems.push_back(
+      {"OPERATORS_DIFFER", "warn", "these list other operators than most nodes do: " + some_of(behind),
+       "They refuse an operator whom the others obey, or obey one whom the others have revoked.",
+       "Give every node the same `operators-file`. No restart is needed."});
+}
+
 // Hosts know a donor by its store, and take a second one for another address of the first.
 void check_stores(const Survey& survey, Problems& problems) {
   std::map<std::string, std::set<std::string>> names;
@@ -325,6 +350,7 @@ Problems problems_in(const Survey& survey) {
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);
+  check_operators(survey, problems);
   check_stores(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;

@@ -9,7 +9,7 @@
 #include <fstream>
 #include <utility>
 
-#include "admin/protocol.h"
+#include "admin/operators.h"
 #include "channel/attach.h"
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
@@ -110,6 +110,12 @@ Result<> LocalCluster::prepare() {
     std::error_code ignored;  // The link is a convenience, and the name may be the user's.
     fs::create_directory_symlink(runtime_dir, dir / "run", ignored);
   }
+  if (!fs::exists(operator_key_path())) {
+    const auto line = admin::create_operator_key(operator_key_path());
+    FARFENCE_TRY(line);
+    if (!(std::ofstream(operators_path(), std::ios::app) << *line << std::endl))
+      return fail_errno("cannot write {}", operators_path().string());
+  }
   if (fs::exists(key_path())) return {};
   FARFENCE_TRY(create_key_file(key_path()));
   made_key = true;
@@ -147,8 +153,11 @@ LocalNode* LocalCluster::node_at(Address address) {
 }
 
 std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const {
-  std::vector<std::string> words{node.role, "--config=/dev/null", "--name=" + node.name,
+  std::vector<std::string> words{node.role,
+                                 "--config=/dev/null",
+                                 "--name=" + node.name,
                                  "--key-file=" + key_path().string(),
+                                 "--operators-file=" + operators_path().string(),
                                  "--listen=" + net::to_string(node.address)};
   if (node.is_host()) {
     words.push_back("--socket=" + runtime_path(node, ".sock").string());

@@ -1,7 +1,8 @@
 // A cluster on one machine, as `farfence up` records it in its directory.
 //
 //   DIR/cluster.json, cluster.key, NAME.log, NAME.identity outlast a reboot
-//   DIR/run -> /dev/shm/farfence-XXXXXX                    sockets, locks, page tables and stores
+//   DIR/run -> /dev/shm/farfence-XXXXXX                    sockets, locks, page tables, stores and
+//                                                          the operator's key
 #pragma once
 
 #include <filesystem>
@@ -38,7 +39,7 @@ struct LocalCluster {
   static Result<LocalCluster> load_running(const std::filesystem::path& dir);
   [[nodiscard]] Result<> save() const;
 
-  // Makes the runtime directory and the key, unless they are there.
+  // Makes the runtime directory and the keys, unless they are there.
   Result<> prepare();
   // Removes what prepare made and the nodes kept. Logs, settings and the list of nodes stay. No node
   // may be running.
@@ -54,6 +55,8 @@ struct LocalCluster {
 
   [[nodiscard]] std::filesystem::path record_path() const { return dir / "cluster.json"; }
   [[nodiscard]] std::filesystem::path key_path() const { return dir / "cluster.key"; }
+  [[nodiscard]] std::filesystem::path operator_key_path() const { return runtime_dir / "operator.key"; }
+  [[nodiscard]] std::filesystem::path operators_path() const { return runtime_dir / "operators"; }
   [[nodiscard]] std::filesystem::path log_path(const LocalNode& node) const {
     return dir / (node.name + ".log");
   }

@@ -60,6 +60,7 @@ Result<NodeOptions> node_from(const Settings& settings) {
   node.listen = *listen;
   node.seeds = seeds.addresses;
   node.seed_names = seeds.names;
+  node.operators_file = beside_cluster_key(settings, "operators-file", "operators");
   if (settings.has("link")) node.link_bits_per_second = settings.get<uint64_t>("link");
   node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
   return node;
@@ -111,9 +112,18 @@ Seeds resolve_seeds(const Settings& settings) {
   return seeds;
 }
 
+std::filesystem::path beside_cluster_key(const Settings& settings, std::string_view name, const char* file) {
+  if (settings.has(name)) return std::filesystem::absolute(settings.get(name));
+  return std::filesystem::absolute(settings.get("key-file")).replace_filename(file);
+}
+
 Options fleet_options() {
   return {
       {"key-file", Type::path, "The cluster key", "/etc/farfence/cluster.key"},
+      {"operator-key", Type::path,
+       "Lets a command change the fleet (default: operator.key, beside the cluster key)"},
+      {"operators-file", Type::path,
+       "The public keys that a node obeys (default: operators, beside the cluster key)"},
       {"seeds", Type::address, "Some donors, through which the rest are found", "", Form::list},
   };
 }

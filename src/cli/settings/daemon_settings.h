@@ -20,6 +20,9 @@ struct Seeds {
 // Complains of each name that does not resolve, and goes on: one seed is enough.
 Seeds resolve_seeds(const Settings& settings);
 
+// The path that the option names, or else `file` in the cluster key's directory.
+std::filesystem::path beside_cluster_key(const Settings& settings, std::string_view name, const char* file);
+
 // These touch neither the machine nor the key file, and leave the cluster key and the reservations' users
 // unset.
 Result<host::HostOptions> host_from(const Settings& settings);

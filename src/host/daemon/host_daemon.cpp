@@ -102,10 +102,10 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   }));
 
   WaitWatch waits(processes, socket->get());
-  const auto operators =
-      admin::Service::start({.cluster_key = options.cluster_key, .address = options.listen},
-                            Commands(options, public_key_of(state.identity_key()), fleet, cache, runs,
-                                     admission, processes, caller, waits));
+  const auto operators = admin::Service::start(
+      {.cluster_key = options.cluster_key, .address = options.listen}, options.operators_file,
+      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, admission, processes, caller,
+               waits));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);

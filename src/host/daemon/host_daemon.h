@@ -18,6 +18,7 @@ struct HostOptions {
   Address listen;  // For operators' queries. Requests to donors leave from the same IP address.
   std::vector<Address> seeds;
   std::vector<net::SeedName> seed_names;
+  std::filesystem::path operators_file;
   std::filesystem::path socket_path;
   std::filesystem::path identity_dir;  // Survives a reboot.
   std::filesystem::path state_dir;     // On tmpfs: survives the daemon, but not a reboot.

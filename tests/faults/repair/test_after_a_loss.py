@@ -3,8 +3,6 @@
 import signal
 import sys
 
-import pytest
-
 from local_cluster import BUILD, ROOT, farfence, flags, wait_until
 from record import PATIENCE
 from runs import ask, next_line
@@ -62,7 +60,6 @@ def test_a_verdict_waits_for_an_address_that_a_donor_has_left_only_until_it_is_f
     rig.await_problem("PAGES_LOST")
 
 
-@pytest.mark.known_bug("any-node-can-forget", shows="another node's key has freed")
 def test_the_key_that_every_node_has_frees_no_hosts_pages(make_rig):
     rig = make_rig(donors=2)
     rig.recorder()
@@ -70,5 +67,9 @@ def test_the_key_that_every_node_has_frees_no_hosts_pages(make_rig):
     rig.restart(*rig.donors)
     wait_until(lambda: all(rig.node(donor).get("hosts") for donor in rig.donors), PATIENCE)
     donors_own = flags(config="/dev/null", key_file=rig.dir / "key", seeds=rig.address("donor0"))
-    farfence("forget", *donors_own, "host0", "--force", check=False)
+    (rig.dir / "operator.key").unlink()
+    farfence("keygen", "--operator", rig.dir / "unlisted.key")
+    for key in ("operator.key", "key", "unlisted.key"):
+        refusal = farfence("forget", *donors_own, f"--operator-key={rig.dir / key}", "host0", "--force", check=False)
+        assert refusal.returncode == 1 and "operator's key" in refusal.stderr
     assert count_copies(rig), "another node's key has freed a living program's pages"
