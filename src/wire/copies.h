@@ -1,0 +1,69 @@
+// How copies are granted, listed and freed.
+//
+// A *copy* is one donor's replica of one extent. Its host names it, and never uses a name twice, so a late
+// request cannot hit a newer copy. A donor keeps the copies of each host apart, by CallerId.
+//
+// All copies of one extent bear the same *ticket*. It lets donors find each other's, and read them.
+// A *rescue* is a copy that a donor made, and named, because the host did not.
+#pragma once
+
+#include <array>
+
+#include "base/geometry.h"
+#include "base/time.h"
+#include "wire/header.h"
+
+namespace farfence::wire {
+
+using CopyId = uint64_t;
+
+inline constexpr CopyId kFirstRescue = CopyId{1} << 47;  // Rescues' ids are below twice this.
+constexpr bool is_rescue(CopyId copy) { return copy >= kFirstRescue; }
+
+// A process's first ticket is a multiple of kTicketsOfProcess. A store may also hold odd tickets, which
+// releases before 0.4.0 gave to many extents at once.
+inline constexpr uint64_t kTicketStep = 2;
+inline constexpr uint64_t kTicketsOfProcess = kTicketStep * kArenaExtents;
+constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
+  return first_ticket + kTicketStep * extent;
+}
+constexpr bool names_one_extent(uint64_t ticket) { return ticket % kTicketStep == 0; }
+
+inline constexpr uint32_t kFullCeiling = 1'000'000;
+inline constexpr size_t kMaxCopiesPerMessage = 1024;
+
+struct Grant {
+  uint64_t ticket = 0;              // The process's first. Never zero.
+  uint32_t ceiling_millionths = 0;  // Refuse a copy that would commit more than this part of the capacity.
+  // Nonzero if the host has heard that this donor drains. If it does, it puts off the grants of other hosts.
+  uint32_t knows_of_drain = 0;
+};
+
+// Granting a copy that exists changes nothing, and is ok.
+struct GrantItem {
+  CopyId copy = 0;
+  CopyId clone_of = 0;  // If not zero, the new copy starts as a snapshot of this one.
+  Extent tag = 0;       // Decides the copy's ticket, and is echoed.
+  Status status = Status::ok;
+  std::array<uint8_t, 3> unused{};
+};
+
+// The host may be paused, or its machine suspended, between its decision and the sending.
+struct FreeItem {
+  CopyId copy = 0;
+  Instant deadline = kNever;  // By the donor's clock. After it the copy stays.
+};
+
+struct List {
+  CopyId after = 0;  // A reply that is not full is the last.
+};
+
+inline constexpr size_t kMaxTicketsPerMessage = 256;  // Also the holdings in a full reply to list.
+
+struct Holding {
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  uint64_t digest = 0;  // Of its pages' versions. Zero if it has no page.
+};
+
+}  // namespace farfence::wire

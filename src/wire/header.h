@@ -1,0 +1,58 @@
+// What starts every message. The comments on Kind say which parts follow, in a request and in its reply.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace farfence::wire {
+
+enum class Kind : uint8_t {
+  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorSize[count or 0]
+  grant,          // Grant, GrantItem[count]    -> GrantItem[count]
+  free,           // FreeItem[count]            -> nothing
+  list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.
+  read,           // Read, PageItem[count]      -> PageItem[count], a SealedPage for each that is ok
+  write,          // PageItem[count], SealedPage[count] -> PageItem[count]
+  sync,           // Sync                       -> SyncResult
+  admin,          // An operator's query or command; see src/admin.
+  survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
+  offer,          // Absentee, Offer            -> OfferAnswer
+  trial,          // Any part of kTrialLoad     -> the same
+  farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
+};
+
+enum class Status : uint8_t {
+  ok = 0,
+  malformed,
+  not_joined,     // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
+  no_room,        // grant: over the ceiling, or draining. write, trial: the store's tmpfs is full.
+  no_such_copy,   // Also for another host's copy.
+  no_such_page,   // read: the copy has no intact page of that version or later.
+  bad_checksum,   // write
+  working,        // sync, grant: under way or put off. Ask again, with the same id.
+  other_boot,     // heartbeat: the donor knows the host by another boot, whose id follows the header.
+  other_home,     // heartbeat: a host on another machine, or at another address, is using this identity.
+  drain_unheard,  // grant: put off until the host has heard that the donor drains.
+};
+
+constexpr std::string_view why_host_is_refused(Status status) {
+  if (status == Status::other_home)
+    return "a host at another address, or on another machine, has its identity";
+  if (status == Status::no_room) return "the donor has too many hosts; forget those that are gone";
+  return "a later daemon has started from the same state";
+}
+
+struct Header {
+  Kind kind{};
+  Status status = Status::ok;  // Replies only. As a rule, nothing follows unless it is ok.
+  uint16_t count = 0;
+  // Replies only: the rate, in KiB/s, at which this caller may move bulk pages in the request's direction.
+  uint32_t credit_kib_per_s = 0;
+  uint64_t id = 0;  // Chosen by the caller, and echoed.
+  // Requests: the host daemon's incarnation, which rises with every start of one boot.
+  // Replies: the donor's generation, which changes whenever it may have lost a page that it acknowledged
+  // (every start, and every damaged page found). It is read before the request is carried out.
+  uint64_t stamp = 0;
+};
+
+}  // namespace farfence::wire

@@ -1,0 +1,43 @@
+// How donors look after the copies of a host that does not.
+#pragma once
+
+#include "base/text.h"
+#include "wire/pages.h"
+
+namespace farfence::wire {
+
+struct Absentee {
+  CallerId id{};
+  Name name;
+  uint64_t boot = 0;
+  uint32_t home = 0;
+  uint32_t needs_format_1 = 0;  // Not zero if its release can read no other store.
+};
+
+// As one donor sees it. Where donors differ, the later of these counts.
+enum class HostState : uint32_t { unknown, stalled, coping };
+
+struct Surveyed {
+  Name failure_domain;
+  uint32_t room_extents = 0;  // For rescues.
+  HostState host{};
+  uint64_t pages_pulled = 0;  // From anyone, since the donor started.
+};
+
+// A donor shows another the pages of one of its copies.
+struct Offer {
+  Address listens_at;
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  uint64_t wants_rescue = 0;  // Otherwise they are only for the copies that the other has.
+  std::array<Version, kExtentPages> versions{};
+};
+
+struct OfferAnswer {
+  CallerId owner{};
+  CopyId copy = 0;       // That was offered.
+  PageBits lacking{};    // No copy here has that version, or a later one.
+  uint64_t pulling = 0;  // One if it has a place for some of those, and no reason to expect failure.
+};
+
+}  // namespace farfence::wire

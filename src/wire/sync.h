@@ -1,0 +1,50 @@
+// How a copy is filled from others, or audited.
+#pragma once
+
+#include "wire/pages.h"
+
+namespace farfence::wire {
+
+inline constexpr size_t kMaxSources = 3;
+
+struct SyncSource {
+  Address address;
+  CopyId copy = 0;          // Zero: no source.
+  uint64_t generation = 0;  // Of its donor. Another may answer at that address, and cannot deny a page.
+};
+
+// A donor serves syncs in this order.
+enum class SyncRank : uint32_t {
+  awaited,  // By a read.
+  repair,
+  rescue,  // A donor's own.
+  move,    // The extent has two complete copies meanwhile.
+};
+inline constexpr size_t kSyncRanks = 4;
+
+// Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
+// from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once,
+// and sends the result by itself when it is done.
+struct Sync {
+  CopyId copy = 0;
+  uint64_t ticket = 0;
+  SyncRank rank = SyncRank::repair;  // A repeat may change it.
+  uint32_t unused = 0;
+  std::array<SyncSource, kMaxSources> sources{};
+  Version last_version = 0;  // The host's, when it noted `wanted`. Zero in a donor's own sync.
+  std::array<Version, kExtentPages> wanted{};
+
+  // Such a page is later than the one wanted, but was not written here since. It is another copy's, as a
+  // backup of a store in use can have it.
+  [[nodiscard]] bool is_foreign(uint32_t offset, Version held) const {
+    return wanted[offset] != 0 && held > wanted[offset] && held <= last_version;
+  }
+};
+
+struct SyncResult {
+  PageBits lacking{};
+  // One if every source said of every lacking page that it does not have it. Silence is no such answer.
+  uint64_t conclusive = 0;
+};
+
+}  // namespace farfence::wire
