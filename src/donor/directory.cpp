@@ -33,7 +33,14 @@ void Directory::add_seed(Address address) {
 
 Directory::Listing Directory::listing(uint64_t known_digest) const {
   const std::lock_guard lock(mutex_);
-  return known_digest == listing_.digest ? Listing{.digest = known_digest} : listing_;
+  // A page's digest is the list's, plus the number of donors up to the page's end.
+  const size_t total = listing_.addresses.size();
+  const size_t first = known_digest - listing_.digest <= total ? known_digest - listing_.digest : 0;
+  const size_t end = std::min(first + wire::kMaxDonorsPerMessage, total);
+  return {listing_.digest + end,
+          {listing_.addresses.begin() + first, listing_.addresses.begin() + end},
+          {listing_.sizes.begin() + first, listing_.sizes.begin() + end},
+          end != total};
 }
 
 std::vector<Directory::Entry> Directory::entries() const {
@@ -129,7 +136,7 @@ Instant Directory::next_due() const {
 }
 
 Directory::Peer* Directory::find_or_add(Address address) {
-  const bool reachable = address.ip != 0 && address.port != 0 && address.port <= UINT16_MAX;
+  const bool reachable = !address.ip.is_any() && address.port != 0 && address.port <= UINT16_MAX;
   if (!reachable || address == self_ || (peers_.size() >= kMaxDonors && !peers_.contains(address))) {
     return nullptr;
   }
@@ -154,17 +161,15 @@ void Directory::list(Peer& peer) {
 void Directory::update_listing() {
   auto& addresses = listing_.addresses;
   addresses.clear();
-  if (self_.ip != 0) addresses.push_back(self_);
+  if (!self_.ip.is_any()) addresses.push_back(self_);
   for (const auto& [address, peer] : peers_) {
     if (peer.listed) addresses.push_back(address);
   }
   std::ranges::sort(addresses);
   auto& sizes = listing_.sizes;
   sizes.clear();
-  if (addresses.size() <= wire::kMaxSizesListed) {
-    for (const Address address : addresses)
-      sizes.push_back(address == self_ ? wire::DonorSize() : peers_.at(address).size);
-  }
+  for (const Address address : addresses)
+    sizes.push_back(address == self_ ? wire::DonorSize() : peers_.at(address).size);
   uint64_t seed = XXH3_64bits(sizes.data(), std::span(sizes).size_bytes());
   // So that hosts look again at an address that has another store.
   for (const auto& [address, peer] : peers_) seed += peer.listed ? peer.identity : 0;

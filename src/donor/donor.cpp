@@ -50,7 +50,7 @@ class Donor::Exchange {
 
   // The caller's, given where it says that it listens. That may be on all its interfaces.
   [[nodiscard]] Address address_of(Address listens_at) const {
-    if (listens_at.ip == 0) listens_at.ip = request.path.to.ip;
+    if (listens_at.ip.is_any()) listens_at.ip = request.path.to.ip;
     return listens_at;
   }
 
@@ -166,6 +166,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .capacity_extents = store_.capacity_extents(),
                              .configured_extents = store_.configured_extents(),
                              .crowded_out_extents = store_.crowded_out_extents(),
+                             .lists_more = listing.more ? 1U : 0U,
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
                              .draining = store_.draining() ? 1U : 0U,

@@ -1,8 +1,12 @@
 #include "net/address.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include <charconv>
+#include <cstring>
+
+#include "net/socket_address.h"
 
 namespace farfence::net {
 
@@ -33,15 +37,21 @@ Result<Address> parse_address(std::string_view text) {
   if (const int code = getaddrinfo(host.c_str(), nullptr, &wanted, &found); code != 0) {
     return fail("cannot find an IPv4 address for {:?}: {}", host, gai_strerror(code));
   }
-  const uint32_t ip = from_sockaddr(*reinterpret_cast<const sockaddr_in*>(found->ai_addr)).ip;
+  SocketAddress name;
+  std::memcpy(name.get(), found->ai_addr, found->ai_addrlen);
   freeaddrinfo(found);
-  return Address{ip, port};
+  return Address{name.address().ip, port};
+}
+
+std::string to_string(Ip ip) {
+  const in6_addr bytes = to_in6(ip);
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  return inet_ntop(family_of(ip), &bytes.s6_addr[ip.is_v4() ? 12 : 0], text.data(), text.size());
 }
 
 std::string to_string(Address address) {
-  const uint32_t ip = address.ip;
-  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, (ip >> 16) & 0xff, (ip >> 8) & 0xff, ip & 0xff,
-                     address.port);
+  return address.ip.is_v4() ? fmt::format("{}:{}", to_string(address.ip), address.port)
+                            : fmt::format("[{}]:{}", to_string(address.ip), address.port);
 }
 
 std::string identity_of(const CallerId& caller) {

@@ -53,7 +53,7 @@ struct Route {
 // What a port inherits from the last one that had its index: the lanes' counters must go on rising.
 struct Seat {
   uint32_t index = 0;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Route>> by_address;
+  absl::flat_hash_map<Address, std::unique_ptr<Route>> by_address;
   absl::flat_hash_map<uint64_t, Route*> by_session;
 };
 
@@ -104,7 +104,7 @@ class UdpCaller final : public Caller {
 
  private:
   const CallerKeys keys_;
-  const uint32_t bind_ip_;
+  const Ip bind_ip_;
   const std::shared_ptr<InjectedLink> link_;
   const std::shared_ptr<LinkGauge> gauge_;
   mutable std::mutex mutex_;
@@ -157,7 +157,7 @@ class UdpCallerPort final : public CallerPort, Gate {
 
  private:
   Route& route_to(Address listener) {
-    auto& route = seat_.by_address[uint64_t{listener.ip} << 32 | listener.port];
+    auto& route = seat_.by_address[listener];
     if (!route) route = std::make_unique<Route>(listener, caller_.peer_at(listener));
     return *route;
   }

@@ -44,7 +44,7 @@ class Caller {
   struct Options {
     Key cluster_key{};
     Key identity_key{};  // Private. Listeners see its public half as the CallerId.
-    uint32_t bind_ip = 0;
+    Ip bind_ip = 0;
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
   };

@@ -28,7 +28,7 @@ uint64_t ListenerSession::next_reply_counter(uint16_t lane) {
 SessionTable::SessionTable(const Key& cluster_key, uint32_t bulk_port)
     : cluster_key_(cluster_key), public_key_(public_key_of(private_key_)), bulk_port_(bulk_port) {}
 
-HandshakeDatagram SessionTable::answer(const Piece& piece, uint32_t from_ip, Instant now) {
+HandshakeDatagram SessionTable::answer(const Piece& piece, Ip from_ip, Instant now) {
   const uint64_t token = piece.envelope.token;
   const std::optional<Handshake> body = verify_handshake(cluster_key_, piece);
   if (!body) return refusal(Purpose::wrong_key, token);
@@ -42,7 +42,7 @@ std::shared_ptr<ListenerSession> SessionTable::find(uint64_t id) const {
   return found == sessions_.end() ? nullptr : found->second;
 }
 
-HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, uint32_t ip,
+HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, Ip ip,
                                          Instant now) const {
   const auto known = find(hello.session);
   const bool still_good = known && known->ip == ip && known->caller == hello.caller;
@@ -55,7 +55,7 @@ HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello,
   return sign_handshake(cluster_key_, Purpose::challenge, token, challenge);
 }
 
-HandshakeDatagram SessionTable::on_proof(uint64_t token, Handshake proof, uint32_t ip, Instant now) {
+HandshakeDatagram SessionTable::on_proof(uint64_t token, Handshake proof, Ip ip, Instant now) {
   if (!same_tag(proof.cookie, cookie_for(token, proof, ip)) ||
       now - Instant(Duration(proof.issued_ns)) > kChallengeLife) {
     return refusal(Purpose::unknown_session, token);
@@ -71,7 +71,7 @@ HandshakeDatagram SessionTable::on_proof(uint64_t token, Handshake proof, uint32
   return sign_handshake(cluster_key_, Purpose::welcome, token, proof);
 }
 
-Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, uint32_t ip) const {
+Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, Ip ip) const {
   challenge.cookie = challenge.confirmation = {};
   return derive_tag(cookie_key_, "cookie", {bytes_of(token), bytes_of(challenge), bytes_of(ip)});
 }

@@ -17,7 +17,7 @@ namespace farfence::net {
 
 class ListenerSession : public Session {
  public:
-  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, uint32_t callers_ip)
+  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, Ip callers_ip)
       : Session(proof.session, secrets.from_listener, secrets.from_caller),
         caller(proof.caller),
         ip(callers_ip),
@@ -30,7 +30,7 @@ class ListenerSession : public Session {
   bool take_used() { return used_.exchange(false); }
 
   const CallerId caller;
-  const uint32_t ip;
+  const Ip ip;
   const Tag welcome;
   PathRate path_rate;
 
@@ -61,17 +61,17 @@ class SessionTable {
   SessionTable(const Key& cluster_key, uint32_t bulk_port);
 
   // Answers a hello or a proof. The answer is no longer than the question.
-  HandshakeDatagram answer(const Piece& piece, uint32_t from_ip, Instant now);
+  HandshakeDatagram answer(const Piece& piece, Ip from_ip, Instant now);
 
   [[nodiscard]] std::shared_ptr<ListenerSession> find(uint64_t id) const;
   // Changes when sessions end, so that those who keep them let go.
   [[nodiscard]] uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
 
  private:
-  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, uint32_t ip,
+  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, Ip ip,
                                            Instant now) const;
-  HandshakeDatagram on_proof(uint64_t token, Handshake proof, uint32_t ip, Instant now);
-  [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, uint32_t ip) const;
+  HandshakeDatagram on_proof(uint64_t token, Handshake proof, Ip ip, Instant now);
+  [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, Ip ip) const;
   // Returns the session that has this id from now on, or null if there is no room.
   std::shared_ptr<ListenerSession> insert(const std::shared_ptr<ListenerSession>& session, Instant now);
 

@@ -17,6 +17,7 @@
 #include "net/address.h"
 #include "net/buffer.h"
 #include "net/listener.h"
+#include "net/socket_address.h"
 #include "net/udp_socket.h"
 
 namespace farfence::net {
@@ -49,7 +50,7 @@ struct Question {
 struct Setup {
   int caller_cpu = 0;
   int server_cpu = 0;
-  uint32_t server_ip = kLoopbackIp;
+  Ip server_ip = kLoopbackIp;
   Fd server_namespace;
 
   void enter_servers_namespace() const {
@@ -148,9 +149,9 @@ class BareTcp final : public Rival {
   explicit BareTcp(const Setup& setup) {
     Fd listener;
     setup.on_servers_side([&] { listener = Fd(socket(AF_INET, SOCK_STREAM, 0)); });
-    sockaddr_in name = to_sockaddr({setup.server_ip, 0});
-    auto* generic = reinterpret_cast<sockaddr*>(&name);
-    socklen_t size = sizeof name;
+    SocketAddress name({setup.server_ip, 0});
+    sockaddr* generic = name.get();
+    socklen_t size = SocketAddress::kSize;
     FARFENCE_CHECK(bind(listener.get(), generic, size) == 0 && listen(listener.get(), 1) == 0);
     FARFENCE_CHECK(getsockname(listener.get(), generic, &size) == 0 &&
                    connect(caller_.fd.get(), generic, size) == 0);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "net/address.h"
+#include "net/socket_address.h"
 
 namespace farfence::net {
 namespace {
@@ -37,20 +38,20 @@ UdpSocket::Sent outcome(ssize_t sent) {
   return errno == EMSGSIZE || errno == EINVAL ? too_large : yes;
 }
 
-UdpSocket::Sent send_joined(int fd, const sockaddr_in& name, std::span<const iovec> parts) {
+UdpSocket::Sent send_joined(int fd, const SocketAddress& name, std::span<const iovec> parts) {
   std::array<std::byte, kJoinedBytes> joined;
   size_t size = 0;
   for (const iovec& part : parts) {
     std::memcpy(joined.data() + size, part.iov_base, part.iov_len);
     size += part.iov_len;
   }
-  return outcome(sendto(fd, joined.data(), size, 0, reinterpret_cast<const sockaddr*>(&name), sizeof name));
+  return outcome(sendto(fd, joined.data(), size, 0, name.get(), SocketAddress::kSize));
 }
 
-ssize_t receive_timed(int fd, std::span<std::byte> buffer, sockaddr_in& name, Instant& arrived) {
+ssize_t receive_timed(int fd, std::span<std::byte> buffer, SocketAddress& name, Instant& arrived) {
   iovec part{buffer.data(), buffer.size()};
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
-  msghdr message{&name, sizeof name, &part, 1, control.data(), control.size()};
+  msghdr message{name.get(), SocketAddress::kSize, &part, 1, control.data(), control.size()};
   const ssize_t received = recvmsg(fd, &message, 0);
   if (received <= 0) return received;
   arrived = clock_now();
@@ -66,9 +67,9 @@ ssize_t receive_timed(int fd, std::span<std::byte> buffer, sockaddr_in& name, In
 }
 
 Fd open_bound(Address address) {
-  Fd fd(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in name = to_sockaddr(address);
-  if (fd && bind(fd.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0) return fd;
+  Fd fd(socket(family_of(address.ip), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const SocketAddress name(address);
+  if (fd && bind(fd.get(), name.get(), SocketAddress::kSize) == 0) return fd;
   return {};
 }
 
@@ -77,14 +78,14 @@ Fd open_bound(Address address) {
 Result<UdpSocket> UdpSocket::bind(Address address) {
   Fd fd = open_bound(address);
   if (!fd) return fail_errno("cannot open a UDP socket at {}", address);
-  sockaddr_in name{};
-  socklen_t size = sizeof name;
+  SocketAddress name;
+  socklen_t size = SocketAddress::kSize;
   if (!enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) || !enlarge_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) ||
       !set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) || !set_option(fd, SOL_UDP, UDP_GRO, 1) ||
-      getsockname(fd.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0) {
+      getsockname(fd.get(), name.get(), &size) != 0) {
     return fail_errno("cannot set up the UDP socket at {}", address);
   }
-  return UdpSocket(std::move(fd), from_sockaddr(name));
+  return UdpSocket(std::move(fd), name.address());
 }
 
 void UdpSocket::change_port() {
@@ -94,7 +95,7 @@ void UdpSocket::change_port() {
   notes_arrivals_ = false;
 }
 
-Address UdpSocket::self() const { return {address_.ip != 0 ? address_.ip : kLoopbackIp, address_.port}; }
+Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : address_.ip, address_.port}; }
 
 void UdpSocket::set_class(Traffic traffic) const {
   FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_PRIORITY,
@@ -106,25 +107,25 @@ void UdpSocket::note_arrivals() {
 }
 
 std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from, Instant* arrived) const {
-  sockaddr_in name{};
-  socklen_t size = sizeof name;
+  SocketAddress name;
+  socklen_t size = SocketAddress::kSize;
   const ssize_t received =
       notes_arrivals_ && arrived != nullptr
           ? receive_timed(fd(), buffer, name, *arrived)
-          : recvfrom(fd(), buffer.data(), buffer.size(), 0, reinterpret_cast<sockaddr*>(&name), &size);
+          : recvfrom(fd(), buffer.data(), buffer.size(), 0, name.get(), &size);
   if (received <= 0) return {};
-  from = from_sockaddr(name);
+  from = name.address();
   return buffer.first(received);
 }
 
 UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
-  sockaddr_in name = to_sockaddr(to);
+  SocketAddress name(to);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
   if (segment_bytes == 0 && size <= kJoinedBytes) return send_joined(fd(), name, parts);
 
   msghdr message{
-      .msg_name = &name, .msg_namelen = sizeof name, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
+      .msg_name = name.get(), .msg_namelen = SocketAddress::kSize, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof segment_bytes)> control{};
   if (segment_bytes != 0) {
     message.msg_control = control.data();
@@ -138,16 +139,16 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
 }
 
 void UdpSocket::send(Address to, Bytes datagram) const {
-  const sockaddr_in name = to_sockaddr(to);
-  sendto(fd(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&name), sizeof name);
+  const SocketAddress name(to);
+  sendto(fd(), datagram.data(), datagram.size(), 0, name.get(), SocketAddress::kSize);
 }
 
 std::optional<uint32_t> UdpSocket::largest_datagram_to(Address to) const {
   const Fd probe = open_bound({address_.ip, 0});
-  const sockaddr_in name = to_sockaddr(to);
+  const SocketAddress name(to);
   uint32_t mtu = 0;
   socklen_t size = sizeof mtu;
-  if (!probe || connect(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0 ||
+  if (!probe || connect(probe.get(), name.get(), SocketAddress::kSize) != 0 ||
       getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
     return std::nullopt;
   }

@@ -7,7 +7,7 @@
 namespace farfence::wire {
 
 enum class Kind : uint8_t {
-  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorSize[count or 0]
+  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorSize[count]
   grant,          // Grant, GrantItem[count]    -> GrantItem[count]
   free,           // FreeItem[count]            -> nothing
   list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.

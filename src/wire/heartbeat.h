@@ -49,7 +49,7 @@ struct DonorInfo {
   uint32_t capacity_extents = 0;  // Below what was configured while the donor is short of memory.
   uint32_t configured_extents = 0;
   uint32_t crowded_out_extents = 0;  // What it would lend besides, if other programs did not have the memory.
-  uint32_t unused = 0;
+  uint32_t lists_more = 0;  // Not zero if its list of donors goes on after this reply.
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;
@@ -74,8 +74,8 @@ struct DonorSize {
 
   bool operator==(const DonorSize&) const = default;
 };
-// A longer list of donors has no sizes. They might not fit, and one donor hardly moves such a fleet's
-// ceiling.
-inline constexpr size_t kMaxSizesListed = 2048;
+
+// A longer list of donors comes in pages. Each has its own digest, which asks for the next.
+inline constexpr size_t kMaxDonorsPerMessage = 1024;
 
 }  // namespace farfence::wire

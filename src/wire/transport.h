@@ -6,22 +6,15 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
+#include "wire/address.h"
+
 namespace farfence {
 
 using Bytes = std::span<const std::byte>;
-
-// Where a node listens. IPv4, in host byte order.
-struct Address {
-  uint32_t ip = 0;
-  uint32_t port = 0;
-
-  auto operator<=>(const Address&) const = default;
-};
 
 // A caller's public key. The transport has proved that the caller holds its private half.
 using CallerId = std::array<uint8_t, 32>;

@@ -63,7 +63,7 @@ std::optional<uint64_t> run_seed(uint64_t seed, Tally& tally) {
   World world(seed, tally);
   if (spdlog::should_log(spdlog::level::debug)) {
     world.stage.network.tap = [&](Address from, Address to, bool is_reply, const Message& message) {
-      world.stage.trace("    {} > {} {}", from.ip - 1, to.ip - 1, describe(message, is_reply));
+      world.stage.trace("    {} > {} {}", from.ip.v4() - 1, to.ip.v4() - 1, describe(message, is_reply));
     };
   }
   try {

@@ -18,6 +18,8 @@
 #include "net/address.h"
 
 namespace farfence {
+void to_json(admin::Json& json, Ip ip) { json = ip.v4(); }
+void from_json(const admin::Json& json, Ip& ip) { ip = json.get<uint32_t>(); }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 }  // namespace farfence
 

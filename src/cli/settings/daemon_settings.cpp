@@ -32,10 +32,10 @@ std::string machine_name() {
 }
 
 Result<> check_addresses(const Settings& settings, Address listen, const std::vector<Address>& seeds) {
-  if (listen.ip == 0)
+  if (listen.ip.is_any())
     return settings.blame("listen", "give the address by which the other nodes reach this one");
   for (const Address seed : seeds) {
-    if (seed.ip == 0 || seed.port == 0)
+    if (seed.ip.is_any() || seed.port == 0)
       return settings.blame("seeds", fmt::format("no donor can be at {}", seed));
     if (is_loopback(listen) && !is_loopback(seed)) {
       return settings.blame(
@@ -96,7 +96,7 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
 
 }  // namespace
 
-bool is_loopback(Address address) { return address.ip >> 24 == IN_LOOPBACKNET; }
+bool is_loopback(Address address) { return address.ip.is_loopback(); }
 
 Seeds resolve_seeds(const Settings& settings) {
   Seeds seeds;

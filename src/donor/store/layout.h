@@ -78,7 +78,14 @@ inline constexpr uint32_t kMaxOwners = 4096;
 
 // Some of the other donors, for a start at which no seed answers. The rest of the addresses are zero.
 struct Peers {
-  std::array<Address, 120> addresses{};
+  struct Ipv4Address {
+    uint32_t ip = 0;
+    uint32_t port = 0;
+
+    bool operator==(const Ipv4Address&) const = default;
+  };
+
+  std::array<Ipv4Address, 120> addresses{};
   uint64_t check = 0;
 };
 

@@ -121,14 +121,22 @@ std::vector<Address> Store::peers() const {
   const std::shared_lock lock(catalog_mutex_);
   const layout::Peers peers = front_.peers;
   if (peers.check != layout::check_of(peers)) return {};
-  return {peers.addresses.begin(), std::ranges::find(peers.addresses, Address{})};
+  std::vector<Address> addresses;
+  for (const auto [ip, port] : peers.addresses) {
+    if (port != 0) addresses.push_back({ip, port});
+  }
+  return addresses;
 }
 
 void Store::set_peers(std::span<const Address> addresses) {
   layout::Peers record;
-  addresses = addresses.first(std::min(addresses.size(), record.addresses.size()));
-  if (std::ranges::equal(addresses, peers())) return;
-  std::ranges::copy(addresses, record.addresses.begin());
+  std::vector<Address> kept;
+  for (const Address address : addresses) {
+    if (!address.ip.is_v4() || kept.size() == record.addresses.size()) continue;
+    record.addresses[kept.size()] = {address.ip.v4(), address.port};
+    kept.push_back(address);
+  }
+  if (kept == peers()) return;
   const std::lock_guard lock(catalog_mutex_);
   tables_.write(front_.peers, record, layout::check_of(record));
 }

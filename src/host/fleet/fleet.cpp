@@ -28,7 +28,7 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
     if (record.donors[donor].gone) {
       view_[donor].health = Health::gone;
     } else {
-      move_to(donor, record.donors[donor].address);
+      move_to(donor, record.donors[donor].address.load());
       view_[donor].capacity_extents = record.donors[donor].capacity_extents;
       if (view_[donor].capacity_extents != 0)
         view_[donor].domain = wire::digest_of(record.donors[donor].failure_domain.view());
@@ -316,7 +316,8 @@ uint64_t Fleet::take_census(uint64_t first_ticket, uint64_t request) {
   const uint64_t census = std::max(request, last_upheaval_);
   bool complete = watching_ && strays_.at(first_ticket).empty();
   for (size_t donor = 0; donor < view_.size(); ++donor) {
-    if (view_[donor].health != Health::gone) complete &= donors_[donor].copies.has_listed_since(census);
+    if (view_[donor].health == Health::gone) continue;
+    complete &= donors_[donor].copies.has_listed_since(census) && !donors_[donor].lists_more;
   }
   if (!complete) options_.wake();
   return complete && !blind_spell_.lasts() ? census : 0;

@@ -163,6 +163,7 @@ class Fleet final : private Trials::Surroundings {
     CopyRegister copies;
     std::map<DonorIndex, Instant> cuts;  // When each other donor last failed to pull from it.
     uint64_t directory_digest = 0;
+    bool lists_more = false;      // Donors, in its next heartbeat's reply.
     Address listens_at;           // As it last said. This host may know it by an alias.
     size_t next_introduced = 0;   // To it, by index.
     uint64_t others_extents = 0;  // As it last said.

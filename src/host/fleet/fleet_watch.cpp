@@ -187,6 +187,8 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       info->committed_extents - std::min(info->callers_copies, info->committed_extents);
   donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;
   donors_[asked].listens_at = info->listens_at;
+  donors_[asked].lists_more = info->lists_more != 0;
+  if (donors_[asked].lists_more) donors_[asked].pulse.hurry(now);
   on_directory(header.count, reader);
   if (header.count != 0) look_for_stranger(asked, reader.take<Address>(header.count), now);
 }
@@ -380,7 +382,7 @@ std::optional<DonorIndex> Fleet::add(Address address) {
 void Fleet::move_to(DonorIndex donor, Address address) {
   by_address_.erase(view_[donor].address);
   if (address != Address{}) by_address_[address] = donor;
-  record_.donors[donor].address = address;
+  record_.donors[donor].address.store(address);
   view_[donor].address = address;
   view_[donor].health = Health::silent;
   ++revision_;

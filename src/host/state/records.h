@@ -16,6 +16,7 @@
 #include "host/cache/member_record.h"
 #include "host/state/boot.h"
 #include "host/state/losses.h"
+#include "host/state/recorded_address.h"
 #include "wire/messages.h"
 
 namespace farfence::host {
@@ -27,7 +28,7 @@ inline constexpr size_t kMaxDonors = 4096;
 
 struct DonorRecord {
   std::atomic<uint64_t> identity;  // Zero until the donor first answers.
-  std::atomic<Address> address;    // Zero once another donor answers there.
+  RecordedAddress address;         // Zero once another donor answers there.
   std::atomic<bool> gone;          // Its store no longer exists, or an operator said so.
   Name name;
   // As last heard. A daemon that starts while the donor is dead must still keep room back for its repair.

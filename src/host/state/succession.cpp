@@ -27,7 +27,7 @@ struct Site {
   Name machine;
   Key hardware{};  // A hash of the firmware's id for the machine, which no disk image carries.
   Name kernel_boot;
-  Address listen;
+  uint64_t listen = 0;  // The address's digest.
   FixedText<PATH_MAX> state_dir;
 
   bool operator==(const Site&) const = default;
@@ -49,7 +49,7 @@ Site site_of(const Places& places) {
   return {.machine = Name::from(word_in("/etc/machine-id")),
           .hardware = derive_key({}, "hardware", {std::as_bytes(std::span(product))}),
           .kernel_boot = own_kernel_boot(),
-          .listen = places.listen,
+          .listen = places.listen.digest(),
           .state_dir = FixedText<PATH_MAX>::from(fs::weakly_canonical(places.state_dir).native())};
 }
 

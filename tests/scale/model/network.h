@@ -49,7 +49,7 @@ class Network {
   Network(net::LinkInjection injection, uint64_t ceiling) : injection_(injection), ceiling_(ceiling) {}
 
   Node& add_node() { return nodes_.emplace_back(nodes_.size() + 1, injection_, ceiling_); }
-  Node& node_at(Address address) { return nodes_[address.ip - 1]; }
+  Node& node_at(Address address) { return nodes_[address.ip.v4() - 1]; }
   // For a reply, `request_took` is its request's time on the way.
   void carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes payload,
              std::optional<Duration> request_took = {});
