@@ -55,7 +55,7 @@ class CopierTest : public testing::Test {
   std::vector<uint64_t> served;
   Copier copier{*store, listener, 1, [this](net::ListenerPort& /*port*/, const net::Request& request) {
                   all_sent.wait();
-                  served.push_back(wire::Reader(request.message).take<wire::Header>()->id);
+                  served.push_back(wire::header_of(request.message).id);
                   all_served.count_down();
                 }};
 };

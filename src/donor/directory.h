@@ -22,7 +22,7 @@ class Directory {
     uint64_t digest = 0;
     std::vector<Address> addresses;
     std::vector<wire::DonorSize> sizes;  // Of the same donors.
-    bool more = false;  // Another page follows.
+    bool more = false;                   // Another page follows.
   };
 
   struct Entry {
@@ -38,7 +38,8 @@ class Directory {
   // Those that an earlier process knew are called until they answer, or are forgotten.
   Directory(Address self, std::span<const Address> seeds, std::span<const Address> remembered = {});
 
-  // The page after that of `known_digest`: the first if the list has changed, and no addresses after the last.
+  // The page after that of `known_digest`: the first if the list has changed, and no addresses after the
+  // last.
   [[nodiscard]] Listing listing(uint64_t known_digest) const;
   // The listed donors other than this one.
   [[nodiscard]] std::vector<Entry> entries() const;

@@ -92,7 +92,7 @@ bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Re
   const double credit = (header->kind == Kind::read ? outbound_ : inbound_).share(Flow::paging);
   Exchange exchange{request, *header, reader, traffic, now, responder, store_.generation(), credit};
   const Status status = serve(exchange);
-  if (status == Status::malformed) ++malformed_requests_;
+  if (status == Status::malformed || status == Status::unknown_kind) ++malformed_requests_;
   if (status != Status::ok) exchange.send(exchange.begin_reply(0, status));
   return exchange.wants_tick;
 }
@@ -124,7 +124,7 @@ Status Donor::serve(Exchange& exchange) {
     case Kind::sync:
       return if_joined(&Donor::serve_sync);
     default:
-      return Status::malformed;
+      return Status::unknown_kind;
   }
 }
 
@@ -287,7 +287,7 @@ Status Donor::serve_trial(Exchange& exchange) {
 void Donor::say_farewell(Responder& responder) const {
   const wire::Header farewell{.kind = Kind::farewell, .stamp = store_.generation()};
   for (const auto& [host, sighting] : sightings_.all())
-    responder.reply(sighting.path, std::as_bytes(std::span(&farewell, 1)), {});
+    responder.reply(sighting.path, wire::Writer().put(farewell).bytes(), {});
 }
 
 void Donor::on_reply(Address from, Bytes message, Instant now) {

@@ -37,7 +37,7 @@ class Session : Sender, Responder {
 
  private:
   void send(Address to, Traffic /*traffic*/, Bytes head, Bytes /*payload*/) override {
-    if (wire::Reader(head).take<wire::Header>()->kind != Kind::read) return;
+    if (wire::header_of(head).kind != Kind::read) return;
     pulled_from_ = to;
     pull_.assign(head.begin(), head.end());
   }
@@ -61,7 +61,8 @@ class Session : Sender, Responder {
     const Bytes message = mangle(make_request());
     const size_t before = replies_;
     donor_->handle({{static_cast<uint8_t>(small(1))}, {}, message}, Traffic::bulk, now_, *this);
-    FARFENCE_CHECK(replies_ == before + (message.size() >= sizeof(wire::Header) ? 1 : 0));
+    wire::Reader reader(message);
+    FARFENCE_CHECK(replies_ == before + reader.take<wire::Header>(1).size());
     FARFENCE_CHECK(store_->committed_extents() <= kCapacity);
   }
 

@@ -95,7 +95,7 @@ TEST_F(DonorTest, BadRequestsAreNamed) {
   EXPECT_EQ(header_of(ask(0, Kind::read, 16, wire::Read{}, std::array<PageItem, 16>{})).status,
             Status::malformed);
   EXPECT_EQ(header_of(ask(0, Kind::grant, 0, wire::Grant{})).status, Status::malformed);
-  EXPECT_EQ(header_of(ask(0, Kind{200}, 0)).status, Status::malformed);
+  EXPECT_EQ(header_of(ask(0, Kind{200}, 0)).status, Status::unknown_kind);
 }
 
 TEST_F(DonorTest, ASyncPullsFromEachSourceInTurnOverASlowLossyLink) {

@@ -32,17 +32,15 @@ class PortResponder : public Responder {
 class LatestRead {
  public:
   void remember(const net::Request& read) {
-    if (read.message.size() != kBytes || wire::Reader(read.message).take<wire::Header>()->count != 1) return;
-    std::memcpy(message_.data(), read.message.data(), kBytes);
-    request_ = {read.caller, read.path, message_};
+    if (read.message.size() > message_.size() || wire::header_of(read.message).count != 1) return;
+    std::memcpy(message_.data(), read.message.data(), read.message.size());
+    request_ = {read.caller, read.path, Bytes(message_).first(read.message.size())};
     request_->path.rehearsal = true;
   }
   [[nodiscard]] const std::optional<net::Request>& rehearsal() const { return request_; }
 
  private:
-  static constexpr size_t kBytes = sizeof(wire::Header) + sizeof(wire::Read) + sizeof(wire::PageItem);
-
-  alignas(8) std::array<std::byte, kBytes> message_{};
+  alignas(8) std::array<std::byte, 256> message_{};
   std::optional<net::Request> request_;
 };
 
@@ -88,8 +86,7 @@ Server::~Server() {
 
 wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic,
                             Instant now) {
-  const auto* header = wire::Reader(request.message).take<wire::Header>();
-  const wire::Kind kind = header != nullptr ? header->kind : wire::Kind{};
+  const wire::Kind kind = wire::header_of(request.message).kind;
   if (kind == wire::Kind::heartbeat) donor_.set_busy(net::wait_readable({bulk_watch_->fd()}, now) != 0);
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);

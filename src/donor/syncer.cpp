@@ -51,8 +51,10 @@ PageSet pages_in(const wire::PageBits& bits) {
 }
 
 void Syncer::Outcome::send(const net::ReturnPath& path, Responder& responder) const {
-  responder.reply(path, std::as_bytes(std::span(&header, 1)),
-                  std::as_bytes(std::span(&result, header.status == Status::ok ? 1 : 0)));
+  wire::Writer head;
+  head.put(header);
+  if (header.status == Status::ok) head.put(result);
+  responder.reply(path, head.bytes(), {});
 }
 
 // The generation is read before the copy is looked at, so the result is at least as new as its stamp.

@@ -31,13 +31,13 @@ inline Message join(Bytes head, Bytes payload) {
   return message;
 }
 
-inline const wire::Header& header_of(const Message& message) {
-  return *wire::Reader(message).take<wire::Header>();
-}
+using wire::header_of;
 
 template <wire::Part T>
 T body_of(const Message& message) {
-  return *wire::Reader(Bytes(message).subspan(sizeof(wire::Header))).take<T>();
+  wire::Reader reader(message);
+  reader.take<wire::Header>();
+  return *reader.take<T>();
 }
 
 // One of format 1 has an unwritten copy of an earlier release's host, or it would not stay so.
@@ -68,7 +68,7 @@ class DonorTest : public testing::Test {
                 *store) {}
 
     void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
-      if (cannot_pull && wire::Reader(head).take<wire::Header>()->kind == Kind::read) return;
+      if (cannot_pull && header_of(head).kind == Kind::read) return;
       test.carry(*this, to, [this, traffic, message = join(head, payload)](Node& node) {
         node.donor.handle({{static_cast<uint8_t>(address.port)}, {.to = address}, message}, traffic, test.now,
                           node);

@@ -36,9 +36,9 @@ enum class Purpose : uint8_t {
   path_echo,       // As large as the listener's.
 };
 
-// The head of the longest reply to a read.
-inline constexpr size_t kMaxSealedHeadBytes =
-    sizeof(wire::Header) + wire::kMaxPagesPerMessage * sizeof(wire::PageItem);
+// The head of the longest reply to a read, with room for each part to grow by a word. A longer head makes an
+// ordinary reply.
+inline constexpr size_t kMaxSealedHeadBytes = 528;
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
 // under kShortestRefusalBytes. So any two versions can tell each other that they differ.

@@ -21,11 +21,10 @@ HandshakeDatagram sign_handshake(const Key& cluster_key, Purpose step, uint64_t 
 }
 
 std::optional<Handshake> verify_handshake(const Key& cluster_key, const Piece& piece) {
-  const auto* body = wire::Reader(piece.bytes).take<Handshake>();
-  if (body == nullptr) return std::nullopt;
-  const auto expected = sign_handshake(cluster_key, piece.envelope.purpose, piece.envelope.token, *body);
+  const auto body = wire::resized<Handshake>(piece.bytes);
+  const auto expected = sign_handshake(cluster_key, piece.envelope.purpose, piece.envelope.token, body);
   if (!same_tag(piece.envelope.tag, expected.envelope.tag)) return std::nullopt;
-  return *body;
+  return body;
 }
 
 HandshakeDatagram refusal(Purpose reason, uint64_t token) {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint32_t kOtherLoopbackIp = kLoopbackIp + 1;
 
-Envelope envelope_of(const Message& datagram) { return *wire::Reader(datagram).take<Envelope>(); }
+Envelope envelope_of(const Message& datagram) { return wire::resized<Envelope>(datagram); }
 Piece piece_of(const Message& datagram) {
   return {envelope_of(datagram), Bytes(datagram).subspan(sizeof(Envelope))};
 }

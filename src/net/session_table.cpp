@@ -42,8 +42,7 @@ std::shared_ptr<ListenerSession> SessionTable::find(uint64_t id) const {
   return found == sessions_.end() ? nullptr : found->second;
 }
 
-HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, Ip ip,
-                                         Instant now) const {
+HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, Ip ip, Instant now) const {
   const auto known = find(hello.session);
   const bool still_good = known && known->ip == ip && known->caller == hello.caller;
   Handshake challenge{.caller = hello.caller,

@@ -68,8 +68,7 @@ class SessionTable {
   [[nodiscard]] uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
 
  private:
-  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, Ip ip,
-                                           Instant now) const;
+  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, Ip ip, Instant now) const;
   HandshakeDatagram on_proof(uint64_t token, Handshake proof, Ip ip, Instant now);
   [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, Ip ip) const;
   // Returns the session that has this id from now on, or null if there is no room.

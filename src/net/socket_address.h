@@ -13,7 +13,9 @@ namespace farfence::net {
 
 inline sa_family_t family_of(Ip ip) { return ip.is_v4() ? AF_INET : AF_INET6; }
 
-inline in6_addr to_in6(Ip ip) { return std::bit_cast<in6_addr>(std::array{htobe64(ip.high), htobe64(ip.low)}); }
+inline in6_addr to_in6(Ip ip) {
+  return std::bit_cast<in6_addr>(std::array{htobe64(ip.high), htobe64(ip.low)});
+}
 
 class SocketAddress {
  public:

@@ -109,10 +109,9 @@ void UdpSocket::note_arrivals() {
 std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& from, Instant* arrived) const {
   SocketAddress name;
   socklen_t size = SocketAddress::kSize;
-  const ssize_t received =
-      notes_arrivals_ && arrived != nullptr
-          ? receive_timed(fd(), buffer, name, *arrived)
-          : recvfrom(fd(), buffer.data(), buffer.size(), 0, name.get(), &size);
+  const ssize_t received = notes_arrivals_ && arrived != nullptr
+                               ? receive_timed(fd(), buffer, name, *arrived)
+                               : recvfrom(fd(), buffer.data(), buffer.size(), 0, name.get(), &size);
   if (received <= 0) return {};
   from = name.address();
   return buffer.first(received);
@@ -124,8 +123,10 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
   for (const iovec& part : parts) size += part.iov_len;
   if (segment_bytes == 0 && size <= kJoinedBytes) return send_joined(fd(), name, parts);
 
-  msghdr message{
-      .msg_name = name.get(), .msg_namelen = SocketAddress::kSize, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  msghdr message{.msg_name = name.get(),
+                 .msg_namelen = SocketAddress::kSize,
+                 .msg_iov = parts.data(),
+                 .msg_iovlen = parts.size()};
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof segment_bytes)> control{};
   if (segment_bytes != 0) {
     message.msg_control = control.data();

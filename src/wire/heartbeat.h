@@ -49,7 +49,7 @@ struct DonorInfo {
   uint32_t capacity_extents = 0;  // Below what was configured while the donor is short of memory.
   uint32_t configured_extents = 0;
   uint32_t crowded_out_extents = 0;  // What it would lend besides, if other programs did not have the memory.
-  uint32_t lists_more = 0;  // Not zero if its list of donors goes on after this reply.
+  uint32_t lists_more = 0;           // Not zero if its list of donors goes on after this reply.
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;

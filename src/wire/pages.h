@@ -32,6 +32,8 @@ struct PageItem {
 };
 
 struct SealedPage {
+  static constexpr bool kIsPayload = true;
+
   std::array<std::byte, kPageBytes> ciphertext;
   std::array<std::byte, 16> seal;
   uint64_t checksum;  // page_checksum, which anyone can verify without the key.

@@ -14,10 +14,7 @@ inline constexpr uint32_t kLastAsker = (1U << (64 - kOwnIdBits)) - 1;
 constexpr uint64_t own_part_of(uint64_t id) { return id % (uint64_t{1} << kOwnIdBits); }
 
 // Zero if the reply is malformed.
-inline uint32_t asker_of(Bytes reply) {
-  const auto* header = wire::Reader(reply).take<wire::Header>();
-  return header != nullptr ? header->id >> kOwnIdBits : 0;
-}
+inline uint32_t asker_of(Bytes reply) { return wire::header_of(reply).id >> kOwnIdBits; }
 
 // Requests that are composed under a lock, and sent once it is released.
 class Outgoing {

@@ -32,8 +32,8 @@ struct Lane {
 
   // The reply in hand.
   alignas(64) wire::Header header;
-  OpenedReply read;             // If it answers a read.
-  std::vector<std::byte> rest;  // Otherwise.
+  OpenedReply read;              // If it answers a read.
+  std::vector<std::byte> reply;  // Otherwise.
 };
 
 }  // namespace farfence::host

@@ -184,13 +184,15 @@ void Partition::open_reply(Bytes message, Lane& lane) const {
   lane.header = header != nullptr ? *header : wire::Header{};
   lane.header.id = own_part_of(lane.header.id);
   if (lane.header.kind == wire::Kind::read) return loader_.open(reader, lane);
-  lane.rest.assign(reader.rest().begin(), reader.rest().end());
+  lane.reply.assign(message.begin(), message.end());
 }
 
 void Partition::take_reply(Lane& lane, Instant now) {
   if (lane.header.kind == wire::Kind::read) return take_pages(lane, now);
+  wire::Reader reader(lane.reply);
+  reader.take<wire::Header>();
   Lock lock(mutex_);
-  take_answer(lane.header, wire::Reader(lane.rest), now);
+  take_answer(lane.header, reader, now);
   const bool unblocked = faults_.any_waiting() && context_.free_frames() != 0;
   const bool upkeep = needs_waking(true);
   lock.unlock();

@@ -22,15 +22,15 @@ struct FakeWorker : Worker {
 
   std::optional<Bytes> receive() override {
     if (replies_for.empty()) return std::nullopt;
-    reply.id = uint64_t{replies_for.front()} << kOwnIdBits;
+    reply.clear().put(wire::Header{.id = uint64_t{replies_for.front()} << kOwnIdBits});
     replies_for.pop_front();
-    return std::as_bytes(std::span(&reply, 1));
+    return reply.bytes();
   }
   void transmit(Address /*to*/, Traffic /*traffic*/, Bytes /*head*/, Bytes /*payload*/) override {}
   void ring() override { ++rings; }
 
   std::deque<uint32_t> replies_for;
-  wire::Header reply;
+  wire::Writer reply;
   int rings = 0;
 };
 

@@ -8,7 +8,7 @@ void Network::carry(Socket& from, Socket& to, Traffic traffic, Bytes head, Bytes
                     std::optional<Duration> request_took) {
   if (from.node.dead) return;
   const size_t size = head.size() + payload.size();
-  Volume& volume = sent[static_cast<size_t>(wire::Reader(head).take<wire::Header>()->kind)];
+  Volume& volume = sent[static_cast<size_t>(wire::header_of(head).kind)];
   ++volume.messages;
   volume.bytes += size;
   net::QueueEcho echo;
