@@ -91,7 +91,7 @@ class Exchange {
 
 }  // namespace
 
-Result<Client> Client::create(const Key& cluster_key, uint32_t bind_ip, const Key& operator_key) {
+Result<Client> Client::create(const Key& cluster_key, Ip bind_ip, const Key& operator_key) {
   auto caller =
       net::Caller::create({.cluster_key = cluster_key, .identity_key = operator_key, .bind_ip = bind_ip});
   FARFENCE_TRY(caller);

@@ -203,7 +203,7 @@ std::optional<Address> Rescuer::choose_taker(uint64_t seed, std::span<const Hold
     return std::tuple(
         able, std::ranges::count(others, address, &Holder::address) == 0,
         able && std::ranges::count(others, peer.answer->failure_domain, &Holder::failure_domain) == 0,
-        scramble(seed ^ scramble(std::bit_cast<uint64_t>(address))));
+        scramble(seed ^ scramble(address.digest())));
   };
   const auto best = std::ranges::max_element(peers_, {}, merit);
   if (best == peers_.end() || !std::get<0>(merit(*best))) return std::nullopt;

@@ -10,7 +10,7 @@
 namespace farfence::net {
 namespace {
 
-constexpr uint32_t kOtherLoopbackIp = kLoopbackIp + 1;
+constexpr Ip kOtherLoopbackIp = kLoopbackIp.v4() + 1;
 
 Envelope envelope_of(const Message& datagram) { return wire::resized<Envelope>(datagram); }
 Piece piece_of(const Message& datagram) {

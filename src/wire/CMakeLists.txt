@@ -1,2 +1,4 @@
 add_library(farfence_wire INTERFACE)
 target_link_libraries(farfence_wire INTERFACE farfence_base)
+
+farfence_unit_test(wire_test SOURCES codec_test.cpp LIBRARIES farfence_wire)
