@@ -1,5 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(farfence VERSION 0.6.0 LANGUAGES C CXX)
+file(STRINGS src/base/release.h release REGEX "kRelease =")
+string(REGEX MATCH "[0-9.]+" release "${release}")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/base/release.h)
+project(farfence VERSION ${release} LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -13,7 +13,7 @@ struct FixedText {
 
   static constexpr size_t kCapacity = N;
 
-  static FixedText from(std::string_view text) {
+  static constexpr FixedText from(std::string_view text) {
     FixedText fixed;
     text.copy(fixed.chars.data(), N);
     return fixed;

@@ -11,6 +11,8 @@
 // After attach the process registers its arena itself, for missing and write-protect faults.
 // The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
 // for good: a restarted daemon takes them again with pidfd_getfd, unaided.
+//
+// Each message keeps its size in every release. See growth.h.
 #pragma once
 
 #include <array>
@@ -21,7 +23,7 @@
 
 namespace farfence::channel {
 
-inline constexpr uint32_t kProtocolVersion = 8;
+inline constexpr uint32_t kProtocolVersion = 8;  // Additions leave it as it is.
 inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
 
 enum class Class : uint32_t { unstated, latency, batch };
@@ -41,6 +43,8 @@ struct RunSpec {
   uint8_t outlasts_exec = 0;       // Nonzero: a process's next program bears the token too.
   Heap heap = Heap::far;           // Only the run's processes read it, and the next.
   Wait wait = Wait::by_class;
+  Features needs = 0;  // A daemon or a library that lacks one could not keep these terms.
+  Spare<72> spare{};
 
   [[nodiscard]] bool is_latency_class() const {
     return run_class == Class::unstated ? reserve_bytes != 0 : run_class == Class::latency;
@@ -54,7 +58,10 @@ struct Hello {
   Purpose purpose{};
   RunToken token{};
   RunSpec spec;
-  uint64_t ticket = 0;  // adopt: from fork_begin.
+  uint64_t ticket = 0;    // adopt: from fork_begin.
+  Features features = 0;  // The library's.
+  Release release;
+  Spare<264> spare{};
 };
 
 struct Ready {
@@ -64,11 +71,17 @@ struct Ready {
   int32_t channel = -1;
   int32_t doorbell = -1;
   int32_t is_alone = 0;  // Nonzero outside a run. See removals.h.
+  Spare<488> spare{};    // A daemon records this too, for its successors.
 };
 
 struct Answer {
   Refusal refusal = Refusal::none;
   FixedText<252> reason;
+  Features features = 0;  // The daemon's.
+  Spare<248> spare{};
 };
+
+static_assert(sizeof(RunSpec) == 176 && sizeof(Hello) == 512 && sizeof(Ready) == 512 &&
+              sizeof(Answer) == 512);
 
 }  // namespace farfence::channel

@@ -4,6 +4,8 @@
 // Waking. The daemon, and the process's own threads, wake the evictor by raising `evictor_bell` (a shared
 // futex). The evictor wakes the daemon through the doorbell eventfd: after each order, and whenever it sees
 // `mailbox.asked` rise. So the program's threads need no descriptor.
+//
+// No field ever moves. A new one goes in a gap, or at the end. See growth.h.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +16,7 @@
 
 #include "base/geometry.h"
 #include "base/text.h"
+#include "channel/growth.h"
 #include "channel/removals.h"
 
 namespace farfence::channel {
@@ -24,6 +27,7 @@ inline constexpr uint32_t kOrderSteps = 512;
 inline constexpr uint32_t kOrderPages = 1024;  // In drop and move steps together.
 inline constexpr uint32_t kOutboxSlots = 2048;
 
+// The pages of an action that the evictor does not know stay.
 enum class Action : uint32_t {
   drop,     // Clean pages: unmap them.
   move,     // Dirty pages: take them out with UFFDIO_MOVE, and copy each to its outbox slot.
@@ -83,8 +87,9 @@ enum class Refusal : uint32_t {
   limit,        // The process, its run or its user would exceed a limit.
   reservation,  // The frames for a reservation cannot be had.
   invalid,
-  host,  // The daemon is out of some resource of its own.
-  busy,  // Too many of the user's processes are attaching. The caller tries again.
+  host,     // The daemon is out of some resource of its own.
+  busy,     // Too many of the user's processes are attaching. The caller tries again.
+  unknown,  // The daemon is of an earlier release, and has done nothing.
 };
 
 struct Mailbox {
@@ -241,21 +246,34 @@ struct PageBits {
   }
 };
 
+// A feature is used only while both ends have it. A process keeps its library, but its daemon may be replaced
+// at any moment, by an earlier one too.
+struct Ends {
+  [[nodiscard]] bool both_have(Features features) const { return (library & daemon & features) == features; }
+
+  std::atomic<Features> daemon;   // By each daemon, before it serves the process.
+  std::atomic<Features> library;  // By the daemon that the library greets, as is the next.
+  Release librarys_release;
+};
+
 struct Channel {
+  static constexpr size_t kPartBytes = 512;  // Leaves a gap after each part.
+
   alignas(64) std::atomic<uint32_t> evictor_bell;
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
-  Order order;
-  Mailbox mailbox;
-  Drops drops;
-  Holds holds;
-  Removals removals;
-  Hints hints;
-  Previews previews;
-  Nudges nudges;
-  KillNotice kill_notice;
-  Members members;
-  alignas(64) Statistics statistics;
-  alignas(64) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
+  Ends ends;
+  alignas(kPartBytes) Order order;
+  alignas(kPartBytes) Mailbox mailbox;
+  alignas(kPartBytes) Drops drops;
+  alignas(kPartBytes) Holds holds;
+  alignas(kPartBytes) Removals removals;
+  alignas(kPartBytes) Hints hints;
+  alignas(kPartBytes) Previews previews;
+  alignas(kPartBytes) Nudges nudges;
+  alignas(kPartBytes) KillNotice kill_notice;
+  alignas(kPartBytes) Members members;
+  alignas(kPartBytes) Statistics statistics;
+  alignas(kPartBytes) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;
   // By the daemon: the page is mapped; and a write to it would not fault either.
@@ -272,5 +290,9 @@ struct Channel {
   alignas(kPageBytes) PageBits foreign;
   alignas(kPageBytes) std::array<std::array<std::byte, kPageBytes>, kOutboxSlots> outbox;
 };
+
+// The file is sparse, and has this size in every release. Each end maps as much of it as it knows.
+inline constexpr size_t kChannelFileBytes = size_t{512} << 20;
+static_assert(sizeof(Channel) <= kChannelFileBytes);
 
 }  // namespace farfence::channel

@@ -40,7 +40,6 @@ add_executable(farfence_cli
   commands/up_down.cpp
   main.cpp)
 set_target_properties(farfence_cli PROPERTIES OUTPUT_NAME farfence)
-target_compile_definitions(farfence_cli PRIVATE FARFENCE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(farfence_cli PRIVATE
   farfence farfence_donor farfence_host farfence_launch farfence_operator
   CLI11::CLI11 PkgConfig::systemd)

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/fd.h"
+#include "base/release.h"
 #include "cli/commands/commands.h"
 #include "cli/settings/config_file.h"
 #include "cli/terminal.h"
@@ -133,7 +134,7 @@ int dispatch(std::vector<std::string> words) {
   }
 
   CLI::App app("Far memory with a fenced local cache.", "farfence");
-  app.set_version_flag("--version", "farfence " FARFENCE_VERSION);
+  app.set_version_flag("--version", fmt::format("farfence {}", kRelease));
   app.require_subcommand(0, 1);
   for (const Command& each : commands) declare(app, each);
   try {

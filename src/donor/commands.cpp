@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/release.h"
 #include "net/address.h"
 
 namespace farfence::donor {
@@ -38,6 +39,7 @@ Json status(const Donor& donor, Instant now) {
   for (const auto& [name, free_bytes] : store.memory_pools()) pools[name] = free_bytes;
   return {{"name", donor.config().name.view()},
           {"role", "donor"},
+          {"release", kRelease},
           {"pid", getpid()},
           {"uptime_seconds", to_seconds(report.uptime)},
           {"identity", fmt::format("{:016x}", store.identity())},

@@ -62,6 +62,7 @@ add_library(farfence_host STATIC
   daemon/processes/admission.cpp
   daemon/processes/client.cpp
   daemon/processes/ended_counts.cpp
+  daemon/processes/later_features.cpp
   daemon/processes/launchers.cpp
   daemon/processes/memory_cgroups.cpp
   daemon/processes/without_evictor.cpp

@@ -30,7 +30,7 @@ def number_and_digest(constant, sources):
 def test_a_formats_number_rises_with_its_layout(name):
     """formats.json has each release's formats. Where a digest changes and no byte's meaning does, say why there."""
     releases = json.loads((ROOT / "tests/system/formats.json").read_text())
-    version = re.search(r"project\(farfence VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
+    version = re.search(r'kRelease = "(.+)"', (ROOT / "src/base/release.h").read_text())[1]
     constant, headers = FORMATS[name]
     current = number_and_digest(constant, [(ROOT / "src" / header).read_text() for header in headers])
     releases.setdefault(version, {name: current})

@@ -7,6 +7,7 @@
 #include "cli/machine.h"
 #include "crypto/key_file.h"
 #include "host/daemon/arena/kernel_trial.h"
+#include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/recorded_runs.h"
 #include "host/state/state_dir.h"
 #include "net/udp_socket.h"
@@ -73,9 +74,11 @@ Result<> prepare_start(const Settings& settings, host::HostOptions& options) {
   FARFENCE_TRY(
       of_option(settings, "state-dir", writable_directory_for(options.state_dir).and_then(require_tmpfs)));
   FARFENCE_TRY(host::StateDir::check({options.identity_dir, options.state_dir, options.listen}));
+  if (!settings.flag("check-config")) return {};
+  // A start checks this once it has locked the state.
+  FARFENCE_TRY(host::check_for_later_features(options.state_dir));
   // A start goes on in spite of this, since programs wait for it.
-  return settings.flag("check-config") ? host::check_room_for_recorded_runs(options.state_dir, options.cache)
-                                       : Result<>();
+  return host::check_room_for_recorded_runs(options.state_dir, options.cache);
 }
 
 Result<> prepare_start(const Settings& settings, donor::DonorOptions& options) {

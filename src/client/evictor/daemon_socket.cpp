@@ -2,8 +2,12 @@
 
 #include <utility>
 
+#include "base/release.h"
+
 namespace farfence::client {
 namespace {
+
+constexpr auto kOwnRelease = channel::Release::from(kRelease);
 
 // One message, and the descriptors that go with it.
 struct Packet {
@@ -74,7 +78,10 @@ MaybeFailure DaemonSocket::greet_once(const Invitation& invitation, std::span<in
   if (fd_ < 0) return kernel_failure("make a socket", fd_);
   const long result = sys_uninterrupted(SYS_connect, fd_, &invitation.socket, sizeof invitation.socket);
   if (result < 0) return unreachable(invitation.socket.sun_path, result);
-  say(std::as_bytes(std::span(&invitation.hello, 1)), {});
+  channel::Hello hello = invitation.hello;
+  hello.features = channel::kFeatures;
+  hello.release = kOwnRelease;
+  say(std::as_bytes(std::span(&hello, 1)), {});
   return await_answer(received);
 }
 

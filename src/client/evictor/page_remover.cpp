@@ -110,7 +110,7 @@ void PageRemover::carry_out(channel::Channel& channel) {
       drop_outcomes_[drop_count++] = pages.data();
       continue;
     }
-    if (!tie_.holds()) {
+    if (step.action != Action::move || !tie_.holds()) {
       report(pages, Outcome::stayed);
       continue;
     }

@@ -7,13 +7,18 @@ namespace {
 
 constexpr std::string_view kDigits = "0123456789abcdef";
 
-using HelloBytes = std::array<uint8_t, sizeof(channel::Hello)>;
+struct Run {
+  channel::RunToken token;
+  channel::RunSpec spec;
+};
+
+using RunBytes = std::array<uint8_t, sizeof(Run)>;
 
 }  // namespace
 
 Message encode_invitation(const Invitation& invitation) {
   Message entry({kRunVariable});
-  for (const uint8_t byte : std::bit_cast<HelloBytes>(invitation.hello)) {
+  for (const uint8_t byte : std::bit_cast<RunBytes>(Run{invitation.hello.token, invitation.hello.spec})) {
     entry.append({{&kDigits[byte / 16], 1}, {&kDigits[byte % 16], 1}});
   }
   return entry.append({":", invitation.socket.sun_path});
@@ -22,14 +27,14 @@ Message encode_invitation(const Invitation& invitation) {
 std::optional<Invitation> decode_invitation(std::string_view entry) {
   if (!entry.starts_with(kRunVariable)) return std::nullopt;
   entry.remove_prefix(kRunVariable.size());
-  HelloBytes bytes;
+  RunBytes bytes;
   if (entry.find_first_not_of(kDigits) != 2 * bytes.size()) return std::nullopt;
   for (uint8_t& byte : bytes) {
     byte = (kDigits.find(entry[0]) * 16) + kDigits.find(entry[1]);
     entry.remove_prefix(2);
   }
-  Invitation invitation{.hello = std::bit_cast<channel::Hello>(bytes)};
-  invitation.hello.version = channel::kProtocolVersion;  // The library may be newer than the run.
+  const auto [token, spec] = std::bit_cast<Run>(bytes);
+  Invitation invitation{.hello = {.token = token, .spec = spec}};
   if (!entry.starts_with(':') || entry.size() > sizeof invitation.socket.sun_path) return std::nullopt;
   std::copy(entry.begin() + 1, entry.end(), invitation.socket.sun_path);
   return invitation;

@@ -1,4 +1,5 @@
-// The variable by which `farfence run` invites its programs: the Hello in hexadecimal, a colon, the socket.
+// The variable by which `farfence run` invites its programs: the run's token and terms in hexadecimal, a
+// colon, the socket. The library that reads it may be of another release, and hands on what it does not know.
 #pragma once
 
 #include <optional>

@@ -18,10 +18,13 @@ TEST(Invitation, SurvivesTheEnvironmentAtItsLongest) {
   EXPECT_EQ(received.hello.spec.limit_bytes, 7);
 }
 
-TEST(Invitation, BearsTheVersionOfTheLibraryThatReadsIt) {
-  const Invitation older{.hello = {.version = channel::kProtocolVersion - 1}};
-  EXPECT_EQ(decode_invitation(encode_invitation(older).view()).value().hello.version,
-            channel::kProtocolVersion);
+TEST(Invitation, HandsOnTheTermsOfALaterRelease) {
+  Invitation later{.hello = {.spec = {.needs = 5}}};
+  later.hello.spec.spare.fill(std::byte{7});
+  const channel::Hello read = decode_invitation(encode_invitation(later).view()).value().hello;
+  EXPECT_EQ(read.version, channel::kProtocolVersion);
+  EXPECT_EQ(read.spec.needs, 5);
+  EXPECT_EQ(read.spec.spare, later.hello.spec.spare);
 }
 
 TEST(Invitation, RefusesAPathThatNoSocketCanHave) {

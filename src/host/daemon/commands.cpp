@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/release.h"
 #include "net/address.h"
 
 namespace farfence::host {
@@ -207,6 +208,7 @@ Json Commands::status() const {
   const bool donors_heard = hear_from_donors();
   Json status{{"name", options_.name},
               {"role", "host"},
+              {"release", kRelease},
               {"identity", net::identity_of(id_)},
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
@@ -224,6 +226,7 @@ Json Commands::status() const {
     Json& entry = status["partitions"].emplace_back(describe(report));
     entry["name"] = runs_.spec_of(run).name.view();
     entry["pid"] = process->pid();
+    entry["library_release"] = process->origin().link.channel().ends.librarys_release.view();
     const Instant now = clock_now();
     const Wait wait = waits_.longest(*process, report.longest_wait, now);
     entry["longest_wait_seconds"] = to_seconds(now - std::min(wait.since, now));

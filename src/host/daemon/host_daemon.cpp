@@ -14,6 +14,7 @@
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
+#include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/launchers.h"
 #include "host/state/numbering.h"
 #include "net/address.h"
@@ -149,6 +150,8 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(cache);
   const auto state = StateDir::open({options.identity_dir, options.state_dir, options.listen});
   FARFENCE_TRY(state);
+  FARFENCE_TRY(check_for_later_features(options.state_dir));
+  note_own_features(state->host());
   const auto caller =
       net::Caller::create({.cluster_key = options.cluster_key,
                            .identity_key = state->identity_key(),

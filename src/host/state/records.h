@@ -3,6 +3,8 @@
 // The daemon may be killed at any instruction, so each fact is one word, stored before anything that relies
 // on it. What can be asked again is not kept: the kernel knows which pages are mapped and which are clean,
 // the channel holds the outbox, and donors can be audited. docs/architecture.md, "Restart", has the protocol.
+//
+// The successor may be of any release from 0.6.0 on, so no field ever moves. See channel/growth.h.
 #pragma once
 
 #include <array>
@@ -21,12 +23,12 @@
 
 namespace farfence::host {
 
-inline constexpr uint64_t kStateFormat = 7;
+inline constexpr uint64_t kStateFormat = 7;  // Additions leave it as it is.
 
 using DonorIndex = uint16_t;
 inline constexpr size_t kMaxDonors = 4096;
 
-struct DonorRecord {
+struct alignas(256) DonorRecord {
   std::atomic<uint64_t> identity;  // Zero until the donor first answers.
   RecordedAddress address;         // Zero once another donor answers there.
   std::atomic<bool> gone;          // Its store no longer exists, or an operator said so.
@@ -46,8 +48,13 @@ struct Custody {
 
 struct HostRecord {
   std::atomic<uint64_t> format;
-  Boot boot;
-  Custody custody;
+  // A daemon that lacks one of these does not start. Each is set before its first use.
+  std::atomic<channel::Features> needs;
+  // Features whose fields, in any record, are up to date. Each daemon clears those that it lacks.
+  std::atomic<channel::Features> kept_up;
+  channel::Release release;  // Of the last daemon.
+  alignas(1024) Boot boot;
+  alignas(1024) Custody custody;
   Name kernel_boot;  // In which the records' pids and pidfd inodes were given. Another gives them again.
   LossRecord losses;
   std::atomic<wire::Version> last_version;
@@ -56,7 +63,7 @@ struct HostRecord {
   std::atomic<Instant> informed_at;     // See BlindSpell. Zero until a donor first answers.
   std::atomic<Duration> informed_date;  // The same, by the donors' clocks.
   std::atomic<uint32_t> donor_count;
-  std::array<DonorRecord, kMaxDonors> donors;
+  alignas(2 * kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
 };
 
 struct CopyRef {
@@ -68,10 +75,11 @@ struct CopyRef {
 
 inline constexpr size_t kMaxCopies = wire::kMaxSources + 1;
 
-struct ExtentRecord {
-  std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
+struct alignas(64) ExtentRecord {
   std::atomic<bool> committed;
   std::atomic<bool> written;  // Until then its versions are all zero.
+  channel::Spare<6> spare;
+  std::array<std::atomic<CopyRef>, kMaxCopies> copies;  // Each is recorded before its grant is asked for.
 };
 
 // The version of a page that no donor has any more.
@@ -82,8 +90,7 @@ inline constexpr wire::Version kLostMark = wire::Version{1} << 63;
 
 // How a successor finds the process again. Complete before the file has a name.
 struct ClientRecord {
-  uint64_t channel_version;  // A process keeps its library through an upgrade.
-  uint64_t evictor_inode;    // Of its pidfd, so never reused.
+  uint64_t evictor_inode;  // Of its pidfd, so never reused.
   int32_t evictor_tid;
   int32_t pid;
   uint32_t run_owner;
@@ -97,16 +104,19 @@ inline constexpr size_t kGroupExtents = 64;
 // read them, only after back_extents.
 struct PartitionRecord {
   ClientRecord client;
-  Key key;          // Children of fork inherit the key and the ticket.
-  uint64_t ticket;  // A secret from which its extents' tickets derive.
-  uint64_t fork;    // Tells it from its relatives. Zero unless it is a child.
-  MemberRecord member;
+  // As the host's, but only while the process lives.
+  alignas(1024) std::atomic<channel::Features> needs;
+  Key key;                       // Children of fork inherit the key and the ticket.
+  uint64_t ticket;               // A secret from which its extents' tickets derive.
+  uint64_t fork;                 // Tells it from its relatives. Zero unless it is a child.
   std::atomic<Instant> calm_at;  // No wait that is still going on began before this. Zero until it is known.
   // These two show up a file that was overwritten by a backup: this one, or the host's.
   std::atomic<uint64_t> version_changes;  // Never below the channel's count.
   std::atomic<wire::Version> latest_version;
-  std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;  // Of `extents`. Never cleared.
-  std::array<ExtentRecord, kArenaExtents> extents;
+  alignas(1024) MemberRecord member;
+  // Of `extents`. Never cleared.
+  alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;
+  alignas(kPageBytes) std::array<ExtentRecord, kArenaExtents> extents;
   // The latest version that was sent. Zero: the page reads as zeros unless it is mapped or in the outbox.
   alignas(kPageBytes) std::array<std::atomic<wire::Version>, kArenaPages> versions;
 

@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <sstream>
 
-#include "base/geometry.h"
-
 namespace farfence::host {
 namespace {
 
@@ -18,7 +16,7 @@ constexpr std::string_view kHolderPrefix = "holder-";
 constexpr std::string_view kTermsName = "terms";
 
 // A kill does not interrupt a write within one page.
-static_assert(sizeof(RunRecord) <= kPageBytes);
+static_assert(sizeof(RunRecord) == 512);
 
 // What follows the prefix in each name that has it.
 Result<std::vector<std::string>> names_after(std::string_view prefix, const fs::path& dir) {

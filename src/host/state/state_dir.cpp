@@ -167,13 +167,19 @@ Result<> StateDir::name_record(int file, const ClientRecord& client) const {
 
 void StateDir::remove_record(const ClientRecord& client) const { unlink(path_of(client).c_str()); }
 
+std::vector<fs::path> StateDir::record_paths(const fs::path& state_dir) {
+  std::vector<fs::path> paths;
+  std::ranges::copy_if(fs::directory_iterator(state_dir), std::back_inserter(paths), is_record);
+  return paths;
+}
+
 Result<std::vector<RecordFile>> StateDir::existing_records() const {
   std::vector<RecordFile> records;
-  for (const auto& entry : fs::directory_iterator(dir_)) {
-    if (!is_record(entry)) continue;
-    Fd file(::open(entry.path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
-    if (!file || ftruncate(file.get(), sizeof(PartitionRecord)) != 0)
-      return fail_errno("cannot open {}", entry.path().string());
+  for (const fs::path& path : record_paths(dir_)) {
+    Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+    constexpr off_t kSize = sizeof(PartitionRecord);  // A later release's may be longer.
+    if (!file || (lseek(file.get(), 0, SEEK_END) < kSize && ftruncate(file.get(), kSize) != 0))
+      return fail_errno("cannot open {}", path.string());
     auto record = map_record(std::move(file));
     FARFENCE_TRY(record);
     records.push_back(std::move(*record));

@@ -28,6 +28,8 @@ class StateDir {
   static Result<StateDir> open(const Places& places);
   // Nothing if it holds no state.
   static Result<std::optional<FoundState>> look_into(const std::filesystem::path& state_dir);
+  // The partitions' records.
+  static std::vector<std::filesystem::path> record_paths(const std::filesystem::path& state_dir);
   // Removes the state if it is that identity's, and not in use. Whatever else is in the directory stays.
   static void discard(const std::filesystem::path& state_dir, const std::filesystem::path& identity_dir);
 

@@ -39,6 +39,7 @@ bool Connection::receive_bytes(std::span<std::byte> message, std::vector<Fd>& de
 }
 
 void Connection::answer(channel::Answer message, std::initializer_list<int> descriptors) const {
+  message.features = channel::kFeatures;
   Envelope envelope(std::as_writable_bytes(std::span(&message, 1)));
   cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
   const size_t size = descriptors.size() * sizeof(int);

@@ -1,5 +1,7 @@
 #include "host/daemon/door/handshake.h"
 
+#include "base/release.h"
+
 namespace farfence::host {
 namespace {
 
@@ -9,6 +11,15 @@ Refused blame_host(const std::string& reason) { return {Refusal::host, reason}; 
 Refused blame_client(const std::string& reason) { return {Refusal::invalid, reason}; }
 
 tl::unexpected<Refused> invalid(const std::string& reason) { return tl::unexpected(blame_client(reason)); }
+
+tl::unexpected<Refused> unknown(const std::string& reason) {
+  return tl::unexpected(Refused{Refusal::unknown, reason});
+}
+
+void note_library(channel::Ends& ends, const channel::Hello& hello) {
+  ends.librarys_release = hello.release;
+  ends.library = hello.features;
+}
 
 }  // namespace
 
@@ -36,13 +47,23 @@ Handshake::Outcome Handshake::proceed(std::monostate /*before_greeting*/) {
                                channel::kProtocolVersion));
   }
   if (!whole) return invalid("malformed greeting");
-  if (hello.purpose == channel::Purpose::adopt) return adopt(hello.ticket);
-  if (hello.purpose != channel::Purpose::attach && hello.purpose != channel::Purpose::open_run)
-    return invalid("malformed greeting");
-  return admit(hello);
+  switch (hello.purpose) {
+    case channel::Purpose::open_run:
+    case channel::Purpose::attach:
+      return admit(hello);
+    case channel::Purpose::adopt:
+      return adopt(hello);
+  }
+  return unknown(fmt::format("it is of release {}, which does not know that request", kRelease));
 }
 
 Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
+  if ((hello.spec.needs & ~channel::kFeatures) != 0)
+    return unknown(fmt::format("it is of release {}, and the run's terms need a later one", kRelease));
+  if ((hello.spec.needs & ~hello.features) != 0) {
+    return invalid(fmt::format("the library is of release {}, and the run's terms need a later one",
+                               hello.release.view()));
+  }
   watched_ = host_.waits.begin_handshake({hello.spec.name, connection_.pid(), clock_now()});
   auto run = host_.admission.join(hello, connection_.user(), connection_.pid());
   FARFENCE_TRY(run);
@@ -50,16 +71,18 @@ Handshake::Outcome Handshake::admit(const channel::Hello& hello) {
   if (hello.purpose == channel::Purpose::open_run) return {};
   auto link = host_.processes.new_link().map_error(blame_host);
   FARFENCE_TRY(link);
+  note_library(link->channel().ends, hello);
   connection_.answer({}, {device_, link->memory.get(), link->doorbell.get()});
   greeted_ = Newcomer{std::move(*run), std::move(*link)};
   return {};
 }
 
-Handshake::Outcome Handshake::adopt(uint64_t ticket) {
-  Child child = host_.processes.claim_child(ticket);
+Handshake::Outcome Handshake::adopt(const channel::Hello& hello) {
+  Child child = host_.processes.claim_child(hello.ticket);
   if (!child) return invalid("this daemon did not see that fork");
   const auto& origin = child->origin();
   host_.cgroups.take_in({connection_.pid(), cache_of(origin.run)});
+  note_library(origin.link.channel().ends, hello);
   connection_.answer({}, {origin.arena->fd(), origin.link.memory.get(), origin.link.doorbell.get()});
   greeted_ = std::move(child);
   return {};

@@ -49,7 +49,7 @@ class Handshake {
   Outcome proceed(Newcomer newcomer);
   Outcome proceed(const Child& child);
   Outcome admit(const channel::Hello& hello);
-  Outcome adopt(uint64_t ticket);
+  Outcome adopt(const channel::Hello& hello);
   [[nodiscard]] Result<Readiness> receive_readiness() const;
   void conclude(const Outcome& outcome);
 

@@ -33,7 +33,7 @@ struct stat status_of(int fd) {
 
 bool is_channel(int fd) {
   return (fcntl(fd, F_GET_SEALS) & (kChannelSeals | INT32_MIN)) == kChannelSeals &&
-         status_of(fd).st_size == sizeof(channel::Channel);
+         status_of(fd).st_size == channel::kChannelFileBytes;
 }
 
 // Linux 6.12 says EINVAL, and later ones ENOENT, if the number lives on as a group's, or names a thread.
@@ -50,7 +50,7 @@ Result<ClientLink> map_link(Fd memory, Fd doorbell) {
 Result<ClientLink> ClientLink::create(const std::string& channel_name) {
   Fd memory(memfd_create(channel_name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
   Fd doorbell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!memory || !doorbell || ftruncate(memory.get(), sizeof(channel::Channel)) != 0 ||
+  if (!memory || !doorbell || ftruncate(memory.get(), channel::kChannelFileBytes) != 0 ||
       fcntl(memory.get(), F_ADD_SEALS, kChannelSeals) != 0) {
     return fail_errno("cannot make a channel");
   }

@@ -72,14 +72,14 @@ Result<> Processes::enrol(const std::shared_ptr<ServedProcess>& process, int pid
                           const channel::Ready& ready) {
   const ServedProcess::Origin& origin = process->origin();
   ClientRecord& client = origin.replicas->record.client;
-  client = {.channel_version = channel::kProtocolVersion,
-            .evictor_inode = evictor.inode,
+  client = {.evictor_inode = evictor.inode,
             .evictor_tid = evictor.tid,
             .pid = pid,
             .run_owner = origin.run->record.owner,
             .run = origin.run->record.token,
             .ready = ready};
   client.ready.arena_address = origin.arena->address_of(0);
+  origin.replicas->record.needs |= runs_.spec_of(*origin.run).needs;
   auto task = Task::process(pid);
   FARFENCE_TRY(task);
   FARFENCE_TRY(hold_run(pid, origin.run));

@@ -80,12 +80,6 @@ Result<std::vector<Processes::Survivor>> Processes::find_survivors() {
       bury(replicas);
       continue;
     }
-    if (client.channel_version != channel::kProtocolVersion) {
-      return fail(
-          "cannot take over process {}: its library speaks protocol {}, but this daemon speaks {}; start the "
-          "earlier daemon, or end the process",
-          client.pid, client.channel_version, channel::kProtocolVersion);
-    }
     if (record.mapping.as<PartitionRecord>()->latest_version > state_.host().last_version) {
       return fail(
           "the host's file in state-dir is older than the page table of process {}; bring the right one "

@@ -12,6 +12,7 @@ namespace farfence::host {
 
 ServedProcess::ServedProcess(HostServices& host, Origin origin)
     : host_(host), origin_(std::move(origin)), ended_(!origin_.taking_over) {
+  origin_.link.channel().ends.daemon = channel::kFeatures;
   origin_.arena->set_channel(&origin_.link.channel());
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }

@@ -97,7 +97,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       snapshot_.reset();
       return Refusal::none;
   }
-  return Refusal::invalid;
+  return Refusal::unknown;
 }
 
 // A program must not be refused the room of one that has ended before it.
