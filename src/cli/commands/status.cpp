@@ -65,24 +65,50 @@ void print_problems(const Json& report) {
 }
 
 void print_nodes(const Json& report) {
-  Table donors({"DONOR", "STATE", "ADDRESS", "DOMAIN", "COMMITTED", "CAPACITY"}, 4);
+  Table donors({"DONOR", "STATE", "ADDRESS", "DOMAIN", "RELEASE", "COMMITTED", "CAPACITY"}, 5);
   for (const Json& donor : report.at("donors")) {
     const Json& known = donor.at("state") == "down" ? Json::object() : donor;
     donors.add({donor.at("name"), donor.at("state"), donor.at("address"), text_of(known, "failure_domain"),
-                size_of(known, "committed_bytes"), size_of(known, "capacity_bytes")});
+                text_of(known, "release"), size_of(known, "committed_bytes"),
+                size_of(known, "capacity_bytes")});
   }
   donors.print();
 
   const bool list_all = report.at("hosts").size() <= kMostHostsListed;
-  Table hosts({"HOST", "STATE", "ADDRESS", "PROCESSES", "CACHE", "FAR MEMORY", "SINGLE COPY"}, 3);
+  Table hosts({"HOST", "STATE", "ADDRESS", "RELEASE", "PROCESSES", "CACHE", "FAR MEMORY", "SINGLE COPY"}, 4);
   for (const Json& host : report.at("hosts")) {
     const bool up = host.at("state") == "up";
     if (!list_all && up) continue;
-    hosts.add({host.at("name"), host.at("state"), host.at("address"),
+    hosts.add({host.at("name"), host.at("state"), host.at("address"), text_of(host, "release"),
                up ? fmt::to_string(host.at("partitions").size()) : "-", size_of(host, "cache_bytes"),
                size_of(host, "committed_bytes"), size_of(host, "single_copy_bytes")});
   }
   hosts.print();
+}
+
+// How far an upgrade has come, unless all are of one release.
+void print_releases(const Json& report) {
+  struct Counts {
+    size_t donors = 0;
+    size_t hosts = 0;
+    size_t processes = 0;
+  };
+  std::map<std::string, Counts> releases;
+  for (const Json& donor : report.at("donors")) {
+    if (donor.contains("release")) ++releases[donor.at("release")].donors;
+  }
+  for (const Json& host : report.at("hosts")) {
+    if (host.contains("release")) ++releases[host.at("release")].hosts;
+    for (const Json& process : host.value("partitions", Json::array()))
+      ++releases[text_of(process, "library_release")].processes;
+  }
+  if (releases.size() < 2) return;
+  Table table({"RELEASE", "DONORS", "HOSTS", "PROCESSES"}, 1);
+  for (const auto& [release, counts] : releases) {
+    table.add({release, fmt::to_string(counts.donors), fmt::to_string(counts.hosts),
+               fmt::to_string(counts.processes)});
+  }
+  table.print();
 }
 
 void print_refusals(const Json& report) {
@@ -114,6 +140,7 @@ Result<int> status(const Invocation& call) {
   say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
   print_problems(report);
   print_nodes(report);
+  print_releases(report);
   print_refusals(report);
   return 0;
 }
