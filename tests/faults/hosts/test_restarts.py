@@ -115,25 +115,27 @@ def test_killed_while_a_script_starts_programs(rig):
     rig.wait_for(lambda status: status["hosts"] and status["committed_bytes"] == 0)
 
 
-@pytest.mark.parametrize("file, message", [
-    ("host", "has state format 1, but this daemon reads format {}"),
-    ("partition-*", "its library speaks protocol 1, but this daemon speaks {}"),
-], ids=["state", "channel"])
-def test_state_of_another_format_is_refused_and_left_alone(rig, file, message):
-    def swap_version(number):
+@pytest.mark.parametrize("file, offset, word, message", [
+    ("host", 0, 1, "has state format 1, but this daemon reads format {}"),
+    ("host", 8, 1 << 63, "host0.state uses a feature that release"),
+    ("partition-*", 1024, 1 << 63, "or end that process's run"),
+], ids=["format", "host's feature", "process's feature"])
+def test_state_of_another_format_is_refused_and_left_alone(rig, file, offset, word, message):
+    def swap_word(number):
         with open(min((rig.memory / "host0.state").glob(file)), "r+b") as state:
+            state.seek(offset)
             before = int.from_bytes(state.read(8), "little")
-            state.seek(0)
+            state.seek(offset)
             state.write(number.to_bytes(8, "little"))
         return before
 
     rig.load()
     rig.kill("host0")
-    current = swap_version(1)
+    current = swap_word(word)
     rig.start_node("host0")
     assert rig.await_exit("host0") != 0
     assert message.format(current) in rig.logs()["host0"]
-    assert swap_version(current) == 1
+    assert swap_word(current) == word
     rig.start_node("host0")
     rig.await_progress()
     rig.verify()
