@@ -45,6 +45,10 @@ set_target_properties(jvm PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OU
 target_compile_definitions(behaviour PRIVATE STAND_IN_JVM="$<TARGET_FILE:jvm>")
 add_dependencies(behaviour jvm)
 
+# Inline calls from below 4 GiB, where the filter knows only listed call sites.
+add_executable(low_behaviour behaviour/support/paged.cpp behaviour/raw_call_test.cpp behaviour/ring_test.cpp)
+target_link_libraries(low_behaviour PRIVATE behaviour_support GTest::gtest_main uring -no-pie)
+
 # The cases of calls that go round libc, in a program whose far memory comes from the library.
 add_executable(linked_behaviour
   behaviour/support/linked.cpp

@@ -55,8 +55,6 @@ bool is_for_this_process(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request) == -ENOENT;
 }
 
-uint32_t count_own_filters() { return (has_run_filter() ? 1 : 0) + (has_library_filter() ? 1 : 0); }
-
 bool is_traced_by_strace() {
   const uint64_t tracer = own_status_number("\nTracerPid:").value_or(0);
   if (tracer == 0) return false;

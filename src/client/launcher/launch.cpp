@@ -85,7 +85,8 @@ Result<> launch(const fs::path& socket_path, const channel::RunSpec& spec,
   if (command.empty()) return fail_with(0, "no command was given");
   const std::optional<std::string> program = find_program(command.front());
   if (!program) return fail_with(ENOENT, command.front() + ": command not found");
-  if (const auto reason = why_not_preloadable(program->c_str())) return fail_with(ENOEXEC, reason->c_str());
+  if (const Prospect prospect = examine_program(program->c_str()); prospect.kind != Prospect::Kind::paged)
+    return fail_with(ENOEXEC, prospect.reason.c_str());
   if (const Result<> entered = enter_run(socket_path, spec); !entered) return fail_with(0, entered.error());
 
   std::vector<const char*> argv(command.size() + 1);

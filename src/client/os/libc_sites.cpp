@@ -3,10 +3,10 @@
 #include <gnu/libc-version.h>
 #include <link.h>
 
-#include <bit>
 #include <bitset>
 #include <cstring>
 
+#include "client/os/byte_pairs.h"
 #include "client/os/instructions.h"
 #include "client/os/kernel.h"
 
@@ -18,22 +18,10 @@ constexpr int kRsi = 6;
 constexpr int kMemory = 16;  // As if it were a register.
 constexpr int kNoCall = -1;
 
-// Asks `visit` about each place that has these two bytes, until it returns false.
-template <typename Visit>
-bool for_each_pair(Code code, uint8_t first, uint8_t second, Visit visit) {
-  const auto matches = [](const uint8_t* at, uint8_t byte) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(at)),
-                          _mm_set1_epi8(static_cast<char>(byte)));
-  };
-  constexpr size_t kMargin = 2 * sizeof(__m128i);
-  for (size_t offset = kMargin; offset + kMargin < code.size(); offset += sizeof(__m128i)) {
-    uint8_t* at = &code[offset];
-    unsigned places = _mm_movemask_epi8(_mm_and_si128(matches(at, first), matches(at + 1, second)));
-    for (; places != 0; places &= places - 1) {
-      if (!visit(at + std::countr_zero(places))) return false;
-    }
-  }
-  return true;
+// Leaves out the very ends, so that the bytes around a place may be read.
+Code without_margins(Code code) {
+  constexpr size_t kMargin = 32;
+  return code.size() < 2 * kMargin ? Code() : code.subspan(kMargin, code.size() - (2 * kMargin));
 }
 
 // A register is given a constant, or what another holds.
@@ -268,7 +256,7 @@ bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites) {
   Numbers wanted;
   for (const int number : numbers) wanted[number % wanted.size()] = true;
   Code function;
-  return for_each_pair(libc.code, 0x0f, 0x05, [&](const uint8_t* at) {
+  return for_each_pair(without_margins(libc.code), 0x0f, 0x05, [&](const uint8_t* at) {
     if (!function.empty() && at <= &function.back()) return true;
     function = libc.function_at(at);
     return !may_have_wanted_call(function, wanted) || CallFinder(function, wanted).find(sites);
@@ -276,10 +264,11 @@ bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites) {
 }
 
 bool find_pending_stores(const Libc& libc, Sites& sites) {
-  return for_each_pair(libc.code, kPendingMutexOffset % 256, kPendingMutexOffset / 256, [&](uint8_t* at) {
-    const Code store = store_with_offset_at(at);
-    return store.empty() || sites.add({store});
-  });
+  return for_each_pair(without_margins(libc.code), kPendingMutexOffset % 256, kPendingMutexOffset / 256,
+                       [&](uint8_t* at) {
+                         const Code store = store_with_offset_at(at);
+                         return store.empty() || sites.add({store});
+                       });
 }
 
 }  // namespace farfence::client

@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <initializer_list>
+#include <span>
 
 #include "client/os/kernel.h"
 
@@ -30,7 +31,9 @@ constexpr uint32_t upper_half(int argument) { return lower_half(argument) + 4; }
 constexpr Test equals(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
   return {offset, mask, BPF_JEQ, value, true};
 }
-constexpr Test differs(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JEQ, value, false}; }
+constexpr Test differs(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
+  return {offset, mask, BPF_JEQ, value, false};
+}
 constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGT, value, false}; }
 constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
   return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
@@ -62,6 +65,28 @@ class SeccompProgram {
     emit(BPF_STMT(BPF_RET | BPF_K, action));
   }
 
+  // Like `add`, if the word at `offset` is also one of a few values.
+  void add_for_values(int number, uint32_t action, Test test, uint32_t offset,
+                      std::span<const uint32_t> values) {
+    const size_t rest = values.size() + 3;
+    check(equals(offsetof(seccomp_data, nr), number), length_of(test) + rest);
+    check(test, rest);
+    skip_one_if_among(offset, values);
+    emit(BPF_STMT(BPF_JMP | BPF_JA, 1));
+    emit(BPF_STMT(BPF_RET | BPF_K, action));
+  }
+
+  // Later rules see only the calls that get past these.
+  void allow_unless(Test test) {
+    test.outcome = !test.outcome;
+    check(test, 1);
+    emit(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  }
+  void allow_unless_among(uint32_t offset, std::span<const uint32_t> values) {
+    skip_one_if_among(offset, values);
+    emit(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  }
+
   // Returns what seccomp does. Without CAP_SYS_ADMIN it must first set no_new_privs.
   long install(uint32_t otherwise, unsigned flags) {
     emit(BPF_STMT(BPF_RET | BPF_K, otherwise));
@@ -91,6 +116,11 @@ class SeccompProgram {
     sock_filter jump = BPF_JUMP(BPF_JMP | test.comparison | BPF_K, test.value, 0, 0);
     (test.outcome ? jump.jf : jump.jt) = skipped_on_failure;
     emit(jump);
+  }
+  void skip_one_if_among(uint32_t offset, std::span<const uint32_t> values) {
+    emit(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset));
+    auto rest = static_cast<uint8_t>(values.size());
+    for (const uint32_t value : values) emit(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, rest--, 0));
   }
   void emit(sock_filter instruction) {
     if (size_ == code_.size()) __builtin_trap();

@@ -2,10 +2,12 @@
 
 #include <alloca.h>
 #include <fcntl.h>
+#include <sys/prctl.h>
 
 #include <charconv>
 
 #include "client/os/pages.h"
+#include "client/preload/code_layout.h"
 #include "client/preload/environment.h"
 #include "client/preload/executable.h"
 
@@ -90,18 +92,50 @@ struct Environment {
   std::string_view preloads;  // The dynamic linker takes the last, if there are several.
 };
 
-std::optional<Message> why_not_run(int directory, const char* path) {
-  if (const long result = sys(SYS_access, own_library, R_OK); result < 0) {
-    return Message({path, " could not load ", own_library, ": ", cause_of(result)});
-  }
-  if (sys(SYS_getuid) != sys(SYS_geteuid) || sys(SYS_getgid) != sys(SYS_getegid)) {
-    return Message({path, " would ignore the preload library, since the real and effective ids differ"});
-  }
-  if (directory == AT_FDCWD || path[0] == '/') return why_not_preloadable(path);
+Prospect examine_at(int directory, const char* path) {
+  if (directory == AT_FDCWD || path[0] == '/') return examine_program(path);
   std::array<char, 16> number{};
   std::to_chars(number.begin(), number.end(), directory);
-  return why_not_preloadable(
+  return examine_program(
       Message({"/proc/self/fd/", number.data(), path[0] == '\0' ? "" : "/", path}).c_str());
+}
+
+bool do_ids_differ() { return sys(SYS_getuid) != sys(SYS_geteuid) || sys(SYS_getgid) != sys(SYS_getegid); }
+
+Prospect prospect_of(int directory, const char* path) {
+  using enum Prospect::Kind;
+  Prospect prospect = examine_at(directory, path);
+  if (prospect.kind == refused) return prospect;
+  if (do_ids_differ()) {
+    prospect = {local,
+                Message({path, " ignores the preload library while the real and effective ids differ"})};
+    // Some kernels would then give it the real ids, which may be the greater.
+    if (sys(SYS_prctl, PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) != 0) prospect.kind = refused;
+  } else if (const long result = sys(SYS_access, own_library, R_OK); result < 0 && prospect.kind == paged) {
+    prospect = {refused, Message({path, " could not load ", own_library, ": ", cause_of(result)})};
+  }
+  return prospect;
+}
+
+long refuse(const Message& reason) {
+  complain_for_new_program({"refusing to run a program: ", reason.view()});
+  return -EPERM;
+}
+
+long exec_in_run(long number, Arguments arguments, size_t list_at) {
+  uint64_t& list = arguments[list_at];
+  const Environment environment(reinterpret_cast<const char* const*>(list));
+  if (environment.invited && lists_library(environment.preloads, own_library)) {
+    return own_system_call(number, arguments);
+  }
+  const size_t bytes = environment.repair_bytes();
+  const bool mapped = bytes > kMaxBytesOnStack;
+  const long room = mapped ? map_local(bytes) : reinterpret_cast<long>(alloca(bytes));
+  if (room < 0) return room;
+  list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room)));
+  const long result = own_system_call(number, arguments);
+  if (mapped) sys(SYS_munmap, room, bytes);
+  return result;
 }
 
 }  // namespace
@@ -120,27 +154,19 @@ bool is_exec_readable(const SystemCall& call) {
 }
 
 long handle_exec(const SystemCall& call) {
-  Arguments arguments = call.arguments;
   const size_t path_at = path_index_of(call);
-  const int directory = call.number == SYS_execveat ? static_cast<int>(arguments[0]) : AT_FDCWD;
-  if (const auto reason = why_not_run(directory, reinterpret_cast<const char*>(arguments[path_at]))) {
-    complain_for_new_program({"refusing to run a program: ", reason->view()});
-    return -EPERM;
+  const int directory = call.number == SYS_execveat ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
+  Prospect prospect = prospect_of(directory, reinterpret_cast<const char*>(call.arguments[path_at]));
+  if (prospect.kind == Prospect::Kind::refused) return refuse(prospect.reason);
+  std::optional<LegacyLayoutForExec> layout;
+  if (prospect.kind == Prospect::Kind::local) {
+    if (const char* problem = layout.emplace().problem())
+      return refuse(
+          prospect.reason.append({". To run it anyway takes the legacy address layout, but ", problem}));
   }
-
-  uint64_t& list = arguments[path_at + 2];
-  const Environment environment(reinterpret_cast<const char* const*>(list));
-  if (environment.invited && lists_library(environment.preloads, own_library)) {
-    return own_system_call(call.number, arguments);
-  }
-  const size_t bytes = environment.repair_bytes();
-  const bool mapped = bytes > kMaxBytesOnStack;
-  const long room = mapped ? map_local(bytes) : reinterpret_cast<long>(alloca(bytes));
-  if (room < 0) return room;
-  list = reinterpret_cast<uint64_t>(environment.repair(reinterpret_cast<void*>(room)));
-  const long result = own_system_call(call.number, arguments);
-  if (mapped) sys(SYS_munmap, room, bytes);
-  return result;
+  if (layout && do_ids_differ())
+    complain_for_new_program({prospect.reason.view(), ", so its heap stays local"});
+  return exec_in_run(call.number, call.arguments, path_at + 2);
 }
 
 }  // namespace farfence::client

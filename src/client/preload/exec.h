@@ -11,8 +11,8 @@ void prepare_for_exec(std::string_view run_entry, const char* library);
 // Whether the kernel could read the path and both lists. Nothing else may read them before this has.
 bool is_exec_readable(const SystemCall& call);
 
-// For execve and execveat. Puts back the variables that the program has dropped, and fails with EPERM and a
-// message where the new program would run in local memory. It may be in a child of vfork.
+// For execve and execveat. Puts back the variables that the program has dropped. Fails with EPERM and a
+// message where the new program could be neither paged nor left alone. It may be in a child of vfork.
 long handle_exec(const SystemCall& call);
 
 }  // namespace farfence::client

@@ -4,6 +4,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "client/os/byte_pairs.h"
+#include "client/traps/call_filter.h"
+
 namespace farfence::client {
 namespace {
 
@@ -27,24 +30,36 @@ class File {
     }
   }
 
-  [[nodiscard]] long error() const { return std::min(fd_, 0L); }
+  [[nodiscard]] long error() const { return error_; }
   // What the file is too short for reads as zeros.
   template <typename T>
   [[nodiscard]] T read(uint64_t offset) const {
     T value{};
-    sys(SYS_pread64, fd_, &value, sizeof value, offset);
+    if (error_ == 0) error_ = std::min(sys(SYS_pread64, fd_, &value, sizeof value, offset), 0L);
     return value;
+  }
+  [[nodiscard]] Elf64_Phdr read_segment(const Elf64_Ehdr& header, unsigned index) const {
+    return read<Elf64_Phdr>(header.e_phoff + (index * sizeof(Elf64_Phdr)));
   }
 
  private:
   long fd_;
+  mutable long error_ = std::min(fd_, 0L);  // The first.
 };
 
-bool is_glibc_loader(const char* path) {
-  struct stat file{};
-  struct stat loader{};
-  return sys(SYS_stat, path, &file) == 0 && sys(SYS_stat, kGlibcLoader, &loader) == 0 &&
-         file.st_dev == loader.st_dev && file.st_ino == loader.st_ino;
+Prospect unpaged(Prospect::Kind kind, const char* path, Words problem) {
+  Prospect prospect{kind, Message({path, " "})};
+  prospect.reason.append(problem).append({", so its memory cannot be made far"});
+  return prospect;
+}
+
+Prospect unexamined(const char* path, long error) {
+  return unpaged(Prospect::Kind::refused, path, {"cannot be examined (", cause_of(error), ")"});
+}
+
+// Whether exec would meet this error too. Others may come from a sandbox.
+bool is_about_the_path(long result) {
+  return std::ranges::count(std::array{ENOENT, EACCES, ENOTDIR, ELOOP, ENAMETOOLONG}, -result) != 0;
 }
 
 bool needs_a_library(const File& file, const Elf64_Phdr& dynamic) {
@@ -55,27 +70,71 @@ bool needs_a_library(const File& file, const Elf64_Phdr& dynamic) {
   return false;
 }
 
-const char* elf_problem(const char* path, const File& file, const struct stat& status) {
+// Whether the `syscall` that ends this code comes straight after the number of a call that is never caught.
+bool ends_in_harmless_call(std::span<const uint8_t> code) {
+  struct [[gnu::packed]] {
+    uint8_t opcode;
+    uint32_t number;
+    uint16_t call;
+  } last{};
+  constexpr uint8_t kMoveToEax = 0xb8;
+  if (code.size() >= sizeof last) std::memcpy(&last, code.last(sizeof last).data(), sizeof last);
+  return last.opcode == kMoveToEax && std::ranges::count(kProcessCalls, uint32_t{last.number}) == 0;
+}
+
+// Whether the filter would take one of its calls for that of a paged program that it descends from.
+bool has_guarded_site(const File& file, const Elf64_Ehdr& header, uint64_t file_bytes) {
+  using Piece = std::array<uint8_t, 4096>;
+  if (header.e_type != ET_EXEC || count_own_filters() <= 1) return false;
+  for (unsigned i = 0; i < header.e_phnum; ++i) {
+    const Elf64_Phdr segment = file.read_segment(header, i);
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    const uint64_t bytes = std::min(segment.p_filesz, file_bytes);
+    for (uint64_t offset = 0; offset < bytes; offset += sizeof(Piece) - 1) {
+      auto piece = file.read<Piece>(segment.p_offset + offset);
+      const auto code = std::span(piece).first(std::min(piece.size(), bytes - offset));
+      const uintptr_t address = segment.p_vaddr + offset;
+      const auto is_free = [&](uintptr_t site) {
+        return site < kLowCodeEnd &&
+               (ends_in_harmless_call(code.first(site - address)) || !is_site_guarded(site));
+      };
+      if (!for_each_call_site(code, address, is_free)) return true;
+    }
+  }
+  return false;
+}
+
+Prospect examine_elf(const char* path, const File& file, const struct stat& status) {
+  const auto refused = [&](const char* problem) { return unpaged(Prospect::Kind::refused, path, {problem}); };
   const auto header = file.read<Elf64_Ehdr>(0);
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
-    return "is not an x86-64 program";
-  if ((status.st_mode & S_ISUID) != 0) return "is set-uid";
-  if ((status.st_mode & S_ISGID) != 0 && (status.st_mode & S_IXGRP) != 0) return "is set-gid";
-  if (sys(SYS_getxattr, path, "security.capability", nullptr, 0) > 0) return "has file capabilities";
+    return refused("is not an x86-64 program");
+  if ((status.st_mode & S_ISUID) != 0) return refused("is set-uid");
+  if ((status.st_mode & S_ISGID) != 0 && (status.st_mode & S_IXGRP) != 0) return refused("is set-gid");
+  const long capabilities = sys(SYS_getxattr, path, "security.capability", nullptr, 0);
+  if (capabilities > 0) return refused("has file capabilities");
+  if (capabilities < 0 && capabilities != -ENODATA && capabilities != -EOPNOTSUPP)
+    return unexamined(path, capabilities);
   Elf64_Phdr interpreter{};
   Elf64_Phdr dynamic{};
   for (unsigned i = 0; i < header.e_phnum && (interpreter.p_type == PT_NULL || dynamic.p_type == PT_NULL);
        ++i) {
-    const auto segment = file.read<Elf64_Phdr>(header.e_phoff + (i * sizeof(Elf64_Phdr)));
+    const Elf64_Phdr segment = file.read_segment(header, i);
     if (segment.p_type == PT_INTERP) interpreter = segment;
     if (segment.p_type == PT_DYNAMIC) dynamic = segment;
   }
-  if (interpreter.p_type == PT_NULL) return is_glibc_loader(path) ? nullptr : "is statically linked";
+  if (interpreter.p_type == PT_NULL) {
+    if (is_same_file(path, kGlibcLoader)) return {};
+    if (has_guarded_site(file, header, status.st_size))
+      return refused("is statically linked, with a system call at the same address as a paged ancestor's");
+    return unpaged(Prospect::Kind::local, path, {"is statically linked"});
+  }
   auto loader = file.read<FirstBytes>(interpreter.p_offset);
   loader.back() = '\0';
-  if (!std::string_view(loader.data()).ends_with("/ld-linux-x86-64.so.2")) return "does not use glibc";
+  if (!std::string_view(loader.data()).ends_with("/ld-linux-x86-64.so.2"))
+    return refused("does not use glibc");
   // Such as Go's without cgo. It would load ours, but map its heap with calls of its own.
-  return needs_a_library(file, dynamic) ? nullptr : "links no library, like a static program";
+  return needs_a_library(file, dynamic) ? Prospect() : refused("links no library, like a static program");
 }
 
 // Cuts the line short after the interpreter's path, and returns that.
@@ -87,31 +146,39 @@ const char* interpreter_in(FirstBytes& line) {
   return path;
 }
 
-Message refusal(const char* path, Words problem) {
-  return Message({path, " "}).append(problem).append({", so its memory cannot be made far"});
-}
-
 }  // namespace
 
-std::optional<Message> why_not_preloadable(const char* path) {
+Prospect examine_program(const char* path) {
   FirstBytes script{};
   for (int scripts = 0; scripts <= kMaxScripts; ++scripts) {
     struct stat status{};
-    if (sys(SYS_stat, path, &status) < 0 || !S_ISREG(status.st_mode)) break;
-    if (sys(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) < 0) break;
-    const File file(path);
-    if (file.error() < 0) return refusal(path, {"cannot be examined (", cause_of(file.error()), ")"});
+    const long found = sys(SYS_stat, path, &status);
+    if (found < 0 && !is_about_the_path(found)) return unexamined(path, found);
+    if (!S_ISREG(status.st_mode) || is_about_the_path(sys(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS)))
+      break;
 
+    const File file(path);
     const auto start = file.read<FirstBytes>(0);
     const std::string_view magic(start.data(), start.size());
     if (magic.starts_with(ELFMAG)) {
-      if (const char* problem = elf_problem(path, file, status)) return refusal(path, {problem});
+      const Prospect prospect = examine_elf(path, file, status);
+      if (file.error() == 0) return prospect;
     }
+    if (file.error() < 0) return unexamined(path, file.error());
     if (!magic.starts_with("#!")) break;
     script = start;
     path = interpreter_in(script);
   }
-  return std::nullopt;
+  return {};
+}
+
+bool is_script(const char* path) { return File(path).read<std::array<char, 2>>(0) == std::array{'#', '!'}; }
+
+bool is_same_file(const char* path, const char* other_path) {
+  struct stat file{};
+  struct stat other{};
+  return sys(SYS_stat, path, &file) == 0 && sys(SYS_stat, other_path, &other) == 0 &&
+         file.st_dev == other.st_dev && file.st_ino == other.st_ino;
 }
 
 }  // namespace farfence::client

@@ -1,13 +1,22 @@
 #pragma once
 
-#include <optional>
-
 #include "client/os/message.h"
 
 namespace farfence::client {
 
-// Why the program at `path`, or the interpreter on its #! line, would ignore the preload library and so run
-// in local memory. Nothing if it would not, or if exec is going to fail by itself.
-std::optional<Message> why_not_preloadable(const char* path);
+// What would become of a program that a run started.
+struct Prospect {
+  enum class Kind : uint8_t { paged, local, refused };
+
+  Kind kind = Kind::paged;
+  Message reason;  // Why it would not be paged.
+};
+
+// Of the program at `path`, or the interpreter on its #! line. It counts as paged if exec is going to fail by
+// itself.
+Prospect examine_program(const char* path);
+
+bool is_script(const char* path);
+bool is_same_file(const char* path, const char* other_path);
 
 }  // namespace farfence::client

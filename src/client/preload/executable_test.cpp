@@ -13,6 +13,10 @@
 namespace farfence::client {
 namespace {
 
+using enum Prospect::Kind;
+
+bool is_paged(const char* path) { return examine_program(path).kind == paged; }
+
 class ExecutableTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
@@ -30,9 +34,12 @@ class ExecutableTest : public testing::Test {
     return write(name, {reinterpret_cast<const char*>(&header), sizeof header}, mode);
   }
 
-  static testing::AssertionResult is_refused(const std::string& path, std::string_view cause) {
-    const Message reason = why_not_preloadable(path.c_str()).value_or(Message({"accepted"}));
-    return testing::AssertionResult(reason.view().find(cause) != std::string_view::npos) << reason.view();
+  static testing::AssertionResult is_not_paged(const std::string& path, Prospect::Kind kind,
+                                               std::string_view cause) {
+    const Prospect prospect = examine_program(path.c_str());
+    const std::string_view reason = prospect.reason.view();
+    return testing::AssertionResult(prospect.kind == kind && reason.find(cause) != std::string_view::npos)
+           << reason;
   }
 
  private:
@@ -40,9 +47,9 @@ class ExecutableTest : public testing::Test {
 };
 
 TEST_F(ExecutableTest, AcceptsDynamicProgramsTheirScriptsAndTheLoader) {
-  EXPECT_FALSE(why_not_preloadable("/bin/sh"));
-  EXPECT_FALSE(why_not_preloadable("/lib64/ld-linux-x86-64.so.2"));
-  EXPECT_FALSE(why_not_preloadable(write("script", "#! /bin/sh -e\n").c_str()));
+  EXPECT_TRUE(is_paged("/bin/sh"));
+  EXPECT_TRUE(is_paged("/lib64/ld-linux-x86-64.so.2"));
+  EXPECT_TRUE(is_paged(write("script", "#! /bin/sh -e\n").c_str()));
 }
 
 TEST_F(ExecutableTest, LeavesTheCallersLockOnTheFile) {
@@ -50,30 +57,30 @@ TEST_F(ExecutableTest, LeavesTheCallersLockOnTheFile) {
   const Fd file(open(script.c_str(), O_RDONLY));
   struct flock lock{.l_type = F_RDLCK};
   ASSERT_EQ(fcntl(file.get(), F_SETLK, &lock), 0);
-  EXPECT_FALSE(why_not_preloadable(script.c_str()));
+  EXPECT_TRUE(is_paged(script.c_str()));
   lock.l_type = F_WRLCK;
   ASSERT_EQ(fcntl(file.get(), F_OFD_GETLK, &lock), 0);
   EXPECT_EQ(lock.l_pid, getpid());
 }
 
 TEST_F(ExecutableTest, NamesTheCause) {
-  EXPECT_TRUE(is_refused(write_elf("a", EM_X86_64), "statically linked"));
-  EXPECT_TRUE(is_refused(write_elf("b", EM_AARCH64), "not an x86-64"));
-  EXPECT_TRUE(is_refused(write_elf("c", EM_X86_64, 04755), "set-uid"));
-  EXPECT_TRUE(is_refused(write_elf("d", EM_X86_64, 02755), "set-gid"));
+  EXPECT_TRUE(is_not_paged(write_elf("a", EM_X86_64), local, "statically linked"));
+  EXPECT_TRUE(is_not_paged(write_elf("b", EM_AARCH64), refused, "not an x86-64"));
+  EXPECT_TRUE(is_not_paged(write_elf("c", EM_X86_64, 04755), refused, "set-uid"));
+  EXPECT_TRUE(is_not_paged(write_elf("d", EM_X86_64, 02755), refused, "set-gid"));
 }
 
 TEST_F(ExecutableTest, FollowsInterpreters) {
   const std::string inner = write("inner", "#!" + write_elf("static", EM_X86_64) + " -x\n");
-  EXPECT_TRUE(is_refused(write("outer", "#!\t" + inner), "static is statically linked"));
+  EXPECT_TRUE(is_not_paged(write("outer", "#!\t" + inner), local, "static is statically linked"));
 }
 
 TEST_F(ExecutableTest, LeavesOtherFailuresToExec) {
-  EXPECT_FALSE(why_not_preloadable("/no/such/file"));
-  EXPECT_FALSE(why_not_preloadable("/"));
-  EXPECT_FALSE(why_not_preloadable(write("empty", "").c_str()));
-  EXPECT_FALSE(why_not_preloadable(write_elf("data", EM_X86_64, 0644).c_str()));
-  EXPECT_FALSE(why_not_preloadable(write("loop", "#!" + write("loop", "")).c_str()));
+  EXPECT_TRUE(is_paged("/no/such/file"));
+  EXPECT_TRUE(is_paged("/"));
+  EXPECT_TRUE(is_paged(write("empty", "").c_str()));
+  EXPECT_TRUE(is_paged(write_elf("data", EM_X86_64, 0644).c_str()));
+  EXPECT_TRUE(is_paged(write("loop", "#!" + write("loop", "")).c_str()));
 }
 
 }  // namespace

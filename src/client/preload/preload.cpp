@@ -8,6 +8,7 @@
 #include <cstdarg>
 #include <mutex>
 
+#include "client/preload/code_layout.h"
 #include "client/preload/environment.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
@@ -113,7 +114,8 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
 }
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
-[[gnu::constructor]] void start(int /*argc*/, char** /*argv*/, char** environment) {
+[[gnu::constructor]] void start(int /*argc*/, char** arguments, char** environment) {
+  if (auto failure = leave_legacy_layout(arguments, environment)) give_up(failure->reason.view());
   while (*environment != nullptr && !std::string_view(*environment).starts_with(kRunVariable)) ++environment;
   const auto invitation = *environment != nullptr ? decode_invitation(*environment) : std::nullopt;
   if (!invitation)
@@ -127,6 +129,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   own_attachment->host.notices.enable();
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
   ensure_filter();
+  if (auto failure = guard_loaded_code()) give_up(failure->reason.view());
   farfence_process_5.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));

@@ -17,8 +17,10 @@ namespace {
 
 constexpr uint32_t kTrap = SECCOMP_RET_TRAP | kTrapTag;
 constexpr uint32_t kCaller = offsetof(seccomp_data, instruction_pointer);  // Its lower half.
+constexpr uint32_t kCallersUpperHalf = kCaller + 4;
 
 constexpr uint32_t upper(uint64_t value) { return value >> 32; }
+constexpr uint32_t kLegacyLayoutBits = upper(~(kLegacyLayoutBytes - 1));
 constexpr Test in_window(int argument) {
   return equals(upper_half(argument), upper(kWindowAddress), upper(~(kWindowBytes - 1)));
 }
@@ -26,15 +28,23 @@ constexpr Test has_flag(int argument, uint32_t flag) { return equals(lower_half(
 constexpr Test unmarked(int argument = 5) { return differs(upper_half(argument), kOwnCallMark); }
 
 // A filter shows itself by failing a call that does nothing: to discard no bytes, at an impossible address.
-enum class Probe : uint32_t { run = 0xfa120001, library = 0xfa120002 };
+enum class Probe : uint32_t { run = 0xfa120001, library, legacy_layout, site, count };
 constexpr int kProbesAnswer = EALREADY;
+constexpr int kCountsOrigin = 1000;  // Above every real error. The latest filter's answer is the one given.
+
+constexpr Test asks(Probe probe) { return equals(upper_half(0), static_cast<uint32_t>(probe)); }
 
 void answer(SeccompProgram& filter, Probe probe) {
-  filter.add(SYS_madvise, failing_with(kProbesAnswer), {equals(upper_half(0), static_cast<uint32_t>(probe))});
+  filter.add(SYS_madvise, failing_with(kProbesAnswer), {asks(probe)});
 }
 
-bool is_answered(Probe probe) {
-  return sys(SYS_madvise, static_cast<uint64_t>(probe) << 32, 0, MADV_DONTNEED) == -kProbesAnswer;
+void answer_count(SeccompProgram& filter) {
+  filter.add(SYS_madvise, failing_with(kCountsOrigin + static_cast<int>(count_own_filters()) + 1),
+             {asks(Probe::count)});
+}
+
+long error_for(Probe probe, uint32_t detail = 0) {
+  return -sys(SYS_madvise, (static_cast<uint64_t>(probe) << 32) | detail, 0, MADV_DONTNEED);
 }
 
 // A rule for each call on a range of addresses, its first two arguments, for which `first` and `second` hold.
@@ -93,33 +103,21 @@ void guard_window(SeccompProgram& filter, uint32_t action) {
               unmarked()});
 }
 
-MaybeFailure install_for_process(SeccompProgram& filter) {
-  const long result = filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC);
-  if (result <= 0) return failure_if_negative("install a seccomp filter", result);
-  return Failure{FARFENCE_ERROR_SYSTEM,
-                 Message({"cannot install a seccomp filter: some thread has one that the others lack"})};
+// Linux skips a filter for each call that it allows by its number alone, so this comes before any look at the
+// caller.
+void allow_all_but_process_calls(SeccompProgram& filter) {
+  filter.allow_unless_among(offsetof(seccomp_data, nr), kProcessCalls);
 }
 
-}  // namespace
-
-bool has_run_filter() { return is_answered(Probe::run); }
-bool has_library_filter() { return is_answered(Probe::library); }
-
-MaybeFailure filter_run() {
-  if (has_run_filter()) return std::nullopt;
-  SeccompProgram filter(SECCOMP_RET_ALLOW);
-  guard_futexes(filter, kTrap);
-  answer(filter, Probe::run);
-  guard_window(filter, kTrap);
-  filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
+void guard_process_calls(SeccompProgram& filter) {
   for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
   filter.add(SYS_clone, kTrap, {equals(lower_half(0), 0, CLONE_VM), unmarked()});
   // A tracer would see the trap, so only calls from below the libraries, where executables lie, are trapped.
   constexpr uintptr_t kBelowLibraries = uintptr_t{0x68} << 40;
-  filter.add(
-      SYS_ptrace, kTrap,
-      {equals(lower_half(0), PTRACE_TRACEME), at_most(kCaller + 4, upper(kBelowLibraries)), unmarked()});
+  filter.add(SYS_ptrace, kTrap,
+             {equals(lower_half(0), PTRACE_TRACEME), at_most(kCallersUpperHalf, upper(kBelowLibraries)),
+              unmarked()});
   // A child may share memory only by way of handle_fork. The leak sanitizer's, which is untraced, is exempt
   // because it dies with its parent.
   filter.add(
@@ -139,6 +137,56 @@ MaybeFailure filter_run() {
   for (const Test other : {differs(lower_half(0), SIGSYS), is_null(1), equals(upper_half(5), kOwnCallMark)})
     filter.add(SYS_rt_sigaction, SECCOMP_RET_ALLOW, {other});
   filter.add(SYS_rt_sigaction, kTrap, {});
+}
+
+MaybeFailure install_for_process(SeccompProgram& filter) {
+  const long result = filter.install(SECCOMP_RET_ALLOW, SECCOMP_FILTER_FLAG_TSYNC);
+  if (result <= 0) return failure_if_negative("install a seccomp filter", result);
+  return Failure{FARFENCE_ERROR_SYSTEM,
+                 Message({"cannot install a seccomp filter: some thread has one that the others lack"})};
+}
+
+}  // namespace
+
+bool has_run_filter() { return error_for(Probe::run) == kProbesAnswer; }
+bool has_library_filter() { return error_for(Probe::library) == kProbesAnswer; }
+bool is_site_guarded(uint32_t site) { return error_for(Probe::site, site) == kProbesAnswer; }
+bool is_legacy_layout_guarded() { return error_for(Probe::legacy_layout) == kProbesAnswer; }
+uint32_t count_own_filters() { return std::max(error_for(Probe::count) - kCountsOrigin, 0L); }
+
+MaybeFailure filter_run() {
+  if (has_run_filter()) return std::nullopt;
+  SeccompProgram filter(SECCOMP_RET_ALLOW);
+  guard_futexes(filter, kTrap);
+  answer_count(filter);
+  answer(filter, Probe::run);
+  guard_window(filter, kTrap);
+  filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
+  allow_all_but_process_calls(filter);
+  filter.allow_unless(differs(kCallersUpperHalf, 0));
+  filter.allow_unless(differs(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits));
+  guard_process_calls(filter);
+  return install_for_process(filter);
+}
+
+MaybeFailure guard_sites(std::span<const uint32_t> sites) {
+  SeccompProgram filter(SECCOMP_RET_ALLOW);
+  answer_count(filter);
+  filter.add_for_values(SYS_madvise, failing_with(kProbesAnswer), asks(Probe::site), lower_half(0), sites);
+  allow_all_but_process_calls(filter);
+  filter.allow_unless(equals(kCallersUpperHalf, 0));
+  filter.allow_unless_among(kCaller, sites);
+  guard_process_calls(filter);
+  return install_for_process(filter);
+}
+
+MaybeFailure guard_legacy_layout() {
+  SeccompProgram filter(SECCOMP_RET_ALLOW);
+  answer_count(filter);
+  answer(filter, Probe::legacy_layout);
+  allow_all_but_process_calls(filter);
+  filter.allow_unless(equals(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits));
+  guard_process_calls(filter);
   return install_for_process(filter);
 }
 
@@ -147,6 +195,7 @@ MaybeFailure filter_library() {
   // glibc aborts on this error. After most others it would go on as if it held the mutex.
   guard_futexes(filter, failing_with(EFAULT));
   for (const int question : {SYS_mincore, SYS_msync}) filter.add(question, SECCOMP_RET_ALLOW, {});
+  answer_count(filter);
   answer(filter, Probe::library);
   guard_window(filter, failing_with(EPERM));
   return install_for_process(filter);

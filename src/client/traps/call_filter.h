@@ -2,7 +2,22 @@
 // not learn of such a call, and stale pages could come back. In a run, trapped_calls.h serves them.
 //
 // A filter cannot be removed, and binds every thread, and every program that the process becomes or starts.
+// A trap kills a program that lacks the handler. Rules on far addresses never concern such a program, but
+// those on fork, exec, rings and SIGSYS would. So these bind only guarded code, which is known by its
+// address:
+//
+//   below 4 GiB         Executables that are not position-independent. Only listed call sites are guarded.
+//   the legacy layout   Where Linux maps files under ADDR_COMPAT_LAYOUT. Guarded only once a process asks.
+//   all the rest        Always guarded.
+//
+// code_layout.h sees to it that a paged program's code is all guarded, and a static program's is not.
+//
+// The filter outlives upgrades too, so it is a format. Every later library must serve its traps, and keep the
+// window, the mark, the tag, the probes and these addresses. New rules go in a further filter, with a new
+// probe.
 #pragma once
+
+#include <span>
 
 #include "client/os/failure.h"
 
@@ -11,8 +26,21 @@ namespace farfence::client {
 // In si_errno, to tell this filter's SIGSYS from that of a filter of the program's own.
 inline constexpr int kTrapTag = 0xfa12;
 
-// For a process of a run, all of whose programs get the handler. Does nothing if it has that filter.
+inline constexpr uintptr_t kLowCodeEnd = uintptr_t{1} << 32;
+inline constexpr uintptr_t kLegacyLayoutAddress = uintptr_t{0x20} << 40;
+inline constexpr uintptr_t kLegacyLayoutBytes = uintptr_t{0x20} << 40;
+inline constexpr size_t kMostSitesInFilter = 200;
+
+// The calls that name no far address, and so are caught only in guarded code.
+inline constexpr auto kProcessCalls = std::to_array<uint32_t>(
+    {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd, SYS_clone, SYS_ptrace,
+     SYS_unshare, SYS_close_range, SYS_mlockall, SYS_prctl, SYS_rt_sigaction});
+
+// For a process of a run. Does nothing if it has that filter.
 MaybeFailure filter_run();
+// Each of these adds a filter to that one. A site is the address just after a `syscall` instruction.
+MaybeFailure guard_sites(std::span<const uint32_t> sites);
+MaybeFailure guard_legacy_layout();
 
 // For a program that attaches by itself. It traps nothing: the calls that a run would serve fail.
 MaybeFailure filter_library();
@@ -20,5 +48,8 @@ MaybeFailure filter_library();
 // These ask the filters themselves, since the environment can come without them, and they without it.
 bool has_run_filter();
 bool has_library_filter();
+bool is_site_guarded(uint32_t site);
+bool is_legacy_layout_guarded();
+uint32_t count_own_filters();
 
 }  // namespace farfence::client

@@ -239,9 +239,8 @@ def assert_refused(cluster, argv, reason):
     assert reason in result.stderr
 
 
-@pytest.mark.parametrize("wrapper", [[], ["env"], [INLINE_EXEC]], ids=["directly", "by exec", "by inline exec"])
-def test_a_static_program_is_refused(cluster, wrapper):
-    assert_refused(cluster, [*wrapper, BUILD / "tests/programs/static_sweeper", 1], "static")
+def test_a_static_program_cannot_begin_a_run(cluster):
+    assert_refused(cluster, [BUILD / "tests/programs/static_sweeper", 1], "static")
 
 
 @pytest.mark.parametrize("wrapper", [[], ["env"]], ids=["directly", "by exec"])

@@ -1,0 +1,72 @@
+# The filter is inert for static programs
+
+## The problem
+
+A run's filter outlives `exec`, and a trap kills a program that has no handler. So `exec` of a static program was refused. Python runs `ldconfig` with its errors sent
+to `/dev/null`, and `ctypes.util.find_library("acl")` then gave `None` with no sign of why.
+
+Only a dozen calls matter: those that name no far address, such as `fork`, `execve`, `io_uring_setup` and `sigaction` for `SIGSYS`. A static program never touches the window.
+A filter sees a call's registers and its address, and nothing else, so the address is all that can tell two programs apart.
+
+## Options
+
+Only the last was built. The others were judged by reading.
+
+| Option | Why not |
+|---|---|
+| A loader that sets a handler, and then maps the program | Go, musl and glibc all block signals around a fork, so it needs a second filter on `rt_sigprocmask`, and a seeming mask for each thread without thread-locals. `/proc/self/exe` names the loader unless the process may checkpoint, which is a wrong answer for `os.Executable` and for every program that starts itself again |
+| The same loader with syscall user dispatch | Every call of the program costs a signal, and `/proc/self/exe` is still wrong from outside |
+| Dispatch in paged programs, and no filter | Nothing would outlive `exec`, so even `sudo` would work. But it traps every call outside one range: all of Go's, and each `io_uring_enter` of liburing |
+| Notify a supervisor, which lets a static program's calls through | It must outlive every descendant, and a thread's filters can have only one listener, which container runtimes use |
+| `exec` from a thread that was made before the filter | That thread also lacks the program's own sandbox |
+| Stop guarding those calls | An unseen ring or fork can give wrong bytes |
+| **Guard them only at addresses where static programs are not** | Chosen |
+
+## How the addresses are kept apart
+
+- **A position-independent static program,** such as `ldconfig`, lies where libraries do. But under `ADDR_COMPAT_LAYOUT` Linux maps upwards from 42.7 TiB, where the usual layout
+  puts nothing, even with an unlimited stack. So `exec` sets that flag, and the filter leaves 32 to 64 TiB alone. The flag is inherited, which covers the program's own children.
+- **A paged descendant** would inherit it too, and would have to guard that range, after which it could have no static child. So the preload clears the flag and execs the same program
+  again, before any constructor has run. If it cannot, it adds a filter for the range. It also refuses an open ring, since a static parent's are not restricted.
+- **Other static programs** lie at 4 MiB, and so do Debian's Python, Node, GCC and most Go. A paged program with code below 4 GiB searches it for the bytes of `syscall`, and adds a filter
+  for just those addresses. Python has 8, and Go 45. A probe tells whether an address is listed, so a program that starts itself again adds nothing, and `exec` refuses a static program that
+  has a call at a listed address.
+
+[An earlier design](sigsys.md) also guessed from addresses, and was [removed](library-contract.md). There a wrong guess gave a wrong answer. Here the rules on far addresses bind all code as before, a process
+checks its own code before it runs, and a static program that is taken for a paged one is refused or dies of `SIGSYS`. One gap is new: code that a paged program maps later in either range, and that
+forks, makes a ring or takes `SIGSYS` without libc. Guarding each such mapping would catch only compilers' output, which makes no such calls, and would cost Node all its static children.
+
+An unlimited stack would also move a program, and needs no `personality` call. But glibc then gives threads 2 MiB in place of 8. The container profile allows the call instead.
+
+## Cost
+
+Medians of 60 starts from a paged Python, in ms. The ranges are of two rounds, run in turn at a load of about 30. In a third the load rose between the two builds.
+
+| Program | 0.5.0 | Now |
+|---|--:|--:|
+| `true`, which is position-independent | 2.9-3.2 | 2.8-3.0 |
+| `python3 -S` | 12.6-13.1 | 12.9-13.8 |
+| `cc1plus` | 7.2-7.6 | 11.0-13.3 |
+| `node -v` | 9.0-9.2 | 15.3-17.2 |
+| `ldconfig -p` | Refused | 1.0-1.3 |
+
+## After `seteuid`
+
+The loader then ignores `LD_PRELOAD`, so the new program is treated like a static one. That is refused under `no_new_privs`, which the filter may have needed: Linux 6.12 then
+gives the new program the real ids, and root's lowered child would be root again. A static child's own `seteuid` and `exec` meet the same rule unseen, but it could have taken those ids back anyway.
+
+## Scripts: the decision
+
+This part is decided, and not yet built. A shell under a run is paged today. So it cannot start `su` or `mount`, `unshare -U` fails for having two threads, and each small command pays for an attach.
+
+| Option | Verdict |
+|---|---|
+| Leave known launchers unpaged, by name | It mends `su` in a shell, but each `grep` still attaches, no list is complete, and a shell that grows escapes the fence |
+| Filter every process at its start, and attach late | As fast, but set-uid programs stay refused: Linux takes the legacy layout from them, and the filter may have set `no_new_privs` |
+| **Give a process its filter, thread and arena together, once it needs them** | Chosen |
+
+A process starts with the detours alone. It joins when its private memory passes a small bound, when it calls the library, or just before it makes a thread, blocks `SIGSYS` for good or
+sandboxes itself. Until then its `exec` only repairs the environment, and starts whatever Linux would. A ring that was made inline before then is found at the join, as at a run's start now.
+The daemon counts each run's unjoined processes, so that `top` shows their bound.
+
+The two designs fit because each process already guards its own code, by `filter_run` and `guard_loaded_code`, and only the moment of those calls moves. The legacy layout is then needed only below a process that has joined.

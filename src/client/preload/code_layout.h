@@ -1,0 +1,32 @@
+// Puts each program's code where the filter in call_filter.h expects it. A program that loads this library
+// has all its code guarded. One that does not is started in the legacy layout, which its children inherit, so
+// the filter lets it fork and exec as it likes.
+#pragma once
+
+#include "client/os/failure.h"
+
+namespace farfence::client {
+
+// At the start of a program. If it has inherited the legacy layout, it starts afresh in the usual one, so
+// that it can have static children in its turn.
+MaybeFailure leave_legacy_layout(char** arguments, char** environment);
+
+// Once the process has the run's filter, and before the program runs.
+MaybeFailure guard_loaded_code();
+
+// While it lives, exec by this thread gives the new program the legacy layout.
+class LegacyLayoutForExec {
+ public:
+  LegacyLayoutForExec();
+  LegacyLayoutForExec(const LegacyLayoutForExec&) = delete;
+  ~LegacyLayoutForExec();
+
+  // Why it does not.
+  [[nodiscard]] const char* problem() const { return problem_; }
+
+ private:
+  long replaced_ = -1;
+  const char* problem_ = nullptr;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,122 @@
+"""A run's filter leaves a static child alone, and still guards all the code of a paged program."""
+
+import errno
+import sys
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BUILD, Cluster, MiB, execute
+from machines import faking
+from test_cases import QUOTA, assert_passed, list_cases, run_cases
+from test_go import build
+
+PROGRAMS = BUILD / "tests/programs"
+PERSONALITY = 135
+STARTER = Path(__file__).parent / "starter.c"
+COMPILERS = {"glibc": ["gcc", "-static"], "glibc-pie": ["gcc", "-static-pie"], "musl": ["musl-gcc", "-static"]}
+
+# Debian's Python is not position-independent, so its code has the addresses of a static program's.
+LARGE_PARENT = [sys.executable, "-c", f"""import subprocess, sys
+heap = bytes(range(256)) * {32 * MiB // 256}
+subprocess.run(sys.argv[1:], check=True)
+assert heap == bytes(range(256)) * {32 * MiB // 256}"""]
+PARENTS = {"shell": ["sh", "-c", '"$@"; exit', "sh"], "large": LARGE_PARENT, "inline": [PROGRAMS / "inline_exec"],
+           "unlimited stack": ["prlimit", "--stack=unlimited", "env"]}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(cache="64M", donor_size="2G") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def starters(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("starters")
+    for name, compiler in COMPILERS.items():
+        execute([*compiler, "-O1", STARTER, "-o", directory / name])
+    return {name: directory / name for name in COMPILERS}
+
+
+def assert_as_natively(cluster, command):
+    far = cluster.run(command, limit="16M")
+    assert (far.stdout, far.stderr) == (execute(command).stdout, "") and far.stdout
+
+
+@pytest.mark.parametrize("parent", PARENTS)
+@pytest.mark.parametrize("kind", COMPILERS)
+def test_one_starts_children_of_its_own(cluster, starters, parent, kind):
+    assert_as_natively(cluster, [*PARENTS[parent], starters[kind], starters["glibc-pie"], "/bin/echo", "ran"])
+
+
+@pytest.mark.parametrize("parent", ["shell", "large"])
+def test_so_does_one_in_go(cluster, parent, tmp_path):
+    assert_as_natively(cluster, [*PARENTS[parent], build("plain.go", "exe", tmp_path, CGO_ENABLED="0")])
+
+
+def test_python_finds_a_library_with_ldconfig(cluster):
+    script = "import ctypes.util, os; os.environ['PATH'] = ''; print(ctypes.util.find_library('acl'))"
+    assert cluster.run([sys.executable, "-c", script]).stdout == "libacl.so.1\n"
+
+
+def test_its_dynamic_child_is_paged_and_may_have_static_children_again(cluster, starters, tmp_path):
+    script = tmp_path / "named"
+    script.write_text('#!/bin/sh -e\necho "$0" "$1"; cat /proc/$$/comm /proc/$$/personality; "$@"')
+    script.chmod(0o755)
+    assert_as_natively(cluster, ["env", starters["musl"], script, starters["glibc-pie"], "env", starters["glibc-pie"]])
+    threads = cluster.run(["env", starters["musl"], "sh", "-c", "cat /proc/$$/task/*/comm"]).stdout
+    assert threads.count("farfence-evict") == 3
+
+
+def static_program(directory, body):
+    source = f"#include <fcntl.h>\n#include <unistd.h>\nint main(int argc, char** argv) {{ {body} }}"
+    execute(["gcc", "-static", "-xc", "-", "-o", directory / "static"], input=source)
+    return directory / "static"
+
+
+def test_its_child_with_a_cleared_environment_runs_too(cluster, starters, tmp_path):
+    clearing = static_program(tmp_path, "execve(argv[1], argv + 1, argv + argc);")
+    assert_as_natively(cluster, ["env", clearing, "/bin/sh", "-c", f"{starters['glibc-pie']} | /bin/cat"])
+
+
+def test_its_paged_child_is_refused_its_ring(cluster, tmp_path):
+    passing = static_program(tmp_path, "fcntl(syscall(425, 1, (char[120]){0}), F_SETFD, 0); execv(argv[1], argv + 1);")
+    result = cluster.run(["env", passing, "/bin/true"], check=False)
+    assert result.returncode == 126 and "io_uring" in result.stderr
+
+
+def test_one_is_refused_where_the_layout_may_not_change(cluster, starters):
+    result = cluster.run([*faking(PERSONALITY, error=errno.EPERM), starters["glibc-pie"]], check=False)
+    assert result.returncode == 126 and "`personality`" in result.stderr
+
+
+def test_a_failed_exec_leaves_the_layout_as_it_was(cluster, starters):
+    script = f"""import os
+try:
+    os.execv({str(starters["glibc"])!r}, ["x" * {MiB}])
+except OSError:
+    print(open("/proc/self/personality").read())"""
+    assert_as_natively(cluster, [sys.executable, "-c", script])
+
+
+def test_one_with_a_call_where_its_parent_has_one_is_refused(cluster, tmp_path):
+    """Nothing would tell its fork from the parent's."""
+    source = """#include <unistd.h>
+__attribute__((section(".calls"))) void call(void) { __asm__("syscall"); }
+int main(int argc, char** argv) { return argc > 1 && execv(argv[1], argv + 1); }"""
+    for name, linking, at in ("parent", "-no-pie", 1), ("same", "-static", 1), ("other", "-static", 2):
+        placing = f"-Wl,--section-start=.calls={at << 28:#x}"
+        execute(["gcc", linking, placing, "-xc", "-", "-o", tmp_path / name], input=source)
+    cluster.run([tmp_path / "parent", tmp_path / "other"])
+    result = cluster.run([tmp_path / "parent", "/usr/bin/env", tmp_path / "same"], check=False)
+    assert result.returncode == 126 and "at the same address" in result.stderr
+
+
+@pytest.mark.parametrize("program", [
+    [PROGRAMS / "low_behaviour"],
+    ["setarch", "-L", "/lib64/ld-linux-x86-64.so.2", PROGRAMS / "behaviour"]], ids=["below 4 GiB", "legacy layout"])
+def test_a_paged_programs_inline_calls_are_served_wherever_its_code_is(cluster, program, tmp_path):
+    *wrapper, program = program
+    for case in list_cases("InlineCall.Forks/evicted:OwnSigsysHandler.*:UnusualFork.*:EveryKindOfRing.*"):
+        assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA) + wrapper, program, QUOTA_BYTES=str(QUOTA)))
