@@ -5,6 +5,7 @@
 //   attach     Hello -> Answer + [/dev/userfaultfd, channel, doorbell]
 //              The process makes its userfaultfd (USERFAULTFD_IOC_NEW), and leaves UFFDIO_API to the daemon.
 //   adopt      Hello -> Answer + [the child's userfaultfd, channel, doorbell]
+//   refused_exec  Hello alone. The run could not start a program, which its operator should know.
 //   then, after attach or adopt:
 //              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
 //
@@ -51,7 +52,7 @@ struct RunSpec {
   }
 };
 
-enum class Purpose : uint32_t { open_run = 1, attach, adopt };
+enum class Purpose : uint32_t { open_run = 1, attach, adopt, refused_exec };
 
 struct Hello {
   uint32_t version = kProtocolVersion;
@@ -61,7 +62,8 @@ struct Hello {
   uint64_t ticket = 0;    // adopt: from fork_begin.
   Features features = 0;  // The library's.
   Release release;
-  Spare<264> spare{};
+  FixedText<320> reason;  // refused_exec
+  Spare<456> spare{};
 };
 
 struct Ready {
@@ -81,7 +83,7 @@ struct Answer {
   Spare<248> spare{};
 };
 
-static_assert(sizeof(RunSpec) == 176 && sizeof(Hello) == 512 && sizeof(Ready) == 512 &&
+static_assert(sizeof(RunSpec) == 176 && sizeof(Hello) == 1024 && sizeof(Ready) == 512 &&
               sizeof(Answer) == 512);
 
 }  // namespace farfence::channel

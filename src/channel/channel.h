@@ -88,6 +88,7 @@ enum class Refusal : uint32_t {
   reservation,  // The frames for a reservation cannot be had.
   invalid,
   host,     // The daemon is out of some resource of its own.
+  exec,     // The library's own, of a program that it could not start.
   busy,     // Too many of the user's processes are attaching. The caller tries again.
   unknown,  // The daemon is of an earlier release, and has done nothing.
 };

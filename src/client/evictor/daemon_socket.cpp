@@ -7,7 +7,13 @@
 namespace farfence::client {
 namespace {
 
-constexpr auto kOwnRelease = channel::Release::from(kRelease);
+channel::Hello own_hello(const Invitation& invitation) {
+  static constexpr auto kOwnRelease = channel::Release::from(kRelease);
+  channel::Hello hello = invitation.hello;
+  hello.features = channel::kFeatures;
+  hello.release = kOwnRelease;
+  return hello;
+}
 
 // One message, and the descriptors that go with it.
 struct Packet {
@@ -61,6 +67,18 @@ MaybeFailure Invitation::make(const char* socket_path, const channel::RunSpec& s
                              sys_uninterrupted(SYS_getrandom, &hello.token, sizeof hello.token, 0));
 }
 
+void report_refused_exec(const Invitation& invitation, std::string_view reason) {
+  channel::Hello hello = own_hello(invitation);
+  hello.purpose = channel::Purpose::refused_exec;
+  hello.reason = decltype(hello.reason)::from(reason);
+  const long socket = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  if (socket < 0) return;
+  const Packet out(&hello, sizeof hello, 0);
+  if (sys(SYS_connect, socket, &invitation.socket, sizeof invitation.socket) == 0)
+    sys(SYS_sendmsg, socket, &out.header, MSG_NOSIGNAL);
+  sys(SYS_close, socket);
+}
+
 DaemonSocket::~DaemonSocket() {
   if (fd_ >= 0) sys(SYS_close, fd_);
 }
@@ -78,9 +96,7 @@ MaybeFailure DaemonSocket::greet_once(const Invitation& invitation, std::span<in
   if (fd_ < 0) return kernel_failure("make a socket", fd_);
   const long result = sys_uninterrupted(SYS_connect, fd_, &invitation.socket, sizeof invitation.socket);
   if (result < 0) return unreachable(invitation.socket.sun_path, result);
-  channel::Hello hello = invitation.hello;
-  hello.features = channel::kFeatures;
-  hello.release = kOwnRelease;
+  const channel::Hello hello = own_hello(invitation);
   say(std::as_bytes(std::span(&hello, 1)), {});
   return await_answer(received);
 }

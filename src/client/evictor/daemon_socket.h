@@ -21,6 +21,9 @@ struct Invitation {
   MaybeFailure make(const char* socket_path, const channel::RunSpec& spec);
 };
 
+// For the host's log and status. It never waits, so a daemon that is away or busy does not learn of it.
+void report_refused_exec(const Invitation& invitation, std::string_view reason);
+
 class DaemonSocket {
  public:
   DaemonSocket() = default;

@@ -62,8 +62,8 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
 
 Json describe(const RefusalLog& log, Instant now) {
   Json refusals{{"recent_refusals", Json::array()}};
-  for (const Refusal cause :
-       {Refusal::capacity, Refusal::replicas, Refusal::limit, Refusal::reservation, Refusal::host})
+  for (const Refusal cause : {Refusal::capacity, Refusal::replicas, Refusal::limit, Refusal::reservation,
+                              Refusal::host, Refusal::exec})
     refusals["refusals"][name_of(cause)] = log.count(cause);
   for (const RefusalLog::Entry& entry : log.recent(now)) {
     refusals["recent_refusals"].push_back({{"name", entry.run},

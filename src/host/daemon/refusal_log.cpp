@@ -9,8 +9,9 @@ namespace farfence::host {
 using channel::Refusal;
 
 const char* name_of(Refusal cause) {
-  constexpr std::array kNames{"none", "capacity", "replicas", "limit", "reservation", "invalid", "host"};
-  static_assert(kNames.size() == static_cast<size_t>(Refusal::host) + 1);
+  constexpr std::array kNames{"none",        "capacity", "replicas", "limit",
+                              "reservation", "invalid",  "host",     "exec"};
+  static_assert(kNames.size() == static_cast<size_t>(Refusal::exec) + 1);
   return kNames[static_cast<size_t>(cause)];
 }
 

@@ -47,7 +47,7 @@ class RefusalLog {
   bool may_log(Entry& entry, Instant now);
 
   mutable std::mutex mutex_;
-  std::array<uint64_t, static_cast<size_t>(channel::Refusal::host) + 1> counts_{};
+  std::array<uint64_t, static_cast<size_t>(channel::Refusal::exec) + 1> counts_{};
   std::vector<Entry> entries_;
   Instant period_end_;
   size_t lines_in_period_ = 0;

@@ -1,5 +1,7 @@
 #include "host/daemon/door/handshake.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/release.h"
 
 namespace farfence::host {
@@ -53,6 +55,9 @@ Handshake::Outcome Handshake::proceed(std::monostate /*before_greeting*/) {
       return admit(hello);
     case channel::Purpose::adopt:
       return adopt(hello);
+    case channel::Purpose::refused_exec:
+      note_refused_exec(hello);
+      return {};
   }
   return unknown(fmt::format("it is of release {}, which does not know that request", kRelease));
 }
@@ -86,6 +91,12 @@ Handshake::Outcome Handshake::adopt(const channel::Hello& hello) {
   connection_.answer({}, {origin.arena->fd(), origin.link.memory.get(), origin.link.doorbell.get()});
   greeted_ = std::move(child);
   return {};
+}
+
+void Handshake::note_refused_exec(const channel::Hello& hello) {
+  std::string reason(hello.reason.view());
+  std::ranges::replace_if(reason, absl::ascii_iscntrl, '?');  // Any user can send it, and it goes to the log.
+  host_.refusals.note(hello.spec.name.view(), Refusal::exec, reason, clock_now());
 }
 
 Handshake::Outcome Handshake::proceed(Newcomer newcomer) {

@@ -50,6 +50,7 @@ class Handshake {
   Outcome proceed(const Child& child);
   Outcome admit(const channel::Hello& hello);
   Outcome adopt(const channel::Hello& hello);
+  void note_refused_exec(const channel::Hello& hello);
   [[nodiscard]] Result<Readiness> receive_readiness() const;
   void conclude(const Outcome& outcome);
 
