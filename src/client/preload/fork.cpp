@@ -1,6 +1,8 @@
 #include "client/preload/fork.h"
 
+#include <fcntl.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <mutex>
@@ -40,7 +42,7 @@ void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
 
 bool has_ended(long child) {
   siginfo_t status{};
-  return sys(SYS_waitid, P_PID, child, &status, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) < 0 ||
+  return sys(SYS_waitid, P_PID, child, &status, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) == -ECHILD ||
          status.si_pid != 0;
 }
 
@@ -71,11 +73,24 @@ void reap_unseen(long child) {
   sys(SYS_rt_sigqueueinfo, sys(SYS_gettid), SIGCHLD, &pending);
 }
 
-// Returns nothing if the child did not adopt its snapshot. The program never learns its pid.
+// No other error proves that a child could not reach it.
+bool is_out_of_reach(const char* socket, Birth& birth) {
+  struct stat unused{};
+  const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
+  if (result != -ENOENT && result != -ENOTDIR && result != -EACCES) return false;
+  birth.reason = Message({"cannot reach the host daemon at ", socket, ": ", cause_of(result)});
+  return true;
+}
+
+// Returns nothing if no child has adopted the snapshot. The program never learns the pid of one that failed.
 std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments, Birth& birth) {
   HostLink& host = attachment.host;
   if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
   const uint64_t ticket = host.evictor.channel().mailbox.value;
+  if (is_out_of_reach(attachment.invitation.socket.sun_path, birth)) {
+    host.call(channel::Call::fork_end);
+    return std::nullopt;
+  }
 
   const long opened = attachment.arena.set_inherited(true);
   const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);

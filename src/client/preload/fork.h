@@ -9,7 +9,8 @@
 //
 // If the daemon dies between 2 and 3 the descriptor closes, and the child's absent pages read as zeros. All
 // this happens inside the system call as libc sees it, so such a child has run none of the program's code: it
-// exits, and the parent forks again once a daemon is back.
+// exits, and the parent forks again once a daemon is back. Other threads can notice that exit, so no child is
+// made that is known to be doomed, and a daemon that is asked to stop first lets such forks end.
 //
 // A fork that is not served could fall in another's step 2, so the filter traps or refuses every one.
 #pragma once

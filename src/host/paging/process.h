@@ -82,6 +82,8 @@ class Surroundings {
   [[nodiscard]] virtual bool has_ends_to_tend() const { return false; }
   // As the kernel counts them, with its copies on write.
   [[nodiscard]] virtual uint64_t page_faults() const { return 0; }
+  // The daemon is about to end, and waits only for the children that it already expects.
+  [[nodiscard]] virtual bool is_stopping() const { return false; }
   virtual Result<ChildRecord> expect_child() = 0;
   // While a child is expected: from now on, only one thread at a time is in the partition.
   [[nodiscard]] virtual bool has_one_visitor() { return true; }

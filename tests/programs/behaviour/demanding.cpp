@@ -2,6 +2,7 @@
 // in Linux, and otherwise says what is not.
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -129,12 +130,33 @@ void fork_into_new_namespace() {
   conclude(fork_and_reap() > 0, "fork failed");
 }
 
-// From now on each child is made, cannot reach the daemon, and is reaped.
-void hide_the_daemon() { must(chroot("/proc/self/fdinfo")); }
+// Until its input ends. Another thread reaps, as in a supervisor.
+void count_children_beside_a_reaper() {
+  static std::atomic<size_t> reaped = 0;
+  std::thread([] {
+    for (int status = 0;; std::this_thread::sleep_for(100us)) {
+      if (wait(&status) < 0) continue;
+      if (status != 0) conclude(false, "wait names a child that fork never gave");
+      ++reaped;
+    }
+  }).detach();
+  must(write(STDOUT_FILENO, "\n", 1));
+  size_t forked = 0;
+  for (const farfence::Fd input(STDIN_FILENO); !input.readable(); ++forked) {
+    if (must(fork()) == 0) _exit(0);
+  }
+  conclude(comes_true([&] { return reaped == forked; }, 30s), "not every child was reaped");
+}
+
+// From now on each child is made, has too few descriptors to join the daemon, and is reaped.
+void starve_children() {
+  constexpr rlimit kTooFew{5, 5};
+  must(setrlimit(RLIMIT_NOFILE, &kTooFew));
+}
 
 void fail_to_fork_beside_a_listener() {
   signal(SIGCHLD, [](int) { conclude(false, "SIGCHLD names a child that fork never gave"); });
-  hide_the_daemon();
+  must(chroot("/proc/self/fdinfo"));  // Hides the daemon.
   std::thread([] {
     for (int attempt = 0; attempt < 20; ++attempt) fork_and_reap();
   }).join();
@@ -143,7 +165,7 @@ void fail_to_fork_beside_a_listener() {
 void fail_to_fork_with_a_pidfd() {
   const auto lowest_free = [] { return farfence::Fd(dup(STDERR_FILENO)).get(); };
   const int before = lowest_free();
-  hide_the_daemon();
+  starve_children();
   int pidfd = -1;
   if (syscall(SYS_clone, CLONE_PIDFD | SIGCHLD, 0, &pidfd, 0, 0) >= 0) conclude(false, "fork did not fail");
   conclude(lowest_free() == before, "a descriptor has leaked");
@@ -164,7 +186,7 @@ void fail_to_fork() {
   if (must(child) == 0) _exit(0);
   siginfo_t ended{};
   must(waitid(P_PID, child, &ended, WEXITED | WNOWAIT));
-  hide_the_daemon();
+  starve_children();
   std::thread([&] {
     if (named_after_failure() != child) conclude(false, "a pending SIGCHLD was swallowed");
   }).join();
@@ -235,6 +257,7 @@ int main(int /*argc*/, char** argv) {
                                                    {"namespace", fork_into_new_namespace},
                                                    {"unforked", fail_to_fork},
                                                    {"pidfd", fail_to_fork_with_a_pidfd},
+                                                   {"reaper", count_children_beside_a_reaper},
                                                    {"overheard", fail_to_fork_beside_a_listener}};
   programs.at(argv[1])();
 }

@@ -1,5 +1,6 @@
 """Correct programs that ask more of a pager than most."""
 
+import signal
 import subprocess
 import sys
 import time
@@ -18,7 +19,7 @@ known_bug = pytest.mark.known_bug
     ("replace", "16M"),
     ("unforked", "16M"),
     ("pidfd", "16M"),
-    pytest.param("overheard", "16M", marks=known_bug("phantom-sigchld", shows="never gave", depends_on_timing=True)),
+    ("overheard", "16M"),
     ("copy", "256K"),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
     ("filter", "16M"),
@@ -29,13 +30,16 @@ def test_it_runs_as_in_linux(cluster, program, limit):
     cluster.run([DEMANDING, program], limit=limit, timeout=60)
 
 
-def test_a_restart_brings_no_signal_from_an_unknown_child(cluster):
-    forker = cluster.spawn([*cluster.prefix(), DEMANDING, "children"], stderr=subprocess.PIPE)
+@pytest.mark.parametrize("program, stop", [("children", signal.SIGKILL), ("reaper", signal.SIGTERM)])
+def test_a_restart_brings_no_signal_from_an_unknown_child(cluster, program, stop):
+    """Only a daemon that is asked to stop can keep one from the program's other threads too."""
+    forker = cluster.spawn([*cluster.prefix(), DEMANDING, program], stderr=subprocess.PIPE)
     forker.stdout.readline()
     for _ in range(20):
         if forker.poll() is None:
             time.sleep(0.05)
-            cluster.restart("host0")
+            cluster.kill("host0", stop)
+            cluster.up()
     _, complaint = forker.communicate(timeout=60)
     assert forker.returncode == 0, complaint
 

@@ -115,6 +115,7 @@ void Processes::tend(int stop) {
                            start(batch_tender_, Precedence::ordinary)};
   for (pollfd signal{.fd = stop, .events = POLLIN}; poll(&signal, 1, -1) <= 0;) {
   }
+  finish_forks();
 }
 
 bool Processes::has_ends_to_tend() const {

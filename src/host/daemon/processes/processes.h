@@ -41,6 +41,9 @@ class Processes final : private Nursery {
 
   // Starts children and ends partitions, until `stop` is readable.
   void tend(int stop);
+  // Before the daemon ends, and while it still tends. Lets no further fork begin, and gives those under way a
+  // second to return. A child that it left half made would have to end, which its parent can notice.
+  void finish_forks();
   // Whether some process may have ended whose frames and run are still held.
   [[nodiscard]] bool has_ends_to_tend() const override;
 
@@ -80,6 +83,7 @@ class Processes final : private Nursery {
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   void on_birth(Birth birth) override;
+  [[nodiscard]] bool is_stopping() const override { return stopping_; }
 
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<std::vector<Survivor>> find_survivors();
@@ -106,6 +110,8 @@ class Processes final : private Nursery {
   Tender services_tender_;
   Tender batch_tender_;
   std::atomic<bool> restoring_ = true;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<size_t> forks_under_way_ = 0;
 
   mutable std::mutex mutex_;
   std::condition_variable child_started_;

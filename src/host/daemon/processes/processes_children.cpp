@@ -12,10 +12,18 @@ Result<ChildRecord> Processes::expect_child() {
   const uint64_t ticket = random_value<uint64_t>() | 1;
   const std::lock_guard lock(mutex_);
   children_[ticket];
+  ++forks_under_way_;
   return ChildRecord{.replicas = std::move(*replicas), .ticket = ticket};
 }
 
+void Processes::finish_forks() {
+  stopping_ = true;
+  for (const Instant deadline = clock_now() + 1s; forks_under_way_ != 0 && clock_now() < deadline;)
+    std::this_thread::sleep_for(1ms);
+}
+
 void Processes::stop_expecting_child(uint64_t ticket) {
+  --forks_under_way_;
   const std::lock_guard lock(mutex_);
   const auto child = children_.find(ticket);
   if (child == children_.end()) return;

@@ -22,6 +22,7 @@ class Nursery {
   virtual Result<ChildRecord> expect_child() = 0;
   virtual void stop_expecting_child(uint64_t ticket) = 0;
   [[nodiscard]] virtual bool has_ends_to_tend() const = 0;
+  [[nodiscard]] virtual bool is_stopping() const = 0;
 
   struct Birth {
     Inheritance inheritance;
@@ -91,6 +92,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   Result<ChildRecord> expect_child() override;
   void stop_expecting_child(uint64_t ticket) override;
   [[nodiscard]] bool has_ends_to_tend() const override { return host_.nursery.has_ends_to_tend(); }
+  [[nodiscard]] bool is_stopping() const override { return host_.nursery.is_stopping(); }
   [[nodiscard]] uint64_t page_faults() const override;
   [[nodiscard]] bool has_one_visitor() override { return pooled_.has_one_visitor(); }
 

@@ -230,7 +230,12 @@ Refusal Calls::look_before_fork(Call& call, Instant now) {
   return verdict.value_or(Refusal::none);
 }
 
+// A daemon that is stopping leaves the call to the next.
 Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
+  if (context_.surroundings.is_stopping()) {
+    snapshot_.reset();
+    return std::nullopt;
+  }
   if (!call.begun &&
       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
     return std::nullopt;
@@ -251,7 +256,7 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
   call.value = snapshot_->ticket();
   const Verdict verdict = snapshot_->step(outgoing, now);
   if (verdict && verdict != Refusal::none) snapshot_.reset();
-  return verdict;
+  return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
 }
 
 }  // namespace farfence::host
