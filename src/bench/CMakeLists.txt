@@ -1,15 +1,18 @@
 add_library(farfence_bench STATIC
   flags.cpp interrupt.cpp measure/meter.cpp measure/recording.cpp
+  donor/borrower.cpp
   floors/crowd.cpp floors/nudge.cpp floors/parts.cpp floors/single.cpp
-  harness/cluster.cpp harness/cpus.cpp harness/cpu_use.cpp harness/cut.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
+  harness/census.cpp harness/cluster.cpp harness/copies.cpp harness/cpus.cpp harness/cpu_use.cpp harness/cut.cpp
+  harness/frames.cpp harness/job.cpp harness/pace.cpp harness/process.cpp
   harness/results_json.cpp harness/results_table.cpp harness/trial.cpp
   scenarios/failure.cpp scenarios/full_host.cpp scenarios/full_host_verdict.cpp
-  scenarios/mix.cpp scenarios/overheads.cpp scenarios/speed.cpp
+  scenarios/misses.cpp scenarios/mix.cpp scenarios/one_donor.cpp scenarios/overheads.cpp scenarios/speed.cpp
   scenarios/graph_store.cpp
   stores/adjacency.cpp stores/clients.cpp stores/connection.cpp stores/memcached.cpp stores/redis.cpp stores/store.cpp
+  stores/values.cpp
   workloads/calls.cpp workloads/checked_pages.cpp workloads/driver.cpp workloads/forker.cpp
-  workloads/graph.cpp workloads/options.cpp
-  workloads/random_reader.cpp workloads/scan.cpp workloads/worker.cpp)
+  workloads/graph.cpp workloads/join.cpp workloads/options.cpp
+  workloads/random_reader.cpp workloads/scan.cpp workloads/stalls.cpp workloads/worker.cpp)
 target_compile_options(farfence_bench PRIVATE -fopenmp-simd)
 target_link_libraries(farfence_bench PUBLIC farfence farfence_base farfence_net absl::inlined_vector nlohmann_json::nlohmann_json)
 

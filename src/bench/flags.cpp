@@ -34,18 +34,33 @@ CLI::Option* add_time(CLI::App& app, const std::string& name, Duration& time, co
       ->type_name("TIME");
 }
 
+void add_zipf(CLI::App& app, double& exponent) {
+  app.add_option("--zipf", exponent, "How unevenly pages are picked; 0 is uniformly")
+      ->check(CLI::Range(0.0, 0.999))
+      ->capture_default_str();
+}
+
+void add_engine(CLI::App& app, std::string& engine) {
+  app.add_option("--engine", engine, "The program that joins: duckdb or sqlite3, or a path to one")
+      ->capture_default_str();
+}
+
 void add_link_options(CLI::App& app, ClusterOptions& cluster) {
   add_time(app, "--latency", cluster.latency, "Injected each way", 0s);
   add_quantity<uint64_t>(app, "--link", cluster.link_bits_per_second, "Each node's rate", parse_rate,
                          format_rate, 1'000'000, 10'000'000'000'000)
       ->type_name("RATE");
+  app.add_option("--mtu", cluster.mtu,
+                 "Also send real frames of this size, in a network namespace; needs root")
+      ->check(CLI::Range(1280, 65535));
 }
 
 void add_cluster_options(CLI::App& app, ClusterOptions& cluster) {
   CLI::App& own = *app.add_option_group("A cluster of the benchmark's own");
   add_link_options(own, cluster);
   own.add_option("--donors", cluster.donors)->check(CLI::Range(2, 1000))->capture_default_str();
-  add_size(own, "--donor-size", cluster.donor_bytes, "What each donor lends");
+  add_size(own, "--donor-size", cluster.donor_bytes,
+           "What each donor lends. Default: what the workloads need");
   add_size(own, "--cache", cluster.cache_bytes, "The host's cache");
   own.add_flag_callback(
       "--no-fence", [&] { cluster.fence = false; }, "One queue for all, and no link scheduling");
@@ -81,6 +96,8 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
     app.add_flag_callback(
            "--rewrite", [&] { workload.writes = 1; }, "The same as --writes 1")
         ->excludes("--writes");
+  } else if (workload.kind == Kind::join) {
+    add_engine(app, workload.engine);
   } else if (workload.kind != Kind::forker) {
     app.add_option("--threads", workload.threads, "Each has its own part of the memory")
         ->check(CLI::Range(1U, kMaxThreads))
@@ -94,6 +111,7 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
         ->capture_default_str();
   }
   if (workload.kind == Kind::random) {
+    add_zipf(app, workload.zipf);
     app.add_option("--batch", workload.batch, "Pages in each query")
         ->check(CLI::Range(1U, CheckedPages::kQueryPages))
         ->capture_default_str();

@@ -9,6 +9,7 @@
 
 #include "base/geometry.h"
 #include "bench/flags.h"
+#include "bench/harness/frames.h"
 #include "bench/harness/pace.h"
 #include "bench/interrupt.h"
 #include "bench/quotas/cluster_testbed.h"
@@ -17,10 +18,13 @@
 #include "bench/scenarios/failure.h"
 #include "bench/scenarios/full_host.h"
 #include "bench/scenarios/graph_store.h"
+#include "bench/scenarios/misses.h"
+#include "bench/scenarios/one_donor.h"
 #include "bench/scenarios/speed.h"
 #include "bench/workloads/calls.h"
 #include "bench/workloads/driver.h"
 #include "bench/workloads/memory.h"
+#include "bench/workloads/stalls.h"
 
 namespace farfence::bench {
 namespace {
@@ -33,6 +37,10 @@ struct Invocation {
   void add_options(CLI::App& app, Duration duration) {
     setup.duration = duration;
     add_time(app, "--duration", setup.duration, "How long each measurement lasts", 100ms);
+    add_options(app);
+  }
+
+  void add_options(CLI::App& app) {
     app.add_option("--seed", setup.seed, "Default: a fresh one");
     app.add_flag("--json", json, "Print JSON instead of a table");
   }
@@ -48,9 +56,9 @@ struct Invocation {
   }
 };
 
-constexpr std::array<const char*, 4> kKindHelp = {"A graph service with open-loop queries",
-                                                  "A scan, pass after pass", "Uniformly random page accesses",
-                                                  "A loop of fork and mprotect"};
+constexpr std::array<const char*, 5> kKindHelp = {"A graph service with open-loop queries",
+                                                  "A scan, pass after pass", "Random page accesses",
+                                                  "A loop of fork and mprotect", "Joins in an SQL engine"};
 
 CLI::App& add_command(CLI::App& parent, Kind kind) {
   const auto index = static_cast<size_t>(kind);
@@ -63,7 +71,10 @@ void on_run(CLI::App& app, const Invocation& invocation, Body body) {
   app.callback([&invocation, body] {
     catch_interrupts();
     show_progress(fmt::format("seed {}", invocation.setup.seed));
+    const unsigned mtu = invocation.setup.cluster.mtu;
+    if (mtu != 0) use_real_frames(mtu);
     body();
+    if (mtu != 0) fmt::print(stderr, "{}\n", describe_frames());
   });
 }
 
@@ -107,18 +118,38 @@ class FullHostCommand {
  public:
   explicit FullHostCommand(CLI::App& parent) {
     CLI::App& app = *parent.add_subcommand(
-        "full-host", "Dozens of sleeping services: alone, beside scans, and as a donor dies");
+        "full-host", "Dozens of sleeping services: alone, beside batch jobs, and as a donor dies");
     invocation_.add_options(app, 3s);
+    // These two come first, so that other options change what they have set.
+    const auto choose = [this](const std::string& name) {
+      host_.choose(
+          static_cast<Neighbours>(std::ranges::find(kNeighbourNames, name) - kNeighbourNames.begin()));
+    };
+    app.add_option_function<std::string>("--neighbours", choose,
+                                         "Default: scans, of which every third rewrites")
+        ->check(CLI::IsMember(std::vector<std::string>(kNeighbourNames.begin(), kNeighbourNames.end())));
+    app.add_flag_callback(
+        "--large", [this] { host_.enlarge(); },
+        "Three threaded services of 4 GiB, two jobs of 10 GiB, and eight donors");
     app.add_option("--services", host_.services)->check(CLI::Range(1, 200))->capture_default_str();
     add_workload_options(app, host_.service);
     app.get_option("--rate")->description("Each service's queries a second")->check(CLI::PositiveNumber);
-    app.add_option("--scans", host_.scans, "Every third one rewrites")
+    app.add_option("--jobs,--scans", host_.jobs, "How many neighbours")
         ->check(CLI::Range(0, 100))
         ->capture_default_str();
-    add_size(app, "--scan-size", host_.scan_bytes, "Of each of those");
-    app.add_option("--only", host_.phases, "These phases")
+    add_size(app, "--job-size,--scan-size", host_.job_bytes, "Of each of those");
+    add_engine(app, host_.engine);
+    app.add_option("--hosts", invocation_.setup.cluster.hosts, "The programs are dealt out among them")
+        ->check(CLI::Range(1, 100))
+        ->capture_default_str();
+    app.add_option("--donors", host_.donors)->check(CLI::Range(3, 100))->capture_default_str();
+    app.add_option(
+           "--only", host_.only,
+           "These phases: alone, the neighbours' name, restarted (a host daemon; not by default), killed")
         ->delimiter(',')
-        ->check(CLI::IsMember(kFullHostPhases));
+        ->check([this](const std::string& phase) { return CLI::IsMember(host_.phases())(phase); });
+    app.add_flag("--until-repaired", host_.until_repaired,
+                 "After the kill, go on until every page has two copies");
     app.add_flag_callback("--no-floor", [this] { host_.floor = false; }, "Do not measure the floors");
     add_link_options(app, invocation_.setup.cluster);
     on_run(app, invocation_, [this] { invocation_.print(run_full_host(invocation_.setup, host_)); });
@@ -137,7 +168,8 @@ class StoreCommand {
     app.add_option("server", store_.server, "memcached, redis-server or valkey-server, or a path to one")
         ->required();
     invocation_.add_options(app, 2s);
-    add_size(app, "--size", store_.bytes, "Of the graph in the server, roughly", 16 * kMiB);
+    add_size(app, "--size", store_.bytes, "Of the data in the server, roughly", 16 * kMiB);
+    app.add_flag("--mix", store_.mix, "Values in place of the graph, with Zipf 0.99 and 31% writes");
     app.add_option("--local", store_.local_share, "The share of its memory that is reserved")
         ->check(CLI::Range(0.01, 2.0))
         ->capture_default_str();
@@ -186,13 +218,15 @@ class FailureCommand {
         *parent.add_subcommand("failure", "Donors paused, cut off and killed under load; new reservations");
     invocation_.add_options(app, 4s);
     add_size(app, "--size", bytes_, "Of all the workloads together", 64 * kMiB);
-    app.add_option("--only", only_, "One part")->check(CLI::IsMember({"donors", "reservation"}));
+    app.add_option("--only", only_, "One part; restarts runs only when named")
+        ->check(CLI::IsMember({"donors", "reservation", "restarts"}));
     add_link_options(app, invocation_.setup.cluster);
     on_run(app, invocation_, [this] { run(); });
   }
 
  private:
   void run() const {
+    if (only_ == "restarts") return invocation_.print(run_restarts(invocation_.setup, bytes_));
     Results results{.seed = invocation_.setup.seed};
     if (only_ != "reservation") results = run_donor_failures(invocation_.setup, bytes_);
     if (only_ != "donors")
@@ -203,6 +237,85 @@ class FailureCommand {
   Invocation invocation_;
   uint64_t bytes_ = 3 * kGiB;
   std::string only_;
+};
+
+class MissesCommand {
+ public:
+  explicit MissesCommand(CLI::App& parent) {
+    CLI::App& app = *parent.add_subcommand("misses", "Misses a second of one process with many threads");
+    ClusterOptions& cluster = invocation_.setup.cluster;
+    cluster.donors = FullHost::for_this_machine().donors;
+    invocation_.add_options(app, 2s);
+    add_size(app, "--size", misses_.bytes, "Of its memory, of which a sixteenth is cached", 16 * kMiB);
+    app.add_option("--threads", misses_.threads)
+        ->delimiter(',')
+        ->check(CLI::Range(1U, kMaxThreads))
+        ->capture_default_str();
+    app.add_option("--writes", misses_.writes, "Shares of accesses that change what they read")
+        ->delimiter(',')
+        ->check(CLI::Range(0.0, 1.0))
+        ->capture_default_str();
+    add_zipf(app, misses_.zipf);
+    app.add_option("--donors", cluster.donors)->check(CLI::Range(3, 1000))->capture_default_str();
+    add_link_options(app, cluster);
+    on_run(app, invocation_,
+           [this] { invocation_.print(run_misses(invocation_.setup, misses_), /*with_trials=*/false); });
+  }
+
+ private:
+  Invocation invocation_;
+  Misses misses_;
+};
+
+class DonorCommand {
+ public:
+  explicit DonorCommand(CLI::App& parent) {
+    CLI::App& app = *parent.add_subcommand(
+        "donor", "One donor under many callers: latency against rate, bulk rate, restarts");
+    invocation_.add_options(app, 1s);
+    add_size(app, "--size", donor_.bytes, "What it holds", 16 * kMiB);
+    app.add_option("--callers", donor_.callers)->check(CLI::Range(1, 200))->capture_default_str();
+    app.add_option("--rates", donor_.rates, "Reads a second, of all callers together")
+        ->delimiter(',')
+        ->check(CLI::Range(1.0, 1e7))
+        ->capture_default_str();
+    app.add_option("--only", donor_.parts, "These parts")
+        ->delimiter(',')
+        ->check(CLI::IsMember(kOneDonorParts));
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this] { invocation_.print(run_one_donor(invocation_.setup, donor_)); });
+  }
+
+ private:
+  Invocation invocation_;
+  OneDonor donor_ = OneDonor::for_this_machine();
+};
+
+class StallsCommand {
+ public:
+  StallsCommand(CLI::App& parent, CLI::App& workloads) {
+    CLI::App& app =
+        *parent.add_subcommand("stalls", "How long fork and munmap hold up another thread's misses");
+    invocation_.add_options(app);
+    add_size(app, "--size", bytes_, "Of the memory that is forked and unmapped", 16 * kMiB);
+    add_link_options(app, invocation_.setup.cluster);
+    on_run(app, invocation_, [this] { invocation_.print(run_stalls(invocation_.setup, bytes_)); });
+
+    CLI::App& inner = *workloads.add_subcommand("stalls")->group("");
+    invocation_.add_options(inner);
+    inner.add_option("--size", bytes_);
+    inner.add_option("--reader-size", reader_bytes_)->required();
+    inner.add_option("--daemons", daemons_)->delimiter(',');
+    inner.callback([this] {
+      fmt::print("{}\n", time_stalls(bytes_, reader_bytes_, invocation_.setup.seed, daemons_).dump());
+    });
+  }
+
+ private:
+  Invocation invocation_;
+  uint64_t bytes_ = 16 * kGiB;
+  uint64_t reader_bytes_ = 0;
+  std::vector<pid_t> daemons_;
 };
 
 class SpeedCommand {
@@ -281,6 +394,8 @@ int parse_and_run(int argc, char** argv) {
   StoreCommand store(app);
   DemoCommand demo(app);
   TrialCommand trials[] = {{app, Kind::graph}, {app, Kind::scan}, {app, Kind::random}};
+  MissesCommand misses(app);
+  DonorCommand donor(app);
   SpeedCommand speed(app);
   FailureCommand failure(app);
   CLI::App& quotas = *app.add_subcommand("quotas", "How the controller divides the cache");
@@ -290,8 +405,12 @@ int parse_and_run(int argc, char** argv) {
   CLI::App& alone =
       *app.add_subcommand("workload", "One workload in this process, under `farfence run` or not");
   alone.require_subcommand(1);
-  WorkloadCommand workloads[] = {
-      {alone, Kind::graph}, {alone, Kind::scan}, {alone, Kind::random}, {alone, Kind::forker}};
+  WorkloadCommand workloads[] = {{alone, Kind::graph},
+                                 {alone, Kind::scan},
+                                 {alone, Kind::random},
+                                 {alone, Kind::forker},
+                                 {alone, Kind::join}};
+  StallsCommand stalls(app, alone);
   CallsCommand calls(alone);
   alone.add_subcommand("play")->group("")->add_option_function<std::string>("program", play)->required();
 

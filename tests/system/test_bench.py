@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -39,6 +40,7 @@ def test_the_fence_holds_the_hit_rate_against_scans():
     "scan --order strided --writes 0.3",
     "random --threads 8 --writes 0.5",
     "random --hints --writes 0.5",
+    "random --threads 2 --zipf 0.99",
 ])
 def test_workloads_read_right_on_a_running_cluster(cluster, workload):
     [result] = workloads_of(bench(*workload.split(), "--size", "32M", "--reserve", "8M", "--reread",
@@ -73,6 +75,78 @@ def test_a_full_host_without_scans_has_room_for_its_reservations():
     assert results["trials"][0]["workloads"][0]["queries"] > 0
 
 
+SMALL_HOST = ["full-host", "--services", "2", "--size", "16M", "--no-floor", "--duration", "300ms", "--seed", "1"]
+
+
+def values_of(results):
+    return {(figure["row"], figure["measure"]): figure["value"] for figure in results["figures"]}
+
+
+def script(path, text):
+    path.write_text(f"#!/bin/sh\n{text}\n")
+    path.chmod(0o755)
+    return path
+
+
+def test_look_ups_on_two_hosts_read_right_through_a_restart_and_a_repair():
+    trials = bench(*SMALL_HOST, "--neighbours", "look-ups", "--jobs", "2", "--job-size", "64M", "--hosts", "2",
+                   "--only", "alone,look-ups,restarted,killed", "--until-repaired")["trials"]
+    assert [trial["name"] for trial in trials] == ["alone", "look-ups", "restarted", "killed"]
+    assert ["repair_seconds" in trial for trial in trials] == [False, False, True, True]
+    assert trials[0]["workloads"][1]["accesses"] == 0
+    assert trials[-1]["workloads"][1]["fetched_gib_per_second"] > 0
+    assert all(trial["host_cores"] > 0 and trial["workloads"][0]["wrong_reads"] == 0 for trial in trials)
+
+
+def test_a_flood_is_one_reserved_process_of_many_threads():
+    [trial] = bench(*SMALL_HOST, "--neighbours", "flood", "--job-size", "64M", "--only", "flood")["trials"]
+    flood = trial["workloads"][1]
+    assert flood["name"] == "1 x random" and "--threads=256" in flood["arguments"]
+    assert flood["wrong_reads"] == 0
+
+
+def test_joins_are_checked(tmp_path):
+    joins = [*SMALL_HOST, "--neighbours", "joins", "--jobs", "1", "--job-size", "1M", "--only", "joins", "--engine"]
+    [trial] = bench(*joins, "sqlite3")["trials"]
+    assert trial["workloads"][1]["name"] == "1 x join" and trial["workloads"][1]["wrong_reads"] == 0
+    wrong = script(tmp_path / "engine", 'sed -u "s/sum(/1 + sum(/" | sqlite3 "$@"')
+    result = farfence("bench", "workload", "join", "--size", "1M", "--engine", wrong, "--json", check=False)
+    assert result.returncode == 1 and json.loads(result.stdout)["wrong_reads"] > 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_real_frames_carry_every_page():
+    result = farfence("bench", "scan", "--size", "32M", "--cache", "16M", "--mtu", "1500", "--duration", "200ms")
+    frames, mean_bytes = map(int, re.search(r"(\d+) frames of (\d+) bytes", result.stderr).groups())
+    assert mean_bytes <= 1514
+    assert frames * mean_bytes > 2 * 16 * MiB  # Two copies of what does not fit the cache.
+
+
+def test_misses_are_counted_for_each_mix():
+    results = bench("misses", "--size", "32M", "--threads", "8", "--zipf", "0.5", "--duration", "300ms", "--seed", "1")
+    assert [figure["row"] for figure in results["figures"]] == ["8 threads, 0% writes", "8 threads, 30% writes"]
+    assert [workload["wrong_reads"] for workload in workloads_of(results)] == [0, 0]
+    assert all(figure["cores"] > 0 for figure in results["figures"])
+
+
+def test_stalls_are_timed_for_each_call():
+    values = values_of(bench("stalls", "--size", "32M", "--seed", "1"))
+    assert {row for row, _ in values} == {"steady", "fork", "munmap"}
+    assert all(value > 0 for value in values.values())
+
+
+def test_restarts_and_a_forgotten_host_lose_nothing():
+    results = bench("failure", "--only", "restarts", "--size", "64M", "--duration", "200ms", "--seed", "1")
+    assert ["repair_seconds" in trial for trial in results["trials"]] == [False, True, True, True]
+    assert all(workload["wrong_reads"] == 0 for workload in workloads_of(results))
+
+
+def test_one_donor_gives_its_callers_their_pages_through_restarts():
+    values = values_of(bench("donor", "--size", "32M", "--callers", "2", "--rates", "2000", "--duration", "200ms"))
+    assert values["2k/s", "p50"] > 6e-6  # The simulated link's round trip.
+    assert values["restart in order", "rereading all"] > 0 < values["restart after a kill", "rereading all"]
+
+
 def test_a_forking_neighbour_reads_right(cluster):
     output = farfence("run", "--dir", cluster.dir, "--limit", "8M", "--", FARFENCE, "bench", "workload", "forker",
                       "--size", "16M", "--duration", "1s", "--reread", "--json").stdout
@@ -85,6 +159,13 @@ def test_a_store_answers_as_its_native_twin_does(server, phases):
                     "--duration", "500ms", "--snapshot-for", "2s", "--seed", "1")["figures"]
     assert {figure["row"] for figure in figures} == set(phases.split(","))
     assert next(figure["value"] for figure in figures if figure["measure"] == "misses a query") > 0
+
+
+@pytest.mark.parametrize("server", ["memcached", "redis-server"])
+def test_a_store_keeps_the_values_that_replace_others(server):
+    values = values_of(bench("store", server, "--mix", "--size", "16M", "--only", "most", "--rounds", "1",
+                             "--duration", "300ms", "--seed", "1"))
+    assert set(values) == {("load", "time"), ("most", "queries")}
 
 
 BESIDE_SCANNER = ["store", "memcached", "--size", "16M", "--only", "scans", "--rate", "500", "--rounds", "1",
@@ -105,11 +186,13 @@ def test_a_scanner_that_ends_fails_the_run():
     assert "the scanner ended" in result.stderr
 
 
-def test_a_store_that_answers_wrongly_fails_the_run(tmp_path):
-    server = tmp_path / "redis-server"
-    server.write_text('#!/bin/sh\nexec redis-server "$@" --set-max-intset-entries 1\n')  # Its members lose their order.
-    server.chmod(0o755)
-    result = farfence("bench", "store", server, "--size", "16M", check=False)
+@pytest.mark.parametrize("fault, words", [
+    ("--set-max-intset-entries 1", []),  # Its members lose their order.
+    ("--maxmemory 8mb --maxmemory-policy allkeys-random", ["--mix"]),
+])
+def test_a_store_that_answers_wrongly_fails_the_run(tmp_path, fault, words):
+    server = script(tmp_path / "redis-server", f'exec redis-server "$@" {fault}')
+    result = farfence("bench", "store", server, "--size", "16M", *words, check=False)
     assert result.returncode == 1
     assert "WRONG ANSWER" in result.stderr
 
@@ -154,6 +237,7 @@ def test_speed_rows_carry_their_floor_and_target():
     ("graph --size 3x", "--size"),
     ("scan --size 1T", "must be from"),
     ("speed --only nothing", "nothing"),
+    ("full-host --neighbours joins --only scans", "joins"),
     ("graph --dir somewhere --cache 1G", "excludes"),
 ])
 def test_bad_options_are_refused(words, complaint):

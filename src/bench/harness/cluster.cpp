@@ -2,14 +2,24 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bench/harness/census.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
 
 namespace farfence::bench {
 
+void ClusterOptions::fit_donors(uint64_t far_bytes) {
+  // Batch work may fill 90% of all donors but one. Placement is not quite even.
+  constexpr double kFill = 0.86;
+  if (donor_bytes != 0) return;
+  const double share = 2.0 * static_cast<double>(far_bytes) / kFill / std::max(donors - 1, 1U);
+  donor_bytes = static_cast<uint64_t>(share) + (8 * kExtentBytes);
+}
+
 Cluster::Cluster(ClusterOptions options)
     : options_(std::move(options)), own_(options_.dir.empty() && options_.socket.empty()) {
   if (!own_) return;
+  options_.fit_donors(kGiB);
   options_.dir = new_temporary_folder();
   try {
     start();
@@ -41,13 +51,15 @@ Command Cluster::command(const std::string& verb) const {
 }
 
 void Cluster::start() const {
-  Command up = command("up") + Command{fmt::format("--donors={}", options_.donors),
+  Command up = command("up") + Command{fmt::format("--hosts={}", options_.hosts),
+                                       fmt::format("--donors={}", options_.donors),
                                        fmt::format("--donor-size={}", options_.donor_bytes),
                                        fmt::format("--cache={}", options_.cache_bytes),
                                        fmt::format("--latency={}ns", options_.latency.count()),
                                        fmt::format("--link={}bit", options_.link_bits_per_second)};
   if (!options_.fence) up.emplace_back("--no-fence");
   if (!options_.damping) up.emplace_back("--no-damping");
+  if (!options_.donors_poll) up.emplace_back("--donor-option=polling-cores=0");
   output_of(up);
 }
 
@@ -56,23 +68,41 @@ nlohmann::json Cluster::status() const {
 }
 
 std::vector<pid_t> Cluster::pids(const std::string& role) const {
-  std::vector<pid_t> found;
-  if (options_.dir.empty()) return found;
-  const nlohmann::json nodes = status().at(role);
-  for (const nlohmann::json& node : nodes) {
-    if (node.at("state") != "down") found.push_back(node.at("pid"));
-  }
-  return found;
+  const Census census(*this);
+  return role == "hosts" ? census.hosts : census.donors;
 }
 
-Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes) const {
+std::vector<pid_t> Cluster::daemons() const {
+  Census census(*this);
+  std::ranges::copy(census.donors, std::back_inserter(census.hosts));
+  return census.hosts;
+}
+
+Command Cluster::run(const std::string& name, uint64_t reserve_bytes, uint64_t limit_bytes,
+                     unsigned further_host) const {
   Command words = command("run") + Command{"--name=" + name};
-  if (!options_.dir.empty()) words.push_back(fmt::format("--host={}", options_.host));
+  if (!options_.dir.empty()) words.push_back(fmt::format("--host={}", options_.host + further_host));
   if (limit_bytes == 0) limit_bytes = reserve_bytes;
   if (reserve_bytes > 0) words.push_back(fmt::format("--reserve={}", reserve_bytes));
   if (limit_bytes > 0) words.push_back(fmt::format("--limit={}", limit_bytes));
   words.emplace_back("--");
   return words;
+}
+
+DividedCluster::DividedCluster(const ClusterOptions& options)
+    : Machines(Machines::divide()), Confinement(host), Cluster([&] {
+        ClusterOptions crowded = options;
+        // One that spun would keep another from its core.
+        crowded.donors_poll = options.donors <= std::max<size_t>(donors.size(), 3);
+        return crowded;
+      }()) {
+  confine_donors();
+}
+
+std::vector<pid_t> DividedCluster::confine_donors() const {
+  std::vector<pid_t> processes = pids("donors");
+  for (const pid_t donor : processes) confine_process(donor, donors);
+  return processes;
 }
 
 }  // namespace farfence::bench

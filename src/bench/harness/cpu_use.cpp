@@ -37,6 +37,10 @@ CpuUse::CpuUse(const std::vector<pid_t>& pids, Clock clock) : clock_(clock) {
   }
 }
 
+void CpuUse::add(const std::vector<pid_t>& pids) {
+  for (const pid_t pid : pids) used_at_start_.try_emplace(pid);
+}
+
 std::optional<double> CpuUse::cores() const {
   std::optional<Duration> total;
   for (const auto& [pid, before] : used_at_start_) {

@@ -20,6 +20,8 @@ class CpuUse {
 
   explicit CpuUse(const std::vector<pid_t>& pids, Clock clock = of_all_threads);
 
+  // Those that are new count from their birth.
+  void add(const std::vector<pid_t>& pids);
   // The mean over the time so far, of those that still live. Nothing if none does.
   [[nodiscard]] std::optional<double> cores() const;
 
@@ -27,6 +29,19 @@ class CpuUse {
   Clock clock_;
   Instant start_ = clock_now();
   std::map<pid_t, Duration> used_at_start_;
+};
+
+// All that far memory burns from now on: the daemons, and the threads that it adds to some programs.
+class FarCpuUse {
+ public:
+  FarCpuUse(const std::vector<pid_t>& daemons, const std::vector<pid_t>& programs)
+      : daemons_(daemons), added_(programs, CpuUse::of_added_threads) {}
+
+  [[nodiscard]] double cores() const { return daemons_.cores().value_or(0) + added_.cores().value_or(0); }
+
+ private:
+  CpuUse daemons_;
+  CpuUse added_;
 };
 
 }  // namespace farfence::bench

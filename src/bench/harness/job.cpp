@@ -9,12 +9,18 @@ namespace {
 constexpr int kChildMeterFd = 3;
 
 Command command_for(const Cluster& cluster, const JobSpec& spec) {
-  return cluster.run(spec.name, spec.reserve_bytes, spec.limit_bytes) +
+  return cluster.run(spec.name, spec.reserve_bytes, spec.limit_bytes, spec.host) +
          Command{sibling_program("farfence-bench"), "workload"} + spec.workload.arguments() +
          Command{fmt::format("--meter-fd={}", kChildMeterFd)};
 }
 
 }  // namespace
+
+uint64_t far_bytes_of(const std::vector<JobSpec>& specs) {
+  uint64_t total = 0;
+  for (const JobSpec& spec : specs) total += spec.workload.most_bytes() + kProgramBytes;
+  return total;
+}
 
 Job::Job(const Cluster& cluster, JobSpec spec)
     : spec_(std::move(spec)),
@@ -58,6 +64,15 @@ void Jobs::run_for(Duration duration) {
 
 void Jobs::check() {
   for (Job& job : jobs_) job.check();
+}
+
+void Jobs::await_rest() {
+  await("the workloads to rest", [&] {
+    check();
+    return std::ranges::all_of(jobs_, [](const Job& job) {
+      return !job.meter().resting || job.meter().threads_at_rest == job.meter().thread_count;
+    });
+  });
 }
 
 std::vector<pid_t> Jobs::pids() const {

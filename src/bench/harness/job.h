@@ -14,7 +14,11 @@ struct JobSpec {
   uint64_t reserve_bytes = 0;
   Session session = Session::inherited;
   uint64_t limit_bytes = 0;
+  unsigned host = 0;  // Counted from the cluster's chosen one.
 };
+
+// What these commit at most.
+uint64_t far_bytes_of(const std::vector<JobSpec>& specs);
 
 // One workload, in a process of its own under `farfence run`, and the meter that it writes.
 class Job {
@@ -52,6 +56,8 @@ class Jobs {
   // Lets them run, and throws as soon as one fails.
   void run_for(Duration duration);
   void check();
+  // Until those that were told to rest have finished their queries.
+  void await_rest();
   void stop();
 
   [[nodiscard]] const Cluster& cluster() const { return cluster_; }

@@ -8,8 +8,10 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <iterator>
 
 #include "base/geometry.h"
+#include "bench/harness/pace.h"
 #include "bench/must.h"
 #include "net/waiter.h"
 
@@ -27,6 +29,19 @@ Fd watch(pid_t pid) {
 std::string describe_ending(int status) {
   if (WIFSIGNALED(status)) return fmt::format("was killed by SIG{}", sigabbrev_np(WTERMSIG(status)));
   return status == 0 ? "" : fmt::format("exited with status {}", WEXITSTATUS(status));
+}
+
+template <typename Wait>
+std::string capture(const Command& command, bool any_status, Wait wait) {
+  const Fd file(must(memfd_create("output", MFD_CLOEXEC), "capture a command's output"));
+  Process process(command, file.get(), STDOUT_FILENO);
+  const std::optional<std::string> ending = wait(process);
+  if (!ending || (!ending->empty() && !any_status)) {
+    give_up("`{}` {}", fmt::join(command, " "), ending.value_or("did not finish"));
+  }
+  std::string output(lseek(file.get(), 0, SEEK_END), '\0');
+  must(pread(file.get(), output.data(), output.size(), 0), "read a command's output");
+  return output;
 }
 
 }  // namespace
@@ -72,14 +87,14 @@ std::optional<std::string> Process::wait(Duration patience) {
 }
 
 std::string output_of(const Command& command, bool any_status) {
-  const Fd file(must(memfd_create("output", MFD_CLOEXEC), "capture a command's output"));
-  const auto ending = Process(command, file.get(), STDOUT_FILENO).wait(kCommandPatience);
-  if (!ending || (!ending->empty() && !any_status)) {
-    give_up("`{}` {}", fmt::join(command, " "), ending.value_or("did not finish"));
-  }
-  std::string output(lseek(file.get(), 0, SEEK_END), '\0');
-  must(pread(file.get(), output.data(), output.size(), 0), "read a command's output");
-  return output;
+  return capture(command, any_status, [](Process& process) { return process.wait(kCommandPatience); });
+}
+
+std::string awaited_output_of(const Command& command) {
+  return capture(command, /*any_status=*/false, [&](Process& process) {
+    await(command.front(), [&] { return process.wait(0s).has_value(); });
+    return process.wait(0s);
+  });
 }
 
 Duration time_of(const Command& command) {
@@ -88,11 +103,11 @@ Duration time_of(const Command& command) {
   return clock_now() - start;
 }
 
-void kill_together(const std::vector<pid_t>& pids) {
+void kill_together(const std::vector<pid_t>& pids, int signal) {
   std::vector<Fd> dying;
   for (const pid_t pid : pids) {
     dying.push_back(watch(pid));
-    must(kill(pid, SIGKILL), "kill a process");
+    must(kill(pid, signal), "kill a process");
   }
   for (const Fd& pidfd : dying) net::wait_readable({pidfd.get()}, clock_now() + kCommandPatience);
 }
@@ -104,6 +119,11 @@ std::vector<pid_t> threads_of(pid_t pid) {
     threads.push_back(std::stoi(entry.path().filename()));
   }
   return threads;
+}
+
+std::vector<pid_t> children_of(pid_t pid) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
+  return {std::istream_iterator<pid_t>(children), {}};
 }
 
 uint64_t resident_bytes_of(pid_t pid) {

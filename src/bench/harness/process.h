@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -46,14 +47,18 @@ class Process {
 // Runs a command to its end, even through an interrupt, and gives its output. Its exit status must be zero,
 // unless `any_status` is set.
 std::string output_of(const Command& command, bool any_status = false);
+// The same for a long command, which an interrupt ends.
+std::string awaited_output_of(const Command& command);
 // How long a command takes to succeed.
 Duration time_of(const Command& command);
 
 // Kills processes that need not be children, and returns once they are gone.
-void kill_together(const std::vector<pid_t>& pids);
+void kill_together(const std::vector<pid_t>& pids, int signal = SIGKILL);
 
 // None if it has ended.
 std::vector<pid_t> threads_of(pid_t pid);
+// Those of its first thread.
+std::vector<pid_t> children_of(pid_t pid);
 
 // Anonymous memory, as the kernel counts it.
 uint64_t resident_bytes_of(pid_t pid);

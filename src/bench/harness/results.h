@@ -51,5 +51,9 @@ nlohmann::ordered_json results_as_json(const Results& results);
 std::string trials_table(const std::vector<Trial>& trials);
 // A line for each figure.
 std::string figures_table(const std::vector<Figure>& figures);
+// A short line for each row.
+std::string figures_summary(const std::vector<Figure>& figures);
+
+inline int64_t micros(Duration time) { return std::chrono::round<std::chrono::microseconds>(time).count(); }
 
 }  // namespace farfence::bench

@@ -17,7 +17,8 @@ Json job_json(const JobResult& job) {
                {"arguments", job.spec.workload.arguments()},
                {"reserved_bytes", job.spec.reserve_bytes},
                {"below_reservation_seconds", to_seconds(job.below_reservation)},
-               {"own_cores", job.own_cores}};
+               {"own_cores", job.own_cores},
+               {"fetched_gib_per_second", or_null(job.fetched_gib_per_second)}};
   json.update(Json(job.report));
   return json;
 }

@@ -100,10 +100,13 @@ std::vector<Metric> metrics() {
       of_subject("miss p67", &Report::miss_p67),
       of_subject("miss p99", &Report::miss_p99),
       of_subject("query p99", &Report::query_p99),
+      of_subject("query p99, worst second", &Report::worst_second_query_p99),
       {"time below reservation", below_reservation},
       worst_of_all("longest read, any process", &Report::longest_read),
       worst_of_all("longest write, any process", &Report::longest_write),
       {"scans, GiB/s", [](const Trial& trial) { return decimal(trial.scan_gib_per_second()); }},
+      {"neighbours' fetches, GiB/s",
+       [](const Trial& trial) { return decimal(trial.neighbours_gib_per_second()); }},
       {"back to two copies in",
        [](const Trial& trial) { return duration_or_blank(trial.repair.value_or(0s)); }},
       {"wrong reads", wrong_reads},
@@ -150,6 +153,22 @@ std::string figures_table(const std::vector<Figure>& figures) {
   std::vector<Line> lines = {{"row", "measure", "result", "against", "ratio", "target", "", "cores"}};
   for (const Figure& figure : figures) lines.push_back(figure_line(figure));
   return align(lines, 2);
+}
+
+std::string figures_summary(const std::vector<Figure>& figures) {
+  std::string text;
+  for (auto figure = figures.begin(); figure != figures.end(); ++figure) {
+    const bool first = figure == figures.begin() || figure[-1].row != figure->row;
+    const bool last = figure + 1 == figures.end() || figure[1].row != figure->row;
+    text += fmt::format("{}{} {}", first ? figure->row + ": " : "; ", figure->measure,
+                        quantity(figure->value, figure->unit));
+    if (!figure->reference_name.empty() && figure->reference_name != "goal")
+      text += fmt::format(" ({:.2f}x {})", figure->ratio(), figure->reference_name);
+    if (figure->cores && (last || figure[1].cores != figure->cores))
+      text += fmt::format("; {:.1f} cores", *figure->cores);
+    if (last) text += "\n";
+  }
+  return text;
 }
 
 }  // namespace farfence::bench

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <span>
+
 namespace farfence::bench {
 namespace {
 
@@ -28,8 +30,16 @@ std::optional<double> Trial::scan_gib_per_second() const {
   return total;
 }
 
+std::optional<double> Trial::neighbours_gib_per_second() const {
+  std::optional<double> total;
+  for (const JobResult& job : std::span(jobs).subspan(1)) {
+    if (job.fetched_gib_per_second) total = total.value_or(0) + *job.fetched_gib_per_second;
+  }
+  return total;
+}
+
 Watch::Watch(const Jobs& jobs, Grouping grouping)
-    : host_pids_(jobs.cluster().pids("hosts")), hosts_(host_pids_), donors_(jobs.cluster().pids("donors")) {
+    : cluster_(jobs.cluster()), before_(cluster_), hosts_(before_.hosts), donors_(before_.donors) {
   std::map<Kind, std::vector<const Job*>> kinds;
   for (const Job& job : jobs.all()) {
     if (grouping == Grouping::by_job) {
@@ -49,12 +59,15 @@ Watch::Watch(const Jobs& jobs, Grouping grouping)
 void Watch::add(const JobSpec& spec, const std::vector<const Job*>& group) {
   Recording::Meters meters;
   std::vector<pid_t> pids;
+  std::vector<std::string> runs;
   for (const Job* job : group) {
     meters.push_back(&job->meter());
     pids.push_back(job->pid());
+    std::ranges::copy(children_of(job->pid()), std::back_inserter(pids));
+    runs.push_back(job->spec().name);
   }
   followed_.push_back({spec, *group.front(), Recording(meters, clock_now()), CpuUse(pids),
-                       CpuUse(pids, CpuUse::of_added_threads)});
+                       CpuUse(pids, CpuUse::of_added_threads), runs});
 }
 
 void Watch::follow(const std::stop_token& stop) {
@@ -71,14 +84,22 @@ void Watch::follow(const std::stop_token& stop) {
 
 Trial Watch::finish(const std::string& name) {
   thread_ = {};
-  Trial trial{.name = name, .host_cores = hosts_.cores(), .donor_cores = donors_.cores()};
+  Trial trial{.name = name};
   for (const Followed& one : followed_) {
     const double added = one.added_threads.cores().value_or(0);
     trial.added_cores = trial.added_cores.value_or(0) + added;
     trial.jobs.push_back({one.spec, one.recording.report(clock_now()), one.below_reservation,
                           one.all_threads.cores().value_or(0) - added});
   }
-  for (const pid_t host : host_pids_) trial.host_threads += threads_of(host).size();
+  const Census after(cluster_);
+  for (size_t i = 0; i < followed_.size(); ++i) {
+    trial.jobs[i].fetched_gib_per_second = after.fetched_gib_per_second(followed_[i].runs, before_);
+  }
+  hosts_.add(after.hosts);
+  donors_.add(after.donors);
+  trial.host_cores = hosts_.cores();
+  trial.donor_cores = donors_.cores();
+  for (const pid_t host : after.hosts) trial.host_threads += threads_of(host).size();
   return trial;
 }
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "bench/harness/census.h"
 #include "bench/harness/cpu_use.h"
 #include "bench/harness/job.h"
 #include "bench/measure/recording.h"
@@ -13,6 +14,8 @@ struct JobResult {
   Report report;
   Duration below_reservation{};
   double own_cores = 0;  // Without the threads that far memory adds.
+  // From donors, read-ahead included. Unknown on a cluster that is known only by its socket.
+  std::optional<double> fetched_gib_per_second;
 };
 
 // What one host's jobs did over one interval. The first job is the subject, and the rest its neighbours.
@@ -33,6 +36,8 @@ struct Trial {
   [[nodiscard]] Duration longest(Duration Report::* figure) const;
   // Of all its scans together. Nothing if it has none.
   [[nodiscard]] std::optional<double> scan_gib_per_second() const;
+  // What the neighbours fetched together.
+  [[nodiscard]] std::optional<double> neighbours_gib_per_second() const;
 };
 
 // By kind, all the jobs of one kind of workload are reported as one.
@@ -52,13 +57,15 @@ class Watch {
     Recording recording;
     CpuUse all_threads;
     CpuUse added_threads;
+    std::vector<std::string> runs;
     Duration below_reservation{};
   };
 
   void add(const JobSpec& spec, const std::vector<const Job*>& group);
   void follow(const std::stop_token& stop);
 
-  std::vector<pid_t> host_pids_;
+  const Cluster& cluster_;
+  Census before_;
   CpuUse hosts_;
   CpuUse donors_;
   std::vector<Followed> followed_;

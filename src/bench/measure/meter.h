@@ -39,6 +39,7 @@ struct Meter {
   std::atomic<uint32_t> thread_count;
   std::atomic<bool> warm;     // Filled, and in its steady state.
   std::atomic<bool> resting;  // The harness's word that no query is to start.
+  std::atomic<uint32_t> threads_at_rest;
   std::atomic<uint64_t> wrong_reads;
   std::array<Thread, kMaxThreads> threads;
 

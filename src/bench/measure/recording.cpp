@@ -33,6 +33,7 @@ Report report_between(const Reading& start, const Reading& end) {
           .miss_p67 = timings.misses.quantile(0.67),
           .miss_p99 = timings.misses.quantile(0.99),
           .query_p99 = timings.queries.quantile(0.99),
+          .longest_query = timings.queries.longest(),
           .longest_read = timings.reads.longest(),
           .longest_write = timings.writes.longest()};
 }
@@ -67,6 +68,8 @@ void to_json(nlohmann::ordered_json& json, const Report& report) {
           {"miss_p99_us", microseconds(report.miss_p99)},
           {"query_p99_us", microseconds(report.query_p99)},
           {"worst_second_p99_us", microseconds(report.worst_second_p99)},
+          {"worst_second_query_p99_us", microseconds(report.worst_second_query_p99)},
+          {"longest_query_us", microseconds(report.longest_query)},
           {"longest_read_us", microseconds(report.longest_read)},
           {"longest_write_us", microseconds(report.longest_write)}};
 }
@@ -87,6 +90,7 @@ std::optional<Report> Recording::tick(Instant now) {
   const Reading reading = read(now);
   worst_second_p99_ = std::max(worst_second_p99_, p99_between(second_, reading));
   const Report second = report_between(second_, reading);
+  worst_second_query_p99_ = std::max(worst_second_query_p99_, second.query_p99);
   second_ = reading;
   return second;
 }
@@ -98,6 +102,8 @@ Report Recording::report(Instant now) const {
   Report report = report_between(start_, end);
   report.wrong_reads = end.wrong_reads;
   report.worst_second_p99 = std::max(worst_second_p99_, count_rest ? p99_between(second_, end) : 0ns);
+  report.worst_second_query_p99 =
+      std::max(worst_second_query_p99_, count_rest ? between(second_, end).queries.quantile(0.99) : 0ns);
   return report;
 }
 

@@ -18,8 +18,8 @@ struct Report {
   uint64_t wrong_reads = 0;
   Duration access_p50{}, access_p99{}, access_p999{};
   Duration miss_p50{}, miss_p67{}, miss_p99{};
-  Duration query_p99{};
-  Duration worst_second_p99{};
+  Duration query_p99{}, longest_query{};
+  Duration worst_second_p99{}, worst_second_query_p99{};
   Duration longest_read{}, longest_write{};
 
   [[nodiscard]] double hit_rate() const;
@@ -50,6 +50,7 @@ class Recording {
   Reading start_;
   Reading second_;  // At the start of the current second.
   Duration worst_second_p99_{};
+  Duration worst_second_query_p99_{};
 };
 
 }  // namespace farfence::bench

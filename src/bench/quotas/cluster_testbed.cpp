@@ -23,6 +23,12 @@ Command command_for(const Cluster& cluster, const Program& program) {
                                           nlohmann::json(program).dump()};
 }
 
+ClusterOptions options_for(const HostSpec& spec) {
+  ClusterOptions options{.cache_bytes = spec.cache_frames * kPageBytes, .damping = spec.damping};
+  options.fit_donors(spec.far_bytes);
+  return options;
+}
+
 class Player {
  public:
   Player(const Cluster& cluster, const Program& program)
@@ -45,10 +51,7 @@ class Player {
 
 class ClusterTestbed final : public Testbed {
  public:
-  explicit ClusterTestbed(const HostSpec& spec)
-      : cluster_({.donor_bytes = 16 * kGiB,
-                  .cache_bytes = spec.cache_frames * kPageBytes,
-                  .damping = spec.damping}) {}
+  explicit ClusterTestbed(const HostSpec& spec) : cluster_(options_for(spec)) {}
 
   void start(const std::vector<Program>& programs) override {
     for (const Program& program : programs) players_.emplace_back(cluster_, program);

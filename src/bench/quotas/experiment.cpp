@@ -1,6 +1,17 @@
 #include "bench/quotas/experiment.h"
 
+#include "bench/workloads/options.h"
+
 namespace farfence::bench {
+namespace {
+
+uint64_t far_bytes_of(const std::vector<Program>& programs) {
+  uint64_t total = 0;
+  for (const Program& program : programs) total += (program.pages * kPageBytes) + kProgramBytes;
+  return total;
+}
+
+}  // namespace
 
 uint32_t Experiment::frames(double share) const {
   constexpr uint32_t kGrain = 64;  // Real programs round their memory to this.
@@ -17,8 +28,10 @@ std::vector<Program> Experiment::prepare(std::vector<Program> programs) const {
   return programs;
 }
 
-std::unique_ptr<Testbed> Experiment::start(const std::vector<Program>& programs) const {
-  auto testbed = make_testbed(host);
+std::unique_ptr<Testbed> Experiment::start(const std::vector<Program>& programs,
+                                           const std::vector<Program>& later) const {
+  auto testbed =
+      make_testbed({host.cache_frames, host.damping, far_bytes_of(programs) + far_bytes_of(later)});
   testbed->start(programs);
   return testbed;
 }
@@ -30,7 +43,7 @@ Trace Experiment::follow(Testbed& testbed, const Program& any, Duration duration
 
 std::vector<double> Experiment::miss_ratios_at_limits(std::vector<Program> programs) const {
   // With most of each limit reserved in a cache that has room to spare, the controller plays no part.
-  HostSpec roomy{.cache_frames = 1024};
+  HostSpec roomy{.cache_frames = 1024, .far_bytes = far_bytes_of(programs)};
   for (Program& program : programs) {
     program.reserve_frames = program.limit_frames * 7 / 8;
     roomy.cache_frames += program.limit_frames * 5 / 4;

@@ -30,7 +30,9 @@ struct Experiment {
   [[nodiscard]] uint32_t frames(double share) const;
   // Gives each program its seed and its pace.
   [[nodiscard]] std::vector<Program> prepare(std::vector<Program> programs) const;
-  [[nodiscard]] std::unique_ptr<Testbed> start(const std::vector<Program>& programs) const;
+  // Its donors also have room for the `later` programs.
+  [[nodiscard]] std::unique_ptr<Testbed> start(const std::vector<Program>& programs,
+                                               const std::vector<Program>& later = {}) const;
   [[nodiscard]] static Trace follow(Testbed& testbed, const Program& any, Duration duration);
   // The miss ratios in the steady state, when each program is held to its limit and the cache has room for
   // all.

@@ -68,7 +68,7 @@ Findings graphs_beside_scans(const Experiment& experiment) {
   const std::vector graphs(programs.end() - 2, programs.end());
 
   const auto measure = [&](const std::vector<Program>& neighbours) {
-    const auto testbed = experiment.start(neighbours);
+    const auto testbed = experiment.start(neighbours, graphs);
     if (!neighbours.empty()) testbed->run_for(5s);
     testbed->start(graphs);
     return Trace(*testbed, 30s, 125ms);
@@ -88,7 +88,7 @@ Findings graphs_beside_hog(const Experiment& experiment) {
       graph(experiment.frames(0.75)),
   });
   const auto measure = [&] {
-    const auto testbed = experiment.start({programs[0]});
+    const auto testbed = experiment.start({programs[0]}, {programs.begin() + 1, programs.end()});
     testbed->run_for(5s);
     testbed->start({programs.begin() + 1, programs.end()});
     testbed->run_for(10s);

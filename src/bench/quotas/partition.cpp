@@ -103,7 +103,8 @@ Findings curve_errors(const Experiment& experiment) {
                   });
 
   // An idle neighbour fills the rest of the cache, so that frames are contested as on a busy host.
-  auto testbed = experiment.start({{.name = "idle", .shape = Shape::idle, .pages = experiment.frames(1)}});
+  auto testbed =
+      experiment.start({{.name = "idle", .shape = Shape::idle, .pages = experiment.frames(1)}}, programs);
   testbed->start(programs);
   testbed->run_for(experiment.settling);
   const std::vector<Progress> before = testbed->progress();

@@ -31,6 +31,7 @@ class Testbed {
 struct HostSpec {
   uint64_t cache_frames = 0;
   bool damping = true;
+  uint64_t far_bytes = 0;  // That its programs will commit.
 };
 using TestbedFactory = std::function<std::unique_ptr<Testbed>(const HostSpec&)>;
 

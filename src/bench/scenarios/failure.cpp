@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "base/units.h"
+#include "bench/harness/copies.h"
 #include "bench/harness/cut.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
@@ -14,7 +14,6 @@ namespace farfence::bench {
 namespace {
 
 constexpr Duration kPause = 2s;
-constexpr Duration kStatusPeriod = 200ms;
 
 class DonorFailures {
  public:
@@ -30,12 +29,25 @@ class DonorFailures {
                                  phase("donor killed", &DonorFailures::kill_one),
                                  phase("second killed", &DonorFailures::kill_one),
                                  phase("all restarted", &DonorFailures::restart_all)};
-    show_progress("rereading every page");
-    jobs_.stop();
+    reread();
+    return trials;
+  }
+
+  std::vector<Trial> run_restarts() {
+    std::vector<Trial> trials = {phase("steady", &DonorFailures::do_nothing),
+                                 phase("restarted in order", &DonorFailures::restart_in_order),
+                                 phase("killed and restarted", &DonorFailures::restart_killed),
+                                 phase("host forgotten", &DonorFailures::forget_idle_host)};
+    reread();
     return trials;
   }
 
  private:
+  void reread() {
+    show_progress("rereading every page");
+    jobs_.stop();
+  }
+
   // Causes trouble for these donors, and gives the time from then until every page had two copies again.
   using Trouble = std::optional<Duration> (DonorFailures::*)(const std::vector<pid_t>& donors);
 
@@ -60,7 +72,7 @@ class DonorFailures {
     absl::Cleanup resume = [&] { kill(donors.back(), SIGCONT); };
     jobs_.run_for(kPause);
     std::move(resume).Invoke();
-    return await_two_copies() - start;
+    return await_two_copies(jobs_) - start;
   }
 
   std::optional<Duration> cut_one(const std::vector<pid_t>& donors) {
@@ -68,37 +80,43 @@ class DonorFailures {
     std::optional<Cut> cut(donors.back());
     jobs_.run_for(kPause);
     cut.reset();
-    return await_two_copies() - start;
+    return await_two_copies(jobs_) - start;
   }
 
   std::optional<Duration> kill_one(const std::vector<pid_t>& donors) {
     const Instant start = clock_now();
     kill_together({donors.front()});
-    await("status to show single copies", [&] { return single_copy_bytes() > 0; });
-    return await_two_copies() - start;
+    await_single_copies(jobs_);
+    return await_two_copies(jobs_) - start;
   }
 
   std::optional<Duration> restart_all(const std::vector<pid_t>& donors) {
     const Instant start = clock_now();
     kill_together(donors);
     cluster_.start();
-    return await_two_copies() - start;
+    return await_two_copies(jobs_) - start;
   }
 
-  Instant await_two_copies() {
-    await("the repair", [&] {
-      jobs_.run_for(kStatusPeriod);
-      return single_copy_bytes() == 0;
-    });
-    return clock_now();
+  std::optional<Duration> restart_in_order(const std::vector<pid_t>& donors) {
+    return restart(donors.front(), SIGTERM);
   }
 
-  // Null, which is neither zero nor more, while it is unknown.
-  nlohmann::json single_copy_bytes() {
-    jobs_.check();
-    const nlohmann::json status = cluster_.status();
-    if (status.at("lost_bytes") > 0) give_up("status shows {} LOST", format_size(status.at("lost_bytes")));
-    return status.at("single_copy_bytes");
+  std::optional<Duration> restart_killed(const std::vector<pid_t>& donors) {
+    return restart(donors.back(), SIGKILL);
+  }
+
+  Duration restart(pid_t donor, int signal) {
+    const Instant start = clock_now();
+    kill_together({donor}, signal);
+    cluster_.start();
+    return await_two_copies(jobs_) - start;
+  }
+
+  std::optional<Duration> forget_idle_host(const std::vector<pid_t>& /*donors*/) {
+    kill_together({cluster_.pids("hosts").back()}, SIGTERM);
+    const Instant start = clock_now();
+    output_of(cluster_.command("forget") + Command{"host1"});
+    return await_two_copies(jobs_) - start;
   }
 
   Duration duration_;
@@ -145,11 +163,7 @@ Figure time_reservation(Setup setup, bool dirty) {
           .target = dirty ? std::nullopt : std::optional(Target{Target::at_most, 1})};
 }
 
-}  // namespace
-
-Results run_donor_failures(Setup setup, uint64_t bytes) {
-  setup.cluster.donors = 4;
-  setup.cluster.donor_bytes = bytes + (bytes / 4) + (256 * kMiB);  // The last two must each hold it all.
+std::vector<JobSpec> service_and_scans(uint64_t bytes) {
   WorkloadOptions graph = WorkloadOptions::defaults(Kind::graph);
   graph.bytes = std::min(graph.bytes, bytes / 4);
   graph.reread = true;
@@ -159,13 +173,41 @@ Results run_donor_failures(Setup setup, uint64_t bytes) {
     scan.workload.reread = true;
     specs.push_back(scan);
   }
+  return specs;
+}
 
+}  // namespace
+
+Results run_donor_failures(Setup setup, uint64_t bytes) {
+  setup.cluster.donors = 4;
+  setup.cluster.donor_bytes = bytes + (bytes / 4) + (256 * kMiB);  // The last two must each hold it all.
   show_progress(fmt::format("filling {} on {} donors", format_size(bytes), setup.cluster.donors));
-  Results results{.seed = setup.seed, .trials = DonorFailures(setup, specs).run()};
+  Results results{.seed = setup.seed, .trials = DonorFailures(setup, service_and_scans(bytes)).run()};
   // With every donor down, waiting is the right behaviour, so the last phase has no targets.
   for (size_t i = 1; i + 1 < results.trials.size(); ++i) {
     add_figures(results.trials[i], results.trials[0], results.figures);
   }
+  return results;
+}
+
+Results run_restarts(Setup setup, uint64_t bytes) {
+  const std::vector<JobSpec> specs = service_and_scans(bytes);
+  setup.cluster.hosts = 2;
+  setup.cluster.fit_donors(far_bytes_of(specs));
+  show_progress(fmt::format("filling {} on {} donors", format_size(bytes), setup.cluster.donors));
+  Results results{.seed = setup.seed, .trials = DonorFailures(setup, specs).run_restarts()};
+  for (const Trial& trial : results.trials) {
+    const auto add = [&](const char* measure, Unit unit, double value) {
+      results.figures.push_back(
+          {.row = trial.name, .measure = measure, .unit = unit, .value = value, .cores = trial.cores()});
+    };
+    if (trial.repair) add("two copies in", Unit::seconds, to_seconds(*trial.repair));
+    add("access p99", Unit::seconds, to_seconds(trial.subject().access_p99));
+    add("query p99", Unit::seconds, to_seconds(trial.subject().query_p99));
+    add("in the worst second", Unit::seconds, to_seconds(trial.subject().worst_second_query_p99));
+    add("scans fetch", Unit::gib_per_second, trial.neighbours_gib_per_second().value_or(0));
+  }
+  results.summary = figures_summary(results.figures);
   return results;
 }
 

@@ -5,6 +5,7 @@
 #include "base/geometry.h"
 #include "base/scheduling.h"
 #include "bench/floors/crowd.h"
+#include "bench/harness/copies.h"
 #include "bench/harness/pace.h"
 #include "bench/must.h"
 #include "bench/scenarios/full_host_verdict.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr unsigned kFullCpus = 32;
 constexpr uint64_t kCacheForEachScan = 32 * kMiB;
+constexpr uint64_t kCacheForEachJoin = 96 * kMiB;
+constexpr unsigned kFloodThreads = 256;
 constexpr Duration kSettle = 700ms;
 constexpr Duration kGracePeriod = 3s;  // Repair starts only then.
 
@@ -21,9 +24,9 @@ Floors measure_floors(const Setup& setup, const FullHost& host, const Machines& 
   show_progress("measuring the floors");
   const Duration page_on_the_link = Duration(1s) * kPageBytes * 8 / setup.cluster.link_bits_per_second;
   const Crowd crowd{.machines = machines,
-                    .services = host.services,
-                    .busy_processes = host.scans,
-                    .rate = host.service.rate,
+                    .services = host.services * host.service.threads,
+                    .busy_processes = host.jobs,
+                    .rate = host.service.rate / host.service.threads,
                     .round_trip = (2 * setup.cluster.latency) + page_on_the_link,
                     .duration = setup.duration / 3,
                     .seed = setup.seed};
@@ -36,69 +39,144 @@ Floors measure_floors(const Setup& setup, const FullHost& host, const Machines& 
   return floors;
 }
 
-std::vector<JobSpec> jobs_of(const FullHost& host) {
-  std::vector<JobSpec> specs = scans(host.scans, host.scan_bytes);
-  for (size_t i = 0; i < specs.size(); ++i) specs[i].workload.writes = i % 3 == 2 ? 1 : 0;
-  for (unsigned i = 0; i < host.services; ++i) {
-    specs.insert(specs.begin() + i, {fmt::format("graph-{}", i), host.service, host.service.bytes / 4});
+JobSpec neighbour_of(const FullHost& host, unsigned index) {
+  JobSpec spec;
+  if (host.neighbours == Neighbours::scans) {
+    spec.workload = WorkloadOptions::defaults(Kind::scan);
+    spec.workload.writes = index % 3 == 2 || (index == 1 && host.jobs == 2) ? 1 : 0;
+  } else if (host.neighbours == Neighbours::joins) {
+    spec.workload = WorkloadOptions::defaults(Kind::join);
+    spec.workload.engine = host.engine;
+  } else {
+    const bool flood = host.neighbours == Neighbours::flood;
+    spec = random_reader(flood ? kFloodThreads : 4);
+    spec.workload.writes = 0.3;
+    spec.reserve_bytes = flood ? host.job_bytes / 16 : 0;
   }
-  for (JobSpec& spec : specs) spec.session = Session::own;
+  spec.name = fmt::format("{}-{}", host.steady_phase(), index);
+  spec.workload.bytes = host.job_bytes;
+  return spec;
+}
+
+// Services and neighbours are each dealt out to the hosts in turn.
+std::vector<JobSpec> jobs_of(const FullHost& host, unsigned hosts) {
+  std::vector<JobSpec> specs;
+  const auto add = [&](JobSpec spec, unsigned index) {
+    spec.session = Session::own;
+    spec.host = index % hosts;
+    specs.push_back(spec);
+  };
+  for (unsigned i = 0; i < host.services; ++i) {
+    add({fmt::format("graph-{}", i), host.service, host.service.bytes / 4}, i);
+  }
+  for (unsigned i = 0; i < host.jobs; ++i) add(neighbour_of(host, i), i);
   return specs;
 }
 
-void size_cluster(ClusterOptions& cluster, const FullHost& host, const Machines& machines) {
-  const uint64_t reserved = host.services * (host.service.bytes / 4);
-  const uint64_t all = (host.services * host.service.bytes) + (host.scans * host.scan_bytes);
+// The first host has the most of everything.
+uint64_t cache_for(const std::vector<JobSpec>& specs) {
+  uint64_t reserved = 0;
+  uint64_t reservations = 0;
+  uint64_t for_batch = 0;
+  for (const JobSpec& spec : specs) {
+    if (spec.host != 0) continue;
+    if (spec.reserve_bytes > 0) {
+      reserved += spec.reserve_bytes;
+      ++reservations;
+    } else {
+      for_batch += spec.workload.kind == Kind::join ? kCacheForEachJoin : kCacheForEachScan;
+    }
+  }
   // Each reservation needs slack for eviction on top of it, and a sixty-fourth of a cache cannot be reserved.
-  const uint64_t least_unreserved = (reserved / 16) + ((host.services + 1) * kMiB);
-  cluster.cache_bytes = reserved + std::max(host.scans * kCacheForEachScan, least_unreserved);
-  cluster.donors = machines.donors.size() >= 4 ? 4 : 3;
-  cluster.donor_bytes = all + (all / 4) + ((host.services + host.scans) * 32 * kMiB);
+  return reserved + std::max(for_batch, (reserved / 16) + ((reservations + 1) * kMiB));
+}
+
+Trial measure(const std::string& phase, Jobs& jobs, const Setup& setup, const FullHost& host) {
+  for (const Job& job : jobs.all()) job.rest(phase == "alone" && job.spec().workload.kind != Kind::graph);
+  jobs.run_for(kSettle);
+  if (phase == "alone") jobs.await_rest();
+  show_progress("measuring: " + phase);
+  const Cluster& cluster = jobs.cluster();
+  const bool killing = phase == "killed";
+  const pid_t victim = cluster.pids(killing ? "donors" : "hosts").front();
+  Watch watch(jobs, Grouping::by_kind);
+  const Instant start = clock_now();
+  std::optional<Duration> repair;
+  if (phase == "restarted") {
+    kill_together({victim});
+    cluster.start();
+    repair = await_two_copies(jobs) - start;
+  } else if (killing) {
+    must(kill(victim, SIGKILL), "kill a donor");
+    if (host.until_repaired) {
+      await_single_copies(jobs);
+      repair = await_two_copies(jobs) - start;
+    }
+  }
+  jobs.run_for(start + setup.duration + (killing ? kGracePeriod : 0s) - clock_now());
+  Trial trial = watch.finish(phase);
+  trial.repair = repair;
+  return trial;
+}
+
+unsigned in_proportion(unsigned on_a_full_machine) {
+  return std::max(on_a_full_machine * std::min(usable_cores(), kFullCpus) / kFullCpus, 1U);
 }
 
 }  // namespace
 
 FullHost FullHost::for_this_machine() {
-  const unsigned cpus = std::min(usable_cores(), kFullCpus);
   WorkloadOptions service = WorkloadOptions::defaults(Kind::graph);
   service.bytes = 256 * kMiB;
   service.rate = 500;
   service.starts = 3;
   service.warm_up = 8;
   service.sleep = true;
-  return {
-      .services = 36 * cpus / kFullCpus, .scans = std::max(12 * cpus / kFullCpus, 1U), .service = service};
+  return {.services = in_proportion(36),
+          .service = service,
+          .jobs = in_proportion(12),
+          .donors = Machines::divide().donors.size() >= 4 ? 4U : 3U};
+}
+
+void FullHost::choose(Neighbours chosen) {
+  neighbours = chosen;
+  if (chosen == Neighbours::joins) jobs = in_proportion(4);
+  if (chosen == Neighbours::flood) jobs = 1;
+}
+
+void FullHost::enlarge() {
+  services = 3;
+  service.bytes = 4 * kGiB;
+  service.threads = in_proportion(12);
+  service.rate *= service.threads;
+  jobs = 2;
+  job_bytes = 10 * kGiB;
+  donors = 8;
+  until_repaired = true;
 }
 
 Results run_full_host(Setup setup, const FullHost& host) {
   const Machines machines = Machines::divide();
   const Floors floors = host.floor ? measure_floors(setup, host, machines) : Floors();
 
-  show_progress(fmt::format("filling {} services and {} scans on {} CPUs", host.services, host.scans,
-                            machines.host.size()));
-  size_cluster(setup.cluster, host, machines);
-  const Confinement on_the_host(machines.host);
-  const Cluster cluster(setup.cluster);
-  const std::vector<pid_t> donors = cluster.pids("donors");
-  for (const pid_t donor : donors) confine_process(donor, machines.donors);
+  show_progress(fmt::format("filling {} services and {} {} on {} CPUs", host.services, host.jobs,
+                            host.steady_phase(), machines.host.size()));
+  const std::vector<JobSpec> specs = jobs_of(host, setup.cluster.hosts);
+  setup.cluster.cache_bytes = cache_for(specs);
+  setup.cluster.donors = host.donors;
+  setup.cluster.fit_donors(far_bytes_of(specs));
+  const DividedCluster cluster(setup.cluster);
   Jobs jobs(cluster, setup.seed);
-  jobs.start(jobs_of(host));
+  jobs.start(specs);
 
   std::vector<Trial> trials;
-  for (const std::string phase : kFullHostPhases) {
-    if (std::ranges::count(host.phases, phase) == 0) continue;
-    for (const Job& job : jobs.all()) job.rest(phase == "alone" && job.spec().workload.kind == Kind::scan);
-    jobs.run_for(kSettle);
-    const bool killing = phase == "killed";
-    show_progress("measuring: " + phase);
-    Watch watch(jobs, Grouping::by_kind);
-    if (killing) must(kill(donors.front(), SIGKILL), "kill a donor");
-    jobs.run_for(setup.duration + (killing ? kGracePeriod : 0s));
-    trials.push_back(watch.finish(phase));
+  for (const std::string& phase : host.phases()) {
+    if (host.only.empty() ? phase != "restarted" : std::ranges::count(host.only, phase) > 0)
+      trials.push_back(measure(phase, jobs, setup, host));
   }
   show_progress("tidying up");
   jobs.stop();
-  return judge_full_host(setup.seed, host, floors, trials);
+  return judge_full_host(setup, host, floors, trials);
 }
 
 }  // namespace farfence::bench

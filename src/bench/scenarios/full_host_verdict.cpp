@@ -9,8 +9,6 @@ constexpr std::array kWaitNames{"asleep", "nudged", "hinted"};
 
 const char* name_of(Wait wait) { return kWaitNames.at(static_cast<size_t>(wait)); }
 
-int64_t micros(Duration time) { return std::chrono::round<std::chrono::microseconds>(time).count(); }
-
 const Trial* find_phase(const std::vector<Trial>& trials, const std::string& name) {
   const auto found = std::ranges::find(trials, name, &Trial::name);
   return found == trials.end() ? nullptr : &*found;
@@ -47,12 +45,14 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
     }
   }
   const Trial* const alone = find_phase(trials, "alone");
-  const Trial* const full = find_phase(trials, "scans");
+  const Trial* const full = find_phase(trials, host.steady_phase());
+  const Trial* const restarted = find_phase(trials, "restarted");
   const Trial* const killed = find_phase(trials, "killed");
   if (alone != nullptr) figures.push_back(cores_figure(*alone, 2.5));
+  const auto add = [&](auto... arguments) { figures.push_back(time_figure(arguments...)); };
+  if (restarted != nullptr) add(*restarted, "longest query", &Report::longest_query, "goal", 500ms, 1);
   if (full == nullptr) return figures;
 
-  const auto add = [&](auto... arguments) { figures.push_back(time_figure(arguments...)); };
   if (!floors.empty()) {
     // At 97% hits, the p99 of all accesses is the p67 of the misses.
     add(*full, "access p99", &Report::access_p99, "floor",
@@ -60,48 +60,68 @@ std::vector<Figure> figures_of(const FullHost& host, const Floors& floors, const
     add(*full, "miss p99", &Report::miss_p99, "floor", best_floor(floors, host.service.hints, &Floor::p99),
         2.5);
   }
-  add(*full, "query p99", &Report::query_p99, "goal", 1ms, 1);
-  if (alone != nullptr)
+  if (alone != nullptr) {
     add(*full, "access p99", &Report::access_p99, "alone", alone->subject().access_p99, 1.15);
-  figures.push_back(cores_figure(*full, 6));
-  if (const auto rate = full->scan_gib_per_second()) {
-    figures.push_back(
-        {"scans", "scan rate", Unit::gib_per_second, *rate, "goal", 2.8, at_least(1), full->cores()});
+    add(*full, "query p99", &Report::query_p99, "alone", alone->subject().query_p99, 2);
   }
+  figures.push_back(cores_figure(*full, 5.5));
+  figures.push_back({.row = full->name,
+                     .measure = "neighbours' fetches",
+                     .unit = Unit::gib_per_second,
+                     .value = full->neighbours_gib_per_second().value_or(0),
+                     .cores = full->cores()});
   if (killed != nullptr) {
     add(*killed, "access p99, worst second", &Report::worst_second_p99, "before", full->subject().access_p99,
         1.5);
-    add(*killed, "query p99", &Report::query_p99, "before", full->subject().query_p99, 2);
+    add(*killed, "query p99", &Report::query_p99, "before", full->subject().query_p99, 1.5);
   }
   return figures;
 }
 
+std::string work_of(const JobResult& neighbours) {
+  const Report& report = neighbours.report;
+  switch (neighbours.spec.workload.kind) {
+    case Kind::scan:
+      return fmt::format("{:.2f} GiB/s", report.gib_per_second());
+    case Kind::join:
+      return fmt::format("{:.1f} joins/s", report.per_second(report.queries));
+    default:
+      return fmt::format("{:.0f}k misses/s", report.per_second(report.misses) / 1000);
+  }
+}
+
 std::string summary_of(const Trial& trial) {
   const Report& services = trial.subject();
-  const bool scans = trial.jobs.size() > 1;
-  return fmt::format(
-      "{}: hit {:.1f} access {} worst {} miss {}/{}/{} query {} GiB/s {:.2f} cores {:.1f}+{:.1f} svc {:.1f} "
-      "scan {:.1f} donor {:.1f} threads {}\n",
+  std::string line = fmt::format(
+      "{}: hit {:.1f} access {} worst {} miss {}/{}/{} query {} worst {} longest {} cores {:.1f}+{:.1f} "
+      "svc {:.1f} donor {:.1f} threads {}",
       trial.name, services.hit_rate() * 100, micros(services.access_p99), micros(services.worst_second_p99),
       micros(services.miss_p50), micros(services.miss_p67), micros(services.miss_p99),
-      micros(services.query_p99), trial.scan_gib_per_second().value_or(0), trial.host_cores.value_or(0),
-      trial.added_cores.value_or(0), trial.jobs.front().own_cores, scans ? trial.jobs.back().own_cores : 0,
+      micros(services.query_p99), micros(services.worst_second_query_p99), micros(services.longest_query),
+      trial.host_cores.value_or(0), trial.added_cores.value_or(0), trial.jobs.front().own_cores,
       trial.donor_cores.value_or(0), trial.host_threads);
+  if (trial.jobs.size() > 1 && trial.name != "alone") {
+    line += fmt::format(" jobs {} fetched {:.2f} GiB/s own {:.1f}", work_of(trial.jobs.back()),
+                        trial.neighbours_gib_per_second().value_or(0), trial.jobs.back().own_cores);
+  }
+  if (trial.repair) line += fmt::format(" repair {:.1f} s", to_seconds(*trial.repair));
+  return line + "\n";
 }
 
 }  // namespace
 
-Results judge_full_host(uint64_t seed, const FullHost& host, const Floors& floors,
+Results judge_full_host(const Setup& setup, const FullHost& host, const Floors& floors,
                         const std::vector<Trial>& trials) {
   const char* const hinted = host.service.copies ? "copied" : "hinted";
-  std::string summary = fmt::format("{}+{} {}, us; miss is p50/p67/p99, others p99\n", host.services,
-                                    host.scans, host.service.hints ? hinted : "unmodified");
+  std::string summary =
+      fmt::format("{}+{} {}, {} on {} donors, us; miss is p50/p67/p99, others p99\n", host.services,
+                  host.jobs, host.service.hints ? hinted : "unmodified", setup.cluster.hosts, host.donors);
   for (const auto& [wait, floor] : floors) {
     summary += fmt::format("floor {}: {}/{}/{}\n", name_of(wait), micros(floor.p50), micros(floor.p67),
                            micros(floor.p99));
   }
   for (const Trial& trial : trials) summary += summary_of(trial);
-  return {seed, trials, figures_of(host, floors, trials), summary};
+  return {setup.seed, trials, figures_of(host, floors, trials), summary};
 }
 
 }  // namespace farfence::bench

@@ -12,7 +12,7 @@ using Floors = std::map<Wait, Floor>;
 
 // The phases' figures beside their targets, and a summary. A target is left out if what it is compared with
 // was not measured.
-Results judge_full_host(uint64_t seed, const FullHost& host, const Floors& floors,
+Results judge_full_host(const Setup& setup, const FullHost& host, const Floors& floors,
                         const std::vector<Trial>& trials);
 
 }  // namespace farfence::bench

@@ -1,5 +1,5 @@
-// A packaged server holds a graph in far memory, and its twin holds the same graph natively. They are
-// measured in turn.
+// A packaged server holds a graph, or values that change, in far memory. Its twin holds the same natively.
+// They are measured in turn.
 #pragma once
 
 #include "bench/scenarios/mix.h"
@@ -11,6 +11,7 @@ inline constexpr std::array<const char*, 4> kGraphStorePhases = {"paced", "most"
 struct GraphStore {
   std::string server;  // A program: memcached, or one that speaks as Redis does.
   uint64_t bytes = 1536 * kMiB;
+  bool mix = false;           // Values that are read and replaced, in place of the graph.
   double local_share = 0.25;  // Of the twin's resident memory.
   double rate = 3000;
   unsigned rounds = 3;

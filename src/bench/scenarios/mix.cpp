@@ -39,7 +39,9 @@ JobSpec random_reader(unsigned threads) {
 Trial run_trial(const Setup& setup, const std::string& name, const JobSpec& subject,
                 const std::vector<JobSpec>& neighbours) {
   show_progress(fmt::format("{}: filling {} and warming up", name, format_size(subject.workload.bytes)));
-  const Cluster cluster(setup.cluster);
+  ClusterOptions options = setup.cluster;
+  options.fit_donors(far_bytes_of({subject}) + far_bytes_of(neighbours));
+  const Cluster cluster(options);
   Jobs jobs(cluster, setup.seed);
   jobs.start({subject});
   if (!neighbours.empty()) {

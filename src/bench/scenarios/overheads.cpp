@@ -27,7 +27,9 @@ double median_seconds(const Command& command) {
 }  // namespace
 
 std::vector<Figure> measure_idle_cpu(const Setup& setup) {
-  const Cluster cluster(setup.cluster);
+  ClusterOptions options = setup.cluster;
+  options.fit_donors(far_bytes_of(idle_programs(kHostProcesses)));
+  const Cluster cluster(options);
   Jobs jobs(cluster, setup.seed);
   std::vector<Figure> figures;
   for (const unsigned programs : {0U, kHostProcesses}) {
@@ -63,7 +65,7 @@ std::vector<Figure> time_run_start(const Setup& setup) {
 
 std::vector<Figure> time_memory_calls(const Setup& setup) {
   Setup roomy = setup;
-  roomy.cluster.donor_bytes = 8 * kGiB;  // Five blocks are allocated at once, though never touched.
+  roomy.cluster.fit_donors(6 * kGiB);  // Five blocks are allocated at once, though never touched.
   const Cluster cluster(roomy.cluster);
   std::vector<Figure> figures;
   for (const uint64_t bytes : {kMiB, kGiB}) {

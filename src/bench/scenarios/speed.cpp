@@ -114,7 +114,6 @@ class Lab {
     const WorkloadOptions forker = WorkloadOptions::defaults(Kind::forker);
     Setup setup = setup_;
     setup.cluster.cache_bytes = (2 * forker.bytes) + (256 * kMiB);  // A child starts with its parent's pages.
-    setup.cluster.donor_bytes = 4 * forker.bytes;
     const Report before = measure(setup, sleeper).subject();
     const Trial trial = measure(setup, sleeper, {{"forker", forker}});
     add_time("query p99", trial, &Report::query_p99, "alone", before.query_p99, at_most(1.5));

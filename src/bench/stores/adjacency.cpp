@@ -6,6 +6,7 @@
 
 #include "base/scheduling.h"
 #include "bench/workloads/workload.h"
+#include "bench/workloads/zipf.h"
 
 namespace farfence::bench {
 namespace {
@@ -16,7 +17,6 @@ constexpr double kLeastDegree = 28;
 constexpr double kHeadShare = 1.0 / 700;
 constexpr double kMostDegree = 500;  // Redis keeps sets of up to 512 integers compact, and in order.
 constexpr double kDegreeExponent = 1.5;
-constexpr uint64_t kScatter = 2'654'435'761;  // A prime above any size.
 
 }  // namespace
 
@@ -37,7 +37,7 @@ Adjacency::Adjacency(VertexId vertices, uint64_t seed) : lists_(vertices) {
 }
 
 VertexId Adjacency::draw(Dice& dice) const {
-  return static_cast<uint64_t>(draw_position(dice, kHeadShare) * size()) * kScatter % size();
+  return scatter(static_cast<uint32_t>(draw_position(dice, kHeadShare) * size()), size());
 }
 
 }  // namespace farfence::bench

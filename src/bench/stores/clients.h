@@ -16,11 +16,20 @@ struct Answered {
   }
 };
 
-// Queries a store over several connections, each with a thread, and checks every answer. A query reads a
-// popular vertex. Three in ten then read up to 16 of its neighbours, in one more round trip.
+// What some clients ask. Each has a number, a connection and a thread.
+struct Queries {
+  unsigned clients = 0;
+  std::function<void(unsigned client, const Connection&, Dice&, Exchange&)> make_one;
+};
+
+// A query reads a popular vertex. Three in ten then read up to 16 of its neighbours, in one more round trip.
+Queries graph_queries(const Store& store, const Adjacency& graph);
+
+// Queries a store, and checks every answer.
 class Clients {
  public:
-  Clients(const Store& store, uint64_t seed) : store_(store), seeds_(seed) {}
+  Clients(const Store& store, Queries queries, uint64_t seed)
+      : store_(store), queries_(std::move(queries)), seeds_(seed) {}
 
   // Queries arrive at random, `rate` a second, for as long as `wait` takes. With a
   // rate of zero, each connection's next query arrives as its last is answered.
@@ -28,10 +37,10 @@ class Clients {
   void warm_up(uint64_t queries);
 
  private:
-  Histogram keep_querying(double rate, Dice dice);
-  void query_once(const Connection& connection, Dice& dice, Exchange& exchange) const;
+  Histogram keep_querying(unsigned client, double rate, Dice dice);
 
   const Store& store_;
+  Queries queries_;
   Dice seeds_;
   std::atomic<Instant> end_;
   std::atomic<uint64_t> total_ = 0;

@@ -11,12 +11,18 @@ namespace farfence::bench {
 struct Exchange {
   std::string request;
   std::string answer;
+
+  void clear() {
+    request.clear();
+    answer.clear();
+  }
 };
 
-// To a server's Unix socket.
+// To a server, over a Unix socket.
 class Connection {
  public:
   explicit Connection(const std::filesystem::path& socket);
+  explicit Connection(Fd connected) : socket_(std::move(connected)) {}
 
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
   // Throws at the first byte that differs from the answer.

@@ -1,4 +1,5 @@
-// The server starts from a dump, as after a restart, which is ten times as quick as adding each member.
+// With a graph, the server starts from a dump, as after a restart, which is ten times as quick as adding each
+// member.
 #include <fmt/compile.h>
 
 #include <fstream>
@@ -36,19 +37,24 @@ void write_dump(const std::filesystem::path& path, const Adjacency& graph) {
   if (!(dump << kEnd << no_checksum << std::flush)) give_up("cannot write {}", path.native());
 }
 
+std::string bulk_string(std::string_view text) {
+  return fmt::format(FMT_COMPILE("${}\r\n{}\r\n"), text.size(), text);
+}
+
 class Redis final : public Store {
  public:
-  Redis(const Command& command, const Adjacency& graph) : Store(graph) {
-    write_dump(dump(), graph);
-    start(command + Command{"--port", "0", "--unixsocket", socket(), "--dir", folder(), "--save", "",
-                            "--logfile", "log"},
-          {"DBSIZE\r\n", fmt::format(":{}\r\n", graph.size())});
+  explicit Redis(const StoreOptions& options) {
+    if (options.graph != nullptr) write_dump(dump(), *options.graph);
+    start(options.command + Command{"--port", "0", "--unixsocket", socket(), "--dir", folder(), "--save", "",
+                                    "--logfile", "log"},
+          {"DBSIZE\r\n", fmt::format(":{}\r\n", options.graph != nullptr ? options.graph->size() : 0)});
     std::filesystem::remove(dump());
   }
 
-  void ask_neighbours(std::span<const VertexId> vertices, Exchange& exchange) const override {
+  void ask_neighbours(const Adjacency& graph, std::span<const VertexId> vertices,
+                      Exchange& exchange) const override {
     for (const VertexId vertex : vertices) {
-      const auto neighbours = graph().neighbours(vertex);
+      const auto neighbours = graph.neighbours(vertex);
       exchange.request += fmt::format(FMT_COMPILE("SMEMBERS v{}\r\n"), vertex);
       exchange.answer += fmt::format(FMT_COMPILE("*{}\r\n"), neighbours.size());
       for (const VertexId neighbour : neighbours) {
@@ -59,6 +65,17 @@ class Redis final : public Store {
                                               std::string_view(digits.data(), digits.size())));
       }
     }
+  }
+
+  void get(uint32_t key, std::string_view value, Exchange& exchange) const override {
+    exchange.request += fmt::format(FMT_COMPILE("GET v{}\r\n"), key);
+    exchange.answer += bulk_string(value);
+  }
+
+  void put(uint32_t key, std::string_view value, Exchange& exchange) const override {
+    exchange.request +=
+        "*3\r\n$3\r\nSET\r\n" + bulk_string(fmt::format(FMT_COMPILE("v{}"), key)) + bulk_string(value);
+    exchange.answer += "+OK\r\n";
   }
 
   [[nodiscard]] bool can_save() const override { return true; }
@@ -73,18 +90,13 @@ class Redis final : public Store {
   }
 
  private:
-  [[nodiscard]] bool has_child() const {
-    pid_t child = 0;
-    return static_cast<bool>(std::ifstream(fmt::format("/proc/{0}/task/{0}/children", pid())) >> child);
-  }
+  [[nodiscard]] bool has_child() const { return !children_of(pid()).empty(); }
 
   [[nodiscard]] std::filesystem::path dump() const { return folder() / "dump.rdb"; }
 };
 
 }  // namespace
 
-std::unique_ptr<Store> start_redis(const Command& command, const Adjacency& graph) {
-  return std::make_unique<Redis>(command, graph);
-}
+std::unique_ptr<Store> start_redis(const StoreOptions& options) { return std::make_unique<Redis>(options); }
 
 }  // namespace farfence::bench

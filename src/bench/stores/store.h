@@ -1,4 +1,4 @@
-// A packaged server that holds a graph, with a key for each vertex.
+// A packaged server that holds a graph, with a key for each vertex, or plain values.
 #pragma once
 
 #include <memory>
@@ -12,18 +12,27 @@ namespace farfence::bench {
 // Roughly what a vertex takes in any of the stores, with its key and its edges.
 inline constexpr uint64_t kStoredVertexBytes = 400;
 
+struct StoreOptions {
+  Command command;
+  uint64_t bytes = 0;                // That it will hold, roughly.
+  unsigned threads = 0;              // For memcached.
+  const Adjacency* graph = nullptr;  // Without one, it starts empty.
+};
+
 class Store {
  public:
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
   virtual ~Store() = default;
 
-  [[nodiscard]] const Adjacency& graph() const { return graph_; }
   [[nodiscard]] pid_t pid() const { return server_->pid(); }
   [[nodiscard]] Connection connect() const { return Connection(socket()); }
 
-  // Appends a request for these vertices' neighbours, and its answer.
-  virtual void ask_neighbours(std::span<const VertexId> vertices, Exchange& exchange) const = 0;
+  // Each appends a request, and its answer.
+  virtual void ask_neighbours(const Adjacency& graph, std::span<const VertexId> vertices,
+                              Exchange& exchange) const = 0;
+  virtual void get(uint32_t key, std::string_view value, Exchange& exchange) const = 0;
+  virtual void put(uint32_t key, std::string_view value, Exchange& exchange) const = 0;
 
   // Whether it can write a snapshot from a child process. If so, `save` starts one, and says whether it was
   // done in time.
@@ -31,7 +40,7 @@ class Store {
   virtual bool save(Duration /*patience*/) { return false; }
 
  protected:
-  explicit Store(const Adjacency& graph) : graph_(graph) {}
+  Store() = default;
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_.path(); }
   [[nodiscard]] std::string socket() const { return folder() / "socket"; }
@@ -39,14 +48,13 @@ class Store {
   void start(const Command& command, const Exchange& greeting);
 
  private:
-  const Adjacency& graph_;
   ScratchFolder folder_;
   std::optional<Process> server_;
 };
 
 // Each runs the command with options of its own after it, and returns once the server holds the graph.
-std::unique_ptr<Store> start_memcached(const Command& command, const Adjacency& graph);
+std::unique_ptr<Store> start_memcached(const StoreOptions& options);
 // For Valkey too. A vertex is a set.
-std::unique_ptr<Store> start_redis(const Command& command, const Adjacency& graph);
+std::unique_ptr<Store> start_redis(const StoreOptions& options);
 
 }  // namespace farfence::bench

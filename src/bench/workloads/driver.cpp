@@ -11,6 +11,7 @@
 #include "bench/interrupt.h"
 #include "bench/workloads/forker.h"
 #include "bench/workloads/graph.h"
+#include "bench/workloads/join.h"
 #include "bench/workloads/random_reader.h"
 #include "bench/workloads/scan.h"
 
@@ -83,13 +84,19 @@ class Driver {
     warming_.count_down();
 
     for (Instant arrival = clock_now(); running();) {
-      while (meter_.resting && running()) std::this_thread::sleep_for(kTick);
+      if (meter_.resting) rest();
       arrival = options_.rate > 0 ? arrival + poisson_gap(worker.dice(), options_.rate / options_.threads)
                                   : clock_now();
       wait_until(arrival);
       workload_.query(worker);
       worker.record_query(clock_now() - arrival);
     }
+  }
+
+  void rest() {
+    ++meter_.threads_at_rest;
+    while (meter_.resting && running()) std::this_thread::sleep_for(kTick);
+    --meter_.threads_at_rest;
   }
 
   void wait_until(Instant arrival) const {
@@ -123,6 +130,8 @@ Report run_workload(const WorkloadOptions& options, Duration duration, Meter& me
       return drive<Scan>(options, duration, meter);
     case Kind::forker:
       return drive<Forker>(options, duration, meter);
+    case Kind::join:
+      return drive<Join>(options, duration, meter);
     case Kind::random:
       break;
   }

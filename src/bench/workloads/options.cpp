@@ -13,10 +13,17 @@ WorkloadOptions WorkloadOptions::defaults(Kind kind) {
       return {.kind = kind, .bytes = kGiB, .warm_up = 0.125};
     case Kind::forker:
       return {.kind = kind, .bytes = 2 * kGiB, .threads = 2};
+    case Kind::join:
+      return {.kind = kind, .bytes = 512 * kMiB};
     case Kind::random:
       break;
   }
   return {.kind = kind, .bytes = 512 * kMiB, .writes = 0.05, .warm_up = 0.125};
+}
+
+uint64_t WorkloadOptions::most_bytes() const {
+  if (kind == Kind::join) return (2 * bytes) + (256 * kMiB);
+  return kind == Kind::forker ? 3 * bytes : bytes;  // The last child's copies may not yet be free.
 }
 
 std::vector<std::string> WorkloadOptions::arguments() const {
@@ -34,6 +41,8 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (batch != defaults(kind).batch) words.push_back(fmt::format("--batch={}", batch));
   if (threads != defaults(kind).threads) words.push_back(fmt::format("--threads={}", threads));
   if (starts != 1) words.push_back(fmt::format("--starts={}", starts));
+  if (zipf != 0) words.push_back(fmt::format("--zipf={}", zipf));
+  if (kind == Kind::join) words.push_back("--engine=" + engine);
   if (hints) words.emplace_back("--hints");
   if (copies) words.emplace_back("--copies");
   if (ahead != 0) words.push_back(fmt::format("--ahead={}", ahead));

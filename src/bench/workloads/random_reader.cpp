@@ -8,7 +8,7 @@ RandomReader::Batch RandomReader::draw(Worker& worker) const {
   const uint32_t part = pages().size() / options_.threads;
   Batch batch;
   for (uint32_t i = 0; i < options_.batch; ++i) {
-    batch.pages[i] = (worker.index() * part) + worker.dice().below(part);
+    batch.pages[i] = (worker.index() * part) + scatter(popularity_.draw(worker.dice()), part);
     batch.addresses[i] = &pages()[batch.pages[i]];
     if (worker.draw_intent(options_.writes) == Intent::read) ++batch.reads;
   }

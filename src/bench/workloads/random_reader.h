@@ -1,4 +1,4 @@
-// Threads that each pick pages uniformly from their own part of the memory. With hints, a query fetches the
+// Threads that each pick pages at random from their own part of the memory. With hints, a query fetches the
 // pages that it reads as one batch and those that it writes as another; each wait counts towards one access.
 #pragma once
 
@@ -6,6 +6,7 @@
 
 #include "bench/workloads/checked_pages.h"
 #include "bench/workloads/options.h"
+#include "bench/workloads/zipf.h"
 
 namespace farfence::bench {
 
@@ -27,6 +28,7 @@ class RandomReader final : public CheckedPages {
   Batch next_batch(Worker& worker);
 
   WorkloadOptions options_;
+  Zipf popularity_{static_cast<uint32_t>(pages().size() / options_.threads), options_.zipf};
   std::vector<std::deque<Batch>> coming_{options_.threads};  // For each thread, what it has prefetched.
 };
 

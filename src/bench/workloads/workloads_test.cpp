@@ -127,5 +127,23 @@ TEST(Driver, SendsNoMoreQueriesThanItsRateAndChecksThemAll) {
   EXPECT_EQ(report.wrong_reads, 0U);
 }
 
+TEST(Zipf, DrawsRanksByItsLaw) {
+  constexpr uint32_t kRanks = 1000;
+  constexpr int kDraws = 400'000;
+  for (const double exponent : {0.0, 0.5, 0.99}) {
+    const Zipf zipf(kRanks, exponent);
+    Dice dice(1);
+    std::vector<double> drawn(kRanks);
+    for (int i = 0; i < kDraws; ++i) drawn.at(zipf.draw(dice)) += 1.0 / kDraws;
+    double whole = 0;
+    for (uint32_t rank = 1; rank <= kRanks; ++rank) whole += std::pow(rank, -exponent);
+    double excess = 0;
+    for (uint32_t rank = 1; rank <= kRanks; ++rank) {
+      excess += drawn[rank - 1] - (std::pow(rank, -exponent) / whole);
+      ASSERT_NEAR(excess, 0, 0.02) << "up to rank " << rank << " with exponent " << exponent;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace farfence::bench
