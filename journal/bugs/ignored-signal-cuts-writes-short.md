@@ -16,7 +16,7 @@
 
 **What remains.**
 
-- [The bug itself remains](ignored-signal-under-own-filter.md) for the library without `farfence run`, for the two kinds of process above, and for ignored real-time signals.
+- [A later fix](ignored-signal-under-own-filter.md) narrowed the two kinds of process above. The effect remains for some of those, for the library without `farfence run`, and for ignored real-time signals.
 - [One race](inline-handler-runs-inside-a-call.md) lets a handler in.
 - By reading: a mask that is set inline, and blocks `SIGSYS` and everything else but such signals and requests to end, passes for the library's. A handler for such a signal then waits until the mask changes.
 

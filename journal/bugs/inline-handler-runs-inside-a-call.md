@@ -2,7 +2,7 @@
 
 **Found by** a model, while fixing [ignored signals](ignored-signal-cuts-writes-short.md). That fix brought it, and was kept since the other bug shows in plain use.
 
-**How it shows.** One thread is in a memory call. Another gives an ignored signal a handler by an inline `rt_sigaction`, and the signal comes before that call ends. The handler runs inside the call, and hangs if it makes a memory call or jumps away. Only a process's first such handler can do so.
+**How it shows.** One thread is in a memory call. Another gives an ignored signal a handler by an inline `rt_sigaction`, and the signal comes before that call ends. The handler runs inside the call, and hangs if it makes a memory call or jumps away. Only each signal's first such handler can do so.
 
 By reading, such a handler can also run at the very start of the next trap or nudge. It is then outside the call, but `SIGSYS` is blocked, so an inline memory call in it kills the process.
 

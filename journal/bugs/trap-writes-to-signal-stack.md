@@ -1,4 +1,4 @@
-# A trap's frame still goes on the program's signal stack (open)
+# A trap's frame goes on the program's signal stack (a limit)
 
 **Found by** a model, while it fixed [the other uses of that stack](../own-signal-stacks.md). A thread makes an inline memory call on far memory, while its
 signal stack is shared with another thread or has been reused. The kernel writes about 3 KiB there, before any code of ours runs.
@@ -10,7 +10,16 @@ signal stack is shared with another thread or has been reused. The kernel writes
 | The same with `SS_AUTODISARM`, so that a second signal stays on their stack | Every handler disarms it, and one that jumps away leaves it so. A second stack overflow would then kill a program that recovers from them |
 | Install their stack only once they have an `SA_ONSTACK` handler | It would pass the test and help nobody: a program sets a signal stack for such a handler, usually one for crashes |
 | Copy the frame away at once | The bytes are overwritten by then |
+| Keep ours installed, and have each stand-in copy its frame to their stack and install that | It would work until a handler jumps away, and not for a stack or handler that is set inline, as Go's are. It costs each thread 1 MiB of addresses, and every handler of every program would depend on our rewriting the kernel's frame, in order to excuse a few that are wrong already |
+| Refuse a stack that is shared | Nothing shows reuse, and it would stop programs that make no inline call |
+| Notify a supervisor in place of the trap | The call must be served in the calling thread, and only a signal gets code to run there |
 
 None of these was built. Calls through libc or `syscall` raise no signal, and are safe.
 
-**Test,** expected to fail: `test_an_inline_call_is_as_in_linux[stack]`.
+## Why the fault is the program's
+
+POSIX gives the implementation the whole range of a signal stack for as long as it is enabled, whether or not the program handles anything. glibc uses that right too: since 2.34 the signal by which `setuid`
+reaches other threads has `SA_ONSTACK`, for the same reason as ours. With no farfence and no handler, one thread's `setuid` changed 2,781 bytes of another's signal stack. A program that keeps data there, or shares
+the stack, is therefore already exposed on Linux. farfence writes nothing outside that range, and nothing once the stack is disabled.
+
+**Tests.** `test_awkward_traps.py`, and `SmallSignalStack.IsNotOverrunByInlineCalls`.

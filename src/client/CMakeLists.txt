@@ -35,7 +35,8 @@ set_target_properties(farfence_static PROPERTIES OUTPUT_NAME farfence ARCHIVE_OU
 add_library(farfence_invitation OBJECT preload/environment.cpp preload/executable.cpp traps/rings.cpp)
 farfence_loaded_code(farfence_invitation)
 
-add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_sites.cpp)
+add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/libc_sites.cpp
+  traps/programs_filter.cpp)
 farfence_loaded_code(farfence_detours)
 
 farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
@@ -55,4 +56,5 @@ farfence_unit_test(client_test
   SOURCES evictor/held/kernel_held_pages_test.cpp evictor/page_remover_test.cpp memory/region_map_test.cpp
           memory/shortcuts_test.cpp os/move_pages_test.cpp
           os/libc_detours_test.cpp os/libc_sites_test.cpp preload/environment_test.cpp preload/executable_test.cpp
+          traps/programs_filter_test.cpp
   LIBRARIES farfence_base farfence_client farfence_detours farfence_door farfence_invitation Zydis)

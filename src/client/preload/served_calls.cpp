@@ -1,6 +1,7 @@
 #include "client/preload/served_calls.h"
 
 #include <linux/close_range.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -225,8 +226,9 @@ std::optional<long> handle_system_call(Attachment& attachment, SystemCall& call)
       return take_descriptor(arguments);
     case SYS_prctl:
     case SYS_seccomp:
-      if (call.number == SYS_seccomp || static_cast<int>(arguments[0]) == PR_SET_SECCOMP)
-        prepare_for_programs_filter();
+      if (static_cast<int>(arguments[0]) ==
+          (call.number == SYS_prctl ? PR_SET_SECCOMP : SECCOMP_SET_MODE_FILTER))
+        prepare_for_programs_filter(reinterpret_cast<const sock_fprog*>(arguments[2]));
       return std::nullopt;
     case SYS_rt_sigaction:
       return handle_sigaction(attachment, call);

@@ -11,7 +11,7 @@ constexpr uint64_t kIgnoredByDefault =
 
 // Of those below SIGSYS. The ones above are queued, and could not be put off in their order.
 constinit std::atomic<uint64_t> ever_ignored = kIgnoredByDefault;
-constinit std::atomic<bool> admitting = true;
+constinit std::atomic<uint64_t> never_admitted = 0;
 
 std::optional<SignalAction> action_of(int signal) {
   SignalAction action;
@@ -40,8 +40,8 @@ void note_ignored_signal(int signal) {
 
 uint64_t discarded_signals() {
   uint64_t discarded = 0;
-  for (int signal = 1; signal < SIGSYS && admitting; ++signal) {
-    if ((ever_ignored & signal_bit(signal)) == 0) continue;
+  for (int signal = 1; signal < SIGSYS; ++signal) {
+    if ((ever_ignored & ~never_admitted & signal_bit(signal)) == 0) continue;
     const auto action = action_of(signal);
     if (!action) return 0;
     if (action->handler == SignalAction::kIgnore) {
@@ -49,13 +49,13 @@ uint64_t discarded_signals() {
     } else if (action->handler == SignalAction::kDefault) {
       discarded |= signal_bit(signal) & kIgnoredByDefault;
     } else if (!is_stand_in(action->handler)) {
-      admitting = false;
+      never_admitted |= signal_bit(signal);
     }
   }
-  return admitting ? discarded : 0;
+  return discarded & ~never_admitted;
 }
 
-void stop_admitting_discarded_signals() { admitting = false; }
+void stop_admitting_discarded_signals() { never_admitted = ~uint64_t{0}; }
 
 bool put_off_if_admitted(uintptr_t stand_in, int signal, siginfo_t* info, ucontext_t& context) {
   const uint64_t mask = mask_of(context);

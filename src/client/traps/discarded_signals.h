@@ -15,7 +15,8 @@ namespace farfence::client {
 void find_ignored_signals();
 void note_ignored_signal(int signal);
 
-// It asks the kernel, as an inline call may have set a handler. Once it has met one, it gives none.
+// It asks the kernel, as an inline call may have set a handler. Once it has met one, it leaves that signal
+// out.
 uint64_t discarded_signals();
 // For a program that may forbid the asking.
 void stop_admitting_discarded_signals();

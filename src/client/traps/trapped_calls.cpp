@@ -11,6 +11,7 @@
 #include "client/traps/call_filter.h"
 #include "client/traps/discarded_signals.h"
 #include "client/traps/go_runtime.h"
+#include "client/traps/programs_filter.h"
 #include "client/traps/spare_stacks.h"
 
 // Unwinders know a signal's frame by these very instructions, if the byte before is in no function.
@@ -212,7 +213,8 @@ void serve_trapped_calls(const Attachment& attachment, CallHandler handler) {
   unblock_traps();
 }
 
-void prepare_for_programs_filter() {
+void prepare_for_programs_filter(const sock_fprog* filter) {
+  if (filter == nullptr || always_allows(filter, SYS_rt_sigaction)) return;
   stop_admitting_discarded_signals();
   if (left_unblocked != 0) renew_own_mask();
 }

@@ -3,6 +3,8 @@
 // sees its own action and mask, and gets every other SIGSYS as they say.
 #pragma once
 
+#include <linux/filter.h>
+
 #include "client/attachment.h"
 #include "client/traps/sigsys_mask.h"
 
@@ -12,7 +14,7 @@ namespace farfence::client {
 void serve_trapped_calls(const Attachment& attachment, CallHandler handler);
 
 // Before the program installs a seccomp filter, which may kill for rt_sigaction.
-void prepare_for_programs_filter();
+void prepare_for_programs_filter(const sock_fprog* filter);
 
 // While it lives, the signal is blocked or ignored if the program thinks so, for a new program to inherit.
 // It also begins any tracing that was put off for fear of the signal.

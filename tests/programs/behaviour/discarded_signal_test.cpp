@@ -137,17 +137,17 @@ TEST(DiscardedSignal, ANewHandlerWaitsForAnInlineCall) {
 
 TEST(DiscardedSignal, ANewHandlerWaitsForAPageFault) { expect_new_handlers_to_wait_for(missing_pages()); }
 
-void handle_sigurg_by_inline_call(void (*handler)(int)) {
+void handle_by_inline_call(int number, void (*handler)(int)) {
   signal(SIGUSR1, handler);
   std::array<uintptr_t, 4> action{};  // The kernel's, which begins with the handler.
   ASSERT_EQ(inline_call(SYS_rt_sigaction, SIGUSR1, 0, &action, 8), 0);
   action[0] = reinterpret_cast<uintptr_t>(handler);
-  ASSERT_EQ(inline_call(SYS_rt_sigaction, SIGURG, &action, 0, 8), 0);
+  ASSERT_EQ(inline_call(SYS_rt_sigaction, number, &action, 0, 8), 0);
 }
 
 TEST(DiscardedSignal, AHandlerThatWasSetInlineWaitsForAMemoryCall) {
   handle_with_a_memory_call(0);
-  handle_sigurg_by_inline_call(handle_with_a_memory_call);
+  handle_by_inline_call(SIGURG, handle_with_a_memory_call);
   for (const auto work : {map_and_unmap, map_and_unmap_inline}) {
     work_during_rounds(work, [] {
       handled = 0;
@@ -155,6 +155,12 @@ TEST(DiscardedSignal, AHandlerThatWasSetInlineWaitsForAMemoryCall) {
       while (handled == 0) usleep(50);
     });
   }
+}
+
+TEST(DiscardedSignal, InterruptsNobodyBesideAnInlineHandler) {
+  signal(SIGPIPE, SIG_IGN);
+  handle_by_inline_call(SIGPIPE, [](int /*number*/) {});
+  EXPECT_EQ(interruptions_beside(map_and_unmap), 0);
 }
 
 std::atomic<bool> ran_inside_a_call;
@@ -172,7 +178,7 @@ TEST(FirstInlineHandler, WaitsForACallThatIsUnderWay) {
     ASSERT_TRUE(succeeds(start_child([] {
       const std::jthread other([] {
         usleep(2000);
-        handle_sigurg_by_inline_call(note_mask);
+        handle_by_inline_call(SIGURG, note_mask);
         tgkill(getpid(), getpid(), SIGURG);
       });
       while (handled == 0) map_and_unmap();

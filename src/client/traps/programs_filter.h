@@ -1,0 +1,12 @@
+// What a seccomp filter that the program is about to install means for this library.
+#pragma once
+
+#include <linux/filter.h>
+
+namespace farfence::client {
+
+// Whether the filter lets this call through, whatever its arguments. It errs towards false, and takes any
+// pointer.
+bool always_allows(const sock_fprog* filter, int number);
+
+}  // namespace farfence::client
