@@ -17,6 +17,7 @@ namespace {
 // A child of posix_spawn has 32 KiB of stack, and what it maps stays in its parent.
 constexpr size_t kMaxBytesOnStack = 16 << 10;
 
+constinit const Invitation* own_invitation = nullptr;
 constinit Message own_run_entry;
 constinit const char* own_library = nullptr;
 
@@ -119,6 +120,7 @@ Prospect prospect_of(int directory, const char* path) {
 
 long refuse(const Message& reason) {
   complain_for_new_program({"refusing to run a program: ", reason.view()});
+  report_refused_exec(*own_invitation, reason.view());  // That message may go to /dev/null.
   return -EPERM;
 }
 
@@ -140,7 +142,8 @@ long exec_in_run(long number, Arguments arguments, size_t list_at) {
 
 }  // namespace
 
-void prepare_for_exec(std::string_view run_entry, const char* library) {
+void prepare_for_exec(const Invitation& invitation, std::string_view run_entry, const char* library) {
+  own_invitation = &invitation;
   own_run_entry = Message({run_entry});
   own_library = library;
 }

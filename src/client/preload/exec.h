@@ -1,12 +1,13 @@
 // Keeps the programs that a run starts inside it.
 #pragma once
 
+#include "client/evictor/daemon_socket.h"
 #include "client/os/libc_detours.h"
 
 namespace farfence::client {
 
-// `library` is the path by which this library was preloaded.
-void prepare_for_exec(std::string_view run_entry, const char* library);
+// `invitation` must last. `library` is the path by which this library was preloaded.
+void prepare_for_exec(const Invitation& invitation, std::string_view run_entry, const char* library);
 
 // Whether the kernel could read the path and both lists. Nothing else may read them before this has.
 bool is_exec_readable(const SystemCall& call);

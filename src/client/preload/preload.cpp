@@ -123,8 +123,8 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
 
   Dl_info self{};
   dladdr(&kTopPadBytes, &self);
-  prepare_for_exec(*environment, self.dli_fname);
   runs_invitation = *invitation;
+  prepare_for_exec(runs_invitation, *environment, self.dli_fname);
   own_attachment = &make_attachment();
   own_attachment->host.notices.enable();
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, Cluster, MiB, execute
+from local_cluster import BUILD, Cluster, MiB, execute, wait_until
 from machines import faking
 from test_cases import QUOTA, assert_passed, list_cases, run_cases
 from test_go import build
@@ -89,6 +89,16 @@ def test_its_paged_child_is_refused_its_ring(cluster, tmp_path):
 def test_one_is_refused_where_the_layout_may_not_change(cluster, starters):
     result = cluster.run([*faking(PERSONALITY, error=errno.EPERM), starters["glibc-pie"]], check=False)
     assert result.returncode == 126 and "`personality`" in result.stderr
+
+
+def test_the_host_shows_a_refusal_that_the_parent_hides(cluster):
+    script = """import contextlib, subprocess, sys
+with contextlib.suppress(OSError):
+    subprocess.run(sys.argv[1], stderr=subprocess.DEVNULL)"""
+    assert cluster.run([sys.executable, "-c", script, PROGRAMS / "without_libc"], name="hider").stderr == ""
+    [entry] = wait_until(lambda: [it for it in cluster.node("host0")["recent_refusals"] if it["name"] == "hider"])
+    assert entry["cause"] == "exec" and "without_libc links no library" in entry["reason"]
+    wait_until(lambda: "without_libc links no library" in cluster.logs()["host0"])
 
 
 def test_a_failed_exec_leaves_the_layout_as_it_was(cluster, starters):
