@@ -42,6 +42,11 @@ groups:
         expr: increase(farfence_host_refusals_total{cause=~"capacity|replicas"}[5m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.host }} is refusing allocations for lack of {{ $labels.cause }}"}
+      - alert: FarfenceEndedBoots
+        expr: farfence_problem{code="ENDED_BOOTS"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Hosts that crashed still take up room; see `farfence free-ended-boots`"}
       - alert: FarfenceTooFewDonors
         expr: farfence_problem{code="TOO_FEW_DONORS"}
         for: 1m

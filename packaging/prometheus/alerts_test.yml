@@ -21,6 +21,7 @@ tests:
       - {series: 'farfence_problem{code="PAGES_LOST"}', values: 1+0x10}
       - {series: 'farfence_problem{code="PATH_DOWN"}', values: 1+0x10}
       - {series: 'farfence_problem{code="HOST_REFUSED"}', values: 1+0x10}
+      - {series: 'farfence_problem{code="ENDED_BOOTS"}', values: 1+0x10}
       - {series: 'farfence_problem{code="LONG_WAIT"}', values: 1+0x10}
       - {series: 'farfence_problem{code="DONOR_AILING"}', values: 1+0x10}
       - {series: 'farfence_problem{code="RESERVATION_SHORT"}', values: 1+0x10}
@@ -32,5 +33,5 @@ tests:
       - {series: 'farfence_partition_quota_bytes{host="h",partition="p"}', values: 7+0x10}
       - {series: 'farfence_partition_reserved_bytes{host="h",partition="p"}', values: 8+0x10}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 12}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: '{}', value: 13}]}
       - {expr: 'count(ALERTS{alertstate="firing",alertname="FarfenceHostCutOff"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 2}]}

@@ -15,6 +15,7 @@ Json describe(const HostReport& host, Instant now) {
   return {{"name", host.name.view()},
           {"identity", net::identity_of(host.id)},
           {"address", host.heard ? Json(net::to_string(host.address)) : Json()},
+          {"ended", host.ended},
           {"copies", host.copies},
           {"committed_bytes", host.copies * kExtentBytes},
           {"seconds_since_heard", host.heard ? Json(std::max(0.0, to_seconds(now - *host.heard))) : Json()}};

@@ -31,7 +31,7 @@ struct DeafListener : net::Listener {
 
 class CopierTest : public testing::Test {
  protected:
-  CopierTest() { join_host(*store, kHost, {.boot = 1}, 1); }
+  CopierTest() { join_host(*store, kHost, {}, 1); }
 
   // The id's tens are its process.
   void grant(CopyId copy, CopyId clone_of) {

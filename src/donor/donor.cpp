@@ -1,6 +1,7 @@
 #include "donor/donor.h"
 
 #include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
 
 #include "donor/joining.h"
 
@@ -136,18 +137,14 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
 
   uint64_t others_extents = 0;
   if (beat->role == wire::Role::host) {
-    const bool same_boot = store_.boot_of(caller) == beat->boot;
     const auto last = sightings_.find(caller);
-    const bool holds_on = last && !last->yields && hears(caller, exchange.now);
-    const Status status = join_host(store_, caller, *beat, exchange.header.stamp, holds_on);
-    if (status == Status::other_boot)
-      return exchange.send(exchange.begin_reply(0, status).put(store_.boot_of(caller).value_or(0)));
+    const bool may_run = !(last && last->leaving) && !is_silent(caller, exchange.now);
+    const Status status = join_host(store_, caller, *beat, exchange.header.stamp, may_run);
     if (status != Status::ok) {
       refused_hosts_.note({beat->name, address, status}, exchange.now);
       return status;
     }
-    if (!same_boot) frees_.forget(caller);  // Incarnations have an order only within a boot.
-    sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->yields != 0});
+    sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
     others_extents = demand_.note(caller, beat->extents);
     exchange.wants_tick = directory_.on_introduction(beat->other_donor);
@@ -175,7 +172,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .others_extents = others_extents,
                              .clock = exchange.now,
                              .uptime = progress_.listened_for(exchange.now),
-                             .date = config_.date()};
+                             .date = config_.date(),
+                             .ended_extents = ended_extents_};
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
                            .put_all<Address>(listing.addresses)
@@ -330,9 +328,26 @@ void Donor::keep_up(Instant now) {
   upkeep_due_ = now + kUpkeepInterval;
   inbound_.tick(now);
   outbound_.tick(now);
+  review_ended_boots(now);
   store_.review_memory();
   store_.set_peers(directory_.worth_remembering());
   store_.scrub_next();
+}
+
+void Donor::review_ended_boots(Instant now) {
+  const std::vector<OwnerSummary> owners = store_.owners();
+  const std::set<CallerId> ended = ended_boots_among(owners, sightings_);
+  uint32_t kept = 0;
+  for (const OwnerSummary& owner : owners) {
+    if (!ended.contains(owner.id)) continue;
+    const bool goes = (owner.copies == 0 || config_.frees_ended_boots) && is_silent(owner.id, now);
+    if (!goes || !forget_host(owner.id, now)) {
+      kept += owner.copies;
+    } else if (owner.copies != 0) {
+      spdlog::info("freed {} copies of an ended boot of {}", owner.copies, owner.name.view());
+    }
+  }
+  ended_extents_ = kept;
 }
 
 DonorReport Donor::report() const {
@@ -344,9 +359,11 @@ DonorReport Donor::report() const {
                      .pages_pulled = syncer_.pages_pulled(),
                      .grants_refused = grants_refused_,
                      .malformed_requests = malformed_requests_};
-  for (const OwnerSummary& owner : store_.owners()) {
-    HostReport& host =
-        report.hosts.emplace_back(HostReport{.id = owner.id, .name = owner.name, .copies = owner.copies});
+  const std::vector<OwnerSummary> owners = store_.owners();
+  const std::set<CallerId> ended = ended_boots_among(owners, sightings_);
+  for (const OwnerSummary& owner : owners) {
+    HostReport& host = report.hosts.emplace_back(HostReport{
+        .id = owner.id, .name = owner.name, .copies = owner.copies, .ended = ended.contains(owner.id)});
     if (const auto seen = sightings_.find(owner.id)) {
       host.address = seen->address;
       host.heard = seen->at;
@@ -358,6 +375,11 @@ DonorReport Donor::report() const {
 bool Donor::hears(const CallerId& host, Instant now) const {
   const auto last = sightings_.find(host);
   return last && now - last->at < wire::kHostAwayAfter;
+}
+
+// A donor that has just started has not yet listened for long enough to say so.
+bool Donor::is_silent(const CallerId& host, Instant now) const {
+  return !hears(host, now) && progress_.listened_for(now) >= wire::kHostAwayAfter;
 }
 
 bool Donor::forget_host(const CallerId& id, Instant now) {

@@ -16,12 +16,16 @@ struct DonorConfig {
   std::vector<Address> seeds;
   uint64_t link_bits_per_second = 0;
   Duration (*date)() = [] { return Duration(); };
+  // Gives a crashed host's room back with no operator. It is off because a twin of a machine whose daemon is
+  // away would then destroy that one's pages. Turn it on where machines are fenced: journal/host-identity.md.
+  bool frees_ended_boots = false;
 };
 
 struct HostReport {
   CallerId id{};
   Name name;
   uint32_t copies = 0;
+  bool ended = false;  // See ended_boots_among.
   Address address;
   std::optional<Instant> heard;  // Like the address, only if it has been heard since this process started.
 };
@@ -91,6 +95,8 @@ class Donor {
   wire::Status serve_trial(Exchange& exchange);
 
   [[nodiscard]] bool hears(const CallerId& host, Instant now) const;
+  [[nodiscard]] bool is_silent(const CallerId& host, Instant now) const;
+  void review_ended_boots(Instant now);
   void send_heartbeats(Instant now, Sender& sender);
   void keep_up(Instant now);
 
@@ -109,6 +115,7 @@ class Donor {
   Rescuer rescuer_{config_.failure_domain, config_.address, store_, directory_, progress_, syncer_};
   Instant upkeep_due_{};
 
+  std::atomic<uint32_t> ended_extents_ = 0;
   std::atomic<bool> busy_ = false;
   std::atomic<uint64_t> pages_read_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;

@@ -37,7 +37,8 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .address = address,
                .seeds = options.seeds,
                .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate()),
-               .date = date_now},
+               .date = date_now,
+               .frees_ended_boots = options.frees_ended_boots},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });

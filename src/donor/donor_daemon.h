@@ -26,7 +26,8 @@ struct DonorOptions {
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;
-  bool polls = false;     // Whether its urgent thread spins while reads keep coming.
+  bool polls = false;  // Whether its urgent thread spins while reads keep coming.
+  bool frees_ended_boots = false;
   bool unbacked = false;  // For tests: grants set no memory aside.
 };
 

@@ -79,11 +79,8 @@ class Session : Sender, Responder {
       return wire::PageItem{.copy = small(9), .version = version, .offset = small()};
     };
     if (header.kind == Kind::heartbeat) {
-      writer_.put(wire::Heartbeat{.listens_at = {1, small()},
-                                  .role = wire::Role{small(1)},
-                                  .home = small(1),
-                                  .boot = small(),
-                                  .ended_boot = small()});
+      writer_.put(wire::Heartbeat{
+          .listens_at = {1, small()}, .role = wire::Role{small(1)}, .leaving = small(1), .home = small(1)});
     } else if (header.kind == Kind::grant) {
       writer_.put(wire::Grant{small(), wire::kFullCeiling});
       repeat([&] { return wire::GrantItem{small(9), small(9)}; });

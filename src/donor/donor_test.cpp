@@ -6,11 +6,102 @@ namespace {
 TEST_F(DonorTest, OnlyTheJoinedIncarnationIsServed) {
   incarnation = 2;
   EXPECT_EQ(header_of(ask(0, Kind::list, 0, wire::List{})).status, Status::not_joined);
-  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1});
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{});
   EXPECT_EQ(header_of(ask(0, Kind::list, 0, wire::List{})).status, Status::ok);
   incarnation = 1;
-  EXPECT_EQ(header_of(ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1})).status, Status::not_joined);
+  EXPECT_EQ(header_of(ask(0, Kind::heartbeat, 0, wire::Heartbeat{})).status, Status::not_joined);
   EXPECT_EQ(header_of(ask(0, Kind::read, 0, wire::Read{})).status, Status::not_joined);
+}
+
+// Plays several daemons, which heartbeat to every donor.
+class BootsTest : public DonorTest {
+ protected:
+  Status call(uint32_t node, uint8_t boot, uint64_t daemon, uint64_t home, bool leaving = false) {
+    caller = {boot};
+    incarnation = daemon;
+    const wire::Heartbeat beat{.name = Name::from("web"), .leaving = leaving ? 1U : 0U, .home = home};
+    return header_of(ask(node, Kind::heartbeat, 0, beat)).status;
+  }
+
+  [[nodiscard]] std::optional<HostReport> report_of(uint8_t boot) const {
+    const std::vector<HostReport> hosts = nodes[0]->donor.report().hosts;
+    const auto found = std::ranges::find(hosts, CallerId{boot}, &HostReport::id);
+    return found == hosts.end() ? std::nullopt : std::optional(*found);
+  }
+};
+
+TEST_F(BootsTest, ADaemonThatIsHeardGivesWayOnlyAtItsOwnHomeOrAsItLeaves) {
+  run_for(1min);
+  ASSERT_EQ(call(0, 1, 1, 7), Status::ok);
+  EXPECT_EQ(call(0, 1, 2, 7), Status::ok);
+  run_for(wire::kHostAwayAfter - 1s);
+  EXPECT_EQ(call(0, 1, 9, 8), Status::other_home);
+  EXPECT_EQ(call(0, 1, 2, 7, /*leaving=*/true), Status::ok);
+  EXPECT_EQ(call(0, 1, 3, 8), Status::ok);
+  EXPECT_EQ(call(0, 1, 4, 9), Status::other_home);
+  run_for(wire::kHostAwayAfter);
+  EXPECT_EQ(call(0, 1, 4, 9), Status::ok);
+}
+
+TEST_F(BootsTest, AnEndedBootGoesByItselfOnlyIfItIsEmptyAndSilent) {
+  for (const uint8_t boot : {1, 2, 3}) call(0, boot, 1, boot == 3 ? 8 : 7);
+  call(0, 1, 1, 7);
+  fill(0, 1, 0, 1);
+  run_for(1s);
+  call(0, 4, 1, 7);
+  run_for(1s);
+  EXPECT_TRUE(report_of(2).value_or(HostReport()).ended);
+  run_for(1h);
+  EXPECT_TRUE(report_of(1).value_or(HostReport()).ended);
+  EXPECT_FALSE(report_of(2));
+  for (const uint8_t boot : {3, 4}) EXPECT_FALSE(report_of(boot).value_or(HostReport{.ended = true}).ended);
+
+  call(0, 1, 1, 7);  // It was a twin that had called.
+  EXPECT_FALSE(report_of(1).value_or(HostReport{.ended = true}).ended);
+  EXPECT_EQ(read(0, 1, 0).version, 1);
+}
+
+// A clone of a running machine calls from another home, while donors restart, return empty and are cut off.
+TEST_F(BootsTest, NoDonorGivesACloneTheCopiesOfADaemonThatItHears) {
+  constexpr std::array<uint64_t, 2> kHomes{7, 8};
+  struct Seen {
+    size_t served = 0;  // The daemon that last joined.
+    Instant heard;      // When that did, or when the donor started.
+    Instant cut_until;  // From the first daemon.
+    bool empty = true;
+  };
+  std::array<Seen, kDonors> seen{};
+  std::array<uint64_t, 2> incarnations{1, 2};
+  std::array<size_t, 2> outcomes{};
+  for (int second = 0; second < 5000; ++second, run_for(1s)) {
+    const auto node = static_cast<uint32_t>(dice.below(kDonors));
+    if (dice.chance(0.02)) seen[node].cut_until = now + 1s * dice.below(20);
+    if (dice.chance(0.02)) incarnations[dice.below(2)] = std::ranges::max(incarnations) + 1;
+    if (dice.chance(0.03)) {
+      seen[node].empty |= dice.chance(0.3);
+      if (seen[node].empty) nodes[node]->store->forget({1});
+      nodes[node]->restart();
+      seen[node].heard = now;
+    }
+    for (uint32_t donor = 0; donor < kDonors; ++donor) {
+      const size_t first = dice.below(2);
+      for (const size_t daemon : {first, 1 - first}) {
+        Seen& was = seen[donor];
+        if (daemon == 0 && now < was.cut_until) continue;
+        const Status status = call(donor, 1, incarnations[daemon], kHomes[daemon]);
+        const bool holds_on = !was.empty && now - was.heard < wire::kHostAwayAfter;
+        if (daemon == was.served && !was.empty) {
+          ASSERT_EQ(status, Status::ok) << second;
+        } else if (holds_on) {
+          ASSERT_NE(status, Status::ok) << second;
+        }
+        if (daemon != was.served && !was.empty) ++outcomes[status == Status::ok ? 1 : 0];
+        if (status == Status::ok)
+          was = {.served = daemon, .heard = now, .cut_until = was.cut_until, .empty = false};
+      }
+    }
+  }
+  EXPECT_GT(std::ranges::min(outcomes), 0);
 }
 
 TEST_F(DonorTest, AHostThatIsHeardIsNotForgotten) {
@@ -24,7 +115,7 @@ TEST_F(DonorTest, AHostThatIsHeardIsNotForgotten) {
 TEST_F(DonorTest, AHostCannotReadOrFreeAnothersCopies) {
   fill(0, 1, 0, 1);
   const CallerId owner = std::exchange(caller, {42});
-  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1});
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{});
   ask(0, Kind::free, 1, wire::FreeItem{1});
   EXPECT_EQ(write(0, 1, 0, 9), Status::no_such_copy);
   EXPECT_EQ(read(0, 1, 0, {owner, 0}).status, Status::no_such_copy);
@@ -137,8 +228,8 @@ TEST_F(DonorTest, APullFromBeforeARebootStaysOutOfANewCopyOfTheSameName) {
   fill(1, 1, 0, 1);
   ask(0, Kind::sync, 0, sync_from(5, {1}, 1));
   run_for(delay);
-  incarnation = 2;
-  ask(0, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2, .ended_boot = 1});
+  caller = {42};
+  ask(0, Kind::heartbeat, 0, wire::Heartbeat{});
   fill(0, 5, 0, 0);
   await_result();
   EXPECT_EQ(read(0, 5, 0).status, Status::no_such_page);
@@ -179,10 +270,9 @@ TEST_F(DonorTest, SyncsGoByRankAndPullsKeepToTheirCredit) {
 
 TEST_F(DonorTest, DonorsFindEachOtherAndAForgottenOneStaysOut) {
   run_for(2s);
-  const Message reply = ask(2, Kind::heartbeat, 0, wire::Heartbeat{.boot = 1});
+  const Message reply = ask(2, Kind::heartbeat, 0, wire::Heartbeat{});
   EXPECT_EQ(header_of(reply).count, kDonors);
-  const wire::Heartbeat again{.boot = 1,
-                              .directory_digest = body_of<wire::DonorInfo>(reply).directory_digest};
+  const wire::Heartbeat again{.directory_digest = body_of<wire::DonorInfo>(reply).directory_digest};
   EXPECT_EQ(header_of(ask(2, Kind::heartbeat, 0, again)).count, 0);
 
   nodes[1]->dead = true;

@@ -60,7 +60,7 @@ class Frees {
     std::deque<wire::CopyId> freed;  // The latest.
   };
 
-  // A new daemon numbers its requests afresh, and after a reboot its incarnation may be lower.
+  // A new daemon numbers its requests afresh.
   Host& host_of(const CallerId& owner, const wire::Header& request) {
     Host& host = hosts_[owner];
     if (request.stamp != host.incarnation) host = {.incarnation = request.stamp};

@@ -5,26 +5,36 @@ namespace farfence::donor {
 using wire::Status;
 
 Status join_host(Store& store, const CallerId& host, const wire::Heartbeat& beat, uint64_t incarnation,
-                 bool heard) {
+                 bool may_run) {
   if (incarnation > UINT32_MAX) return Status::malformed;
-  if (store.joined(host, incarnation) && store.boot_of(host) == beat.boot) return Status::ok;
+  if (store.joined(host, incarnation)) return Status::ok;
+  const OwnerState next{.name = beat.name,
+                        .incarnation = static_cast<uint32_t>(incarnation),
+                        .home = static_cast<decltype(OwnerState::home)>(beat.home)};
   return store.revise_owner(host, [&](const std::optional<OwnerSummary>& known) -> Store::Revision {
-    if (known && known->boot != beat.boot) {
-      const bool elsewhere = known->home != 0 && known->home != beat.home;
-      if (beat.settled != 0 && heard && known->copies != 0) return tl::unexpected(Status::other_home);
-      if (beat.ended_boot != known->boot) return tl::unexpected(Status::other_boot);
-      const bool missed_a_move = known->incarnation < beat.ended_before;
-      if (elsewhere && !missed_a_move && (heard || known->copies != 0))
-        return tl::unexpected(Status::other_home);
-      if (beat.settled != 0) store.note_loss();  // It may count on copies that have since left the shelf.
-    } else if (known && incarnation < known->incarnation) {
-      return tl::unexpected(Status::not_joined);
-    }
-    return OwnerState{.name = beat.name,
-                      .boot = beat.boot,
-                      .incarnation = static_cast<uint32_t>(incarnation),
-                      .home = beat.home};
+    if (!known || known->incarnation == 0) return next;
+    if (incarnation < known->incarnation) return tl::unexpected(Status::not_joined);
+    if (may_run && known->home != next.home) return tl::unexpected(Status::other_home);
+    return next;
   });
+}
+
+std::set<CallerId> ended_boots_among(std::span<const OwnerSummary> owners, const Sightings& sightings) {
+  const auto heard_at = [&](const OwnerSummary& owner) {
+    return sightings.find(owner.id).value_or(Sightings::Sighting()).at;
+  };
+  std::map<uint64_t, Instant> by_home;
+  std::map<std::string_view, Instant> by_name;  // For an owner whose home is not known.
+  for (const OwnerSummary& owner : owners) {
+    for (Instant* latest : {&by_home[owner.home], &by_name[owner.name.view()]})
+      *latest = std::max(*latest, heard_at(owner));
+  }
+  std::set<CallerId> ended;
+  for (const OwnerSummary& owner : owners) {
+    if (heard_at(owner) < (owner.home != 0 ? by_home[owner.home] : by_name[owner.name.view()]))
+      ended.insert(owner.id);
+  }
+  return ended;
 }
 
 }  // namespace farfence::donor

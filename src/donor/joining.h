@@ -1,14 +1,21 @@
-// Decides which daemon of a host a donor serves.
+// Which daemon of a host a donor serves, and which boots have ended. Each boot is an owner of its own, so
+// nothing that one says can cost another its pages.
 #pragma once
 
+#include <set>
+
+#include "donor/sightings.h"
 #include "donor/store/store.h"
 
 namespace farfence::donor {
 
-// Another boot takes the place of the known one, whose copies are shelved, only if it names it and has the
-// same home. The home may differ if the known one ended after it last joined, or has no copy and is not
-// `heard`. One that has copies and is heard gives way only to a daemon that has not settled.
+// A later daemon of a boot takes the place of an earlier one. At the same home the kernel has told it that
+// the other is gone. From any other it must wait while that one `may_run`.
 wire::Status join_host(Store& store, const CallerId& host, const wire::Heartbeat& beat, uint64_t incarnation,
-                       bool heard = false);
+                       bool may_run = false);
+
+// The owners since whose last heartbeat another has called from the same home. That is no proof of their end,
+// because a twin machine does the same.
+std::set<CallerId> ended_boots_among(std::span<const OwnerSummary> owners, const Sightings& sightings);
 
 }  // namespace farfence::donor

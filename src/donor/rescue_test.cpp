@@ -41,7 +41,7 @@ class RescueTest : public DonorTest {
 
   void fill_up(uint32_t node, uint32_t slots_left) {
     Store& store = *nodes[node]->store;
-    join_host(store, {1}, {.boot = 1}, 1);
+    join_host(store, {1}, {}, 1);
     for (CopyId copy = 100; store.committed_extents() + slots_left < 40; ++copy) {
       wire::GrantItem item{.copy = copy};
       store.grant({1}, {kTicket, wire::kFullCeiling}, {&item, 1});
@@ -51,7 +51,7 @@ class RescueTest : public DonorTest {
   void beat_for(Duration duration, uint64_t unsafe_extents, uint64_t repaired = 0) {
     for (const Instant end = now + duration; now < end; run_for(2s))
       ask(2, Kind::heartbeat, 0,
-          wire::Heartbeat{.boot = 1, .unsafe_extents = unsafe_extents, .copies_repaired = repaired});
+          wire::Heartbeat{.unsafe_extents = unsafe_extents, .copies_repaired = repaired});
   }
 };
 
@@ -89,21 +89,6 @@ TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   run_for(60s);
   ASSERT_EQ(rescues().size(), 1);
   EXPECT_EQ(read(rescues()[0].first, rescues()[0].second, 0).version, 9);
-}
-
-TEST_F(RescueTest, ADonorThatKnowsAnEarlierBootTakesOneAndKeepsItWhenTheHostReturns) {
-  const auto reboot_at = [&](uint32_t node) {
-    ask(node, Kind::heartbeat, 0, wire::Heartbeat{.boot = 2, .ended_boot = 1});
-  };
-  nodes[1]->dead = true;
-  hold(2, {}, 2 * kExtent);
-  reboot_at(0);
-  hold(0, {9});
-  run_for(60s);
-  ASSERT_EQ(rescues().size(), 1);
-  reboot_at(2);
-  EXPECT_EQ(nodes[2]->store->count_copies(caller), 1);
-  EXPECT_EQ(read(2, rescues().at(0).second, 0).version, 9);
 }
 
 TEST_F(RescueTest, AnOfferFromADonorThatIsToldLastDoesNotBringBackAForgottenHost) {

@@ -17,7 +17,7 @@ class Sightings {
     Address address;
     Instant at;
     net::ReturnPath path;
-    bool yields = false;  // See wire::Heartbeat.
+    bool leaving = false;  // See wire::Heartbeat.
   };
 
   void note(const CallerId& host, const Sighting& sighting) {

@@ -83,6 +83,13 @@ class DonorTest : public testing::Test {
       });
     }
 
+    // With its store.
+    void restart() {
+      const DonorConfig config = donor.config();
+      std::destroy_at(&donor);
+      std::construct_at(&donor, config, *store);
+    }
+
     DonorTest& test;
     Address address;
     bool dead = false;
@@ -96,7 +103,7 @@ class DonorTest : public testing::Test {
   explicit DonorTest(uint32_t donors = kDonors, uint32_t of_format_1 = 0) {
     for (uint32_t index = 0; index < donors; ++index) {
       nodes.push_back(std::make_unique<Node>(*this, index, index < of_format_1));
-      ask(index, Kind::heartbeat, 0, wire::Heartbeat{.name = Name::from("host"), .boot = 1});
+      ask(index, Kind::heartbeat, 0, wire::Heartbeat{.name = Name::from("host")});
     }
   }
 

@@ -30,15 +30,13 @@ enum class Status : uint8_t {
   no_such_page,   // read: the copy has no intact page of that version or later.
   bad_checksum,   // write
   working,        // sync, grant: under way or put off. Ask again, with the same id.
-  other_boot,     // heartbeat: the donor knows the host by another boot, whose id follows the header.
-  other_home,     // heartbeat: a host on another machine, or at another address, is using this identity.
+  other_home,     // heartbeat: a daemon of this boot may still run at another address.
   drain_unheard,  // grant: put off until the host has heard that the donor drains.
   unknown_kind,   // The request is of a later release. Any status of a later release is a plain refusal.
 };
 
 constexpr std::string_view why_host_is_refused(Status status) {
-  if (status == Status::other_home)
-    return "a host at another address, or on another machine, has its identity";
+  if (status == Status::other_home) return "a daemon with the same state may still run at another address";
   if (status == Status::no_room) return "the donor has too many hosts; forget those that are gone";
   if (status == Status::not_joined) return "a later daemon has started from the same state";
   return "its release differs from the donor's";

@@ -22,16 +22,8 @@ struct Heartbeat {
   Name name;
   Address listens_at;
   Role role{};
-  uint32_t home = 0;  // This and the next five are for hosts. See host/state/boot.h.
-  uint64_t boot = 0;
-  // As the donor named it in a refusal. Its copies are shelved. No late heartbeat can name a later boot.
-  uint64_t ended_boot = 0;
-  uint64_t ended_before = 0;  // The first incarnation that it never reached, or zero if that is not known.
-  // Not zero if the daemon has run for a while, or has been let in before. A boot that is still heard may
-  // then be the later one.
-  uint32_t settled = 0;
-  // Not zero if it has no extent, and no fewer donors refuse it than let it in. It then keeps no other out.
-  uint32_t yields = 0;
+  uint32_t leaving = 0;  // Hosts: not zero if the daemon is about to stop.
+  uint64_t home = 0;     // Hosts: see host/state/boot.h.
   // Hosts: the extents that lack two complete copies, or kNotCounted while the daemon is starting.
   uint64_t unsafe_extents = kNotCounted;
   uint64_t extents = kNotCounted;  // Likewise, all that are committed.
@@ -59,6 +51,7 @@ struct DonorInfo {
   Instant clock;                 // The donor's own.
   Duration uptime{};             // Its list of donors goes back no further.
   Duration date{};
+  uint64_t ended_extents = 0;  // The part of what is committed that hosts' ended boots have.
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

@@ -175,8 +175,10 @@ class Scenario {
     }
     const auto recovered = [&] {
       mischief_.review_damage();
+      for (DonorNode& donor : world_.donors) donor.forget_earlier_boots();
       if (some_page_is_lost()) forget_dead_donor();
-      return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery();
+      return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery() &&
+             std::ranges::none_of(world_.donors, &DonorNode::knows_an_earlier_boot);
     };
     wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());

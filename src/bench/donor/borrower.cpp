@@ -223,7 +223,6 @@ void Borrower::send_heartbeat(uint64_t id) {
       .put(wire::Heartbeat{.name = Name::from(fmt::format("borrower{}", options_.index)),
                            .role = wire::Role::host,
                            .home = options_.index + 1,
-                           .boot = 1,
                            .unsafe_extents = 0,
                            .extents = options_.extents});
   port_->send(options_.donor, Traffic::urgent, writer_.bytes(), {});

@@ -33,7 +33,9 @@ Result<int> on_donor(const Invocation& call) {
 std::string holders_of_copies(const Node& donor) {
   std::vector<std::string> names;
   for (const Json& host : list_of(donor, "hosts")) {
-    if (host.at("copies") != 0) names.push_back(host.at("name"));
+    if (host.at("copies") == 0) continue;
+    names.push_back(host.at("name"));
+    if (host.at("ended")) names.back() += "'s ended boot, which `farfence free-ended-boots` frees";
   }
   return some_of(names);
 }
@@ -152,9 +154,11 @@ Result<> await_silence(Fleet& fleet, std::vector<Node> donors, const Node& host)
     for (const Node& donor : donors) {
       for (const Json& owner : list_of(donor, "hosts")) {
         const Json& seconds = owner.at("seconds_since_heard");
-        if (owner.at("identity") != host.identity || seconds.is_null()) continue;
-        if (seconds < waited) return fail("{} is not forgotten: {} still hears it", host.name, donor.name);
-        silent &= seconds >= to_seconds(wire::kHostAwayAfter);
+        if (owner.at("identity") != host.identity || (seconds.is_null() && !owner.at("ended"))) continue;
+        if (!seconds.is_null() && seconds < waited)
+          return fail("{} is not forgotten: {} still hears it", host.name, donor.name);
+        silent &= (seconds.is_null() ? donor.status->at("uptime_seconds") : seconds) >=
+                  to_seconds(wire::kHostAwayAfter);
       }
     }
     if (!silent) std::this_thread::sleep_for(kDrainPoll);
@@ -180,12 +184,13 @@ Result<int> forget(const Invocation& call) {
   if (call.settings.get("NODE") == admin::kUnknownDonors)
     return forget_unknown_donors(call.settings, *fleet, survey);
   std::vector<Node> nodes = survey.hosts;
+  nodes.insert(nodes.end(), survey.ended_boots.begin(), survey.ended_boots.end());
   nodes.insert(nodes.end(), survey.donors.begin(), survey.donors.end());
   FARFENCE_TRY(fleet->check_operator(nodes));
   const auto found = find_node(nodes, call.settings.get("NODE"), "host or donor");
   FARFENCE_TRY(found);
   const Node& node = **found;
-  const bool is_host = *found < nodes.data() + survey.hosts.size();
+  const bool is_host = node.role == "host";
   if (node.status || node.local_pid)
     return fail("{} is running; only a stopped node can be forgotten", node.name);
   if (const auto objections = objections_to_forgetting(survey, node, is_host);
@@ -212,6 +217,38 @@ Result<int> forget(const Invocation& call) {
   return 0;
 }
 
+Result<int> free_ended_boots(const Invocation& call) {
+  auto fleet = Fleet::open(call.settings);
+  FARFENCE_TRY(fleet);
+  const Survey survey = fleet->survey();
+  if (no_seed_answers(survey)) return fail("no seed answers; see `farfence status`");
+  if (survey.ended_boots.empty()) {
+    say("The donors that answer keep no pages of an ended boot.");
+    return 0;
+  }
+  for (const Node& boot : survey.ended_boots)
+    say(fmt::format("{} has {}.", boot.name, format_size(bytes_kept_for(survey, boot))));
+  if (!call.settings.flag("force")) {
+    return fail(
+        "nothing is freed yet: if a twin has taken such a machine's place, its programs may still be alive. "
+        "If those machines did restart, add --force");
+  }
+  FARFENCE_TRY(fleet->check_operator(survey.donors));
+  int status = 0;
+  for (const Node& boot : survey.ended_boots) {
+    if (const Result<> silent = await_silence(*fleet, survey.donors, boot); !silent) {
+      complain(silent.error());
+      status = kExitFailure;
+      continue;
+    }
+    const auto missed = fleet->tell_all(survey.donors, {{"command", "forget"}, {"host", boot.identity}});
+    say(boot.name + " is freed.");
+    if (!missed.empty())
+      complain(fmt::format("not told: {}; run this again once they answer", some_of(missed)));
+  }
+  return status;
+}
+
 }  // namespace
 
 Command drain_command() {
@@ -233,6 +270,12 @@ Command forget_command() {
        Form::operand},
       {"force", Type::flag, "Even if that destroys pages"}};
   return {"forget", "Retire a dead host or donor for good", operator_options() + options, forget};
+}
+
+Command free_ended_boots_command() {
+  return {"free-ended-boots", "List, and free, the pages that hosts left when they crashed",
+          operator_options() + Options{{"force", Type::flag, "Free them. Otherwise they are only listed"}},
+          free_ended_boots};
 }
 
 }  // namespace farfence::cli

@@ -119,6 +119,7 @@ Survey Fleet::survey() {
   }
   sort_by_name(survey.hosts);
   sort_by_name(survey.donors);
+  sort_by_name(survey.ended_boots);
   return survey;
 }
 

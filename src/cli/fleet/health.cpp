@@ -54,6 +54,7 @@ Json totals_of(const Survey& survey) {
       {"unverified_bytes", null_if_unproven(unverified, all_copies_seen)},
       {"lost_bytes", null_if_unproven(total_of(survey.hosts, "lost_bytes"), all_hosts_heard)},
       {"capacity_bytes", null_if_unproven(total_of(survey.donors, "capacity_bytes"), a_donor_heard)},
+      {"ended_boot_bytes", null_if_unproven(bytes_of_ended_boots(survey), a_donor_heard)},
       {"committed_bytes", null_if_unproven(total_of(survey.donors, "committed_bytes"), a_donor_heard)},
   };
 }
@@ -121,6 +122,17 @@ void check_hosts(const Survey& survey, Problems& problems) {
   }
 }
 
+void check_ended_boots(const Survey& survey, Problems& problems) {
+  if (survey.ended_boots.empty()) return;
+  problems.push_back(
+      {"ENDED_BOOTS", "warn",
+       fmt::format("donors keep {} for ended boots: {}", format_size(bytes_of_ended_boots(survey)),
+                   some_of(silent_among(survey.ended_boots))),
+       "Those hosts restarted with no orderly shutdown, or twins have taken their places. The room stays in "
+       "use.",
+       "If they did restart, `farfence free-ended-boots`."});
+}
+
 // Only donors know of such a host, since none lists it among its own.
 void check_refused_hosts(const Survey& survey, Problems& problems) {
   std::set<std::string> refused;
@@ -130,10 +142,10 @@ void check_refused_hosts(const Survey& survey, Problems& problems) {
                                  host.value("reason", "")));
   }
   if (refused.empty()) return;
-  problems.push_back(
-      {"HOST_REFUSED", "error", "donors refuse " + some_of({refused.begin(), refused.end()}),
-       "That host cannot use those donors. No page was lost by it.",
-       "End its programs, stop it, empty its identity-dir and state-dir, and start it as a new host."});
+  problems.push_back({"HOST_REFUSED", "error", "donors refuse " + some_of({refused.begin(), refused.end()}),
+                      "That host cannot use those donors. No page was lost by it.",
+                      "Unless it has just moved: end its programs, stop it, empty its identity-dir and "
+                      "state-dir, and start it."});
 }
 
 void check_waits(const Survey& survey, Problems& problems) {
@@ -343,6 +355,7 @@ Problems problems_in(const Survey& survey) {
   check_pages(survey, problems);
   check_hosts(survey, problems);
   check_refused_hosts(survey, problems);
+  check_ended_boots(survey, problems);
   check_donors(survey, problems);
   check_room(survey, problems);
   check_refusals(survey, problems);

@@ -24,6 +24,7 @@ struct Metric {
 constexpr auto kFleetMetrics = std::to_array<Metric>({
     {"single_copy_bytes", "single_copy_bytes", "Far memory not known to have two live copies."},
     {"lost_bytes", "lost_bytes", "Far memory with no copy left."},
+    {"ended_boot_bytes", "ended_boot_bytes", "Far memory that donors keep for hosts' ended boots."},
 });
 
 constexpr auto kDonorMetrics = std::to_array<Metric>({

@@ -16,6 +16,7 @@ void object_to_silent_hosts(const Survey& survey, std::vector<std::string>& obje
   if (const auto silent = silent_among(survey.hosts); !silent.empty()) {
     objections.push_back("these hosts do not answer, and may depend on it: " + some_of(silent));
   }
+  if (!survey.ended_boots.empty()) objections.push_back(hint_at_ended_boots(survey));
 }
 
 void object_to_sole_copies(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
@@ -153,8 +154,9 @@ void object_to_spending_repair_room(const Survey& survey, const Node& donor,
 
 // Donors' loads include third copies that are about to go, so the hosts' word is better if all give it.
 std::vector<std::string> irreplaceable_donors(const Survey& survey) {
-  const uint64_t bytes =
-      silent_among(survey.hosts).empty() ? total_of(survey.hosts, "committed_bytes") : far_memory_in(survey);
+  const uint64_t bytes = silent_among(survey.hosts).empty()
+                             ? total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)
+                             : far_memory_in(survey);
   const auto donors = accepting_donors(survey);
   const SharedMemory memory(donors);
   const RoomByDomain all =
@@ -191,6 +193,7 @@ std::vector<std::string> objections_to_draining(const Survey& survey, const Node
   std::vector<std::string> objections;
   object_to_lack_of_room(survey, donor, objections);
   if (objections.empty()) object_to_spending_repair_room(survey, donor, objections);
+  if (!objections.empty() && !survey.ended_boots.empty()) objections.push_back(hint_at_ended_boots(survey));
   return objections;
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/geometry.h"
+#include "base/units.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -68,9 +69,22 @@ void account_for_owners(Survey& survey) {
   for (Node& host : hosts) {
     if (host.status) known.insert(host.identity = host.status->at("identity"));
   }
-  for (const Json* owner : owners_latest_first(survey)) {
+  const std::vector<const Json*> owners = owners_latest_first(survey);
+  std::set<std::string> ended;
+  for (const Json* owner : owners) {
+    if (owner->value("ended", false)) ended.insert(owner->value("identity", ""));
+  }
+  for (const Json* owner : owners) {
     const std::string identity = owner->at("identity");
     if (!known.insert(identity).second) continue;
+    if (ended.contains(identity)) {
+      const Node boot{.name = fmt::format("{}@{}", owner->value("name", ""), identity),
+                      .status = fail("its machine has restarted"),
+                      .identity = identity,
+                      .role = "host"};
+      if (bytes_kept_for(survey, boot) != 0) survey.ended_boots.push_back(boot);
+      continue;
+    }
     const auto there =
         std::ranges::find_if(hosts, [&](const Node& host) { return is_seen_at(*owner, host); });
     if (there != hosts.end() && there->identity.empty()) {
@@ -87,6 +101,18 @@ void account_for_owners(Survey& survey) {
 
 uint64_t bytes_kept_for(const Survey& survey, const Node& host) {
   return (testimony(survey.donors, "hosts", host, "copies") + 1) / 2 * kExtentBytes;
+}
+
+uint64_t bytes_of_ended_boots(const Survey& survey) {
+  uint64_t bytes = 0;
+  for (const Node& boot : survey.ended_boots) bytes += bytes_kept_for(survey, boot);
+  return bytes;
+}
+
+std::string hint_at_ended_boots(const Survey& survey) {
+  if (survey.ended_boots.empty()) return {};
+  return fmt::format("donors keep {} for ended boots of hosts, which `farfence free-ended-boots` frees",
+                     format_size(bytes_of_ended_boots(survey)));
 }
 
 std::vector<std::string> silent_among(const std::vector<Node>& nodes) {

@@ -27,6 +27,7 @@ struct Survey {
   std::vector<Node> hosts;
   std::vector<Node> donors;
   Instant taken;
+  std::vector<Node> ended_boots;  // Silent owners of pages, whose machines seem to have restarted since.
 };
 
 // Of a count in a status. Zero if the node is silent.
@@ -45,10 +46,14 @@ uint64_t total_of(const std::vector<Node>& nodes, const char* key);
 uint64_t testimony(const std::vector<Node>& witnesses, const char* list, const Node& subject,
                    const char* key);
 // Gives every owner of pages that the donors list a host of its own: the one that answers with its identity,
-// or else a silent one. Names and addresses prove nothing, since a new machine may have taken both.
+// or else a silent one, or an ended boot. Names and addresses prove nothing, since a new machine may have
+// taken both.
 void account_for_owners(Survey& survey);
 // A host's far memory by the donors' count, at two copies of each extent.
 uint64_t bytes_kept_for(const Survey& survey, const Node& host);
+uint64_t bytes_of_ended_boots(const Survey& survey);
+// For a message about something that they hinder. Empty if there are none.
+std::string hint_at_ended_boots(const Survey& survey);
 
 std::vector<std::string> silent_among(const std::vector<Node>& nodes);
 inline bool any_answers(const std::vector<Node>& nodes) { return silent_among(nodes).size() < nodes.size(); }

@@ -157,6 +157,9 @@ Options donor_options() {
              {"polling-cores", Type::count,
               "0 never spins; any other allows two (default: 0 under four cores)"},
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
+             {"free-ended-boots", Type::flag,
+              "Free a crashed host's pages unasked once it has restarted. Only where no machine can have a "
+              "twin"},
          } +
          node_options();
 }
@@ -190,6 +193,7 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
     return settings.blame("size", "a donor lends at most " + format_size(donor::kMaxCapacityBytes));
   donor->capacity_bytes = *capacity;
   donor->failure_domain = settings.get_or("failure-domain", machine_name());
+  donor->frees_ended_boots = settings.flag("free-ended-boots");
   donor->unbacked = settings.flag("unbacked");
   donor->polls = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on()) != 0;
   donor->store_path = settings.get("store");

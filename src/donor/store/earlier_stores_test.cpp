@@ -145,7 +145,7 @@ TEST_P(EarlierStore, KeepsItsFormatUntilItsReleasesCopiesAreGone) {
   constexpr CallerId kUpgraded{2};
   constexpr uint32_t kThirdBody = 2;
   auto store = open();
-  join_host(*store, kUpgraded, {.home = 7, .boot = 1}, 1);
+  join_host(*store, kUpgraded, {.home = 7}, 1);
   wire::GrantItem granted{.copy = 1};
   store->set_draining(false);
   store->grant(kUpgraded, {.ticket = 2, .ceiling_millionths = wire::kFullCeiling}, {&granted, 1});
@@ -162,34 +162,6 @@ TEST_P(EarlierStore, KeepsItsFormatUntilItsReleasesCopiesAreGone) {
   EXPECT_EQ(view.front().header.format_version, layout::kFormatVersion);
   EXPECT_EQ(store->versions({kUpgraded, 1})[0], 20);
   EXPECT_NE(view.body(kThirdBody).labels[0].placed_checksum, page.checksum);
-}
-
-// The earlier release erases any record of a lower boot than its owner's.
-TEST_P(EarlierStore, ItsReleaseWouldKeepARescueFromBeforeTheDonorHeardOfAReboot) {
-  constexpr CallerId kUpgraded{2};
-  constexpr uint64_t kTicket = 2;
-  const auto store = open();
-  store->set_draining(false);
-  join_host(*store, kUpgraded, {.home = 7, .boot = 1}, 1);
-  store->add_rescue({.id = kUpgraded, .boot = 3}, kTicket);
-  const auto record = [&] {
-    std::vector<layout::CopyRecord> found;
-    std::ranges::copy_if(view.groups()[0].copies, std::back_inserter(found), [&](const auto& each) {
-      return each.owner == kUpgraded && each.check == layout::check_of(each, each.body(), each.tenancy());
-    });
-    EXPECT_EQ(found.size(), 1);
-    return found.at(0);
-  };
-
-  ASSERT_EQ(join_host(*store, kUpgraded, {.home = 7, .boot = 3, .ended_boot = 1}, 2), wire::Status::ok);
-  EXPECT_EQ(record().boot, 3);
-  wire::PageItem item{.copy = record().copy, .version = 20};
-  const wire::SealedPage page = make_page(20);
-  store->write(kUpgraded, {&item, 1}, {&page, 1});
-  EXPECT_EQ(std::tuple(item.status, record().boot), std::tuple(wire::Status::ok, 3));
-
-  store->free({kUpgraded, item.copy});  // It is shelved, since the new boot may be a twin's.
-  EXPECT_EQ(record().boot, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, EarlierStore, testing::Values("0.3.0", "0.4.0"));

@@ -28,7 +28,7 @@ constexpr uint32_t kCapacity = 8;
 struct Rig {
   explicit Rig(Medium& on) : medium(on) {
     restart();
-    join_host(*store, kHost, {.name = Name::from("host"), .home = 7, .boot = 1}, 1);
+    join_host(*store, kHost, {.name = Name::from("host"), .home = 7}, 1);
   }
 
   void restart() {
@@ -219,73 +219,13 @@ TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
   EXPECT_EQ(medium.backed().size(), empty);
 }
 
-TEST_F(StoreTest, OlderIncarnationsStayOutAndARebootShelvesCopies) {
+TEST_F(StoreTest, OlderIncarnationsStayOut) {
   rig.grant(1);
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 1}, 2), Status::ok);
+  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7}, 2), Status::ok);
   rig.restart();
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 1}, 1), Status::not_joined);
+  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7}, 1), Status::not_joined);
   EXPECT_TRUE(rig.store->joined(kHost, 2));
   EXPECT_EQ(rig.store->committed_extents(), 1);
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 3, .ended_boot = 1}, 1), Status::ok);
-  EXPECT_EQ(rig.store->count_copies(kHost), 0);
-}
-
-TEST_F(StoreTest, ABootEndsOnlyWhenItsSuccessorAtTheSameHomeNamesIt) {
-  rig.grant(1);
-  rig.restart();
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 9}, 1), Status::other_boot);
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9), Status::other_home);
-  EXPECT_EQ(rig.store->committed_extents(), 1);
-  rig.store->free({kHost, 1});
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9, /*heard=*/true),
-            Status::other_home);
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 8, .boot = 9, .ended_boot = 1}, 9), Status::ok);
-}
-
-TEST_F(StoreTest, ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd) {
-  rig.grant(1);
-  const wire::Heartbeat successor{.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 2};
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 1}, 2), Status::ok);
-  EXPECT_EQ(join_host(*rig.store, kHost, successor, 9), Status::other_home);
-  EXPECT_EQ(join_host(*rig.store, kHost, {.home = 8, .boot = 9, .ended_boot = 1, .ended_before = 3}, 9,
-                      /*heard=*/true),
-            Status::ok);
-  EXPECT_EQ(rig.store->count_copies(kHost), 0);
-}
-
-TEST_F(StoreTest, AnEndedBootsCopiesStayUntilTheyAreFreed) {
-  for (CopyId copy = 1; copy <= 3; ++copy) {
-    rig.grant(copy);
-    rig.write(copy, 0, copy);
-  }
-  join_host(*rig.store, kHost, {.home = 7, .boot = 2, .ended_boot = 1}, 1);
-  for (CopyId copy = 1; copy <= kCapacity - 3; ++copy) {
-    EXPECT_EQ(rig.grant(copy), Status::ok);
-    EXPECT_EQ(rig.read(copy, 0), 0);
-    EXPECT_EQ(rig.write(copy, 0, 9), Status::ok);
-  }
-  EXPECT_EQ(rig.grant(99), Status::no_room);
-  rig.store->set_draining(true);
-  rig.settle();
-  rig.restart();
-  EXPECT_EQ(rig.store->committed_extents(), kCapacity);
-  const uint64_t before = rig.store->generation();
-  join_host(*rig.store, kHost, {.home = 7, .boot = 1, .ended_boot = 2, .settled = 1}, 1);
-  EXPECT_NE(rig.store->generation(), before);
-  EXPECT_EQ((std::array{rig.read(1, 0), rig.read(2, 0), rig.read(3, 0)}), (std::array<Version, 3>{1, 2, 3}));
-
-  ASSERT_EQ(rig.store->ended_boots().size(), 1);
-  const EndedBoot ended = rig.store->ended_boots()[0];
-  EXPECT_EQ(std::tuple(ended.owner, ended.boot, ended.copies), std::tuple(kHost, 2, kCapacity - 3));
-  EXPECT_EQ(rig.store->free_ended_boot(kHost, 1), 0);
-  EXPECT_EQ(rig.store->free_ended_boot(kHost, 2), kCapacity - 3);
-  rig.restart();
-  EXPECT_EQ(rig.store->committed_extents(), 3);
-
-  join_host(*rig.store, kHost, {.home = 7, .boot = 2, .ended_boot = 1}, 1);
-  rig.store->forget(kHost);
-  join_host(*rig.store, kHost, {.home = 7, .boot = 2}, 1);
-  EXPECT_EQ(rig.store->committed_extents(), 0);
 }
 
 TEST_F(StoreTest, ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone) {
@@ -438,26 +378,13 @@ TEST_F(StoreTest, APageInAnotherBodyIsDamageAfterARestartToo) {
   EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
 }
 
-TEST_F(StoreTest, ARescueOutlastsABootAndDoesNotSpeakForALostOwnersRecord) {
-  rig.grant(1);
-  rig.store->add_rescue({.id = kHost, .boot = 2}, 8);
-  ASSERT_EQ(join_host(*rig.store, kHost, {.home = 7, .boot = 2, .ended_boot = 1}, 1), Status::ok);
-  rig.grant(2);
-  for (const bool record_lost : {false, true}) {
-    if (record_lost) view.front().owners = {};
-    rig.restart();
-    EXPECT_EQ(rig.store->count_copies(kHost), 2);
-    EXPECT_EQ(rig.store->boot_of(kHost), 2);
-  }
-}
-
 TEST_F(StoreTest, CopiesOutliveTheirOwnersRecord) {
   rig.grant(1);
   rig.write(1, 0, 5);
   view.front().owners[0].name = {};
   rig.restart();
   EXPECT_FALSE(rig.store->joined(kHost, 0));
-  EXPECT_EQ(join_host(*rig.store, kHost, {.boot = 1}, 1), Status::ok);
+  EXPECT_EQ(join_host(*rig.store, kHost, {}, 1), Status::ok);
   EXPECT_EQ(rig.read(1, 0), 5);
 }
 
@@ -618,7 +545,7 @@ TEST(Store, ALargeGrantIsAnsweredAtOnceAndGivenAsItsMemoryComes) {
   constexpr uint32_t kCopies = 100;
   MemoryMedium medium(kCopies);
   const auto store = Store::open(medium, {kCopies, 1, 1}).value();
-  join_host(*store, kHost, {.boot = 1}, 1);
+  join_host(*store, kHost, {}, 1);
   std::vector<wire::GrantItem> items;
   while (items.size() < kCopies) items.push_back({.copy = items.size() + 1});
   const auto count = [&](Status status) {

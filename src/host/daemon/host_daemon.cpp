@@ -53,6 +53,36 @@ void claim_resources() {
 
 Duration time_asleep() { return machine_uptime() - clock_now().time_since_epoch(); }
 
+bool wait_until(Instant deadline, Duration between_looks, const std::function<bool()>& condition) {
+  for (; !condition(); std::this_thread::sleep_for(between_looks)) {
+    if (clock_now() >= deadline) return false;
+  }
+  return true;
+}
+
+void outlast_programs(const Runs& runs) {
+  std::vector<std::string> names;
+  for (const auto& run : runs.all()) names.emplace_back(runs.spec_of(*run).name.view());
+  if (!names.empty()) spdlog::info("stopping once these runs have ended: {}", fmt::join(names, ", "));
+  wait_until(kNever, 10ms, [&] { return runs.all().empty(); });
+}
+
+// If the machine is shutting down, no later daemon will free the pages of the processes that have ended.
+// While others live, one is expected, and should not be kept waiting.
+void leave_donors(const Processes& processes, Fleet& fleet) {
+  const Instant start = clock_now();
+  const Instant soon = start + 100ms;
+  wait_until(soon, 1ms, [&] { return !processes.has_ends_to_tend(); });
+  const bool idle = processes.list().empty();
+  const Instant deadline = idle ? start + 10s : soon;
+  wait_until(deadline, 1ms, [&] { return !idle || !fleet.has_extents(); });
+  fleet.begin_leaving();
+  for (Instant asked = clock_now();
+       wait_until(deadline, 1ms, [&] { return fleet.hear_afresh(asked, Health::up, clock_now()); }) &&
+       !fleet.has_nothing_to_free();)
+    asked = clock_now();
+}
+
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,
                const std::function<void(Address)>& on_ready) {
   const auto port = caller.open_port();
@@ -127,7 +157,13 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   spdlog::info("host listens on {} with {} of cache; took over {} processes", address,
                format_size(options.cache.bytes), processes.list().size());
   on_ready(address);
-  processes.tend(stop);
+  processes.tend([&] {
+    signalfd_siginfo signal{};
+    while (read(stop, &signal, sizeof signal) < 0) continue;
+    if (signal.ssi_signo == SIGUSR1) outlast_programs(runs);
+    processes.finish_forks();
+    leave_donors(processes, fleet);
+  });
   // Its successor must cope with a kill anyway. A daemon that wound down would serve forks that nobody tends.
   await_log();
   state.note_stop();
@@ -141,7 +177,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
     return fail("a host's name has 1 to {} bytes; '{}' has {}", Name::kCapacity, options.name,
                 options.name.size());
   }
-  const auto stop = catch_stop_signals();
+  const auto stop = catch_stop_signals({SIGUSR1});
   FARFENCE_TRY(stop);
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };

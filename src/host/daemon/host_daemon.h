@@ -32,6 +32,7 @@ struct HostOptions {
 };
 
 // Returns only if it cannot start. SIGTERM or SIGINT ends the process, and programs wait for the next daemon.
+// SIGUSR1, which is for a machine that shuts down, ends it only once the programs have ended.
 // `on_ready` is given the address listened on, once programs can attach.
 Result<> run_host(const HostOptions& options, const std::function<void(Address)>& on_ready);
 

@@ -100,6 +100,15 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   return heard;
 }
 
+bool Fleet::has_nothing_to_free() const {
+  const std::lock_guard lock(mutex_);
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].up() && donors_[donor].copies.freed_by() > donors_[donor].pulse.confirmed_at())
+      return false;
+  }
+  return true;
+}
+
 bool Fleet::expects_first_word(Instant now) const {
   const std::lock_guard lock(mutex_);
   if (now - kWaitForFirstWord >= first_tick_) return false;
@@ -159,6 +168,14 @@ bool Fleet::is_overcommitted() const {
     if (view_[donor].up()) others_copies += donors_[donor].others_copies;
   }
   return std::max(extents_of_all_hosts(), (others_copies / 2) + committed_extents_) > most_extents_admitted();
+}
+
+bool Fleet::has_ended_boots() const {
+  const std::lock_guard lock(mutex_);
+  for (size_t donor = 0; donor < view_.size(); ++donor) {
+    if (view_[donor].up() && donors_[donor].keeps_ended_boots) return true;
+  }
+  return false;
 }
 
 // By the fleet as it is, or as it was before a recent loss of a store.

@@ -51,6 +51,8 @@ class Fleet final : private Trials::Surroundings {
   void set_own_address(Address address);
   void finish_restoring();
   void add_seed(Address address);
+  // Heartbeats say from now on that the daemon is about to stop.
+  void begin_leaving() { leaving_ = true; }
   // Frees copies that no partition has claimed, once it is not restoring.
   Instant tick(Sender& sender, Instant now);
   // For the answer to a trial, `now` should be when it arrived, and not when it was read.
@@ -87,6 +89,8 @@ class Fleet final : private Trials::Surroundings {
   // Asks those that have not, so call it again until it says yes. One that is down is waited for only
   // briefly.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
+  // Whether the donors that are up had no copy that is still to be freed, when they last answered.
+  [[nodiscard]] bool has_nothing_to_free() const;
   // The daemon has just started, and knows of a donor whose size it has never heard.
   [[nodiscard]] bool expects_first_word(Instant now) const;
   // False if no such donor is known, or it is up. A donor of that name at another address stays.
@@ -100,6 +104,8 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
   // As when a host has returned whose room was given to others, because it was forgotten.
   [[nodiscard]] bool is_overcommitted() const;
+  // Whether donors keep pages of any host's ended boot.
+  [[nodiscard]] bool has_ended_boots() const;
   // A new copy is this host's until it is released, even if its grant is never asked for.
   tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
   CopyRef new_copy_on(DonorIndex donor);
@@ -136,6 +142,7 @@ class Fleet final : private Trials::Surroundings {
     committed_extents_ += change;
     if (change < 0) options_.wake();
   }
+  [[nodiscard]] bool has_extents() const { return committed_extents_ != 0; }
   void count_single(int64_t change) { single_extents_ += change; }
 
   // Bounds the repairs that the whole host has under way.
@@ -168,10 +175,10 @@ class Fleet final : private Trials::Surroundings {
     size_t next_introduced = 0;   // To it, by index.
     uint64_t others_extents = 0;  // As it last said.
     uint64_t extents_told = 0;    // This host's, in the last heartbeat.
-    uint64_t ended_boot = 0;      // The one by which it knew this host.
     bool refuses = false;         // This host, by its last answer.
     uint64_t last_answered = 0;   // The number of a heartbeat.
     uint32_t others_copies = 0;
+    bool keeps_ended_boots = false;
     // By its own word. The load in the view also falls for copies that it never granted.
     bool has_copies_to_move = false;
     // If it has no identity, but answers with another entry's: in which generation, and after which request.
@@ -199,11 +206,10 @@ class Fleet final : private Trials::Surroundings {
   std::optional<DonorIndex> identify(DonorIndex asked, const wire::DonorInfo& info, uint64_t generation);
   bool may_be_twin(DonorIndex asked, DonorIndex known, uint64_t generation);
   void on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now);
-  void on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader);
-  Instant watch(DonorIndex donor, bool yields, Instant now);
+  void on_refusal(DonorIndex donor, wire::Status status);
+  Instant watch(DonorIndex donor, Instant now);
   void on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now);
   void settle_partings(DonorIndex donor);
-  [[nodiscard]] bool is_outvoted() const;
   void count_release(DonorIndex donor);
   [[nodiscard]] uint32_t unsafe_extents() const;
   [[nodiscard]] uint64_t extents_of_all_hosts() const;
@@ -229,6 +235,7 @@ class Fleet final : private Trials::Surroundings {
   std::atomic<int64_t> committed_extents_ = 0;
   std::atomic<int64_t> single_extents_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
+  std::atomic<bool> leaving_ = false;
   Address own_address_;
   Outgoing outgoing_;
 

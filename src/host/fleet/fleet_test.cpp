@@ -4,11 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <thread>
 
 #include "base/mapping.h"
 #include "host/replicas/commitment.h"
 #include "host/replicas/repair.h"
 #include "host/replicas/replicas.h"
+#include "host/state/numbering.h"
 
 namespace farfence::host {
 namespace {
@@ -395,15 +397,35 @@ TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
 TEST(BlindSpell, AWrongDateNeitherHidesOneNorKeepsItGoing) {
   const Mapping record = Mapping::zeroed(sizeof(HostRecord));
   BlindSpell spell(*record.as<HostRecord>(), 2s, [] { return Duration(); });
-  const auto lasts_after = [&](Duration now, Duration uptime, Duration date) {
-    spell.on_answer({.uptime = uptime, .date = date}, Instant(now));
+  const auto lasts_after = [&](DonorIndex donor, Duration now, Duration uptime, Duration date) {
+    spell.on_answer(donor, {.uptime = uptime, .date = date}, Instant(now));
     return spell.lasts();
   };
-  EXPECT_FALSE(lasts_after(100s, 10s, 1h));
-  EXPECT_TRUE(lasts_after(101s, 1s, 9h));  // A newcomer's clock is ahead, or this host was paused.
-  EXPECT_FALSE(lasts_after(102s, 12s, 1h + 2s));
-  EXPECT_FALSE(lasts_after(103s, 3s, 9h + 2s));
-  EXPECT_TRUE(lasts_after(200s, 1s, 1s));
+  EXPECT_FALSE(lasts_after(0, 100s, 10s, 1h));
+  EXPECT_TRUE(lasts_after(1, 101s, 1s, 9h));  // A newcomer's clock is ahead, or this host was paused.
+  EXPECT_FALSE(lasts_after(0, 102s, 12s, 1h + 2s));
+  EXPECT_FALSE(lasts_after(1, 103s, 3s, 9h + 2s));
+  EXPECT_FALSE(lasts_after(0, 104s, 14s, 1h + 4s));
+  EXPECT_FALSE(lasts_after(1, 104s, 4s, 9h + 3s));
+  // The host is paused for ten minutes, and all donors restart.
+  EXPECT_TRUE(lasts_after(0, 105s, 1s, 1h + 10min));
+  EXPECT_TRUE(lasts_after(1, 105s, 1s, 9h + 10min));
+  EXPECT_TRUE(lasts_after(2, 105s, 1s, 1h + 10min));
+  EXPECT_TRUE(lasts_after(0, 200s, 1s, 1s));
+}
+
+TEST(Numbering, ARestoredStateSkipsTheVersionsSinceWhateverTheDate) {
+  const Mapping file = Mapping::zeroed(sizeof(HostRecord));
+  HostRecord& host = *file.as<HostRecord>();
+  host.boot.version_origin =
+      new_version_origin() + Duration(24h) / kTimeOfVersion;  // It is a day earlier now.
+  const wire::Version in_backup = host.last_version = host.boot.version_origin;
+  skip_numbers_in_doubt(host);
+  const wire::Version used = host.last_version += 1000;
+  std::this_thread::sleep_for(1ms);
+  host.last_version = in_backup;
+  skip_numbers_in_doubt(host);
+  EXPECT_GT(host.last_version, used);
 }
 
 TEST_F(FleetTest, ANameThatADonorUsesAlreadyIsNeitherFreedNorGivenAgain) {

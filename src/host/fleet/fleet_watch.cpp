@@ -28,11 +28,10 @@ Instant Fleet::tick(Sender& sender, Instant now) {
     if (trials_.cut_off()) cut_off_at_ = now;
     blind_spell_.on_tick(unsafe_extents() == 0, now);
     try_aliases();
-    const bool yields = !restoring_ && committed_extents_ == 0 && is_outvoted();
     for (size_t donor = 0; donor < view_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
     for (size_t donor = 0; donor < view_.size(); ++donor) {
       if (view_[donor].health != Health::gone)
-        next = std::min(next, watch(static_cast<DonorIndex>(donor), yields, now));
+        next = std::min(next, watch(static_cast<DonorIndex>(donor), now));
     }
     next = std::min({next, call_lost_seeds(now), balance(now)});
   }
@@ -40,19 +39,7 @@ Instant Fleet::tick(Sender& sender, Instant now) {
   return next;
 }
 
-// As one with a copy of another's identity is, even once it has been the first to reach an empty donor.
-bool Fleet::is_outvoted() const {
-  size_t refusing = 0;
-  size_t admitting = 0;
-  for (size_t donor = 0; donor < view_.size(); ++donor) {
-    if (view_[donor].health == Health::gone) continue;
-    refusing += donors_[donor].refuses ? 1 : 0;
-    admitting += !donors_[donor].refuses && view_[donor].up() ? 1 : 0;
-  }
-  return refusing != 0 && refusing >= admitting;
-}
-
-Instant Fleet::watch(DonorIndex index, bool yields, Instant now) {
+Instant Fleet::watch(DonorIndex index, Instant now) {
   const Instant next_trial = trials_.tick(index, now);
   Donor& donor = donors_[index];
   DonorView view = view_[index];
@@ -66,22 +53,16 @@ Instant Fleet::watch(DonorIndex index, bool yields, Instant now) {
     donor.pulse.on_sent(++last_request_, now);
     if (view.address != Address{}) {
       outgoing_.add(view.address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = last_request_})
-          .put(wire::Heartbeat{
-              .name = options_.host_name,
-              .listens_at = own_address_,
-              .role = wire::Role::host,
-              .home = record_.boot.home,
-              .boot = record_.boot.id,
-              .ended_boot = donor.ended_boot,
-              .ended_before = record_.boot.end_of(donor.ended_boot),
-              .settled =
-                  record_.donors[index].identity != 0 || now - first_tick_ > wire::kHostAwayAfter ? 1U : 0U,
-              .yields = yields ? 1U : 0U,
-              .unsafe_extents = unsafe_extents(),
-              .extents = restoring_ ? wire::kNotCounted : extents,
-              .copies_repaired = copies_repaired_,
-              .directory_digest = donor.directory_digest,
-              .other_donor = next_introduction(index)});
+          .put(wire::Heartbeat{.name = options_.host_name,
+                               .listens_at = own_address_,
+                               .role = wire::Role::host,
+                               .leaving = leaving_ ? 1U : 0U,
+                               .home = record_.boot.home,
+                               .unsafe_extents = unsafe_extents(),
+                               .extents = restoring_ ? wire::kNotCounted : extents,
+                               .copies_repaired = copies_repaired_,
+                               .directory_digest = donor.directory_digest,
+                               .other_donor = next_introduction(index)});
     }
   }
   const Instant silent_since =
@@ -128,7 +109,7 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == wire::Kind::trial)
     trials_.on_answer(*donor, *header, reader.rest().size() / kPageBytes, now);
   if (header->status != wire::Status::ok) {
-    if (header->kind == wire::Kind::heartbeat) on_refusal(*donor, header->status, reader);
+    if (header->kind == wire::Kind::heartbeat) on_refusal(*donor, header->status);
     return;
   }
   if (header->kind == wire::Kind::heartbeat) {
@@ -143,12 +124,9 @@ void Fleet::on_reply(Address from, Bytes message, Instant now) {
   }
 }
 
-void Fleet::on_refusal(DonorIndex donor, wire::Status status, wire::Reader reader) {
-  if (status == wire::Status::other_boot) {
-    if (const auto* boot = reader.take<uint64_t>()) donors_[donor].ended_boot = *boot;
-  } else if (!std::exchange(donors_[donor].refuses, true)) {
+void Fleet::on_refusal(DonorIndex donor, wire::Status status) {
+  if (!std::exchange(donors_[donor].refuses, true))
     spdlog::error("a donor refuses this host: {}; see `farfence status`", wire::why_host_is_refused(status));
-  }
 }
 
 void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Reader& reader, Instant now) {
@@ -159,7 +137,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   if (identify(asked, *info, header.stamp) != asked) return;
 
   if (trials_.cut_off()) cut_off_at_ = now;
-  blind_spell_.on_answer(*info, now);
+  blind_spell_.on_answer(asked, *info, now);
   trials_.set_busy(asked, info->busy != 0);
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
@@ -178,11 +156,11 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   signals_[asked].suspected = false;
   donors_[asked].last_answered = header.id;
   if (view_[asked].up()) donors_[asked].absences.on_return(now);
-  donors_[asked].ended_boot = 0;
   donors_[asked].refuses = false;
   if (watching_) donors_[asked].copies.on_heartbeat(*info, header.stamp);
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
+  donors_[asked].keeps_ended_boots = info->ended_extents != 0;
   donors_[asked].others_copies =
       info->committed_extents - std::min(info->callers_copies, info->committed_extents);
   donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;

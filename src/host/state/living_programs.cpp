@@ -1,14 +1,19 @@
 #include "host/state/living_programs.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <cstring>
 #include <thread>
 
 #include "base/proc_files.h"
 #include "base/process.h"
 #include "base/time.h"
+#include "crypto/key_agreement.h"
 
 namespace farfence::host {
 namespace {
@@ -29,6 +34,25 @@ std::string mappings_of(int pid) {
     if (std::string mappings = text_in(thread->path() / "maps"); !mappings.empty()) return mappings;
   }
   return {};
+}
+
+// A daemon's mark is a lock on one byte of its state directory, since /proc/locks shows the locks of all
+// namespaces. Any user can read that too, so the byte depends on the file, as it is named there.
+off_t marked_byte(const Key& secret, std::string_view file) {
+  uint64_t hash = 0;
+  std::memcpy(&hash, derive_key(secret, "mark", {std::as_bytes(std::span(file))}).data(), sizeof hash);
+  return static_cast<off_t>(hash / 4);
+}
+
+// Its lines end in a file, and the first and last byte that are locked.
+bool lists_another_mark(std::istream& locks, const Key& secret, std::string_view own_file) {
+  for (std::string line; std::getline(locks, line);) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (words.size() < 3) continue;
+    const std::string& file = words.end()[-3];
+    if (file != own_file && words.back() == std::to_string(marked_byte(secret, file))) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -54,6 +78,23 @@ std::vector<int> living_programs(const std::string& channel, const std::vector<s
     std::erase_if(alive, is_none);
     if (alive.empty() || clock_now() >= deadline) return alive;
   }
+}
+
+Result<bool> has_rival_daemon(int directory, const Key& secret) {
+  struct stat status{};
+  if (fstat(directory, &status) != 0) return fail_errno("cannot examine state-dir");
+  const std::string own_file =
+      fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+  const struct flock mark{
+      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = marked_byte(secret, own_file), .l_len = 1};
+  if (fcntl(directory, F_OFD_SETLK, &mark) != 0) return fail_errno("cannot lock state-dir");
+  // A long list comes in parts, and one reading misses a line if another lock goes just between two.
+  for (int reading = 0; reading < 3; ++reading) {
+    std::ifstream locks("/proc/locks");
+    if (!locks) return fail_errno("cannot read /proc/locks");
+    if (lists_another_mark(locks, secret, own_file)) return true;
+  }
+  return false;
 }
 
 }  // namespace farfence::host

@@ -1,11 +1,13 @@
-// Finds programs without their records, by the channels that they have mapped.
+// Asks the kernel what else of a host is alive: programs, by the channels that they have mapped, and daemons.
 #pragma once
 
 #include <cstdint>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "base/text.h"
+#include "crypto/page_seal.h"
 
 namespace farfence::host {
 
@@ -19,5 +21,9 @@ bool sees_into(uint64_t pid_namespace);
 // The processes that map something with `channel` in its name, and nothing that is `excused`. Those that are
 // just ending are given a moment.
 std::vector<int> living_programs(const std::string& channel, const std::vector<std::string>& excused = {});
+
+// Marks this process as a daemon of the host with that secret, for as long as `directory` is open. Returns
+// whether another process has such a mark, in whatever namespaces.
+Result<bool> has_rival_daemon(int directory, const Key& secret);
 
 }  // namespace farfence::host

@@ -20,18 +20,23 @@ inline uint64_t uptime_in(Duration unit) {
   return std::min<Duration>(machine_uptime(), std::chrono::years(17)) / unit;
 }
 
-inline uint32_t next_incarnation(const Boot& boot) {
-  const uint64_t random_start = boot.id >> 34;
-  return std::max<uint32_t>(boot.incarnation + 1, random_start + uptime_in(250ms));
+inline constexpr Duration kTimeOfVersion = 2ns;
+
+// By the date, so that versions also rise from one boot to the next. Within a boot the date has no say, since
+// it can be set back. They stay far below kLostMark at any date.
+inline uint64_t new_version_origin() {
+  return std::max<Duration>(date_now() - machine_uptime(), {}) / kTimeOfVersion;
 }
 
-// Before any process is served. Donors may still have the copies of an earlier boot, so this one's have other
-// names, and later versions.
+inline uint64_t next_incarnation(const Boot& boot) {
+  return std::max(boot.incarnation + 1, uptime_in(250ms));
+}
+
+// Before any process is served.
 inline void skip_numbers_in_doubt(HostRecord& host) {
-  const auto date = std::max<Duration>(date_now(), {});
-  const uint64_t random_start = host.boot.id % (wire::kFirstRescue / 4);
-  host.last_version = std::max<uint64_t>(host.last_version, date / 2ns);  // Far below kLostMark at any date.
-  host.last_copy = std::max<uint64_t>(host.last_copy, random_start + uptime_in(8us));
+  host.last_version =
+      std::max<uint64_t>(host.last_version, host.boot.version_origin + uptime_in(kTimeOfVersion));
+  host.last_copy = std::max<uint64_t>(host.last_copy, uptime_in(8us));
   host.last_fork = std::max<uint64_t>(host.last_fork, uptime_in(8us));
 }
 

@@ -60,8 +60,8 @@ struct HostRecord {
   std::atomic<wire::Version> last_version;
   std::atomic<wire::CopyId> last_copy;
   std::atomic<uint64_t> last_fork;
-  std::atomic<Instant> informed_at;     // See BlindSpell. Zero until a donor first answers.
-  std::atomic<Duration> informed_date;  // The same, by the donors' clocks.
+  std::atomic<Instant> informed_at;  // See BlindSpell. Zero until a donor first answers.
+  std::atomic<Duration> date_lead;   // Of a donor's date over that clock.
   std::atomic<uint32_t> donor_count;
   alignas(2 * kPageBytes) std::array<DonorRecord, kMaxDonors> donors;
 };

@@ -127,6 +127,15 @@ Result<StateDir> StateDir::open(const Places& places) {
   auto succession = plan(places, create_key_file);
   FARFENCE_TRY(succession);
   state.succession_ = std::move(*succession);
+  const Fd& directory = state.state_lock_ ? state.state_lock_ : state.identity_lock_;
+  const auto rival = has_rival_daemon(directory.get(), state.succession_.daemon_secret);
+  FARFENCE_TRY(rival);
+  if (*rival) {
+    return fail(
+        "this host's daemon is running already, on another state than that in {}; stop it, or remove that "
+        "directory and give this daemon its own listen",
+        places.state_dir.string());
+  }
 
   const fs::path path = places.state_dir / kHostRecordName;
   auto host = Mapping::file(path, sizeof(HostRecord));

@@ -38,6 +38,8 @@ class StateDir {
   [[nodiscard]] HostRecord& host() const { return *host_.as<HostRecord>(); }
   // The same in every incarnation, and another for each host on the machine.
   [[nodiscard]] std::string channel_name() const { return succession_.channel_name; }
+  // Of the names that any boot of this host gives. No other daemon that uses them is running.
+  [[nodiscard]] std::string channel_prefix() const { return succession_.channel_prefix; }
 
   // The daemon's last act. The directory may then be moved to another file system.
   void note_stop() const { std::atomic_ref(host().custody.inode) = 0; }

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <linux/limits.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <cstring>
 
@@ -21,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLastStartName = "last-start";
+constexpr uint64_t kLastStartFormat = 1;
 
 // Where and when a daemon started.
 struct Site {
@@ -33,9 +33,16 @@ struct Site {
   bool operator==(const Site&) const = default;
 };
 
+// A later release may add to its end. A file of any other format counts as none.
 struct LastStart {
-  Boot boot;
+  uint64_t format = kLastStartFormat;
+  uint64_t boot = 0;
+  uint64_t incarnation = 0;
+  uint64_t pid_namespace = 0;
+  Key salt{};
   Site site;
+
+  bool operator==(const LastStart&) const = default;
 };
 static_assert(offsetof(LastStart, site.state_dir) <= 512, "A disk writes only one sector whole");
 
@@ -53,16 +60,19 @@ Site site_of(const Places& places) {
           .state_dir = FixedText<PATH_MAX>::from(fs::weakly_canonical(places.state_dir).native())};
 }
 
-uint32_t home_of(const Site& site) {
-  uint32_t home = 0;
-  std::memcpy(
-      &home,
-      derive_key({}, "home", {bytes_in(site.machine), bytes_in(site.hardware), bytes_in(site.listen)}).data(),
-      sizeof home);
+// It lasts from boot to boot.
+Key host_key_of(const Key& key, const Boot& boot) {
+  return boot.salt == Key{} ? key : derive_key(key, "identity", {bytes_in(boot.salt)});
+}
+
+uint64_t home_of(const Key& host_key, const Site& site) {
+  const Key hash =
+      derive_key(host_key, "home", {bytes_in(site.machine), bytes_in(site.hardware), bytes_in(site.listen)});
+  uint64_t home = 0;
+  std::memcpy(&home, hash.data(), sizeof home);
   return home | 1;
 }
 
-// A damaged one matches no site.
 Result<std::optional<LastStart>> read_last_start(const fs::path& identity_dir) {
   const fs::path path = identity_dir / kLastStartName;
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -70,27 +80,18 @@ Result<std::optional<LastStart>> read_last_start(const fs::path& identity_dir) {
   LastStart last;
   const ssize_t size = file ? read(file.get(), &last, sizeof last) : -1;
   if (size < 0) return fail_errno("cannot read {}", path.string());
-  return size == sizeof last ? last : LastStart{};
+  return size == sizeof last && last.format == kLastStartFormat ? std::optional(last) : std::nullopt;
 }
 
-Key identity_key_of(const Key& key, const Boot& boot) {
-  return boot.salt == Key{} ? key : derive_key(key, "identity", {bytes_in(boot.salt)});
-}
-
-// Shared by the boots of one host. No user can know it before a daemon has run, and so keep the first from
-// starting.
-std::string channel_prefix(const Key& key, const Boot& boot, const Site& site) {
-  const Key secret = derive_key(identity_key_of(key, boot), "channel", {bytes_in(site.kernel_boot)});
+// No user can know it before a daemon has run, and so keep the first from starting.
+std::string channel_prefix(const Key& host_key, const Site& site) {
+  const Key secret = derive_key(host_key, "channel", {bytes_in(site.kernel_boot)});
   return fmt::format("farfence-channel-{:02x}-", fmt::join(std::span(secret).first(8), ""));
-}
-
-std::string channel_name(const Key& key, const Boot& boot, const Site& site) {
-  return fmt::format("{}{:016x}", channel_prefix(key, boot, site), boot.id);
 }
 
 // An old copy of a state would give programs old pages, and use versions again, which are nonces.
 Result<> check_is_latest(const Places& places, const Boot& boot, const LastStart& last) {
-  if (last.boot.id != boot.id) return {};
+  if (last.boot != boot.id) return {};
   const fs::path original = last.site.state_dir.view();
   const auto there = StateDir::look_into(original);
   if (std::error_code absent; there && *there && (*there)->boot.id == boot.id &&
@@ -100,33 +101,33 @@ Result<> check_is_latest(const Places& places, const Boot& boot, const LastStart
         "stopped",
         places.state_dir.string(), original.string());
   }
-  if (boot.incarnation >= last.boot.incarnation) return {};
+  if (boot.incarnation >= last.incarnation) return {};
   return fail("{} is an old copy of this host's state; end its programs, and remove it",
               places.state_dir.string());
 }
 
 // Under other numbers, the records' processes would pass for ended, or strangers for them. Even with no
-// record, a state from elsewhere would take the place of the host that still runs there.
-Result<> check_numbers(const Places& places, const FoundState& state, const std::string& channel) {
+// record, a state from elsewhere would free the pages of programs that have begun there since.
+Result<> check_numbers(const Places& places, const FoundState& state, const Succession& next) {
   if (state.kernel_boot != own_kernel_boot()) {
     return fail("the state in {} is from before a reboot, or from another machine; remove that directory",
                 places.state_dir.string());
   }
   if (state.has_records && state.boot.pid_namespace == own_pid_namespace()) return {};
-  if (!state.has_records && state.boot.home == home_of(site_of(places))) return {};
-  if (sees_into(state.boot.pid_namespace) && living_programs(channel).empty()) return {};
+  if (!state.has_records && state.boot.home == next.boot.home) return {};
+  if (sees_into(state.boot.pid_namespace) && living_programs(next.channel_name).empty()) return {};
   return fail(
       "the programs in {} were served from another pid namespace ({}) or address; start the daemon there, "
       "or remove that directory once they have ended",
       places.state_dir.string(), state.boot.pid_namespace);
 }
 
-Result<> check_no_other_programs(const Key& key, const Boot& boot, const Site& here,
+Result<> check_no_other_programs(const Succession& next, const Site& here,
                                  const std::optional<LastStart>& last) {
-  std::vector excused{channel_name(key, boot, here)};
+  std::vector excused{next.channel_name};
   // Settings can be checked beside a running daemon, which maps channels too.
   if (last) excused.push_back(fmt::format("{}/{}\n", last->site.state_dir.view(), kHostRecordName));
-  const std::vector<int> alive = living_programs(channel_prefix(key, boot, here), excused);
+  const std::vector<int> alive = living_programs(next.channel_prefix, excused);
   if (alive.empty()) return {};
   return fail("this host has {} running program(s), such as pid {}, whose page tables are not in {}; {}",
               alive.size(), alive.front(), here.state_dir.view(),
@@ -135,52 +136,37 @@ Result<> check_no_other_programs(const Key& key, const Boot& boot, const Site& h
                   : "bring its state back, or end them");
 }
 
-// Releases before 0.5.0 gave channels a name that any user can imitate. So those count only if such a release
-// was the last to start.
-Result<> check_no_earlier_releases_programs(const fs::path& identity_dir) {
-  const auto written_at = [&](std::string_view name) {
-    std::error_code absent;  // It then gives the earliest time.
-    return fs::last_write_time(identity_dir / name, absent);
-  };
-  struct stat directory{};
-  if (written_at("incarnation") <= written_at(kLastStartName) || stat(identity_dir.c_str(), &directory) != 0)
-    return {};
-  const auto alive =
-      living_programs(fmt::format("farfence-channel-{}-{} ", directory.st_dev, directory.st_ino));
-  if (alive.empty()) return {};
-  return fail(
-      "this host has {} running program(s) of an earlier release, such as pid {}; end them, or go back "
-      "to that release and its state",
-      alive.size(), alive.front());
-}
-
 // Only the count of starts may differ. That can fall behind, as it does when identity-dir is restored.
-bool is_noted_already(const Places& places, const LastStart& start) {
+bool is_noted_already(const Places& places, LastStart start) {
   const auto last = read_last_start(places.identity_dir).value_or(std::nullopt);
-  return last && last->boot.id == start.boot.id && last->boot.pid_namespace == start.boot.pid_namespace &&
-         last->site == start.site;
-}
-
-Boot new_boot(const Key& key, const std::optional<LastStart>& last) {
-  return {.id = random_value<uint64_t>() | 1,
-          .founder = public_key_of(key),
-          .salt = last ? last->boot.salt : Key{}};
-}
-
-void succeed(Boot& boot, const Boot& ended) {
-  boot.forebears = ended.forebears;
-  std::shift_right(boot.forebears.begin(), boot.forebears.end(), 1);
-  boot.forebears.front() = {ended.id, uint64_t{ended.incarnation} + 1};
+  if (last) start.incarnation = last->incarnation;
+  return last == start;
 }
 
 // Why the programs of the last start, if there are any, could not be found from here. Empty if they could.
 std::string_view why_out_of_sight(const LastStart& last, const Site& here) {
-  if (last.site.kernel_boot == here.kernel_boot && !sees_into(last.boot.pid_namespace))
+  if (last.site.kernel_boot == here.kernel_boot && !sees_into(last.pid_namespace))
     return "in a pid namespace that cannot be seen from this one";
   if (last.site.machine != here.machine) return "on a machine with another /etc/machine-id";
   if (last.site.hardware != here.hardware) return "on a machine with another product UUID";
   if (last.site.listen != here.listen) return "at another address";
   return {};
+}
+
+Succession begin_boot(const Places& places, const Key& key, const Site& here,
+                      const std::optional<LastStart>& last) {
+  Succession first{.boot = {.id = random_value<uint64_t>() | 1,
+                            .founder = public_key_of(key),
+                            .salt = last ? last->salt : Key{},
+                            .version_origin = new_version_origin()}};
+  if (const std::string_view doubt = last ? why_out_of_sight(*last, here) : ""; !doubt.empty()) {
+    first.boot.salt = random_value<Key>();
+    first.warning = fmt::format(
+        "{} was last used {}, so this is a new host. Donors keep the other's pages until it returns or is "
+        "forgotten",
+        places.identity_dir.string(), doubt);
+  }
+  return first;
 }
 
 }  // namespace
@@ -191,7 +177,7 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
   FARFENCE_TRY(read);
   const std::optional<LastStart>& last = *read;
   const Site here = site_of(places);
-  Succession next{.boot = state ? state->boot : new_boot(key, last)};
+  Succession next = state ? Succession{.boot = state->boot} : begin_boot(places, key, here, last);
   Boot& boot = next.boot;
   if (boot.founder != public_key_of(key)) {
     return fail(
@@ -202,42 +188,32 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
   if (state && last) FARFENCE_TRY(check_is_latest(places, boot, *last));
   if (state && state->copied_in_use) {
     return fail(
-        "{} is a copy made in use or after a crash, and may be out of date; go back to the original, or "
-        "end "
+        "{} is a copy made in use or after a crash, and may be out of date; go back to the original, or end "
         "its programs and remove it",
         places.state_dir.string());
   }
-  if (state) FARFENCE_TRY(check_numbers(places, *state, channel_name(key, boot, here)));
 
-  if (last && last->boot.id != boot.id && last->boot.salt == boot.salt) {
-    const std::string_view doubt = why_out_of_sight(*last, here);
-    if (doubt.empty() && !state) {
-      succeed(boot, last->boot);
-    } else if (!state) {
-      boot.salt = random_value<Key>();
-      next.warning = fmt::format(
-          "{} was last used {}, so this is a new host, with an identity of its own. Donors keep the other's "
-          "pages until it returns or is forgotten",
-          places.identity_dir.string(), doubt);
-    } else if (!doubt.empty() && last->site.kernel_boot == here.kernel_boot) {
-      return fail("this host was last started {}, with the state in {}; go back to that", doubt,
-                  last->site.state_dir.view());
-    }
-  }
-  if (!last || last->boot.id != boot.id) FARFENCE_TRY(check_no_other_programs(key, boot, here, last));
-  if (!state) FARFENCE_TRY(check_no_earlier_releases_programs(places.identity_dir));
+  const Key host_key = host_key_of(key, boot);
   boot.incarnation = next_incarnation(boot);
-  boot.home = home_of(here);
+  boot.home = home_of(host_key, here);
   boot.pid_namespace = own_pid_namespace();
-  next.channel_name = channel_name(key, boot, here);
-  next.identity_key = identity_key_of(key, boot);
+  next.identity_key = derive_key(host_key, "boot", {bytes_in(boot.id)});
+  next.daemon_secret = derive_key(host_key, "daemon", {bytes_in(here.kernel_boot)});
+  next.channel_prefix = channel_prefix(host_key, here);
+  next.channel_name = fmt::format("{}{:016x}", next.channel_prefix, boot.id);
+  if (state) FARFENCE_TRY(check_numbers(places, *state, next));
+  if (!last || last->boot != boot.id) FARFENCE_TRY(check_no_other_programs(next, here, last));
   return next;
 }
 
 // It is overwritten in place, since a full disk must not keep programs waiting. Only the first is drafted
 // under another name, so that a failure leaves none.
 Result<> note_start(const Places& places, const Boot& boot) {
-  const LastStart start{boot, site_of(places)};
+  const LastStart start{.boot = boot.id,
+                        .incarnation = boot.incarnation,
+                        .pid_namespace = boot.pid_namespace,
+                        .salt = boot.salt,
+                        .site = site_of(places)};
   const fs::path path = places.identity_dir / kLastStartName;
   const std::string draft = path.string() + (access(path.c_str(), F_OK) == 0 ? "" : ".new");
   const Fd directory(open(places.identity_dir.c_str(), O_RDONLY | O_CLOEXEC));

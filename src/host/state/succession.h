@@ -1,7 +1,8 @@
 // Whether a daemon may start from a state, and as which host.
 //
-// Donors free a host's pages when a new boot of it calls, so none begins while a program of an earlier one
-// may be alive. Where that cannot be known, the daemon becomes another host, which frees nothing.
+// A start with no state begins a new boot, which frees nothing. But it marks the last boot of the same home
+// as ended, so none begins while a program of that one may be alive. Where that cannot be known, the daemon
+// becomes another host.
 #pragma once
 
 #include <filesystem>
@@ -30,9 +31,11 @@ struct FoundState {
 
 struct Succession {
   Boot boot;
-  Key identity_key{};
-  std::string channel_name;  // The same throughout a boot, and in no other.
-  std::string warning;       // Why it is a new host, though identity-dir has been used before.
+  Key identity_key{};          // By which donors know this boot.
+  Key daemon_secret{};         // The same for every daemon of this host on this kernel.
+  std::string channel_prefix;  // Likewise.
+  std::string channel_name;    // The same throughout a boot, and in no other.
+  std::string warning;         // Why it is a new host, though identity-dir has been used before.
 };
 
 // Changes nothing. `key` is the one in identity-dir.

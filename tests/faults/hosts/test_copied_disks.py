@@ -73,7 +73,7 @@ def twin_in_place_of_host0(rig):
         rig.kill("host0")
     rig.configure("host0", identity_dir=rig.image_of("host0"), state_dir=rig.memory / "elsewhere")
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0")
-    rig.await_committed(0)
+    rig.await_problem("ENDED_BOOTS")
     yield
     rig.kill("host0")
     rig.configure("host0", identity_dir=disk, state_dir=state)
@@ -106,19 +106,19 @@ def test_a_twin_leaves_the_first_machine_its_rescues(own_network, make_cluster):
     with twin_in_place_of_host0(rig):
         rig.restart(rescuer)
         rig.await_health()
-        rig.await_committed(0)
+        rig.outlast_grace()
         assert held <= set(store.extents(rig.store(rescuer))), "a living program's rescues were freed"
     rig.start_node("donor0")
     rig.verify()
 
 
-@pytest.mark.known_bug("twin-passes-for-a-reboot", shows="a living program's copies were freed")
 def test_a_twin_that_needs_all_the_room_frees_nothing(own_network, make_cluster):
     rig = make_cluster(Machines, donors=2, donor_mib=64)
     rig.clean_recorder(size=48 * MiB)
     held = set(store.extents(rig.store("donor0")))
     with twin_in_place_of_host0(rig):
-        rig.recorder(size=48 * MiB).kill()
+        greedy = [sys.executable, "-c", "import mmap; mmap.mmap(-1, 48 << 20, flags=mmap.MAP_PRIVATE)"]
+        wait_until(lambda: "free-ended-boots" in rig.run(greedy, check=False).stderr, what="a refusal to say why")
         assert held <= set(store.extents(rig.store("donor0"))), "a living program's copies were freed"
     rig.verify()
 
@@ -145,8 +145,9 @@ def test_clones_that_first_started_at_their_images_address_free_nothing(rig):
     rig.kill("host1")
     rig.restart(*rig.donors)
     rig.start_node("host2")
-    assert rig.address("host2") in str(rig.await_problem("HOST_REFUSED")["problems"])
-    rig.kill("host2")
+    rig.await_up("host2")
+    rig.recorder(host=2).kill()
+    assert "host1" in rig.problem("HOST_DOWN") and rig.status()["ended_boot_bytes"] == 0
     rig.start_node("host1")
     rig.verify()
 
@@ -250,9 +251,7 @@ def test_a_state_and_an_identity_from_one_backup_serve_no_old_page(rig):
 
 
 @pytest.mark.parametrize("backup_is_of, patience", [
-    ("this boot", PATIENCE),
-    pytest.param("an earlier boot", 5, marks=pytest.mark.known_bug("earlier-boots-backup-strands-programs",
-                                                                   shows="it waits for ever"))])
+    ("this boot", PATIENCE), ("an earlier boot", 5)])
 def test_a_program_that_a_restored_state_lacks_is_not_left_waiting(rig, backup_is_of, patience):
     def start_program():
         if backup_is_of == "an earlier boot":

@@ -1,32 +1,19 @@
-"""No start of a host daemon frees or takes over a living program's pages, and a reboot still returns its room."""
+"""No start of a host daemon frees or takes over a living program's pages, whatever it was copied from."""
 
 import os
 import shutil
 import signal
-import struct
-import sys
 import uuid
 from pathlib import Path
 
 import pytest
 
-import store
 from local_cluster import MiB, execute, wait_until
 from rig import Rig
-from runs import next_line, start_host
+from runs import start_host
 
 MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
 PRODUCT_UUID = "/sys/class/dmi/id/product_uuid"
-# Leaves the traces of 0.4.0 in the given identity-dir, and maps what that release would call its channel.
-EARLIER_PROGRAM = """
-import mmap, os, sys
-open(f"{sys.argv[1]}/incarnation", "w").close()
-disk = os.stat(sys.argv[1])
-channel = os.memfd_create(f"farfence-channel-{disk.st_dev}-{disk.st_ino}")
-os.ftruncate(channel, 1)
-mapped = mmap.mmap(channel, 1)
-input("ready\\n")
-"""
 
 
 class Machines(Rig):
@@ -80,6 +67,16 @@ class Machines(Rig):
     def await_committed(self, committed):
         self.wait_for(lambda status: status["committed_bytes"] == committed)
 
+    def problem(self, code):
+        return str([problem for problem in self.await_problem(code)["problems"] if problem["code"] == code])
+
+    def move(self, listen):
+        """Restarts host0 in order at that address, and waits until the running donors know."""
+        self.kill("host0", signal_number=signal.SIGTERM)
+        assert start_host(self, listen=listen) is None
+        wait_until(lambda: all(listen in str(self.node(donor).get("hosts"))
+                               for donor in self.donors if donor in self.alive()))
+
 
 @pytest.fixture
 def rig(own_network, make_cluster):
@@ -120,39 +117,9 @@ def test_state_dir_changes_only_once_its_programs_have_ended(rig, disk_too):
     recorder.kill()
     rig.configure("host0", state_dir=rig.memory / "roomier")
     rig.start_node("host0")
-    rig.await_committed(0)
+    rig.await_problem("ENDED_BOOTS")
     rig.recorder()
     rig.verify()
-
-
-def test_a_daemon_does_not_start_beside_an_earlier_releases_program(rig):
-    rig.kill("host0")
-    os.utime(rig.disk("host0") / "last-start", (1, 1))
-    program = rig.spawn([sys.executable, "-c", EARLIER_PROGRAM, rig.disk("host0")])
-    assert next_line(program) == "ready"
-    rig.start_node("host0", empty=True)
-    assert f"earlier release, such as pid {program.pid}" in rig.refusal("host0")
-    program.kill()
-    program.wait()
-    assert start_host(rig) is None
-
-
-def test_each_boot_has_other_names_for_its_copies(rig):
-    """A donor of 0.4.0 takes two boots' copies of one name for one. After a reboot the uptime repeats."""
-    def names():
-        with open(rig.store("donor0"), "rb") as file:
-            records = struct.iter_unpack("40xQ8xQ", os.pread(file.fileno(), store.PAGE, store.COPY_RECORDS))
-        return {name for name, check in records if check}
-
-    doomed = rig.recorder()
-    earlier = names()
-    rig.kill("host0")
-    doomed.kill()
-    rig.start_node("host0", empty=True)
-    rig.await_committed(0)
-    rig.await_health()
-    rig.recorder()
-    assert abs(min(names() - earlier, default=min(earlier)) - min(earlier)) > 1 << 24
 
 
 def test_a_state_from_before_a_reboot_is_refused(rig):
@@ -166,9 +133,8 @@ def test_a_state_from_before_a_reboot_is_refused(rig):
 
 
 @pytest.mark.parametrize("place, has_a_program", [
-    ("machine", False), ("container", False), ("mount namespace", False),
-    pytest.param("mount namespace", True,
-                 marks=pytest.mark.known_bug("backup-twin-kills-programs", shows="the daemon started"))])
+    ("machine", False), ("container", False), ("container at its address", False), ("mount namespace", False),
+    ("mount namespace", True)])
 def test_a_hosts_backup_is_refused_in_another(rig, place, has_a_program):
     if has_a_program:
         rig.clean_recorder("earlier")
@@ -178,7 +144,7 @@ def test_a_hosts_backup_is_refused_in_another(rig, place, has_a_program):
     rig.recorder()
     twin = rig.add_host(cache="16M")
     rig.kill(twin)
-    rig.configure(twin, identity_dir=disk, state_dir=state)
+    rig.configure(twin, identity_dir=disk, state_dir=state, listen=rig.address("host0" if "address" in place else twin))
     own_pids = [] if place == "mount namespace" else ["--pid", "--fork", "--kill-child", "--mount-proc"]
     apart = ["unshare", "--mount", *own_pids, "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")]
     rig.start_under(apart + (rig.with_new(KERNEL_BOOT) if place == "machine" else []), twin)
@@ -284,27 +250,19 @@ def test_another_machine_at_the_same_address_frees_nothing(rig, other_id):
     rig.verify()
 
 
-def test_donors_refuse_a_machine_that_was_given_only_the_key(rig):
+def test_a_machine_that_was_given_only_the_key_is_a_host_of_its_own(rig):
     rig.recorder(size=64 * MiB)
     rig.kill("host0")
     rig.restart(*rig.donors)
-    clone = rig.add_host(cache="16M", identity_dir=rig.image_of("host0", only="identity.key"))
+    clone = rig.add_host(cache="16M")
     rig.kill(clone)
+    rig.configure(clone, identity_dir=rig.image_of("host0", only="identity.key"), state_dir=rig.memory / "cloned")
     rig.start_under(rig.with_new(KERNEL_BOOT), clone)
-    assert rig.address(clone) in str(rig.await_problem("HOST_REFUSED")["problems"])
-    assert "identity" in rig.logs()[clone]
-    rig.kill(clone)
-    rig.start_node("host0")
-    rig.verify()
-
-
-def test_a_refused_machine_does_not_keep_a_donor_that_it_reaches_first(rig):
-    rig.recorder()
-    clone = rig.add_host(cache="16M", identity_dir=rig.image_of("host0", only="identity.key"))
-    rig.kill(clone)
-    rig.start_under(rig.with_new(KERNEL_BOOT), clone)
-    rig.await_problem("HOST_REFUSED")
+    rig.await_up(clone)
+    rig.recorder(host=1)
+    assert "host0" in rig.problem("HOST_DOWN") and rig.status()["ended_boot_bytes"] == 0
     rig.cut(["host0"], ["donor0"])
+    rig.start_node("host0")
     rig.restart("donor0", empty=True)
     wait_until(lambda: rig.address(clone) in str(rig.node("donor0").get("hosts")))
     rig.heal()
@@ -312,48 +270,38 @@ def test_a_refused_machine_does_not_keep_a_donor_that_it_reaches_first(rig):
     rig.await_two_copies()
     rig.kill("donor1")
     rig.recorder()
-    rig.kill(clone)
     rig.verify()
 
 
 @pytest.mark.parametrize("address", ["old", "new"])
 def test_a_machine_boots_from_a_backup_that_is_older_than_its_move(rig, address):
-    """At its old address it looks just like a clone that was started there, so an operator has to decide."""
+    """It looks just like a clone, so its last boot is not taken for ended."""
     backup, identity = rig.image_of("host0"), rig.await_up("host0")
     doomed = rig.recorder(size=64 * MiB)
-    rig.kill("host0")
-    assert start_host(rig, listen="127.0.2.9:7400") is None
-    wait_until(lambda: all("127.0.2.9" in str(rig.node(donor).get("hosts")) for donor in rig.donors))
+    rig.move("127.0.2.9:7400")
     rig.kill("host0")
     doomed.kill()
     rig.configure("host0", identity_dir=backup, **({"listen": rig.address("host0")} if address == "old" else {}))
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0", empty=True)
-    if address == "old":
-        rig.await_problem("HOST_REFUSED")
-        rig.kill("host0")
-        shutil.rmtree(backup)
-        rig.start_node("host0", empty=True)
     rig.wait_for(lambda status: any(host["state"] == "up" and host["identity"] != identity for host in status["hosts"]))
     rig.recorder().do("sweep")
+    assert f"host0@{identity}" in rig.problem("HOST_DOWN")
 
 
 @pytest.mark.parametrize("starts, only", [(1, "*"), (3, "*"), (3, "identity.key")])
 def test_a_machine_boots_from_a_backup(rig, starts, only):
-    backup, identity = rig.image_of("host0", only), rig.await_up("host0")
+    backup = rig.image_of("host0", only)
     for _ in range(starts):
         rig.restart("host0", empty=True)
         rig.await_health()
-    doomed = rig.recorder()
+    doomed, identity = rig.recorder(), rig.await_up("host0")
     rig.kill("host0")
     doomed.kill()
     rig.configure("host0", identity_dir=backup)
-    # Only heartbeats pass, so the old copies must go as the host joins, before it can use their ids again.
-    rig._filter([f"{rig._between(['host0'], rig.donors)} udp dport != 7400 drop;"])
     rig.start_under(rig.with_new(KERNEL_BOOT), "host0", empty=True)
-    rig.await_committed(0)
-    rig.heal()
-    assert rig.await_up("host0") == identity
+    assert f"host0@{identity}" in rig.problem("ENDED_BOOTS")
     rig.recorder()
+    assert len(rig.status()["hosts"]) == 1
     rig.verify()
 
 
@@ -361,20 +309,31 @@ def test_a_machine_that_was_taken_for_rebooted_wakes_beside_its_successor(rig):
     """Port 0 lets two daemons run with the same setting."""
     first = rig.add_host(cache="16M", listen="127.0.2.9:0")
     wait_until(lambda: rig.logs()[first].count("is up") == 3 and "listens on" in rig.logs()[first])
+    rig.recorder(host=1)
     rig.pause(first)
+    rig.wrap("host2", rig.with_new(KERNEL_BOOT))
     second = rig.add_host(cache="16M", listen="127.0.2.9:0", identity_dir=rig.image_of(first))
     wait_until(lambda: rig.logs()[second].count("is up") == 3 and "listens on" in rig.logs()[second])
     rig.recorder(host=2, size=64 * MiB)
+    rig.await_problem("ENDED_BOOTS")
     rig.resume(first)
-    rig.await_problem("HOST_REFUSED")
-    rig.kill(first)
+    rig.verify()
+
+
+def test_after_a_crash_donors_wait_before_they_take_a_daemon_at_another_address(rig):
+    """It might be a clone of the running machine."""
+    rig.recorder()
+    rig.kill("host0")
+    assert start_host(rig, listen="127.0.2.9:7400") is None
+    assert "127.0.2.9" in rig.problem("HOST_REFUSED")
+    wait_until(lambda: all("127.0.2.9" in str(rig.node(donor).get("hosts")) for donor in rig.donors))
     rig.verify()
 
 
 @pytest.mark.parametrize("steps", [["reboot", "move"], ["move", "reboot"]], ids=" ".join)
 def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
-    """They have heard the first daemon a moment ago, and never the second."""
-    doomed = rig.recorder()
+    """They have heard the first daemon a moment ago, and never the second, so the third passes for another host."""
+    doomed, identity = rig.recorder(), rig.await_up("host0")
     rig.kill("host0")
     doomed.kill()
     rig.cut(["host0"], rig.donors)
@@ -390,43 +349,42 @@ def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
             rig.kill("host0")
     rig.recorder()
     assert "refuses this host" not in rig.logs()["host0"]
+    rig.cli("forget", "--force", f"host0@{identity}")
     rig.verify()
 
 
-@pytest.mark.parametrize("steps", ["move reboot", "reboot move", "move reboot reboot move reboot"])
-def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps):
-    doomed = rig.recorder(size=64 * MiB)
-    assert rig.node("donor2")["committed_bytes"] > 0
+@pytest.mark.parametrize("steps, problem", [("move reboot", "ENDED_BOOTS"), ("reboot move", "HOST_DOWN")])
+def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps, problem):
+    doomed, identity = rig.recorder(size=64 * MiB), rig.await_up("host0")
     rig.kill("donor2")
-    for number, step in enumerate(steps.split()):
-        starts = rig.logs()["host0"].count("listens on")
-        rig.kill("host0")
+    for step in steps.split():
         if step == "move":
-            rig.configure("host0", listen=f"{rig.ip('host0')}:{7401 + number}")
+            rig.move(f"{rig.ip('host0')}:7401")
         else:
+            rig.kill("host0")
             doomed.kill()
-        rig.start_node("host0", empty=step == "reboot")
-        wait_until(lambda: rig.logs()["host0"].count("listens on") > starts)
+            shutil.rmtree(rig.state("host0"))
+            assert start_host(rig) is None
     rig.start_node("donor2")
-    wait_until(lambda: rig.node("donor2").get("committed_bytes") == 0, what="donor2 to free the old boot's room")
+    wait_until(lambda: ":7401" in str(rig.node("donor2").get("hosts")), what="donor2 to let host0 in")
+    assert f"host0@{identity}" in rig.problem(problem)
     rig.recorder()
-    rig.verify()
+    assert "refuses this host" not in rig.logs()["host0"]
 
 
 def test_a_clone_at_the_address_that_a_host_has_left_frees_nothing(rig):
     rig.recorder(size=64 * MiB)
     image = rig.image_of("host0")
-    rig.kill("host0")
-    rig.configure("host0", listen="127.0.2.9:7400")
-    rig.start_node("host0")
-    wait_until(lambda: all("127.0.2.9" in str(rig.node(donor).get("hosts")) for donor in rig.donors))
+    rig.move("127.0.2.9:7400")
+    assert "refuses this host" not in rig.logs()["host0"]
     rig.kill("host0")
     rig.restart(*rig.donors)
     clone = rig.add_host(cache="16M")
     rig.kill(clone)
     rig.configure(clone, identity_dir=image, state_dir=rig.memory / "cloned", listen=rig.address("host0"))
     rig.start_under(rig.with_new(KERNEL_BOOT), clone)
-    wait_until(lambda: all(rig.node(donor).get("refused_hosts") for donor in rig.donors))
+    wait_until(lambda: all(rig.address("host0") in str(rig.node(donor).get("hosts")) for donor in rig.donors))
+    assert "no pages of an ended boot" in rig.cli("free-ended-boots", "--force").stdout
     rig.kill(clone)
     rig.start_node("host0")
     rig.verify()

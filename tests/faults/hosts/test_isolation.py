@@ -138,6 +138,8 @@ def test_a_host_that_takes_anothers_name_frees_none_of_its_extents(rig):
         rig.await_health()
         rig.recorder(host=1).kill()
         rig.restart("host1", empty=True)
+    rig.await_health()
+    rig.cli("free-ended-boots", "--force")
     rig.wait_for(lambda status: status["committed_bytes"] == 64 * MiB)
     rig.verify()
 

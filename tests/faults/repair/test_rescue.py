@@ -48,7 +48,7 @@ def await_rescue(rig, ended=frozenset()):
 
     No two copies need be alike: each of the host's own may have missed a write that the other has. And what the
     host freed just before it went may vanish later. If any other page does, its program's last reading shows that.
-    `ended` has the tickets of an earlier boot, which a donor may keep on its shelf.
+    `ended` has the tickets of an earlier boot, which donors keep too.
     """
     def is_safe(copies):
         if len(copies) < 2:

@@ -32,7 +32,7 @@ def test_a_process_that_dies_while_its_daemon_or_a_donor_is_away(rig):
     rig.verify()
 
 
-def test_a_host_keeps_its_extents_until_it_comes_back_rebooted(make_rig):
+def test_a_host_keeps_its_extents_until_it_has_rebooted_and_an_operator_frees_them(make_rig):
     rig = make_rig(donors=3, hosts=2)
     rig.recorder("bystander", host=1)
     doomed = rig.recorder(host=0)
@@ -42,6 +42,8 @@ def test_a_host_keeps_its_extents_until_it_comes_back_rebooted(make_rig):
     rig.outlast_grace()
     assert rig.status()["committed_bytes"] == 128 * MiB
     rig.start_node("host0", empty=True)
+    assert rig.await_problem("ENDED_BOOTS")["ended_boot_bytes"] == 32 * MiB
+    rig.cli("free-ended-boots", "--force")
     await_committed(rig, 64 * MiB)
     rig.recorder(host=0)
     rig.verify()

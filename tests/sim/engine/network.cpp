@@ -72,9 +72,8 @@ void Port::send(Address to, Traffic traffic, Bytes head, Bytes payload) {
     const Address from = network_.address_now(node_);
     network_.carry(
         from, to, false, head, payload,
-        [&receive = listener->second, node = node_, from, id = id_, traffic](const Message& message) {
-          receive({caller_id_of(node), {.session = id, .to = from}, message}, traffic);
-        });
+        [&receive = listener->second, caller = network_.caller_of(node_), from, id = id_, traffic](
+            const Message& message) { receive({caller, {.session = id, .to = from}, message}, traffic); });
   }
   if (on_sent_) on_sent_();
 }

@@ -40,6 +40,12 @@ class Network {
   [[nodiscard]] Address address_now(NodeId node) const;
   void swap_addresses(NodeId one, NodeId other);
 
+  // Each boot has its own.
+  [[nodiscard]] CallerId caller_of(NodeId node) const {
+    return {static_cast<uint8_t>(node + 1), static_cast<uint8_t>(boots_.count(node))};
+  }
+  void note_boot(NodeId node) { boots_.insert(node); }
+
   // Both ways.
   [[nodiscard]] bool connects(NodeId one, NodeId other) const;
   // One way. Cuts nest, and stay with the addresses.
@@ -60,6 +66,7 @@ class Network {
   Dice& dice_;
   std::map<Address, Listener> listeners_;
   std::map<NodeId, Address> moved_;
+  std::multiset<NodeId> boots_;
   std::map<uint64_t, Port*> ports_;
   uint64_t last_port_ = 0;
   std::multiset<std::pair<Address, Address>> cuts_;
@@ -93,7 +100,5 @@ class Port : public Sender {
   Task on_sent_;
   std::deque<Reply> replies_;
 };
-
-inline CallerId caller_id_of(NodeId node) { return {static_cast<uint8_t>(node + 1)}; }
 
 }  // namespace farfence::sim

@@ -22,7 +22,8 @@ DonorNode::Running::Running(DonorNode& node)
              .failure_domain = Name::from(std::to_string(node.plan_.domain)),
              .address = node.address(),
              .seeds = kSeeds,
-             .link_bits_per_second = 25'000'000'000},
+             .link_bits_per_second = 25'000'000'000,
+             .frees_ended_boots = node.plan_.id % 2 == 0},
             *store),
       keeper(node.stage_.schedule, node.stage_.dice, [&node] { return node.keep(); }),
       port(node.stage_.network, node.plan_.id, keeper) {
@@ -51,6 +52,22 @@ void DonorNode::start() {
 bool DonorNode::knows(const DonorNode& other) const {
   return running_ && std::ranges::count(running_->donor.report().donors, other.address(),
                                         &donor::Directory::Entry::address) != 0;
+}
+
+bool DonorNode::is_earlier_boot(const CallerId& owner) const {
+  return owner != stage_.network.caller_of(owner[0] - 1);
+}
+
+bool DonorNode::knows_an_earlier_boot() const {
+  return running_ && std::ranges::any_of(running_->store->owners(),
+                                         [&](const auto& owner) { return is_earlier_boot(owner.id); });
+}
+
+void DonorNode::forget_earlier_boots() {
+  if (!running_) return;
+  for (const donor::OwnerSummary& owner : running_->store->owners()) {
+    if (is_earlier_boot(owner.id)) running_->donor.forget_host(owner.id, stage_.now());
+  }
 }
 
 void DonorNode::hinder(Hindrance hindrance) {
@@ -154,7 +171,7 @@ template <typename Test>
 DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
   Records found;
   for (const layout::CopyRecord& record : view_.groups().front().copies) {
-    if (test(record) && record.owner == caller_id_of(host) &&
+    if (test(record) && record.owner == stage_.network.caller_of(host) &&
         record.check == layout::check_of(record, record.body(), record.tenancy())) {
       found.push_back(&record);
     }

@@ -31,12 +31,14 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] donor::Store* store() const { return running_ ? running_->store.get() : nullptr; }
 
   [[nodiscard]] bool knows(const DonorNode& other) const;
+  [[nodiscard]] bool knows_an_earlier_boot() const;
 
   void start();
   void kill() { running_.reset(); }
   void forget(const DonorNode& dead) {
     if (running_) running_->donor.forget_donor(dead.address());
   }
+  void forget_earlier_boots();  // As an operator would. Half of the donors also do it unasked.
   Instant paused_until{};
 
   // Faults that leave its heartbeats answered. The transport mends a path that drops large packets, so here
@@ -69,6 +71,7 @@ class DonorNode final : private donor::Responder {
     Port port;
   };
 
+  [[nodiscard]] bool is_earlier_boot(const CallerId& owner) const;
   void arrive(const net::Request& request, Traffic traffic);
   void receive_at(Instant when, const net::Request& request, Traffic traffic);
   void receive(const net::Request& request, Traffic traffic);

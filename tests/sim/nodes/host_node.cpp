@@ -24,7 +24,8 @@ void HostNode::reboot() {
   kill_daemon();
   state_.processes.clear();
   state_.record_file = Mapping::zeroed(sizeof(host::HostRecord));
-  state_.record_file.as<host::HostRecord>()->boot.id = state_.incarnation + 1;
+  state_.record_file.as<host::HostRecord>()->boot.home = state_.id + 1;
+  stage_.network.note_boot(state_.id);
   start_daemon();
 }
 

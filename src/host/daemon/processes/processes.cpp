@@ -103,7 +103,7 @@ void Processes::premake() {
   links_.refill();
 }
 
-void Processes::tend(int stop) {
+void Processes::tend(const std::function<void()>& meanwhile) {
   const auto start = [](Tender& tender, Precedence precedence) {
     return std::jthread([&tender, precedence](const std::stop_token& stopped) {
       begin_thread("tender");
@@ -113,9 +113,7 @@ void Processes::tend(int stop) {
   };
   const std::array threads{start(services_tender_, Precedence::serves_waiters_soon),
                            start(batch_tender_, Precedence::ordinary)};
-  for (pollfd signal{.fd = stop, .events = POLLIN}; poll(&signal, 1, -1) <= 0;) {
-  }
-  finish_forks();
+  meanwhile();
 }
 
 bool Processes::has_ends_to_tend() const {

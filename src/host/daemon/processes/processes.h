@@ -39,8 +39,8 @@ class Processes final : private Nursery {
   // Makes what the next processes will need. For a thread that nobody waits for.
   void premake();
 
-  // Starts children and ends partitions, until `stop` is readable.
-  void tend(int stop);
+  // Starts children and ends partitions, until `meanwhile` returns.
+  void tend(const std::function<void()>& meanwhile);
   // Before the daemon ends, and while it still tends. Lets no further fork begin, and gives those under way a
   // second to return. A child that it left half made would have to end, which its parent can notice.
   void finish_forks();

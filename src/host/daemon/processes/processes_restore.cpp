@@ -63,7 +63,7 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
       return process->origin().replicas->record.client.evictor_inode == evictor_inode;
     });
   };
-  evictor_search_ = std::jthread(kill_processes_without_evictor, state_.channel_name(), serves);
+  evictor_search_ = std::jthread(kill_processes_without_evictor, state_.channel_prefix(), serves);
   return {};
 }
 

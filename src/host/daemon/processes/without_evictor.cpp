@@ -29,12 +29,12 @@ std::optional<fs::path> thread_with_arena(int pid) {
 
 // The lines of `maps` or `smaps` that name a channel. With `own_only`, which needs `smaps`, they leave out
 // one that was inherited, as by a fork during another thread's attach.
-std::vector<std::string> channel_mappings(const fs::path& table, std::string_view name, bool own_only) {
-  const std::string ending = fmt::format(" /memfd:{} (deleted)", name);
+std::vector<std::string> channel_mappings(const fs::path& table, std::string_view prefix, bool own_only) {
+  const std::string name = fmt::format(" /memfd:{}", prefix);
   std::vector<std::string> found;
   std::ifstream lines(table);
   for (std::string line; std::getline(lines, line);) {
-    if (!line.ends_with(ending)) continue;
+    if (line.find(name) == std::string::npos) continue;
     std::string flags;
     while (own_only && !flags.starts_with("VmFlags:") && std::getline(lines, flags)) {
     }
@@ -74,23 +74,23 @@ bool waits_for_a_page(const fs::path& thread) {
 
 // The evictor's own process may be in exec, which ends that thread first. Since a failed attach unmaps its
 // channel before its thread ends, the mapping is confirmed last.
-bool is_orphan(int pid, std::string_view channel_name, const ServesEvictor& serves) {
+bool is_orphan(int pid, std::string_view channel_prefix, const ServesEvictor& serves) {
   const std::optional<fs::path> thread = thread_with_arena(pid);
   if (!thread) return false;
   return std::ranges::any_of(
-      channel_mappings(*thread / "maps", channel_name, false), [&](const auto& mapping) {
+      channel_mappings(*thread / "maps", channel_prefix, false), [&](const auto& mapping) {
         const channel::Members members = read_members(*thread, mapping);
         const Evictor evictor = evictor_of(members, serves);
         if (evictor == Evictor::may_serve) return false;
         return (evictor == Evictor::unrecorded || pid != members.pid || waits_for_a_page(*thread)) &&
-               std::ranges::count(channel_mappings(*thread / "smaps", channel_name, true), mapping) != 0;
+               std::ranges::count(channel_mappings(*thread / "smaps", channel_prefix, true), mapping) != 0;
       });
 }
 
 }  // namespace
 
-void kill_processes_without_evictor(std::string_view channel_name, const ServesEvictor& serves) {
-  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_name, serves); };
+void kill_processes_without_evictor(std::string_view channel_prefix, const ServesEvictor& serves) {
+  const auto is_unserved = [&](int pid) { return is_orphan(pid, channel_prefix, serves); };
   std::vector<int> orphans;
   std::ranges::copy_if(all_process_ids(), std::back_inserter(orphans), is_unserved);
   if (orphans.empty()) return;

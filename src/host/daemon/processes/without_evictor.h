@@ -11,8 +11,8 @@ namespace farfence::host {
 
 using ServesEvictor = std::function<bool(uint64_t inode)>;
 
-// For a daemon that has just started. Kills each process whose address space has a channel of this name, and
+// For a daemon that has just started. Kills each process whose address space has a channel named so, and
 // whose evictor was enrolled, but has ended or is not served. It takes a second if there are any.
-void kill_processes_without_evictor(std::string_view channel_name, const ServesEvictor& serves);
+void kill_processes_without_evictor(std::string_view channel_prefix, const ServesEvictor& serves);
 
 }  // namespace farfence::host
