@@ -1,13 +1,19 @@
-# Near `vm.max_map_count`, a refused `mremap` can unmap its destination (open)
+# Near `vm.max_map_count`, a refused `mremap` unmapped its destination
 
 **Found by** a model, reading its fix of [refused moves](refused-mremap-destroys-its-destination.md). Another confirmed it.
 
-**How it shows.** A process is a few mappings below the limit. It moves a local mapping over the middle of locked far memory. The call fails, and the destination is unmapped. By reading, the program is stopped instead if the source had to move first.
+**How it showed.** A process was a few mappings below the limit. It moved a local mapping over the middle of locked far memory, or a far one over far memory with another protection. The call failed, and the destination had changed.
+So it had after a move of several local mappings with `MREMAP_DONTUNMAP`, under `RLIMIT_AS`.
 
-Without the lock it did not show on Linux 7.3, even with `MREMAP_DONTUNMAP`: every refusal came in time. Linux 6.12 was not tried.
+**Cause.** A move takes several steps. Each may split a mapping, and the kernel refused a late one.
 
-**Cause.** The kernel is asked first, but giving up the far pages then splits their mapping, so it refuses the last move.
+**Fix.** A move first makes 12 spare mappings, by splitting pages of the library's own, and is refused if it cannot. A local move keeps them until its last step. One that leaves several mappings behind first tries their size.
 
-**Why it is open.** Saving the destination first would copy every range that a mapping is moved over. That was not tried.
+Saving the destination would copy every range that a file is mapped over. Counting the lines of `/proc/self/maps` is slow, and needs `/proc`.
 
-**Test.** `RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination`, an expected failure.
+**Cost.** Seven system calls for each move, and for each file that is mapped over far memory. Moving one page to and fro took 163-214 µs, against 107-190 before, in four runs each on a machine with a load of 54.
+A move is refused a few mappings sooner than in Linux.
+
+**Limit.** Other threads can use up the spare mappings in mid-call, by local mappings of their own. The destination is then unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
+
+**Tests.** `RefusedMremap.*`. Linux 6.12 was read, not run.

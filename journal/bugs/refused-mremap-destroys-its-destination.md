@@ -11,8 +11,7 @@
 - A local mapping is resized where the kernel likes, and only then moved over the far pages.
 - `RLIMIT_DATA` and `RLIMIT_MEMLOCK` are tried on free pages of the arena. That serves a fixed `mmap` too.
 
-The last move can still fail, as [at `vm.max_map_count`](mremap-at-the-limit-on-mappings.md). The destination is then unmapped, and the program is stopped if the source has moved already.
-Saving the destination first would cure that, but would copy every range that a file is mapped over.
+The last move could still fail, as [at `vm.max_map_count`](mremap-at-the-limit-on-mappings.md). That entry has the cure.
 
 **Cost.** One more system call for a local mapping over far memory, and two for a writable one over contents that are not writable.
 

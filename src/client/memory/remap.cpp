@@ -1,6 +1,7 @@
 // mremap.
 #include "client/memory/memory_calls.h"
 #include "client/memory/mover.h"
+#include "client/memory/spare_mappings.h"
 
 namespace farfence::client {
 namespace {
@@ -92,7 +93,7 @@ long MemoryCalls::move_each_mapping(PageRange from, uintptr_t to, int flags) {
 
 long MemoryCalls::remap_foreign(const Span& from, const Span& to, int flags) {
   // The whole destination is given up, so the source must have no gap, which Linux would skip.
-  if (sys(SYS_msync, from.address, std::min(from.bytes, to.bytes), MS_ASYNC) == -ENOMEM) return -EFAULT;
+  if (sys(SYS_msync, from.address, std::min(from.bytes, to.bytes), MS_ASYNC) < 0) return -EFAULT;
   if ((flags & MREMAP_FIXED) != 0) return move_local_mapping(from, to, flags);
   // To the kernel the pages above are taken, so it moves the mapping out of the arena or refuses.
   return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, 0);
@@ -120,6 +121,7 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
     destination = span_of(PageRange{room->first, count});
   }
 
+  if (!SpareMappings().held()) return -ENOMEM;
   const bool has_contents =
       arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });
   const long result =

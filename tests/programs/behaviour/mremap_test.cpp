@@ -281,26 +281,52 @@ TEST(RefusedMremap, OfALocalRangeWithAGapKeepsBothRanges) {
   expect_paged(target, 2);
 }
 
-TEST(RefusedMremap, AtTheLimitOnMappingsKeepsTheDestination) {
-  if (!runs_far()) return;
+// Takes every mapping that the process may have, and gives them back one by one until the move succeeds.
+void expect_refusals_at_the_limit_to_change_nothing(Bytes source, Bytes target) {
   constexpr size_t kMostMappings = size_t{1} << 16;
-  const Bytes block = map_filled(3 * kPage, 2);
-  must(mlock(block.data(), block.size()));  // Giving up its middle then takes two more mappings.
-  const Bytes target = pages(block, 1);
-  const Bytes local = map(kPage, kReadWrite, MAP_32BIT);
-  void* const file = mmap(nullptr, kMostMappings * kPage, PROT_NONE, MAP_PRIVATE, file_holding(local), 0);
+  fill(source, 1);
+  void* const file = mmap(nullptr, kMostMappings * kPage, PROT_NONE, MAP_PRIVATE, file_holding(source), 0);
   ASSERT_NE(file, MAP_FAILED);
   const auto spare = [&](size_t page) { return static_cast<char*>(file) + (page * kPage); };
   for (size_t page = 1; page < kMostMappings; page += 2) {
     if (mprotect(spare(page), kPage, PROT_READ) != 0) break;
   }
   bool kept = true;
-  for (size_t page = 0; kept && move_over(local, target) == MAP_FAILED; ++page) {
-    kept = msync(target.data(), kPage, MS_ASYNC) == 0;
+  for (size_t page = 0; kept && move_over(source, target) == MAP_FAILED; ++page) {
+    kept = msync(target.data(), kPage, MS_ASYNC) == 0 && mismatch(target, 2).empty() &&
+           mismatch(source, 1).empty();
     must(munmap(spare(page), kPage));
   }
   must(munmap(file, kMostMappings * kPage));
-  EXPECT_TRUE(kept) << "the destination is unmapped";
+  ASSERT_TRUE(kept) << "a refused move has changed its source or its destination";
+  EXPECT_HOLDS(target, 1, source.data());
+}
+
+TEST(RefusedMremap, AtTheLimitOnMappingsKeepsTheDestination) {
+  if (!runs_far()) return;
+  const Bytes block = map_filled(3 * kPage, 2);
+  must(mlock(block.data(), block.size()));  // Giving up its middle then takes two more mappings.
+  expect_refusals_at_the_limit_to_change_nothing(map(kPage, kReadWrite, MAP_32BIT), pages(block, 1));
+}
+
+TEST(RefusedMremap, OfFarPagesAtThatLimitKeepsTheDestination) {
+  if (!runs_far()) return;
+  const Bytes block = map_filled(3 * kPage, 2);
+  protect(block, PROT_READ);
+  expect_refusals_at_the_limit_to_change_nothing(pages(map_filled(3 * kPage, 1), 1), pages(block, 1));
+}
+
+TEST(RefusedMremap, ThatWouldLeaveSeveralMappingsBehindKeepsTheDestination) {
+  if (!runs_far()) return;
+  const Bytes target = map_filled(3 * kPage, 2);
+  const Bytes local = map(target.size(), kReadWrite, MAP_32BIT);
+  fill(local, 1);
+  protect(pages(local, 1), PROT_READ);
+  const auto move = [&] { return move_over(local, target, MREMAP_DONTUNMAP); };
+  EXPECT_EQ(error_under_limit(RLIMIT_AS, status_bytes("VmSize:") - kMiB, move), ENOMEM);
+  ASSERT_EQ(msync(target.data(), target.size(), MS_ASYNC), 0) << "the destination is unmapped";
+  EXPECT_HOLDS(local, 1);
+  expect_paged(target, 2);
 }
 
 // As a loader does: into addresses that it has reserved.

@@ -20,9 +20,9 @@ MAX_MAP_COUNT = int(Path("/proc/sys/vm/max_map_count").read_text())
 KNOWN_BUGS = {
     "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
         "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True),
-    "RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination": [
-        pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised"),
-        pytest.mark.known_bug("mremap-at-the-limit-on-mappings", shows="the destination is unmapped")],
+    **dict.fromkeys(["RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination",
+                     "RefusedMremap.OfFarPagesAtThatLimitKeepsTheDestination"],
+                    pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised")),
 }
 
 
