@@ -43,6 +43,7 @@ farfence_error obtain(size_t bytes, int protection, void** address) {
   if (bytes == 0 || address == nullptr) return FARFENCE_ERROR_INVALID;
   if (bytes > kArenaBytes) return FARFENCE_ERROR_ADDRESS_SPACE;
   std::unique_lock lock(attachment->host.mutex);
+  stop_if_mapped_over(attachment->arena);
   const std::optional<PageRange> pages = attachment->arena.regions().find_free(pages_for(bytes));
   if (!pages) return FARFENCE_ERROR_ADDRESS_SPACE;
   if (const farfence_error error = attachment->arena.map(*pages, protection)) return error;
@@ -117,8 +118,10 @@ farfence_error farfence_reserve(size_t bytes, void** address) { return obtain(by
 farfence_error farfence_allocate(size_t bytes, void** address) { return obtain(bytes, kReadWrite, address); }
 
 farfence_error farfence_commit(void* address, size_t bytes) {
-  return change_range(address, bytes,
-                      [](Arena& arena, PageRange pages) { return arena.protect(pages, kReadWrite); });
+  return change_range(address, bytes, [](Arena& arena, PageRange pages) {
+    stop_if_mapped_over(arena);
+    return arena.protect(pages, kReadWrite);
+  });
 }
 
 farfence_error farfence_discard(void* address, size_t bytes) {

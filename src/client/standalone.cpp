@@ -13,6 +13,8 @@ namespace {
 // only where the arena was and how much of it was used.
 constinit Attachment* latest = nullptr;
 
+uintptr_t page_below(const Arena& arena) { return arena.address_of(0) - kPageBytes; }
+
 // The child's arena lies where its parent's did, but never gives out an address that the parent may have.
 // So an inherited pointer cannot come to point at new memory.
 MaybeFailure make_arena() {
@@ -22,7 +24,9 @@ MaybeFailure make_arena() {
   latest->host.evictor.expect_unlisted_descriptors();  // The library sees no ring or table being made.
   if (auto failure = latest->arena.claim_addresses(past)) return failure;
   sys(SYS_madvise, latest->arena.address_of(0), kArenaBytes, MADV_DONTFORK);  // Even if attaching fails.
-  return std::nullopt;
+  const long below =
+      sys_mmap(page_below(latest->arena), kPageBytes, PROT_READ, kAnonymous | MAP_FIXED_NOREPLACE);
+  return below == -EEXIST ? std::nullopt : failure_if_negative("map the page below far memory", below);
 }
 
 // That of a copy of the library whose symbols are hidden from this one.
@@ -69,6 +73,11 @@ extern "C" {
 MaybeFailure have_children_start_unattached() {
   const long result = sys(SYS_madvise, &farfence_process_5, sizeof farfence_process_5, MADV_WIPEONFORK);
   return failure_if_negative("keep the attachment from children", result);
+}
+
+void stop_if_mapped_over(const Arena& arena) {
+  if (farfence_process_5.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
+    stop_program({"the program has put a fixed mapping over its far memory"});
 }
 
 MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_5(invitation); }

@@ -32,7 +32,6 @@ MaybeFailure Arena::claim_addresses(Past parents) {
   return std::nullopt;
 }
 
-// The child has inherited the sealed page below the arena.
 MaybeFailure Arena::take_place_of(Past parents) {
   const long result = sys_mmap(parents.base, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
   if (result < 0) return kernel_failure("reserve the addresses of the parent's far memory", result);
@@ -47,13 +46,8 @@ MaybeFailure Arena::take_random_place() {
   sys(SYS_getrandom, &random, sizeof random, 0);
   constexpr uintptr_t kPlaces = (kWindowBytes - kWindowMarginBytes - kArenaBytes) / kExtentBytes;
   const uintptr_t address = kWindowAddress + kWindowMarginBytes + (random % kPlaces * kExtentBytes);
-  const long fence =
-      sys_mmap(address - kPageBytes, kPageBytes + kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
-  if (fence < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", fence);
-  if (const long result = sys(kernel::kSysMseal, fence, kPageBytes, 0); result < 0) {
-    sys(SYS_munmap, fence, kPageBytes + kArenaBytes);
-    return kernel_failure("seal the page below far memory with mseal", result);
-  }
+  const long result = sys_mmap(address, kArenaBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+  if (result < 0) return kernel_failure("reserve 256 GiB of addresses (is `ulimit -v` set?)", result);
   base_ = address;
   return std::nullopt;
 }
@@ -334,11 +328,20 @@ long Arena::set_inherited(bool inherited) {
 void Arena::settle_in_child() {
   set_locked(kWholeArena, false);
   regions_.for_each(kWholeArena, [&](const Region& region) {
+    if (!region.usage.backed && !region.usage.is_foreign()) drop_inherited_poison(region);
     if (region.usage.kept_from_child) return unmap(region.pages);
     if (region.usage.is_foreign()) return set_bits(host_.evictor.channel().foreign, region.pages, true);
     if (region.usage.wiped_in_child) discard(region.pages);
     if (is_writable(region.usage)) mark_writable(region.pages, true);
   });
+}
+
+// A late fault may have had the daemon poison a page that is not in use. The kernel copies that mark to a
+// child, whose books do not have it. Where the arena's own poison must stay, all goes at the next use.
+void Arena::drop_inherited_poison(const Region& region) const {
+  if (has_poison_ && region.usage.is_free()) return;
+  if (const long result = on_pages(SYS_madvise, region.pages, MADV_DONTNEED); result < 0)
+    stop_program({"cannot empty unused far memory: ", cause_of(result)});
 }
 
 // Forgets what the pages held, and records their new usage. The caller holds them, and sets their

@@ -5,7 +5,6 @@
 // - The daemon knows of no foreign page, and cannot install one.
 // - Other threads see a call as one step, since their faults are held until it ends.
 // - Far and free pages stay out of children, except during a fork that the daemon has been told of.
-// - The page below is sealed, as a fence: the kernel refuses a mapping that would reach in from there.
 #pragma once
 
 #include "client/memory/commitment.h"
@@ -33,9 +32,8 @@ class Arena {
   MaybeFailure claim_addresses(Past parents = {});
   MaybeFailure serve_faults();
 
-  // These five need no mutex.
+  // These four need no mutex.
   [[nodiscard]] uintptr_t address_of(Page page) const { return base_ + bytes_of(page); }
-  [[nodiscard]] uintptr_t fence() const { return base_ - kPageBytes; }
   // kArenaPages or more for an address outside.
   [[nodiscard]] uint64_t page_of(uintptr_t address) const { return (address - base_) / kPageBytes; }
   [[nodiscard]] bool holds(uintptr_t address) const { return page_of(address) < kArenaPages; }
@@ -117,6 +115,7 @@ class Arena {
   MaybeFailure take_place_of(Past parents);
   [[nodiscard]] bool kernel_would_open(PageRange pages) const;
   void poison(PageRange pages);
+  void drop_inherited_poison(const Region& region) const;
   void replace(PageRange pages, Usage usage);
   void stop_filling(PageRange pages);
   [[nodiscard]] long map_replacement(PageRange pages, int protection) const;

@@ -1,6 +1,7 @@
 #include "client/memory/memory_calls.h"
 
 #include "client/evictor/staying_pages.h"
+#include "client/memory/spare_mappings.h"
 
 namespace farfence::client {
 namespace {
@@ -28,6 +29,13 @@ uint32_t count_unlocked(const RegionMap& regions, PageRange pages) {
 long lock_in_kernel(const Arena& arena, PageRange pages, int flags) {
   const MappingChange change(pages);
   return arena.on_pages(SYS_mlock2, pages, flags);
+}
+
+// Those on addresses and on data.
+bool limits_allow_more(size_t bytes) {
+  const long trial = map_local(bytes);
+  if (trial >= 0) sys(SYS_munmap, trial, bytes);
+  return trial >= 0;
 }
 
 }  // namespace
@@ -60,9 +68,8 @@ long MemoryCalls::for_each_part(const Span& span, Serve serve, Forward forward, 
     if (const long outcome = step(); outcome < 0) result = outcome;
   };
   const Span inside = span_of(span.inside);
-  if (span.address < arena_.fence())
-    attempt([&] { return forward(span_of(span.address, arena_.fence() - span.address)); });
-  if (span.address <= arena_.fence()) attempt([] { return -ENOMEM; });
+  if (span.address < inside.address)
+    attempt([&] { return forward(span_of(span.address, inside.address - span.address)); });
   arena_.regions().for_each(span.inside, [&](const Region& region) {
     attempt([&]() -> long {
       if (region.usage.is_free()) return -ENOMEM;
@@ -119,14 +126,18 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
   if (to.outside()) return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
   const Hold hold = arena_.hold_access(to.inside);
+  std::optional<SpareMappings> spare(std::in_place);
+  if (!spare->held()) return -ENOMEM;
   long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, to.address);
   if (resized == -EFAULT && (flags & MREMAP_DONTUNMAP) != 0) {
-    resized = static_cast<long>(from.address);  // Several mappings, which only a fixed move can take.
+    // Several mappings, which only a fixed move can take. It adds their size to the process's.
+    resized = limits_allow_more(to.bytes) ? static_cast<long>(from.address) : -ENOMEM;
   } else {
     flags &= ~MREMAP_DONTUNMAP;
   }
   if (resized < 0) return resized;
   arena_.cede(to.inside);
+  spare.reset();
   const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, flags, to.address);
   if (result >= 0) return result;
   if (static_cast<uintptr_t>(resized) != from.address)
@@ -139,9 +150,9 @@ long MemoryCalls::munmap(uintptr_t address, size_t bytes) {
   const Span span = span_of(address, bytes);
   if (span.outside()) return sys(SYS_munmap, address, bytes);
   if (const long result = unmap_inside(span.inside); result < 0) return result;
-  const uintptr_t arena_end = arena_.address_of(kArenaPages);
-  if (address < arena_.fence()) sys(SYS_munmap, address, arena_.fence() - address);
-  if (span.end() > arena_end) sys(SYS_munmap, arena_end, span.end() - arena_end);
+  const Span inside = span_of(span.inside);
+  if (address < inside.address) sys(SYS_munmap, address, inside.address - address);
+  if (span.end() > inside.end()) sys(SYS_munmap, inside.end(), span.end() - inside.end());
   return 0;
 }
 

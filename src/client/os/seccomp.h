@@ -35,6 +35,7 @@ constexpr Test differs(uint32_t offset, uint32_t value, uint32_t mask = ~0U) {
   return {offset, mask, BPF_JEQ, value, false};
 }
 constexpr Test at_most(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGT, value, false}; }
+constexpr Test at_least(uint32_t offset, uint32_t value) { return {offset, ~0U, BPF_JGE, value, true}; }
 constexpr Test sum_at_least(uint32_t offset, uint32_t other_offset, uint32_t value) {
   return {offset, ~0U, BPF_JGE, value, true, other_offset, BPF_ADD};
 }

@@ -24,6 +24,10 @@ constexpr uint32_t kLegacyLayoutBits = upper(~(kLegacyLayoutBytes - 1));
 constexpr Test in_window(int argument) {
   return equals(upper_half(argument), upper(kWindowAddress), upper(~(kWindowBytes - 1)));
 }
+constexpr Test not_above_window(int argument) { return at_most(upper_half(argument), upper(kWindowAddress)); }
+constexpr Test reaches_window(int address, int length) {
+  return sum_at_least(upper_half(address), upper_half(length), upper(kWindowAddress));
+}
 constexpr Test has_flag(int argument, uint32_t flag) { return equals(lower_half(argument), flag, flag); }
 constexpr Test unmarked(int argument = 5) { return differs(upper_half(argument), kOwnCallMark); }
 
@@ -56,12 +60,21 @@ void guard_range_calls(SeccompProgram& filter, uint32_t action, Test first, Test
 }
 
 // A sanitizer in a program with no handler maps across the window, and gives this advice, which every arena
-// has taken already. Such a mapping fails at an arena's fence.
+// has taken already.
 void guard_window_from_below(SeccompProgram& filter, uint32_t action) {
   for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTDUMP})
     filter.add(SYS_madvise, SECCOMP_RET_ALLOW, {equals(lower_half(2), advice)});
-  guard_range_calls(filter, action, at_most(upper_half(0), upper(kWindowAddress)),
-                    sum_at_least(upper_half(0), upper_half(1), upper(kWindowAddress)));
+  guard_range_calls(filter, action, not_above_window(0), reaches_window(0, 1));
+  // Never a trap, since a sanitizer starts before the handler.
+  filter.add(SYS_mmap, failing_with(EPERM),
+             {has_flag(3, MAP_FIXED), not_above_window(0), reaches_window(0, 1), unmarked(4)});
+  filter.add(SYS_mremap, action,
+             {has_flag(3, MREMAP_FIXED), not_above_window(4), reaches_window(4, 2), unmarked()});
+  // A filter cannot read a segment's size. Executables and their break lie further down than this.
+  constexpr uintptr_t kLargestSegment = uintptr_t{16} << 40;
+  filter.add(SYS_shmat, failing_with(EINVAL),
+             {has_flag(2, SHM_REMAP), not_above_window(1),
+              at_least(upper_half(1), upper(kWindowAddress - kLargestSegment))});
 }
 
 // These rules come first, since futex is the call that programs make most.
@@ -197,6 +210,9 @@ MaybeFailure filter_library() {
   for (const int question : {SYS_mincore, SYS_msync}) filter.add(question, SECCOMP_RET_ALLOW, {});
   answer_count(filter);
   answer(filter, Probe::library);
+  // The thread and memory sanitizers shut off the addresses that they do not use. See stop_if_mapped_over.
+  filter.add(SYS_mmap, SECCOMP_RET_ALLOW,
+             {equals(lower_half(2), PROT_NONE), at_most(upper_half(0), upper(kWindowAddress) - 1)});
   guard_window(filter, failing_with(EPERM));
   return install_for_process(filter);
 }

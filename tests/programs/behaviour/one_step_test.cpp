@@ -11,6 +11,7 @@
 #include <csignal>
 #include <random>
 
+#include "client/os/kernel.h"
 #include "support/paged.h"
 
 namespace behaviour {
@@ -204,6 +205,31 @@ TEST_P(OneStep, AccessDuringMunmapLeavesNothingBehind) {
         ASSERT_HOLDS(block.subspan(offset, kPage), kZeros);
     });
   }
+}
+
+// A late fault on a freed page can have it poisoned. Here it is opened behind farfence's back for a real one.
+TEST(LateFault, LeavesNoPoisonForAChild) {
+  if (!runs_far()) return;
+  const Bytes block = map_apart(32 * kMiB);
+  const Bytes freed = pages(block, page_count(block) / 4);
+  const Bytes reserved = pages(block, page_count(block) / 4 * 3);
+  map_over(block, PROT_NONE);
+  unmap(freed);
+  for (const Bytes page : {freed, reserved}) {
+    uint64_t word = 0;
+    const iovec here{&word, sizeof word};
+    const iovec there{page.data(), sizeof word};
+    must(farfence::client::sys(SYS_mprotect, page.data(), kPage, PROT_READ));
+    EXPECT_FAILS(process_vm_readv(getpid(), &here, 1, &there, 1, 0), EFAULT);
+    must(farfence::client::sys(SYS_mprotect, page.data(), kPage, PROT_NONE));
+  }
+  const auto use_both = [&] {
+    map_over(freed);
+    protect(reserved, kReadWrite);
+    for (const Bytes page : {freed, reserved}) EXPECT_HOLDS(page, kZeros);
+  };
+  EXPECT_TRUE(succeeds(start_child(use_both)));
+  use_both();
 }
 
 TEST(WriteBarrier, PagesThatWereBeingWrittenStillLeave) {

@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 
 #include <csignal>
 #include <cstring>
@@ -77,6 +78,40 @@ TEST_F(Alone, OtherMemoryCallsFailAndChangeNothing) {
   EXPECT_EQ(inline_call(SYS_mremap, start, kLimit, 2 * kLimit, MREMAP_MAYMOVE), -EPERM);
   EXPECT_EQ(inline_call(SYS_mmap, start, kLimit, PROT_READ, behaviour::kAnonymous | MAP_FIXED, -1), -EPERM);
   EXPECT_TRUE(holds(words(region), 1));
+}
+
+TEST_F(Alone, NothingAccessibleIsMappedOverItFromBelow) {
+  constexpr size_t kReach = size_t{1} << 40;
+  const Region region = filled_region(1);
+  const std::byte* start = region.data() + region.size() - kReach;
+  EXPECT_EQ(inline_call(SYS_mmap, start, kReach, PROT_READ, client::kAnonymous | MAP_FIXED, -1), -EPERM);
+  const long local = client::sys_mmap(0, kPage, PROT_NONE, client::kAnonymous);
+  EXPECT_EQ(inline_call(SYS_mremap, local, kPage, kReach, MREMAP_MAYMOVE | MREMAP_FIXED, start), -EPERM);
+  const int segment = shmget(IPC_PRIVATE, kReach, SHM_NORESERVE | 0600);
+  ASSERT_GE(segment, 0);
+  EXPECT_EQ(inline_call(SYS_shmat, segment, start, SHM_REMAP), -EINVAL);
+  shmctl(segment, IPC_RMID, nullptr);
+  EXPECT_TRUE(holds(words(region), 1));
+}
+
+// The mapping is one that the thread sanitizer makes as it starts.
+TEST_F(Alone, AnInaccessibleMappingFromBelowSucceedsButNoPageOpensAfterIt) {
+  const auto cover = [] {
+    constexpr long kStart = 0x62L << 40;
+    return inline_call(SYS_mmap, kStart, 0x19L << 40, PROT_NONE, client::kAnonymous | MAP_FIXED, -1) ==
+           kStart;
+  };
+  EXPECT_EQ(status_of(start_child(cover)), 0);
+  for (const bool anew : {true, false}) {
+    const int signal = signal_that_ends([&] {
+      void* block = nullptr;
+      if (farfence_attach(nullptr) != FARFENCE_OK || farfence_reserve(kPage, &block) != FARFENCE_OK ||
+          !cover())
+        return false;
+      return (anew ? farfence_allocate(kPage, &block) : farfence_commit(block, kPage)) == FARFENCE_OK;
+    });
+    EXPECT_EQ(signal, SIGKILL);
+  }
 }
 
 TEST_F(Alone, NoThreadStartsOnAFarStack) {
