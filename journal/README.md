@@ -60,6 +60,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [interposition](interposition.md) | Memory becomes far by detours in libc, not by a new allocator |
 | [glibc-sites](glibc-sites.md) | How every place that makes a diverted call is found |
+| [foreign-filters](foreign-filters.md) | Paging needs one call beyond systemd's usual list, and tries its calls at the start |
 | [unseen-calls](unseen-calls.md) | Every route to a discard is trapped or refused |
 | [sigsys](sigsys.md) | Calls that the filter cannot attribute |
 | [static-children](static-children.md) | The filter is inert for static programs, and how scripts will run |

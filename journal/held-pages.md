@@ -80,7 +80,35 @@ which may not call `kcmp`, and made such a table inline or before it attached. A
 `tests/guest/test_direct_reads.py` cuts the server off during a direct read, and sweeps the cache meanwhile. On Debian's 6.12.124 under QEMU, with the `mbind` test taken out, the read reported success and
 its data was lost, both with the mount in sight and in another namespace. With the test, both reads were right.
 
+## From known harm to known safety
+
+The signs named what we knew to be harmful, so [any other driver](bugs/unknown-holder-loses-its-pages.md) lost its reads. The test is now skipped only where all the code in the kernel is accounted for.
+
+Code from outside the kernel's source shows in `/proc/sys/kernel/tainted`, and turns the test on. For the kernel's own we searched Debian's 6.12.124 for every caller of `get_user_pages` and its variants,
+`iov_iter_get_pages2` and `iov_iter_get_pages_alloc2` that x86-64 can build. Repeat that search to bring the list up to date.
+
+| Callers | Verdict |
+|---|---|
+| NFS, Ceph, FUSE, ublk, TLS | They write, and had signs |
+| VMCI, `bcm_vk`, and KVM's `kvm_vcpu_map` for nested guests | They write, and **had none**. Now they have. KVM pins those pages in later kernels |
+| vhost-scsi; `/proc/PID/mem` | Refused; waited for |
+| KVM's faults, Radeon, SGI's GRU, devices' exclusive access | A notifier tells them when the page moves |
+| 9P over virtio | The network file library has pinned the pages first |
+| Nitro enclaves | Huge pages only |
+| `vmsplice`, zero-copy sends, RDS, socket maps, QAIC, SGX, TOMOYO, perf, shadow stacks | They only read |
+| Futexes, uprobes, `exec`, memory policy, memory failure, iommufd's self-test | They write no data of the program's through the reference |
+
+| Instead | Why not |
+|---|---|
+| Always test | It would delete all the signs, but every host would pay what is shown below, and no program could forbid itself `mbind` |
+| A list of harmless names in `/proc/devices` and `/proc/misc` | An ordinary server has dozens, so nearly every host would pay. It would still miss a change to a listed driver |
+| Test on every kernel newer than the one that we read | Nearly every host would pay, for a kind of code that the kernel is removing |
+| Judge the process's descriptors | One can be closed while its read goes on |
+
+**Cost.** One more read of `/proc` for each batch of dirty pages. With the test on, a scan that rewrites 512 MiB under a limit of 64 MiB ran at 0.36, 0.52, 0.56 and 0.40 GiB/s, against 0.51, 0.99, 1.32 and 0.56 with it off,
+in turn, on 32 cores with a load of 54. The taint was imitated. Hosts with NVIDIA's driver or any DKMS module now pay that.
+
 ## What is untested
 
-No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk, so those signs are tested on imitations. A driver that holds pages and shows none of the signs would still lose its read, though we know of none. The real cure is in the kernel,
+No Ceph or Lustre server was at hand, nor a program that uses kernel TLS or ublk, so those signs are tested on imitations. So are those of VMCI, KVM and foreign modules. A holder that a later kernel adds to its own source would still lose its read. The real cure is in the kernel,
 which is turning these references into pins one by one.

@@ -51,7 +51,10 @@ handed in from any namespace, so the signs are those of the whole machine.
 | Ceph, Lustre, ZFS, or another file system with a name of its own in `/sys/class/bdi`, except Btrfs, CIFS and 9P | Always |
 | A kernel-TLS socket; TLS built into the kernel, or loaded after the program started | Always |
 | A FUSE mount, CUSE or ublk | If the program has their device open, or its descriptors cannot all be listed quickly: it has over 256, a ring or a second table, or is not in a run |
-| No `/proc` or `/sys` in the program's sight | Always |
+| A proprietary, out-of-tree or unsigned module, now or earlier in this boot | Always |
+| VMCI, or KVM on Linux 6.12 | While any process has the device open. Always if the driver is built in, or was loaded after the program started |
+| The driver `bcm_vk` | Always |
+| No `/proc`, `/proc/sys` or `/sys` in the program's sight, or a file there that cannot be read | Always |
 
 The test is an `mbind`. It can come on at any time, so a program that may not make that call is always refused when it attaches.
 FUSE is tested with real mounts, and the others only with imitations of `/proc` and `/sys`.
@@ -99,7 +102,6 @@ FUSE is tested with real mounts, and the others only with imitations of `/proc` 
   Without `CAP_SYS_ADMIN` it needs `no_new_privs`, so `sudo` and other set-uid children gain nothing.
 - **An io_uring ring** that is never enabled, and has a mapping but no descriptor. It keeps the userfaultfd open for as long as the memory exists.
   Some kernels count its two pages towards an ordinary user's `RLIMIT_MEMLOCK`. Where it is refused, or another seccomp filter might kill for it, an AIO request does that job from the first eviction on.
-- **One sealed page** below far memory, so that the kernel refuses a mapping that would reach into it from below.
 
 `farfence run` adds more, whether the heap is far or local:
 

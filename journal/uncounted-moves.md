@@ -24,3 +24,5 @@ Migration is the sure trigger: a move that meets a page in mid-migration must be
 On Debian's 6.18.9, under QEMU, it failed 5 runs of 5 without the guard, each within 0.5 s, and passed 5 of 5 with it. On 7.3 it passes either way.
 
 A second run of 300 hosts lost no page, but only 7 of them had 6.18.44, so that says little.
+
+**Later.** Filters can forbid `mincore`, so the page is now [moved back](foreign-filters.md#without-mincore) instead.

@@ -16,3 +16,5 @@ A second look, by reading, found no way that is both safe and harmless:
 The program's standard error [names the cause](silent-kill.md).
 
 **Test.** `test_a_program_that_forbids_itself_mbind_where_pages_may_be_held` in `tests/programs/behaviour` is expected to fail.
+
+Trying calls at the start does not help, since this filter comes later. The test [now runs on more hosts](../held-pages.md#from-known-harm-to-known-safety), so more can show this.

@@ -1,13 +1,14 @@
-# A holder that shows no sign is parted from its pages (open)
+# A holder that showed no sign was parted from its pages
 
 **Found by:** A model, by reading the kernel's source.
 
-**How it shows.** The kernel holds a page by a plain reference, and the page is evicted. From then on the holder and the program have different pages, so a read into it would be lost in silence.
-We know of no driver that writes to such a page and shows none of [the signs](../held-pages.md). The test stands in for one with a pipe, which reads old contents.
+**How it showed.** The kernel held a page by a plain reference, and the page was evicted. From then on the holder and the program had different pages, so a read into it would be lost in silence.
 
-**Cause.** `UFFDIO_MOVE` refuses pinned pages only. The test for other references runs only where a sign says that there may be some.
+**Cause.** `UFFDIO_MOVE` refuses pinned pages only. The test for other references ran only where a sign said that there might be some.
 
-**Still open.** Running that test on every batch would close the gap. [It was measured](../held-pages.md#signs-of-the-whole-machine): a rewriting scan fell from 1.2 GiB/s to 0.73.
-Worse, it needs `mbind`, which containers and sandboxes commonly forbid, so those programs could evict no changed page. The same entry has the other ways that were weighed.
+**Fix.** The test is [skipped only where the kernel's code is accounted for](../held-pages.md#from-known-harm-to-known-safety). That search found three holders in Linux itself that had no sign.
 
-**Test.** `test_under_a_holder_that_shows_no_sign` in `tests/programs/behaviour/test_held_pages.py`, expected to fail.
+**Limits.** Nothing shows a holder that a later or patched kernel adds to its own source. Only testing always would cover it, at about half the speed of rewriting for everybody.
+A holder that only reads, such as a pipe after `vmsplice`, loses nothing. It misses a later change to the page, as it does in Linux once `fork` has made the program copy that page.
+
+**Tests.** `test_under_a_driver_that_farfence_does_not_know`, where a pipe stands for the driver and the kernel's note of it is imitated, and `KernelHeldPagesTest.*`.

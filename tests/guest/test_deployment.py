@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import ROOT, execute, wait_until
+from manual import recipe
 
 # Holds more than its limit. It checks all of that again whenever it is given a line.
 HOLDER = """import sys
@@ -31,11 +32,6 @@ reservations = ["graph=4MiB@analytics"]
 
 def shell(command, **how):
     return execute(["bash", "-euc", command], timeout=280, cwd=ROOT, **how)
-
-
-def recipe(heading, language):
-    section = (ROOT / "docs/deploy.md").read_text().partition(f"# {heading}\n")[2]
-    return re.search(f"```{language}\n(.*?)```", section, re.DOTALL)[1]
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -85,7 +81,7 @@ def test_a_program_in_a_container():
     command = command.replace("-- ./scan", "--limit 8M -- python3 /usr/local/lib/holder.py")
     assert shell(command, input="").stdout == "right\n"
     refused = shell(command.replace("--security-opt seccomp=seccomp.json", ""), check=False)
-    assert refused.returncode != 0 and re.search("mbind|mseal", refused.stderr)
+    assert refused.returncode != 0 and "mbind" in refused.stderr
 
 
 def test_numactl_places_local_memory_but_not_far_memory():

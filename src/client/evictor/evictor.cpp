@@ -8,6 +8,7 @@
 #include "base/linux.h"
 #include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
+#include "client/evictor/later_calls.h"
 #include "client/os/kernel_files.h"
 #include "client/os/seccomp.h"
 #include "client/traps/call_filter.h"
@@ -21,10 +22,10 @@ constexpr uint64_t kSpinMicroseconds = 50;
 // The thread follows the program's ids and capabilities, but sometimes late, and not its chroot or filters.
 // So as root it gives up every system call that it does not need.
 MaybeFailure confine_this_thread() {
-  if (sys(SYS_getuid) != 0 && sys(SYS_geteuid) != 0) return std::nullopt;
+  if (sys(SYS_getuid) > 0 && sys(SYS_geteuid) > 0) return std::nullopt;
   SeccompProgram filter(failing_with(EPERM));
   for (const int number : {SYS_futex, SYS_ioctl, SYS_write, SYS_madvise, SYS_process_madvise, SYS_sched_yield,
-                           SYS_getrusage, SYS_mincore, SYS_pread64, SYS_exit_group})
+                           SYS_pread64, SYS_exit_group})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_poll, SYS_lseek, SYS_getdents64, SYS_readlinkat, SYS_mbind})  // held/
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -151,7 +152,7 @@ MaybeFailure Evictor::join_daemon() {
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory(own_filters)) return failure;
   follower_.open();
-  if (auto failure = KernelHeldPages::check_test_is_allowed()) return failure;
+  if (auto failure = try_later_calls()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 

@@ -33,8 +33,11 @@ class Evictor {
     return result;
   }
 
-  // Returns once the thread has no privilege that this identity lacks.
-  void follow(Identity programs) { control(kFollowRequest, programs); }
+  // Returns once the thread has no privilege that this identity lacks. Without one, the thread is left to
+  // find it in /proc.
+  void follow(std::optional<Identity> programs) {
+    if (programs) control(kFollowRequest, *programs);
+  }
 
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
   void set_layout(const prctl_mm_map* layout) { control(kLayoutRequest, layout); }

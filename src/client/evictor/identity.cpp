@@ -23,7 +23,10 @@ std::optional<Capabilities> capabilities_of(long thread) {
   return sys(SYS_capget, &header, sets.data()) == 0 ? std::optional(sets) : std::nullopt;
 }
 
-Capabilities own_capabilities() { return capabilities_of(0).value_or(Capabilities{}); }
+// If a filter hides them, the thread may have any, and can count on none.
+Capabilities own_capabilities() {
+  return capabilities_of(0).value_or(Capabilities{{{.permitted = ~0U}, {.permitted = ~0U}}});
+}
 
 uint64_t permitted_in(const Capabilities& sets) {
   return sets[0].permitted | (uint64_t{sets[1].permitted} << 32);
@@ -87,10 +90,13 @@ void take_ids(const Identity& own, const Identity& programs) {
 
 }  // namespace
 
-Identity Identity::of_this_thread() {
-  Identity identity{.permitted_capabilities = permitted_in(own_capabilities())};
-  sys(SYS_getresuid, identity.users.data(), &identity.users[1], &identity.users[2]);
-  sys(SYS_getresgid, identity.groups.data(), &identity.groups[1], &identity.groups[2]);
+std::optional<Identity> Identity::of_this_thread() {
+  const std::optional<Capabilities> sets = capabilities_of(0);
+  Identity identity;
+  if (!sets || sys(SYS_getresuid, identity.users.data(), &identity.users[1], &identity.users[2]) < 0 ||
+      sys(SYS_getresgid, identity.groups.data(), &identity.groups[1], &identity.groups[2]) < 0)
+    return std::nullopt;
+  identity.permitted_capabilities = permitted_in(*sets);
   return identity;
 }
 
@@ -106,8 +112,8 @@ void IdentityFollower::open() {
 }
 
 void IdentityFollower::follow(const Identity& programs) {
+  const Identity own = Identity::of_this_thread().value_or(followed_);
   followed_ = programs;
-  const Identity own = Identity::of_this_thread();
   const bool changes_ids = own.users != programs.users || own.groups != programs.groups;
   const std::optional<Status> first = read_status(first_threads_status_);
   const bool drops_groups =

@@ -11,7 +11,8 @@
 namespace farfence::client {
 
 struct Identity {
-  static Identity of_this_thread();
+  // Nothing if a filter hides it.
+  static std::optional<Identity> of_this_thread();
   bool operator==(const Identity&) const = default;
 
   // Real, effective and saved.

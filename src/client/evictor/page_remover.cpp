@@ -16,6 +16,7 @@ using channel::Outcome;
 using Answer = KernelHeldPages::Answer;
 
 constexpr size_t kStagingBytes = channel::kOrderPages * kPageBytes;
+constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
 
 // Not memcpy, which a sanitizer may have replaced with one that needs a thread of libc's.
 void copy_page(void* to, uintptr_t from) {
@@ -42,9 +43,14 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
   if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
 }
 
+// A move goes through the userfaultfd of its destination.
+auto mover_for(int userfaultfd) {
+  return
+      [=](kernel::UffdioMove& request) { return sys(SYS_ioctl, userfaultfd, kernel::kUffdioMove, &request); };
+}
+
 template <typename Remove>
 void as_ordered(channel::Removals& removals, PageRange pages, Remove remove) {
-  constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
   removals.ordered = pages;
   remove();
   for (const uint32_t judging = removals.judging; judging % 2 != 0 && removals.judging == judging;)
@@ -114,8 +120,9 @@ void PageRemover::carry_out(channel::Channel& channel) {
       report(pages, Outcome::stayed);
       continue;
     }
-    move(step.pages.first, staged_at(staged_count), pages);
-    for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count++] = {step.pages.first + i, &pages[i]};
+    for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count + i] = {step.pages.first + i, &pages[i]};
+    move(step.pages.first, staged_count, pages);
+    staged_count += pages.size();
   }
   if (staged_count != 0) settle(staged_count);
   Departure::settle_all();
@@ -150,25 +157,26 @@ void PageRemover::return_held(size_t first, size_t end) {
     return;
   }
   for (size_t i = first; i < end; ++i) {
-    // One that the kernel will not move back can only be waited for. One that was dropped is not there at
-    // all.
-    for (Outcome& outcome = staged_[i].ordered->outcome; outcome == Outcome::gone;) {
-      if (move_run(address_of(staged_[i].page), staged_at(i), 1).pages == 1) {
-        outcome = Outcome::stayed;
-      } else if (any_held(i, i + 1) == Answer::yes) {
-        sleep_while(Word(), 0, &kPatience);
-      } else {
+    // One that the kernel will not move back can only be waited for.
+    while (staged_[i].moved) {
+      if (move_back(i)) {
+        staged_[i].ordered->outcome = Outcome::stayed;
         break;
       }
+      if (any_held(i, i + 1) == Answer::no) break;
+      sleep_while(Word(), 0, &kPatience);
     }
   }
 }
 
-Moved PageRemover::move_run(uintptr_t to, uintptr_t from, size_t pages) const {
-  const int destinations = to - staging_ >= kStagingBytes ? userfaultfd_ : stagings_userfaultfd_;
-  return move_pages(to, from, pages, [&](kernel::UffdioMove& request) {
-    return sys(SYS_ioctl, destinations, kernel::kUffdioMove, &request);
-  });
+Moved PageRemover::move_out(uintptr_t from, size_t index, size_t pages) const {
+  return move_pages(staged_at(index), from, pages, mover_for(stagings_userfaultfd_));
+}
+
+// True only if the page is at its own address afterwards.
+bool PageRemover::move_back(size_t index) const {
+  const uintptr_t address = address_of(staged_[index].page);
+  return move_to_far_pages(address, staged_at(index), 1, mover_for(userfaultfd_)).pages == 1;
 }
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
@@ -198,9 +206,9 @@ void PageRemover::drop_by_moving(channel::Removals& removals, size_t range_count
   for (size_t i = 0; i < range_count; ++i) {
     const Pages pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes);
     const auto address = reinterpret_cast<uintptr_t>(drops_[i].iov_base);
-    const size_t moved = move_run(staged_at(staged_count), address, pages.size()).pages;
+    const size_t moved = move_out(address, staged_count, pages.size()).pages;
     report(pages.first(moved), Outcome::gone);
-    staged_count += moved;
+    staged_count += pages.size();  // One more may have moved, uncounted.
     const PageRange rest{static_cast<Page>(((address - arena_) / kPageBytes) + moved),
                          static_cast<uint32_t>(pages.size() - moved)};
     if (rest.count != 0)
@@ -209,7 +217,7 @@ void PageRemover::drop_by_moving(channel::Removals& removals, size_t range_count
   if (staged_count != 0) empty_or_trap(staging_, staged_count * kPageBytes);
 }
 
-void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
+void PageRemover::move(Page first, size_t first_staged, Pages pages) {
   const Departure departure({first, static_cast<uint32_t>(pages.size())});
   const uintptr_t source = address_of(first);
   size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
@@ -222,15 +230,21 @@ void PageRemover::move(Page first, uintptr_t staged, Pages pages) {
       pages[next++].outcome = Outcome::stayed;
       continue;
     }
-    if (const uint32_t marked = remove_marked({rest.first, free}, staged + offset, pages.subspan(next))) {
+    const size_t index = first_staged + next;
+    if (const uint32_t marked = remove_marked({rest.first, free}, staged_at(index), pages.subspan(next))) {
       next += marked;
       continue;
     }
     const size_t count = std::min<size_t>(stride, free);
-    const auto [moved, result] = move_run(staged + offset, source + offset, count);
-    if (moved != 0) {
-      report(pages.subspan(next, moved), Outcome::gone);
-      next += moved;
+    const auto [moved, result] = move_out(source + offset, index, count);
+    report(pages.subspan(next, moved), Outcome::gone);
+    for (Staged& staged : std::span(staged_).subspan(index, moved)) staged.moved = true;
+    next += moved;
+    if (result == -EEXIST) {
+      // It has moved uncounted, or a debugger's read has filled its place. The way back serves for both.
+      while (!move_back(index + moved)) sleep_while(Word(), 0, &kNap);
+      pages[next++].outcome = Outcome::stayed;
+    } else if (moved != 0) {
       stride = pages.size();
     } else if (result == -EAGAIN) {
       sys(SYS_sched_yield);
@@ -276,11 +290,11 @@ bool PageRemover::copy_out(PageRange pages, uintptr_t staged) const {
   return copied == bytes;
 }
 
-// Whatever its protection.
+// Through /proc, its protection does not matter.
 bool PageRemover::read_page(uintptr_t to, uintptr_t from) const {
-  if (presence_of(from) != 1) return false;
-  if (sys(SYS_madvise, from, kPageBytes, MADV_POPULATE_READ) < 0)
+  if (own_memory_ >= 0)
     return std::cmp_equal(sys(SYS_pread64, own_memory_, to, kPageBytes, from), kPageBytes);
+  if (sys(SYS_madvise, from, kPageBytes, MADV_POPULATE_READ) < 0) return false;
   copy_page(reinterpret_cast<void*>(to), from);
   return true;
 }

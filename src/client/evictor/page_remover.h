@@ -25,6 +25,7 @@ class PageRemover {
   void carry_out(channel::Channel& channel);
 
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
+  [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
 
   // These three are for the process's other threads too. The kernel moves only writable pages, so dirty ones
   // that are not writable need one of two marks.
@@ -43,14 +44,15 @@ class PageRemover {
   struct Staged {
     Page page;
     channel::OrderedPage* ordered;
+    bool moved = false;  // The page itself is here, and not a copy or zeros.
   };
 
-  [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
   void drop(size_t range_count, size_t staged_bytes);
   void drop_by_moving(channel::Removals& removals, size_t range_count, size_t staged_count);
-  void move(Page first, uintptr_t staged, Pages pages);
-  [[nodiscard]] Moved move_run(uintptr_t to, uintptr_t from, size_t pages) const;
+  void move(Page first, size_t first_staged, Pages pages);
+  [[nodiscard]] Moved move_out(uintptr_t from, size_t index, size_t pages) const;
+  [[nodiscard]] bool move_back(size_t index) const;
   uint32_t remove_marked(PageRange pages, uintptr_t staged, Pages ordered);
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;

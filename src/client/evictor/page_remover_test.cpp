@@ -54,11 +54,25 @@ class PageRemoverTest : public testing::Test {
     return report;
   }
 
-  // Returns the end to read from.
-  [[nodiscard]] Fd hold_in_pipe(Page index) const {
+  // So that pages can move there.
+  void register_pages() const {
     uffdio_register registration{.range = {reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes},
                                  .mode = UFFDIO_REGISTER_MODE_WP};
     EXPECT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
+  }
+
+  [[nodiscard]] const volatile char* staged(size_t index) const {
+    return reinterpret_cast<char*>(remover_.staged_at(index));
+  }
+  void move_to_staging(Page index) const {
+    kernel::UffdioMove request{
+        .dst = remover_.staged_at(index), .src = reinterpret_cast<uintptr_t>(page(index)), .len = kPageBytes};
+    ASSERT_EQ(ioctl(userfaultfd_.get(), kernel::kUffdioMove, &request), 0);
+  }
+
+  // Returns the end to read from.
+  [[nodiscard]] Fd hold_in_pipe(Page index) const {
+    register_pages();
     std::array<int, 2> ends{};
     EXPECT_EQ(pipe(ends.data()), 0);
     const Fd writer(ends[1]);
@@ -185,30 +199,57 @@ TEST_F(PageRemoverTest, TestsThePagesIfItCannotWaitForADebuggersWrite) {
   });
 }
 
-class MovePagesTest : public PageRemoverTest {
- protected:
-  // Moves the first half of the pages over the second. Like Linux 6.18 at its worst, it reports no move.
-  Moved move_unreported() {
-    const auto to = reinterpret_cast<uintptr_t>(page(kPages / 2));
-    uffdio_register registration{.range = {to, kPages / 2 * kPageBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
-    EXPECT_EQ(ioctl(userfaultfd_.get(), UFFDIO_REGISTER, &registration), 0);
-    return move_pages(to, reinterpret_cast<uintptr_t>(page(0)), kPages / 2, [&](kernel::UffdioMove request) {
-      ioctl(userfaultfd_.get(), kernel::kUffdioMove, &request);
-      return -EEXIST;
-    });
-  }
-};
-
-TEST_F(MovePagesTest, CountsPagesThatTheKernelMovedAndDidNotCount) {
+// Like Linux 6.18 at its worst, it reports no move.
+TEST_F(PageRemoverTest, CountsPagesThatTheKernelMovedToFarPagesAndDidNotCount) {
   carry_out({{Action::drop, {4, 4}}});
-  EXPECT_EQ(move_unreported().pages, 4);
-  EXPECT_EQ(contents(), "....abcd");
+  register_pages();
+  const auto unreported = [&](kernel::UffdioMove request) {
+    request.len = kPageBytes;
+    return ioctl(userfaultfd_.get(), kernel::kUffdioMove, &request) == 0 ? -EEXIST : -errno;
+  };
+  const auto address = [&](Page index) { return reinterpret_cast<uintptr_t>(page(index)); };
+  lock(3);
+  EXPECT_EQ(move_to_far_pages(address(4), address(0), 4, unreported).pages, 3);
+  EXPECT_EQ(contents(), "...dabc.");
 }
 
-TEST_F(MovePagesTest, StopsWhereTheDestinationReallyIsTaken) {
-  carry_out({{Action::drop, {4, 2}}});
-  EXPECT_EQ(move_unreported().pages, 2);
-  EXPECT_EQ(contents(), "..cdabgh");
+TEST_F(PageRemoverTest, KeepsAPageWhosePlaceInTheStagingAreaIsTaken) {
+  register_pages();
+  EXPECT_EQ(*staged(2), 0);  // As a debugger may.
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=defgh");
+  EXPECT_EQ(contents(), "..c.....");
+}
+
+// What the kernel leaves after a move that it has not counted.
+TEST_F(PageRemoverTest, BringsBackAPageThatHasReachedTheStagingAreaUncounted) {
+  register_pages();
+  move_to_staging(2);
+  EXPECT_EQ(carry_out({{Action::move, {0, kPages}}}), "ab=defgh");
+  EXPECT_EQ(contents(), "..c.....");
+}
+
+TEST_F(PageRemoverTest, LeavesNoDroppedPageThereUncounted) {
+  report_removals();
+  move_to_staging(2);
+  EXPECT_EQ(carry_out({{Action::drop, {0, 4}}}), "....");
+  EXPECT_EQ(*staged(2), 0);
+}
+
+// The pipe's page cannot be tested, and for a while it cannot be put back.
+TEST_F(PageRemoverTest, DoesNotTakeAFailedTestForANo) {
+  remover_.kernel_held_pages().open("/nowhere");
+  const Fd reader = hold_in_pipe(2);
+  uffdio_range range{reinterpret_cast<uintptr_t>(page(0)), kPages * kPageBytes};
+  ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_UNREGISTER, &range), 0);
+  std::future<std::string> outcome = std::async(std::launch::async, [this] {
+    SeccompProgram filter(SECCOMP_RET_ALLOW);
+    filter.add(SYS_mbind, failing_with(EPERM), {});
+    EXPECT_EQ(filter.install(SECCOMP_RET_ALLOW, 0), 0);
+    return carry_out({{Action::move, {2, 1}}});
+  });
+  outcome.wait_for(std::chrono::milliseconds(50));
+  register_pages();
+  EXPECT_EQ(outcome.get(), "=");
 }
 
 TEST_F(PageRemoverTest, DiscardsLockedPagesToo) {

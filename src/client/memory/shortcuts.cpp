@@ -90,7 +90,7 @@ uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
   };
   return drop(evictor.channel(), arena, from, Wait::briefly, [&](uint32_t resident) {
     return static_cast<uint32_t>(
-        move_pages(arena + bytes_of(to), arena + bytes_of(from.first), resident, control).pages);
+        move_to_far_pages(arena + bytes_of(to), arena + bytes_of(from.first), resident, control).pages);
   });
 }
 

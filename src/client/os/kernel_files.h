@@ -41,7 +41,7 @@ std::optional<uint64_t> number_from(Next next) {
   return value;
 }
 
-// A file, from its start. One that cannot be read is empty.
+// A file, from its start. It ends where it cannot be read.
 class Text {
  public:
   explicit Text(long file) : file_(file) {}
@@ -49,12 +49,17 @@ class Text {
   // Zero at the end.
   char next() {
     if (at_ == size_) {
-      size_ = std::max(0L, sys(SYS_pread64, file_, chunk_.data(), chunk_.size(), offset_));
+      const long result = sys(SYS_pread64, file_, chunk_.data(), chunk_.size(), offset_);
+      failed_ |= result < 0;
+      size_ = std::max(0L, result);
       offset_ += size_;
       at_ = 0;
     }
     return at_ < size_ ? chunk_[at_++] : '\0';
   }
+
+  // If so, what was not found may be there all the same.
+  [[nodiscard]] bool failed() const { return failed_; }
 
   std::optional<uint64_t> number() {
     return number_from([this] { return next(); });
@@ -82,6 +87,7 @@ class Text {
   long offset_ = 0;
   long size_ = 0;
   long at_ = 0;
+  bool failed_ = false;
   std::array<char, 4096> chunk_{};
 };
 
@@ -98,7 +104,7 @@ inline std::optional<uint64_t> own_status_number(const char* label) {
 template <typename Test>
 bool any_entry(long directory, Test test) {
   alignas(dirent64) std::array<char, 4096> entries{};
-  sys(SYS_lseek, directory, 0, SEEK_SET);
+  if (sys(SYS_lseek, directory, 0, SEEK_SET) < 0) return true;
   long size = 0;
   while ((size = sys(SYS_getdents64, directory, entries.data(), entries.size())) > 0) {
     for (long at = 0; at < size;) {

@@ -37,8 +37,10 @@ TEST(MovePages, CountsEveryPageThatLeavesWhileTheKernelMigratesThem) {
   for (const Instant end = clock_now() + 2s; clock_now() < end;) {
     std::memset(reinterpret_cast<void*>(from), 1, kBytes);
     for (size_t offset = 0; offset < kBytes; offset += kPageBytes) {
-      const Moved moved = move_pages(to + offset, from + offset, 1, move);
-      ASSERT_EQ(presence_of(from + offset), moved.pages == 0 ? 1 : 0) << "the move ended with " << moved.stop;
+      const Moved moved = move_to_far_pages(to + offset, from + offset, 1, move);
+      uint8_t present = 0;
+      ASSERT_EQ(sys(SYS_mincore, from + offset, kPageBytes, &present), 0);
+      ASSERT_EQ(present & 1, moved.pages == 0 ? 1 : 0) << "the move ended with " << moved.stop;
     }
     sys(SYS_madvise, to, kBytes, MADV_DONTNEED);
   }

@@ -22,7 +22,13 @@ inline bool holds_zeros(uintptr_t address) {
 inline long map_local(size_t bytes, std::initializer_list<int> advice = {}) {
   const long address = sys_mmap(0, bytes, kReadWrite, kAnonymous);
   if (address < 0) return address;
-  for (const int each : advice) sys(SYS_madvise, address, bytes, each);
+  for (const int each : advice) {
+    // EINVAL says that the kernel lacks what the advice would turn off.
+    if (const long result = sys(SYS_madvise, address, bytes, each); result < 0 && result != -EINVAL) {
+      sys(SYS_munmap, address, bytes);
+      return result;
+    }
+  }
   return address;
 }
 

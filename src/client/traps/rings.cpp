@@ -58,9 +58,11 @@ long check_restricted(long ring) {
   return attempt(IORING_REGISTER_RESTRICTIONS) == -EBADFD ? 0 : -EACCES;
 }
 
+// It errs towards yes.
 bool is_ring(long descriptors, const char* name) {
   std::array<char, 32> target{};
-  sys(SYS_readlinkat, descriptors, name, target.data(), target.size() - 1);
+  const long length = sys(SYS_readlinkat, descriptors, name, target.data(), target.size() - 1);
+  if (length < 0) return length != -ENOENT;
   return std::string_view(target.data()) == "anon_inode:[io_uring]";
 }
 
@@ -87,7 +89,11 @@ long take_descriptor(const Arguments& arguments) {
   const long descriptor = own_system_call(SYS_pidfd_getfd, arguments);
   if (descriptor < 0) return descriptor;
   const long result = check_restricted(descriptor);
-  if (result != -EACCES && result != -EEXIST) return descriptor;  // The second: it is another thread's ring.
+  if (result == 0 || result == -EOPNOTSUPP) return descriptor;
+  // After any other error, as from a filter, it is harmless only if nothing can be submitted to it. EEXIST is
+  // for another thread's ring.
+  if (result != -EACCES && result != -EEXIST && sys(SYS_io_uring_enter, descriptor, 0, 0, 0, nullptr) < 0)
+    return descriptor;
   sys(SYS_close, descriptor);
   return -EACCES;
 }

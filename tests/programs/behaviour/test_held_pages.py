@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from local_cluster import BUILD, execute
-from machines import KCMP, faking
+from machines import KCMP, after, faking
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -36,10 +36,12 @@ def test_in_such_a_server_that_has_the_library_alone_and_cannot_compare_tables(c
     assert execute(command, env=cluster.env()).stdout == ""
 
 
-@pytest.mark.known_bug("unknown-holder-loses-its-pages", shows="page [0-3] at .* holds", depends_on_timing=True)
-def test_under_a_holder_that_shows_no_sign(cluster, tmp_path):
-    """The bug hides while anybody on the machine has a mount that is a sign."""
-    assert execute([*cluster.prefix(), SERVER, tmp_path, "signless"]).stdout == ""
+@pytest.mark.parametrize("taints", ["4096", ""], ids=["out of tree", "hidden"])
+def test_under_a_driver_that_farfence_does_not_know(cluster, tmp_path, taints):
+    """The kernel's note of such a module is imitated, and a pipe stands for the driver."""
+    (tmp_path / "tainted").write_text(taints)
+    machine = after(f"mount --bind {tmp_path}/tainted /proc/sys/kernel/tainted")
+    assert execute([*machine, *cluster.prefix(), SERVER, tmp_path, "signless"]).stdout == ""
 
 
 @pytest.mark.parametrize("in_sight", [True, False], ids=["mount in sight", "out of sight"])

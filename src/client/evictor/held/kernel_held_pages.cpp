@@ -23,14 +23,6 @@ bool is_fuse_device(long directory, const char* name) {
 
 }  // namespace
 
-MaybeFailure KernelHeldPages::check_test_is_allowed() {
-  if (any_among(0, 0) != Answer::unknown) return std::nullopt;
-  return Failure{
-      FARFENCE_ERROR_SYSTEM,
-      Message({"mbind is forbidden, but paging needs it to find pages that the kernel is writing to: "
-               "allow that call (for a container, see docs/deploy.md)"})};
-}
-
 void KernelHeldPages::open(const char* proc, const char* sysfs) {
   const long proc_directory = open_in(AT_FDCWD, proc, O_PATH);
   holders_.open(proc_directory, open_in(AT_FDCWD, sysfs, O_PATH));

@@ -5,8 +5,10 @@
 // Used only by the evictor thread, whose descriptors it opens.
 #pragma once
 
+#include <atomic>
+#include <cstddef>
+
 #include "client/evictor/held/holders.h"
-#include "client/os/failure.h"
 
 namespace farfence::client {
 
@@ -14,8 +16,6 @@ class KernelHeldPages {
  public:
   enum class Answer : uint8_t { no, yes, unknown };
 
-  // Such reads can become possible at any time, and no dirty page could then leave untested.
-  static MaybeFailure check_test_is_allowed();
   // Before the thread is confined.
   void open(const char* proc = "/proc", const char* sysfs = "/sys");
 

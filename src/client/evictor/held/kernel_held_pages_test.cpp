@@ -21,6 +21,8 @@ class KernelHeldPagesTest : public testing::Test {
     for (int i = 0; i < 200; ++i) append("proc/self/mountinfo", "30 1 0:520 /nfs /0:52 rw - tmpfs nfs rw\n");
     write("proc/filesystems", "nodev\tnfsd\nnodev\tfuse\n");
     write("sys/module/tls/refcnt", "0\n");
+    write("proc/sys/kernel/tainted", "512\n");  // It has printed a warning.
+    write("proc/sys/kernel/osrelease", "6.12.9-amd64\n");
     give_descriptor("0", "/dev/fuse.log");
     count_nfs_bytes("17 4 0 9 17 13 1 1");
     for (const char* device : {"254:0", "7:10", "btrfs-1", "9p-2"}) add_backing_device(device);
@@ -54,6 +56,13 @@ class KernelHeldPagesTest : public testing::Test {
   }
   void give_descriptor(const std::string& number, const std::string& target) {
     fs::create_symlink(target, root_ / "proc/self/fd" / number);
+  }
+
+  void load_driver(const std::string& module, const std::string& device, int references) {
+    write("sys/module/" + module + "/holders/other", "");
+    write("sys/module/" + module + "/refcnt", std::to_string(references) + "\n");
+    write("sys/class/misc/" + device, "");
+    count_device_event();
   }
 
   fs::path root_;
@@ -143,6 +152,51 @@ TEST_F(KernelHeldPagesTest, TlsMayIfItsSocketsCannotBeCounted) {
   EXPECT_FALSE(held_.are_possible());
   write("proc/thread-self/net/tls_stat", "");
   EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(KernelHeldPagesTest, AnythingMayOnceTheKernelHasRunForeignCode) {
+  for (const char* taints : {"1\n", "4096\n", "8704\n", ""}) {
+    write("proc/sys/kernel/tainted", taints);
+    EXPECT_TRUE(held_.are_possible()) << taints;
+  }
+}
+
+TEST_F(KernelHeldPagesTest, VmciMayWhileItsDeviceIsOpen) {
+  load_driver("vmw_vmci", "vmci", 1);
+  EXPECT_TRUE(held_.are_possible()) << "it was loaded later, so its users cannot be counted";
+  open();
+  EXPECT_FALSE(held_.are_possible());
+  load_driver("vmw_vmci", "vmci", 2);
+  EXPECT_TRUE(held_.are_possible());
+}
+
+TEST_F(KernelHeldPagesTest, KvmMayWhileItHasAGuestOnLinux612) {
+  load_driver("kvm_amd", "kvm", 1);
+  open();
+  EXPECT_FALSE(held_.are_possible());
+  load_driver("kvm_amd", "kvm", 2);
+  EXPECT_TRUE(held_.are_possible());
+  write("proc/sys/kernel/osrelease", "6.18.9\n");
+  open();
+  EXPECT_FALSE(held_.are_possible());
+}
+
+TEST_F(KernelHeldPagesTest, AValkyrieCardMay) {
+  write("sys/bus/pci/drivers/bcm-vk/module", "");
+  count_device_event();
+  EXPECT_TRUE(held_.are_possible());
+}
+
+// A directory can be opened, but not read.
+TEST_F(KernelHeldPagesTest, NfsMayIfItsFilesCannotBeRead) {
+  add_backing_device("0:52");
+  for (const char* file : {"proc/filesystems", "proc/self/mountstats"}) {
+    fs::remove(root_ / file);
+    fs::create_directory(root_ / file);
+    open();
+    EXPECT_TRUE(held_.are_possible()) << file;
+    mount("nfs4");
+  }
 }
 
 TEST_F(KernelHeldPagesTest, AnythingMayWithoutSysfs) {
