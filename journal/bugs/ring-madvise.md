@@ -1,4 +1,4 @@
-# With the library alone, a ring discarded far pages unseen (partly open)
+# With the library alone, a ring discarded far pages unseen (a limit)
 
 **Found by** a model, when the library got [an allocator's contract](../library-contract.md), and shown again on 0.4.0. `IORING_OP_MADVISE` succeeded. Absent pages then came back with
 their old contents, and resident ones raised `SIGBUS`. It breaks the contract's first rule.
@@ -21,8 +21,17 @@ which has a second userfaultfd that reports nothing.
 An earlier series, with the moves alone, made the scan 513-542 MiB/s against 529-646. Each move flushes the TLB, which should cost more where many threads run on idle cores; that was not measured.
 A discard or free of resident pages always waits for the daemon. So does the drop of a clean page that cannot be moved, as when it is pinned. The evictor has one more descriptor.
 
-**Still open.** The program is killed, where every other such call gets an error. Old contents can still come back if the daemon is killed between reading the report and judging it,
-if the evictor is dropping those very pages the slow way, or after a ring installs and removes a guard region, which the kernel does not report. None of these was staged.
+**The limit.** The program is killed, where every other such call gets an error. Old contents can still come back if the daemon is killed between reading the report and judging it,
+if the evictor is dropping those very pages the slow way, or after a ring installs and removes a guard region, which the kernel does not report. The last was staged on Linux 7.3: both operations succeeded, and an evicted page read its old byte where Linux gives zero.
+
+Only a program that breaks the library's first rule meets this, and the kernel gives a library no means to stop it:
+
+- A ring's worker makes no system call, so no filter sees the operation.
+- `madvise` refuses a discard or a guard only on a mapping that is locked, special or of huge pages, or sealed and read-only. Far memory can be none of those.
+- A guard that has been removed leaves an empty entry, just as an eviction does. So nothing shows it afterwards.
+- A ring can be restricted only before it is enabled. The program's rings may be older than the attachment.
+
+The two races could be narrowed, by reading reports into memory that outlasts the daemon and by counting them. We did not add that, since the guard would still pass, and a wrong count would kill a program that keeps the rules.
 
 | Idea | Outcome |
 |---|---|
@@ -34,4 +43,4 @@ if the evictor is dropping those very pages the slow way, or after a ring instal
 
 Under `farfence run --heap local` the operation fails with `EACCES`.
 
-**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`, and, expected to fail, `test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all`.
+**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. One that demanded an error in place of the kill went when this became a limit.

@@ -57,14 +57,16 @@ def test_a_fork_into_a_new_namespace_outlasts_an_outage(cluster):
 
 
 @pytest.mark.skipif(find_library("mimalloc") != "libmimalloc.so.2", reason="needs mimalloc 2")
-@known_bug("mimalloc-disowns-its-blocks", shows="disowns")
-def test_mimalloc_knows_its_own_blocks(cluster):
-    program = [sys.executable, "-c", """
+def test_mimalloc_disowns_a_far_block_only_where_it_disowns_a_native_one_as_high(cluster):
+    """Before 2.1.7 it can overlook blocks at high addresses, where Linux itself puts its largest."""
+    def known_blocks(prefix, size):
+        return execute([*prefix, sys.executable, "-c", f"""
 import ctypes
 mimalloc = ctypes.CDLL("libmimalloc.so.2")
 mimalloc.mi_malloc.restype = ctypes.c_void_p
 mimalloc.mi_is_in_heap_region.restype = ctypes.c_bool
-print(mimalloc.mi_is_in_heap_region(ctypes.c_void_p(mimalloc.mi_malloc(100))))
-"""]
-    assert execute(program).stdout == "True\n"
-    assert cluster.run(program).stdout == "True\n", "it disowns its block"
+block = mimalloc.mi_malloc(ctypes.c_size_t({size}))
+assert block > 100 << 40
+print(mimalloc.mi_is_in_heap_region(ctypes.c_void_p(block)))
+"""]).stdout == "True\n"
+    assert known_blocks(cluster.prefix(), 100) >= known_blocks([], 2 << 30)

@@ -42,9 +42,3 @@ def test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents(cluster)
     outcome = execute([PROGRAM], env=cluster.env(), check=False)
     assert (outcome.returncode, outcome.stdout) == (-signal.SIGKILL, "")
     assert "discarded far memory through io_uring" in outcome.stderr
-
-
-@pytest.mark.known_bug("ring-madvise", shows="gave -9")
-def test_with_the_library_alone_a_ring_discards_rightly_or_not_at_all(cluster):
-    outcome = execute([PROGRAM], env=cluster.env()).stdout.strip()
-    assert outcome in map(os.strerror, [0, errno.EPERM, errno.EACCES]), outcome
