@@ -55,18 +55,29 @@ Medians of 60 starts from a paged Python, in ms. The ranges are of two rounds, r
 The loader then ignores `LD_PRELOAD`, so the new program is treated like a static one. That is refused under `no_new_privs`, which the filter may have needed: Linux 6.12 then
 gives the new program the real ids, and root's lowered child would be root again. A static child's own `seteuid` and `exec` meet the same rule unseen, but it could have taken those ids back anyway.
 
+## Set-uid programs that change nothing
+
+The loader ignores `LD_PRELOAD` only if `exec` changes an id or gives a user other than root capabilities. So root's `su` and `mount` are paged like any program, and are no longer refused. Linux still takes the legacy
+layout from them. Such a child of a static program therefore does not know to look for a ring that its parent has passed on.
+
 ## Scripts: the decision
 
-This part is decided, and not yet built. A shell under a run is paged today. So it cannot start `su` or `mount`, `unshare -U` fails for having two threads, and each small command pays for an attach.
+This part is decided, and not yet built. A shell under a run is paged today. So an ordinary user's cannot start `sudo`, `unshare -U` fails for having two threads, and each small command pays for an attach.
 
 | Option | Verdict |
 |---|---|
-| Leave known launchers unpaged, by name | It mends `su` in a shell, but each `grep` still attaches, no list is complete, and a shell that grows escapes the fence |
+| Leave known launchers unpaged, by name | It mends `sudo` in a shell, but each `grep` still attaches, no list is complete, and a shell that grows escapes the fence |
 | Filter every process at its start, and attach late | As fast, but set-uid programs stay refused: Linux takes the legacy layout from them, and the filter may have set `no_new_privs` |
 | **Give a process its filter, thread and arena together, once it needs them** | Chosen |
 
-A process starts with the detours alone. It joins when its private memory passes a small bound, when it calls the library, or just before it makes a thread, blocks `SIGSYS` for good or
-sandboxes itself. Until then its `exec` only repairs the environment, and starts whatever Linux would. A ring that was made inline before then is found at the join, as at a run's start now.
-The daemon counts each run's unjoined processes, so that `top` shows their bound.
+A process starts with the detours alone. It joins when its private memory passes a small bound, when it calls the library, or just before it makes a thread or sandboxes itself.
+Until then its `exec` only repairs the environment, and starts whatever Linux would. The daemon counts each run's unjoined processes, so that `top` shows their bound.
 
 The two designs fit because each process already guards its own code, by `filter_run` and `guard_loaded_code`, and only the moment of those calls moves. The legacy layout is then needed only below a process that has joined.
+
+Reading the code for it showed four things that the work must settle:
+
+- A ring that liburing made before the join is not restricted, and may have no descriptor. Such a process needs the guard that the library alone has, and not a refusal in the middle of its work.
+- The break may only move up. It must lie at the arena's addresses from the start, and its few pages be copied in at the join. Otherwise `malloc` falls back on `mmap`, and never trims.
+- `chroot`, a change of user and a lower `RLIMIT_AS` or `RLIMIT_NPROC` can each make a later join fail, so each must bring it forward.
+- Many tests use `sh`, `cat` or `sleep` as their paged process, and need another.

@@ -101,8 +101,6 @@ Prospect examine_at(int directory, const char* path) {
       Message({"/proc/self/fd/", number.data(), path[0] == '\0' ? "" : "/", path}).c_str());
 }
 
-bool do_ids_differ() { return sys(SYS_getuid) != sys(SYS_geteuid) || sys(SYS_getgid) != sys(SYS_getegid); }
-
 Prospect prospect_of(int directory, const char* path) {
   using enum Prospect::Kind;
   Prospect prospect = examine_at(directory, path);

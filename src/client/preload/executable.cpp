@@ -104,17 +104,23 @@ bool has_guarded_site(const File& file, const Elf64_Ehdr& header, uint64_t file_
   return false;
 }
 
+// A privilege that the caller has already, as root has that of `su`, does not make the loader ignore the
+// preload library. But any may cost a static program the legacy layout.
+const char* privilege_of(const struct stat& status, bool has_capabilities, bool is_static) {
+  const auto counts = [&](long own_id, long its_id) {
+    return is_static || own_id != its_id || do_ids_differ();
+  };
+  constexpr mode_t kSetGid = S_ISGID | S_IXGRP;
+  if ((status.st_mode & S_ISUID) != 0 && counts(sys(SYS_getuid), status.st_uid)) return "is set-uid";
+  if ((status.st_mode & kSetGid) == kSetGid && counts(sys(SYS_getgid), status.st_gid)) return "is set-gid";
+  return has_capabilities && counts(sys(SYS_getuid), 0) ? "has file capabilities" : nullptr;
+}
+
 Prospect examine_elf(const char* path, const File& file, const struct stat& status) {
   const auto refused = [&](const char* problem) { return unpaged(Prospect::Kind::refused, path, {problem}); };
   const auto header = file.read<Elf64_Ehdr>(0);
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
     return refused("is not an x86-64 program");
-  if ((status.st_mode & S_ISUID) != 0) return refused("is set-uid");
-  if ((status.st_mode & S_ISGID) != 0 && (status.st_mode & S_IXGRP) != 0) return refused("is set-gid");
-  const long capabilities = sys(SYS_getxattr, path, "security.capability", nullptr, 0);
-  if (capabilities > 0) return refused("has file capabilities");
-  if (capabilities < 0 && capabilities != -ENODATA && capabilities != -EOPNOTSUPP)
-    return unexamined(path, capabilities);
   Elf64_Phdr interpreter{};
   Elf64_Phdr dynamic{};
   for (unsigned i = 0; i < header.e_phnum && (interpreter.p_type == PT_NULL || dynamic.p_type == PT_NULL);
@@ -123,6 +129,11 @@ Prospect examine_elf(const char* path, const File& file, const struct stat& stat
     if (segment.p_type == PT_INTERP) interpreter = segment;
     if (segment.p_type == PT_DYNAMIC) dynamic = segment;
   }
+  const long capabilities = sys(SYS_getxattr, path, "security.capability", nullptr, 0);
+  if (capabilities < 0 && capabilities != -ENODATA && capabilities != -EOPNOTSUPP)
+    return unexamined(path, capabilities);
+  if (const char* privilege = privilege_of(status, capabilities > 0, interpreter.p_type == PT_NULL))
+    return refused(privilege);
   if (interpreter.p_type == PT_NULL) {
     if (is_same_file(path, kGlibcLoader)) return {};
     if (has_guarded_site(file, header, status.st_size))
@@ -171,6 +182,8 @@ Prospect examine_program(const char* path) {
   }
   return {};
 }
+
+bool do_ids_differ() { return sys(SYS_getuid) != sys(SYS_geteuid) || sys(SYS_getgid) != sys(SYS_getegid); }
 
 bool is_script(const char* path) { return File(path).read<std::array<char, 2>>(0) == std::array{'#', '!'}; }
 

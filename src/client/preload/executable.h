@@ -16,6 +16,9 @@ struct Prospect {
 // itself.
 Prospect examine_program(const char* path);
 
+// Whether the real and effective ids do, so that the loader would ignore the preload library.
+bool do_ids_differ();
+
 bool is_script(const char* path);
 bool is_same_file(const char* path, const char* other_path);
 

@@ -65,7 +65,7 @@ def test_its_dynamic_child_is_paged_and_may_have_static_children_again(cluster, 
     script.write_text('#!/bin/sh -e\necho "$0" "$1"; cat /proc/$$/comm /proc/$$/personality; "$@"')
     script.chmod(0o755)
     assert_as_natively(cluster, ["env", starters["musl"], script, starters["glibc-pie"], "env", starters["glibc-pie"]])
-    threads = cluster.run(["env", starters["musl"], "sh", "-c", "cat /proc/$$/task/*/comm"]).stdout
+    threads = cluster.run(["env", starters["musl"], "sh", "-c", "cat /proc/$$/task/*/comm; exit"]).stdout
     assert threads.count("farfence-evict") == 3
 
 

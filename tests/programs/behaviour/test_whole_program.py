@@ -283,3 +283,15 @@ def test_a_set_uid_program_is_refused(cluster, tmp_path):
     os.chown(program, 65534, 65534)
     os.chmod(program, 0o4755)
     assert_refused(cluster, [program, 1], "set-uid")
+
+
+@needs_root
+@pytest.mark.parametrize("wrapper", [[], ["env"]], ids=["directly", "by exec"])
+def test_one_that_gains_nothing_by_it_is_paged(cluster, wrapper, tmp_path):
+    """As `su` and `mount` are for root."""
+    program = shutil.copy("/bin/dash", tmp_path)
+    os.chmod(program, 0o6755)
+    assert "farfence-evict" in cluster.run([*wrapper, program, "-c", "cat /proc/$$/task/*/comm; exit"]).stdout
+    os.chown(program, 0, 65534)
+    os.chmod(program, 0o6755)
+    assert_refused(cluster, [*wrapper, program], "set-gid")
