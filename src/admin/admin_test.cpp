@@ -29,7 +29,7 @@ std::filesystem::path operators_file(const std::string& text) {
 }
 
 std::unique_ptr<Service> serve(Handler handler) {
-  return Service::start({.cluster_key = kKey, .address = {net::kLoopbackIp, 0}},
+  return Service::start({.cluster_keys = kKey, .address = {net::kLoopbackIp, 0}},
                         operators_file(line_of(kOperator)), std::move(handler))
       .value();
 }

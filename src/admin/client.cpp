@@ -91,9 +91,9 @@ class Exchange {
 
 }  // namespace
 
-Result<Client> Client::create(const Key& cluster_key, Ip bind_ip, const Key& operator_key) {
+Result<Client> Client::create(const net::ClusterKeys& cluster_keys, Ip bind_ip, const Key& operator_key) {
   auto caller =
-      net::Caller::create({.cluster_key = cluster_key, .identity_key = operator_key, .bind_ip = bind_ip});
+      net::Caller::create({.cluster_keys = cluster_keys, .identity_key = operator_key, .bind_ip = bind_ip});
   FARFENCE_TRY(caller);
   auto port = (*caller)->open_port();
   FARFENCE_TRY(port);

@@ -17,7 +17,7 @@ class Client {
   static constexpr Duration kLongestCommand = 30s;  // And how much longer it may say that it is working.
 
   // Without an operator's key it can only make queries.
-  static Result<Client> create(const Key& cluster_key, Ip bind_ip,
+  static Result<Client> create(const net::ClusterKeys& cluster_keys, Ip bind_ip,
                                const Key& operator_key = random_value<Key>());
 
   // An object, or an error for silence and for an {"error"} reply.

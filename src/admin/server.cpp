@@ -100,6 +100,8 @@ Json Server::obey(const CallerId& caller, const Json& request) const {
   if (request.at("command") == "status") {
     reply["operators"] = operators.value_or(std::set<std::string>());
     if (!operators) reply["operators_error"] = operators.error();
+    if (const auto read = cluster_keys_.reread(); !read) reply["cluster_keys_error"] = read.error();
+    reply["cluster_keys"] = cluster_keys_.fingerprints();
   }
   return reply;
 }
@@ -110,15 +112,15 @@ Result<std::unique_ptr<Service>> Service::start(const net::Listener::Options& op
   FARFENCE_TRY(listener);
   Fd stopped(eventfd(0, EFD_CLOEXEC));
   if (!stopped) return fail_errno("cannot make an eventfd");
-  return std::unique_ptr<Service>(
-      new Service(std::move(*listener), std::move(stopped), std::move(operators_file), std::move(handler)));
+  return std::unique_ptr<Service>(new Service(std::move(*listener), std::move(stopped), options.cluster_keys,
+                                              std::move(operators_file), std::move(handler)));
 }
 
-Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, std::filesystem::path operators_file,
-                 Handler handler)
+Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, net::ClusterKeys cluster_keys,
+                 std::filesystem::path operators_file, Handler handler)
     : listener_(std::move(listener)),
       stopped_(std::move(stopped)),
-      server_(std::move(handler), std::move(operators_file)),
+      server_(std::move(handler), std::move(cluster_keys), std::move(operators_file)),
       thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 void Service::serve(const std::stop_token& stop) {

@@ -22,8 +22,10 @@ using Handler = std::function<Json(const Json& request)>;
 class Server {
  public:
   // The file is read for each command, so a change to it needs no restart. See operators.h.
-  Server(Handler handler, std::filesystem::path operators_file)
-      : handler_(std::move(handler)), operators_file_(std::move(operators_file)) {}
+  Server(Handler handler, net::ClusterKeys cluster_keys, std::filesystem::path operators_file)
+      : handler_(std::move(handler)),
+        cluster_keys_(std::move(cluster_keys)),
+        operators_file_(std::move(operators_file)) {}
 
   // Takes a whole request of kind admin, header included. Never waits for the handler.
   void answer(net::ListenerPort& port, const net::Request& request);
@@ -40,6 +42,7 @@ class Server {
   [[nodiscard]] Json obey(const CallerId& caller, const Json& request) const;
 
   Handler handler_;
+  net::ClusterKeys cluster_keys_;
   std::filesystem::path operators_file_;
   std::mutex mutex_;
   std::list<Job> jobs_;  // Least recently asked for first.
@@ -54,8 +57,8 @@ class Service {
   [[nodiscard]] Address address() const { return listener_->address(); }
 
  private:
-  Service(std::unique_ptr<net::Listener> listener, Fd stopped, std::filesystem::path operators_file,
-          Handler handler);
+  Service(std::unique_ptr<net::Listener> listener, Fd stopped, net::ClusterKeys cluster_keys,
+          std::filesystem::path operators_file, Handler handler);
   void serve(const std::stop_token& stop);
 
   std::unique_ptr<net::Listener> listener_;

@@ -3,53 +3,89 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
+#include <sys/stat.h>
 
 #include <cctype>
 
 #include "base/fd.h"
+#include "crypto/key_agreement.h"
 
 namespace farfence {
 namespace {
 
 constexpr size_t kMaxFileBytes = 1024;
+constexpr size_t kDigits = 2 * sizeof(Key);
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-}  // namespace
-
-Result<Key> create_key_file(const std::filesystem::path& path) {
-  const auto key = random_value<Key>();
-  const std::string text = fmt::format("{:02x}\n", fmt::join(key, ""));
+// `replaced` describes the file that is there. Without it, there must be none.
+Result<> write_keys(const std::filesystem::path& path, std::span<const Key> keys,
+                    const struct stat* replaced) {
+  std::string text;
+  for (const Key& key : keys) text += fmt::format("{:02x}\n", fmt::join(key, ""));
   std::string draft = path.string() + ".XXXXXX";
   const Fd fd(mkostemp(draft.data(), O_CLOEXEC));
-  if (!fd) return fail_errno("cannot create the key file {}", path.string());
-  if (write(fd.get(), text.data(), text.size()) == std::ssize(text) && fsync(fd.get()) == 0 &&
-      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
-    return key;
+  if (fd && write(fd.get(), text.data(), text.size()) == std::ssize(text) &&
+      (replaced == nullptr || (fchown(fd.get(), replaced->st_uid, replaced->st_gid) == 0 &&
+                               fchmod(fd.get(), replaced->st_mode) == 0)) &&
+      fsync(fd.get()) == 0 &&
+      renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(),
+                replaced != nullptr ? 0 : RENAME_NOREPLACE) == 0) {
+    return {};
   }
-  auto failure = fail_errno("cannot create the key file {}", path.string());
-  unlink(draft.c_str());
+  auto failure =
+      fail_errno("cannot {} the key file {}", replaced != nullptr ? "change" : "create", path.string());
+  if (fd) unlink(draft.c_str());
   return failure;
 }
 
-Result<Key> read_key_file(const std::filesystem::path& path) {
+Result<std::vector<Key>> read_keys(const std::filesystem::path& path, size_t most) {
   const Fd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string text(kMaxFileBytes + 1, '\0');
   const ssize_t size = fd ? read(fd.get(), text.data(), text.size()) : -1;
   if (size < 0) return fail_errno("cannot read the key file {}", path.string());
   text.resize(size);
   const bool too_long = text.size() > kMaxFileBytes;
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  // Files that were joined may each have had one.
+  for (size_t mark = 0; (mark = text.find(kByteOrderMark)) != std::string::npos;)
+    text.erase(mark, kByteOrderMark.size());
   std::erase_if(text, [](unsigned char c) { return std::isspace(c) != 0; });
 
-  Key key{};
+  std::vector<Key> keys(most);
   size_t parsed = 0;
-  if (too_long || text.size() != 2 * key.size() ||
-      OPENSSL_hexstr2buf_ex(key.data(), key.size(), &parsed, text.c_str(), '\0') != 1 ||
-      parsed != key.size()) {
-    return fail("{} is not a key file: it must hold exactly {} hexadecimal digits", path.string(),
-                2 * key.size());
+  if (too_long || text.empty() || text.size() % kDigits != 0 ||
+      OPENSSL_hexstr2buf_ex(reinterpret_cast<uint8_t*>(keys.data()), most * sizeof(Key), &parsed,
+                            text.c_str(), '\0') != 1 ||
+      2 * parsed != text.size()) {
+    return fail("{} is not a key file: it must hold exactly {} hexadecimal digits{}", path.string(), kDigits,
+                most == 1 ? "" : ", or two such keys");
   }
-  return key;
+  keys.resize(parsed / sizeof(Key));
+  if (keys.front() == keys.back()) keys.resize(1);
+  return keys;
+}
+
+}  // namespace
+
+Result<Key> create_key_file(const std::filesystem::path& path) {
+  const auto key = random_value<Key>();
+  return write_keys(path, {&key, 1}, nullptr).map([&] { return key; });
+}
+
+Result<Key> read_key_file(const std::filesystem::path& path) {
+  return read_keys(path, 1).map([](const std::vector<Key>& keys) { return keys.front(); });
+}
+
+Result<std::vector<Key>> read_cluster_keys(const std::filesystem::path& path) { return read_keys(path, 2); }
+
+Result<> rewrite_key_file(const std::filesystem::path& path, std::span<const Key> keys) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return fail_errno("cannot change the key file {}", path.string());
+  return write_keys(std::filesystem::canonical(path), keys, &status);
+}
+
+std::string fingerprint_of(const Key& key) {
+  const Key digest = derive_key(key, "fingerprint", {});
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(4), ""));
 }
 
 }  // namespace farfence

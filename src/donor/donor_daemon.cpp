@@ -25,10 +25,10 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
   const auto link = net::make_link(options.injection);
   const auto gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second);
-  const auto listener = net::Listener::create({options.cluster_key, options.listen, link, gauge});
+  const auto listener = net::Listener::create({options.cluster_keys, options.listen, link, gauge});
   FARFENCE_TRY(listener);
   const auto caller =
-      net::Caller::create({options.cluster_key, random_value<Key>(), options.listen.ip, link, gauge});
+      net::Caller::create({options.cluster_keys, random_value<Key>(), options.listen.ip, link, gauge});
   FARFENCE_TRY(caller);
 
   const Address address = (*listener)->address();
@@ -41,8 +41,9 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .frees_ended_boots = options.frees_ended_boots},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
+  const auto key_follower = options.cluster_keys.follow();
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
-  Server server(donor, **listener, options.polls, options.operators_file);
+  Server server(donor, **listener, options.polls, options.cluster_keys, options.operators_file);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));
   on_ready(address);

@@ -17,7 +17,7 @@ inline constexpr uint64_t kMaxCapacityBytes = uint64_t{32} << 40;
 struct DonorOptions {
   std::string name;
   std::string failure_domain;
-  Key cluster_key{};
+  net::ClusterKeys cluster_keys;
   Address listen;
   std::vector<Address> seeds;
   std::vector<net::SeedName> seed_names;

@@ -60,12 +60,13 @@ Fd make_event() {
 
 }  // namespace
 
-Server::Server(Donor& donor, net::Listener& listener, bool polls, const std::filesystem::path& operators_file)
+Server::Server(Donor& donor, net::Listener& listener, bool polls, const net::ClusterKeys& cluster_keys,
+               const std::filesystem::path& operators_file)
     : donor_(donor),
       listener_(listener),
       polls_(polls),
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); },
-             operators_file),
+             cluster_keys, operators_file),
       work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),

@@ -17,7 +17,8 @@ namespace farfence::donor {
 class Server {
  public:
   // Starts serving requests.
-  Server(Donor& donor, net::Listener& listener, bool polls, const std::filesystem::path& operators_file);
+  Server(Donor& donor, net::Listener& listener, bool polls, const net::ClusterKeys& cluster_keys,
+         const std::filesystem::path& operators_file);
   ~Server();
 
   // Returns when `stop_fd` is readable.

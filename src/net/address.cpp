@@ -3,21 +3,40 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <memory>
 
 #include "net/socket_address.h"
+#include "net/udp_socket.h"
 
 namespace farfence::net {
+namespace {
+
+bool is_link_local(Ip ip) { return ip.high >> 54 == 0xfe80 >> 6; }
+
+}  // namespace
 
 Result<std::pair<std::string, uint16_t>> split_address(std::string_view text) {
   const size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos || colon == 0) {
-    return fail("{:?} is not an address: write host:port, as in 10.0.0.5:7400", text);
+  const bool in_brackets = text.starts_with('[');
+  if (colon == std::string_view::npos || colon == 0 || in_brackets != (text[colon - 1] == ']')) {
+    return fail("{:?} is not an address: write host:port, as in 10.0.0.5:7400 or [fd00::5]:7400", text);
   }
-  const std::string host(text.substr(0, colon));
-  if (host.find(':') != std::string::npos) {
-    return fail("{:?} is not an IPv4 address or host name with a port; IPv6 is not supported", text);
+  const std::string host(in_brackets ? text.substr(1, colon - 2) : text.substr(0, colon));
+  if (in_brackets) {
+    in6_addr bytes{};
+    if (inet_pton(AF_INET6, host.substr(0, host.find('%')).c_str(), &bytes) != 1)
+      return fail("{:?} has no IPv6 address in its brackets", text);
+    if (host.find('%') != std::string::npos || is_link_local(from_in6(bytes))) {
+      return fail(
+          "{:?} is link-local, so it means something else on each machine; give a global or unique local "
+          "address",
+          text);
+    }
+  } else if (host.find(':') != std::string::npos) {
+    return fail("{:?} is not an address: put an IPv6 address in brackets, as in [fd00::5]:7400", text);
   }
   const std::string_view digits = text.substr(colon + 1);
   uint16_t port = 0;
@@ -28,19 +47,39 @@ Result<std::pair<std::string, uint16_t>> split_address(std::string_view text) {
   return std::pair(host, port);
 }
 
-Result<Address> parse_address(std::string_view text) {
+Result<std::vector<Address>> addresses_of(std::string_view text) {
   const auto parts = split_address(text);
   FARFENCE_TRY(parts);
   const auto& [host, port] = *parts;
-  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  const addrinfo wanted{.ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (const int code = getaddrinfo(host.c_str(), nullptr, &wanted, &found); code != 0) {
-    return fail("cannot find an IPv4 address for {:?}: {}", host, gai_strerror(code));
+    return fail("cannot find an address for {:?}: {}", host, gai_strerror(code));
   }
-  SocketAddress name;
-  std::memcpy(name.get(), found->ai_addr, found->ai_addrlen);
-  freeaddrinfo(found);
-  return Address{name.address().ip, port};
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> list(found, freeaddrinfo);
+  std::vector<Address> addresses;
+  for (; found != nullptr; found = found->ai_next) {
+    SocketAddress name;
+    std::memcpy(name.get(), found->ai_addr, found->ai_addrlen);
+    const Address address{name.address().ip, port};
+    if (!is_link_local(address.ip) && std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
+  }
+  if (addresses.empty()) return fail("cannot find an address for {:?} that is not link-local", host);
+  std::ranges::stable_partition(addresses, [](Address address) { return address.ip.is_v4(); });
+  return addresses;
+}
+
+Result<std::vector<Address>> own_addresses_of(std::string_view text) {
+  return addresses_of(text).map([](std::vector<Address> all) {
+    std::vector<Address> own = all;
+    std::erase_if(own, [](Address address) { return !UdpSocket::bind({address.ip, 0}); });
+    return own.empty() ? all : own;
+  });
+}
+
+Result<Address> parse_address(std::string_view text) {
+  return addresses_of(text).map([](const std::vector<Address>& all) { return all.front(); });
 }
 
 std::string to_string(Ip ip) {

@@ -6,6 +6,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "wire/transport.h"
@@ -14,9 +15,14 @@ namespace farfence::net {
 
 inline constexpr Ip kLoopbackIp = INADDR_LOOPBACK;
 
-// Takes "host:port" apart, and resolves nothing. Port zero is allowed, for listeners.
+// Takes "host:port" or "[IPv6 address]:port" apart, and resolves nothing. Port zero is allowed, for
+// listeners.
 Result<std::pair<std::string, uint16_t>> split_address(std::string_view text);
-// Resolves the host too, which may block.
+// Resolves the host too, which may block. Those of IPv4 come first, and there is at least one.
+Result<std::vector<Address>> addresses_of(std::string_view text);
+// Those of them that this machine has, unless it has none.
+Result<std::vector<Address>> own_addresses_of(std::string_view text);
+// For text that to_string made.
 Result<Address> parse_address(std::string_view text);
 std::string to_string(Ip ip);
 std::string to_string(Address address);

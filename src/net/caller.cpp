@@ -60,7 +60,7 @@ struct Seat {
 class UdpCaller final : public Caller {
  public:
   explicit UdpCaller(const Options& options)
-      : keys_{options.cluster_key, options.identity_key, public_key_of(options.identity_key)},
+      : keys_{options.cluster_keys, options.identity_key, public_key_of(options.identity_key)},
         bind_ip_(options.bind_ip),
         link_(options.link),
         gauge_(options.gauge) {}
@@ -74,10 +74,13 @@ class UdpCaller final : public Caller {
   }
 
   [[nodiscard]] bool drops_large_datagrams(Address listener) const override {
-    const std::scoped_lock lock(mutex_);
-    const auto found = peers_.find(listener);
-    const auto session = found == peers_.end() ? nullptr : found->second.session();
+    const auto session = session_with(listener);
     return session && session->probes.keep_failing();
+  }
+
+  [[nodiscard]] std::optional<wire::Announcement> announcement_of(Address listener) const override {
+    const auto session = session_with(listener);
+    return session ? std::optional(session->other_end()) : std::nullopt;
   }
 
   [[nodiscard]] double framing() const override {
@@ -103,6 +106,12 @@ class UdpCaller final : public Caller {
   }
 
  private:
+  [[nodiscard]] std::shared_ptr<CallerSession> session_with(Address listener) const {
+    const std::scoped_lock lock(mutex_);
+    const auto found = peers_.find(listener);
+    return found == peers_.end() ? nullptr : found->second.session();
+  }
+
   const CallerKeys keys_;
   const Ip bind_ip_;
   const std::shared_ptr<InjectedLink> link_;
@@ -130,7 +139,8 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) override {
-    if (std::exchange(class_, traffic) != traffic) socket_.set_class(traffic);
+    socket_.reach(to.ip);
+    socket_.set_class(traffic);
     Route& route = route_to(to);
     if (join_session(route)) {
       if (traffic == Traffic::bulk &&
@@ -164,7 +174,7 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   // Takes up the peer's current session, if it has one, and sends what waited for it.
   bool join_session(Route& route) {
-    if (route.session && !route.session->ended.load(std::memory_order_acquire)) return true;
+    if (route.session && !route.session->is_over()) return true;
     auto session = route.peer.session();
     if (!session) return false;
     if (route.session) seat_.by_session.erase(route.session->id());
@@ -248,7 +258,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void probe(Route& route) {
-    socket_.send(route.listener, bytes_of(Envelope{.purpose = Purpose::probe, .token = route.session->id()}));
+    socket_.send(route.listener, least_part_of({.purpose = Purpose::probe, .token = route.session->id()}));
     route.probe_at = kNever;
   }
 
@@ -290,9 +300,10 @@ class UdpCallerPort final : public CallerPort, Gate {
     return false;
   }
 
-  std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address /*from*/) override {
+  std::optional<Delivery> admit(const Piece& last, Bytes message, Address /*from*/) override {
+    const Envelope& envelope = last.envelope;
     ReplayWindow& window = screened_->lanes[static_cast<size_t>(traffic_of(envelope.lane))].received;
-    if (!screened_->session->verify(envelope, socket_.address().port, message) ||
+    if (!screened_->session->verify(last, socket_.address().port, message) ||
         !window.admit(envelope.counter)) {
       return std::nullopt;
     }
@@ -320,7 +331,6 @@ class UdpCallerPort final : public CallerPort, Gate {
   InjectedLink* link_;
   Reassembly reassembly_{kMaxPartialReplies};
   Inbox inbox_{socket_, reassembly_, link_};
-  Traffic class_ = Traffic::bulk;  // Of the socket. Most ports send one kind only.
   Route* screened_ = nullptr;
   Instant chase_at_ = kNever;
 };

@@ -7,7 +7,9 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "crypto/page_seal.h"
+#include "net/cluster_keys.h"
 #include "net/link_gauge.h"
+#include "wire/features.h"
 #include "wire/transport.h"
 
 namespace farfence::net {
@@ -42,9 +44,9 @@ class CallerPort : public Sender {
 class Caller {
  public:
   struct Options {
-    Key cluster_key{};
+    ClusterKeys cluster_keys;
     Key identity_key{};  // Private. Listeners see its public half as the CallerId.
-    Ip bind_ip = 0;
+    Ip bind_ip = 0;      // Requests to addresses of its family leave from it. See UdpSocket::reach.
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
   };
@@ -58,6 +60,8 @@ class Caller {
   // Why the listener there refused the last handshake ("it has a different cluster key; ..."). Empty if it
   // accepted, or has never answered.
   [[nodiscard]] virtual std::optional<std::string> problem(Address listener) const = 0;
+  // Empty while there is no session. The next may be with another release.
+  [[nodiscard]] virtual std::optional<wire::Announcement> announcement_of(Address listener) const = 0;
   // Whether the network loses large datagrams to or from there without a word, and passes small ones.
   [[nodiscard]] virtual bool drops_large_datagrams(Address listener) const = 0;
   [[nodiscard]] virtual LinkGauge& gauge() const = 0;

@@ -12,7 +12,7 @@ namespace {
 void examine(std::span<std::byte> received) {
   static SessionTable table(random_value<Key>(), 1);
   static Peer peer({.cluster = random_value<Key>()});
-  static const Session session(1, random_value<Key>(), random_value<Key>());
+  static const Session session(1, random_value<Key>(), random_value<Key>(), ClusterKeys().held().front(), {});
   static Buffer whole = make_buffer();
   Reassembly reassembly(2);
 
@@ -20,9 +20,9 @@ void examine(std::span<std::byte> received) {
     FARFENCE_CHECK(reinterpret_cast<uintptr_t>(piece->bytes.data()) % 8 == 0);
     const HandshakeDatagram answer = table.answer(*piece, 1, {});
     FARFENCE_CHECK(answer.envelope.purpose == Purpose::wrong_key &&
-                   answer.bytes().size() == sizeof(Envelope));
+                   answer.bytes().size() == kLeastEnvelopeBytes);
     if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, whole)) {
-      FARFENCE_CHECK(!session.verify(piece->envelope, 1, {whole->data(), piece->envelope.message_bytes}));
+      FARFENCE_CHECK(!session.verify(*piece, 1, {whole->data(), piece->envelope.message_bytes}));
     }
     piece->envelope.token = peer.next_step().envelope.token;
     FARFENCE_CHECK(!peer.advance(*piece) && !peer.session());

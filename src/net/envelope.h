@@ -10,7 +10,7 @@
 namespace farfence::net {
 
 inline constexpr uint16_t kMagic = 0xfe4c;
-// Covers src/wire too: raise it with any change that an older node would misread.
+// Covers src/wire too. It stays, since the wire only grows: see docs/protocol.md, "Growth".
 inline constexpr uint8_t kProtocolVersion = 6;
 
 enum class Purpose : uint8_t {
@@ -27,7 +27,7 @@ enum class Purpose : uint8_t {
   // Messages of a session.
   request,
   reply,
-  sealed_reply,  // Its payload proves itself, so the tag covers only the first kMaxSealedHeadBytes.
+  sealed_reply,  // Its payload proves itself, so the tag covers only its head.
   probe,         // A bare envelope. Answered only if the listener does not know the session.
   rehearsal,     // From a port to itself, to keep the path warm. Checked like a sealed_reply, then dropped.
   // See path.h.
@@ -36,12 +36,8 @@ enum class Purpose : uint8_t {
   path_echo,       // As large as the listener's.
 };
 
-// The head of the longest reply to a read, with room for each part to grow by a word. A longer head makes an
-// ordinary reply.
-inline constexpr size_t kMaxSealedHeadBytes = 528;
-
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram
-// under kShortestRefusalBytes. So any two versions can tell each other that they differ.
+// under kLeastEnvelopeBytes. So any two versions can tell each other that they differ.
 struct Envelope {
   uint16_t magic = kMagic;
   uint8_t version = kProtocolVersion;
@@ -49,7 +45,9 @@ struct Envelope {
   uint16_t lane = 0;
   uint16_t message_bytes = 0;
   uint64_t token = 0;  // The session's id, or the caller's nonce for a handshake.
-  uint64_t counter = 0;
+  uint64_t counter : 56 = 0;
+  uint64_t added_words : 8 =
+      0;  // By which a later release's envelope is longer. Only a session's messages have any.
   uint32_t delay_ns = 0;  // How long the injected link still has to hold the message.
   // The part of the message that follows. Only these differ among the datagrams of one message.
   uint16_t piece_offset = 0;
@@ -60,8 +58,8 @@ struct Envelope {
   uint32_t stamp_ns = 0;
   QueueEcho echo;
 };
-static_assert(wire::Part<Envelope> && sizeof(Envelope) == 56);
-inline constexpr size_t kShortestRefusalBytes = 48;
+inline constexpr size_t kLeastEnvelopeBytes = 56;
+static_assert(wire::Part<Envelope> && offsetof(Envelope, echo) + sizeof(QueueEcho) == kLeastEnvelopeBytes);
 
 inline uint32_t stamp_of(Instant instant) {
   return static_cast<uint32_t>(instant.time_since_epoch().count());
@@ -79,6 +77,7 @@ constexpr Traffic traffic_of(uint16_t lane) { return static_cast<Traffic>(lane %
 struct Piece {
   Envelope envelope;
   Bytes bytes;  // Aligned to 8 bytes. Empty if the envelope is of another version.
+  Bytes added;  // The envelope's added words, whether or not this release knows them.
 
   [[nodiscard]] bool is_whole() const { return bytes.size() == envelope.message_bytes; }
 };
@@ -91,6 +90,11 @@ template <typename T>
 Bytes bytes_of(const T& value) {
   static_assert(std::has_unique_object_representations_v<T>);
   return std::as_bytes(std::span(&value, 1));
+}
+
+inline Bytes least_part_of(const Envelope& envelope) { return bytes_of(envelope).first(kLeastEnvelopeBytes); }
+inline Bytes added_part_of(const Envelope& envelope) {
+  return bytes_of(envelope).subspan(kLeastEnvelopeBytes);
 }
 
 }  // namespace farfence::net

@@ -12,18 +12,33 @@ Tag derive_tag(const Key& key, std::string_view purpose, std::initializer_list<B
   return tag;
 }
 
+std::vector<std::byte> HandshakeDatagram::bytes() const {
+  std::vector<std::byte> joined(kLeastEnvelopeBytes + envelope.piece_bytes);
+  std::memcpy(joined.data(), &envelope, kLeastEnvelopeBytes);
+  std::memcpy(joined.data() + kLeastEnvelopeBytes, &body, envelope.piece_bytes);
+  return joined;
+}
+
+Tag handshake_tag(const Key& cluster_key, Envelope envelope, Bytes body) {
+  envelope.tag = {};
+  return derive_tag(cluster_key, "farfence handshake", {least_part_of(envelope), body});
+}
+
 HandshakeDatagram sign_handshake(const Key& cluster_key, Purpose step, uint64_t token,
                                  const Handshake& body) {
-  HandshakeDatagram datagram{
-      {.purpose = step, .message_bytes = sizeof body, .token = token, .piece_bytes = sizeof body}, body};
-  datagram.envelope.tag = derive_tag(cluster_key, "farfence handshake", {bytes_of(datagram)});
-  return datagram;
+  const auto size = static_cast<uint16_t>(body.known_bytes);
+  Envelope envelope{.purpose = step, .message_bytes = size, .token = token, .piece_bytes = size};
+  envelope.tag = handshake_tag(cluster_key, envelope, known_part_of(body));
+  return {envelope, body};
 }
 
 std::optional<Handshake> verify_handshake(const Key& cluster_key, const Piece& piece) {
-  const auto body = wire::resized<Handshake>(piece.bytes);
-  const auto expected = sign_handshake(cluster_key, piece.envelope.purpose, piece.envelope.token, body);
-  if (!same_tag(piece.envelope.tag, expected.envelope.tag)) return std::nullopt;
+  if (piece.bytes.size() < offsetof(Handshake, confirmation) + sizeof(Tag) ||
+      !same_tag(piece.envelope.tag, handshake_tag(cluster_key, piece.envelope, piece.bytes))) {
+    return std::nullopt;
+  }
+  auto body = wire::resized<Handshake>(piece.bytes);
+  body.known_bytes = std::min(piece.bytes.size(), sizeof body);
   return body;
 }
 
@@ -37,8 +52,8 @@ std::optional<SessionSecrets> agree_on_secrets(const Key& cluster_key, const Key
   const std::optional<Key> shared = shared_secret(private_key, peers_public_key);
   if (!shared) return std::nullopt;
   challenge.confirmation = {};
-  const Key root =
-      derive_key(cluster_key, "farfence session", {bytes_of(*shared), bytes_of(token), bytes_of(challenge)});
+  const Key root = derive_key(cluster_key, "farfence session",
+                              {bytes_of(*shared), bytes_of(token), known_part_of(challenge)});
   return SessionSecrets{derive_key(root, "from the caller", {}), derive_key(root, "from the listener", {}),
                         derive_tag(root, "proof", {}), derive_tag(root, "welcome", {})};
 }

@@ -2,18 +2,24 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "net/envelope.h"
+#include "wire/features.h"
 
 namespace farfence::net {
 
 // Each step repeats the last and fills in more, so no answer is larger than what it answers.
 struct Handshake {
+  // As much of it as both ends know. A member that a later release adds beyond that is not sent, and is zero.
+  uint64_t known_bytes = sizeof(Handshake);
   // hello
   CallerId caller{};
   uint64_t session = 0;  // The one that the caller has, or zero. The challenge keeps it if it is still good.
+  wire::Announcement callers_announcement;
   // challenge
   Key listener{};
+  wire::Announcement listeners_announcement;
   uint64_t bulk_port = 0;
   int64_t issued_ns = 0;  // By the listener's clock.
   Tag cookie{};           // Lets the listener know its own challenge again, and where it sent it.
@@ -21,18 +27,22 @@ struct Handshake {
   Tag confirmation{};
 };
 
+inline Bytes known_part_of(const Handshake& body) { return bytes_of(body).first(body.known_bytes); }
+
 struct HandshakeDatagram {
   Envelope envelope;
   Handshake body;
 
   // A refusal has no body.
-  [[nodiscard]] Bytes bytes() const { return bytes_of(*this).first(sizeof envelope + envelope.piece_bytes); }
+  [[nodiscard]] std::vector<std::byte> bytes() const;
 };
 
 // An HMAC, cut short.
 Tag derive_tag(const Key& key, std::string_view purpose, std::initializer_list<Bytes> parts);
 
 HandshakeDatagram sign_handshake(const Key& cluster_key, Purpose step, uint64_t token, const Handshake& body);
+// Of the envelope and the body, as they are sent.
+Tag handshake_tag(const Key& cluster_key, Envelope envelope, Bytes body);
 // Empty unless the piece was signed with this key.
 std::optional<Handshake> verify_handshake(const Key& cluster_key, const Piece& piece);
 

@@ -34,7 +34,7 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
     if (!reassembly_.add(piece, assembled_)) return std::nullopt;
     message = {assembled_->data(), piece.envelope.message_bytes};
   }
-  std::optional<Delivery> delivery = gate.admit(piece.envelope, message, from_);
+  std::optional<Delivery> delivery = gate.admit(piece, message, from_);
   if (!delivery) return std::nullopt;
   delivery->arrived = arrived_ + Duration(piece.envelope.delay_ns);
   delivery->stamp_ns = piece.envelope.stamp_ns;

@@ -14,7 +14,7 @@ class Gate {
   // True for a piece of a message in a known session. Deals with any other datagram itself.
   virtual bool screen(const Piece& piece, Address from) = 0;
   // Directly follows the screening of the message's last piece. Empty unless it is authentic and new.
-  virtual std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address from) = 0;
+  virtual std::optional<Delivery> admit(const Piece& last, Bytes message, Address from) = 0;
 };
 
 class Inbox {

@@ -21,9 +21,9 @@ bool is_from_a_caller(Purpose purpose) {
   return purpose == Purpose::request || purpose == Purpose::narrow_request || purpose == Purpose::path_probe;
 }
 
-Purpose purpose_of(const ReturnPath& path, Bytes head) {
+Purpose purpose_of(const ReturnPath& path) {
   if (path.rehearsal) return Purpose::rehearsal;
-  return path.sealed_payload && head.size() <= kMaxSealedHeadBytes ? Purpose::sealed_reply : Purpose::reply;
+  return path.sealed_payload ? Purpose::sealed_reply : Purpose::reply;
 }
 
 class UdpListenerPort final : public ListenerPort, Gate {
@@ -41,6 +41,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
     Request request{got->caller, {got->session, got->lane, got->from}, got->message};
     ListenerSession* session = find(got->session);
     if (session == nullptr) return request;
+    request.features = session->other_end().shared_features();
     request.path_rate = session->path_rate.rate();
     if (entrance_.traffic == Traffic::bulk) {
       request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
@@ -55,8 +56,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
     if (session == nullptr) return;
     const auto lane = static_cast<uint16_t>(path.lane);
     const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
-    Outbound message{to,     purpose_of(path, head), lane, session->next_reply_counter(lane), to.port, head,
-                     payload};
+    Outbound message{to, purpose_of(path), lane, session->next_reply_counter(lane), to.port, head, payload};
     if (traffic_of(lane) == Traffic::bulk) {
       message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
       gauge_.on_reply_sent(session->path_rate,
@@ -92,8 +92,9 @@ class UdpListenerPort final : public ListenerPort, Gate {
     return false;
   }
 
-  std::optional<Delivery> admit(const Envelope& envelope, Bytes message, Address from) override {
-    if (!screened_->verify(envelope, from.port, message) || envelope.purpose == Purpose::rehearsal ||
+  std::optional<Delivery> admit(const Piece& last, Bytes message, Address from) override {
+    const Envelope& envelope = last.envelope;
+    if (!screened_->verify(last, from.port, message) || envelope.purpose == Purpose::rehearsal ||
         !screened_->admit(envelope.lane, envelope.counter)) {
       return std::nullopt;
     }
@@ -115,7 +116,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
       known_.clear();
       known_generation_ = generation;
     }
-    if (const auto found = known_.find(id); found != known_.end()) return found->second.get();
+    if (const auto found = known_.find(id); found != known_.end())
+      return found->second->key_is_removed() ? nullptr : found->second.get();
     auto session = table_.find(id);
     return session ? (known_[id] = std::move(session)).get() : nullptr;
   }
@@ -136,7 +138,7 @@ class UdpListener final : public Listener {
   UdpListener(const Options& options, UdpSocket urgent, UdpSocket bulk)
       : urgent_{std::move(urgent), Traffic::urgent},
         bulk_{std::move(bulk), Traffic::bulk},
-        table_(options.cluster_key, bulk_.socket.address().port),
+        table_(options.cluster_keys, bulk_.socket.address().port),
         link_(options.link),
         gauge_(options.gauge) {}
 

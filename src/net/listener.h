@@ -1,4 +1,4 @@
-// The serving side of the transport. Only requests that prove the cluster key, for the first time, and from
+// The serving side of the transport. Only requests that prove a cluster key, for the first time, and from
 // the address that they were made for, come out of it.
 #pragma once
 
@@ -16,7 +16,7 @@ struct ReturnPath {
   uint64_t lane = 0;
   Address to;
   // The payload is pages that the caller opens, which proves them. The transport then vouches for the head
-  // only.
+  // only, which a wire::Writer must have made.
   bool sealed_payload = false;
   bool rehearsal = false;               // The reply goes to the port itself, whose next receive drops it.
   uint32_t callers_clock_ahead_ns = 0;  // Of this node's, less the request's time on the way.
@@ -27,6 +27,7 @@ struct Request {
   ReturnPath path;
   Bytes message;                // Aligned to 8 bytes. Valid until the next receive.
   double path_rate = INFINITY;  // In bytes a second: what the way to the caller has been found to carry.
+  wire::Features features = 0;  // That both ends have.
 };
 
 // One thread's way into one of the listener's two sockets. No call blocks.
@@ -44,7 +45,7 @@ class ListenerPort {
 class Listener {
  public:
   struct Options {
-    Key cluster_key{};
+    ClusterKeys cluster_keys;
     Address address;  // Of the urgent socket. Port zero picks a free one.
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);

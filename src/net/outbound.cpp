@@ -115,6 +115,7 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
                     .message_bytes = static_cast<uint16_t>(size),
                     .token = session.id(),
                     .counter = message.counter,
+                    .added_words = (sizeof(Envelope) - kLeastEnvelopeBytes) / 8,
                     .stamp_ns = message.stamp_ns,
                     .echo = message.echo};
   if (link != nullptr) {
@@ -122,7 +123,8 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
     if (!delay) return;
     envelope.delay_ns = static_cast<uint32_t>(std::min<int64_t>(delay->count(), UINT32_MAX));
   }
-  envelope.tag = session.tag(envelope, message.callers_port, message.head, message.payload);
+  envelope.tag =
+      session.tag(envelope, added_part_of(envelope), message.callers_port, message.head, message.payload);
 
   constexpr int kTries = 3;  // The size may be refused, and then the segments.
   for (int tries = 0; tries < kTries; ++tries) {

@@ -14,7 +14,8 @@
 namespace farfence::net {
 
 inline constexpr uint32_t kMaxDatagramBytes = 65507;
-inline constexpr uint32_t kNarrowDatagramBytes = 1248;  // Fits an MTU of 1280, which tunnels leave room for.
+inline constexpr uint32_t kNarrowDatagramBytes =
+    1232;  // Fits IPv6's least MTU, which tunnels leave room for.
 
 // Safe for any thread.
 struct Path {

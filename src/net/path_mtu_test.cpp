@@ -31,27 +31,39 @@ std::string ip_counter(const std::string& name) {
   return *(values + (std::ranges::find(words, name) - words.begin()));
 }
 
-void call_while_the_mtu_falls(LinkInjection injection) {
+std::string ipv6_counter(const std::string& name) {
+  std::ifstream file("/proc/thread-self/net/snmp6");
+  const std::vector<std::string> words(std::istream_iterator<std::string>(file), {});
+  return *(std::ranges::find(words, name) + 1);
+}
+
+void call_while_the_mtu_falls(Ip listener, Ip caller, LinkInjection injection = {}) {
   set_loopback_mtu(65536);
-  EchoServer server({kLoopbackIp, 0}, injection);
-  TestCaller client(injection);
-  for (const int mtu : {65536, 60000, 9000, 1500, 1283, 576}) {
+  EchoServer server({listener, 0}, injection);
+  TestCaller client(injection, kTestClusterKey, caller);
+  for (const int mtu : {65536, 60000, 9000, 1500, 1283, listener.is_v4() ? 576 : 1280}) {
     set_loopback_mtu(mtu);
     std::vector<size_t> sizes{kMaxMessageBytes, 4168, 8};
-    for (int size = mtu - 90; size < std::min<int>(mtu - 70, kMaxMessageBytes); ++size) sizes.push_back(size);
+    for (int size = mtu - 110; size < std::min<int>(mtu - 70, kMaxMessageBytes); ++size)
+      sizes.push_back(size);
     for (const size_t size : sizes) {
       ASSERT_TRUE(client.call(server, make_message(size), Traffic::bulk)) << size << " at MTU " << mtu;
     }
   }
   EXPECT_EQ(ip_counter("FragCreates"), "0");
+  EXPECT_EQ(ipv6_counter("Ip6FragCreates"), "0");
 }
 
 TEST(PathMtu, MessagesAreCutToFitAndIpNeverFragments) {
   // A namespace belongs to a thread, so the other tests stay where they are.
   std::jthread([] {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
-    call_while_the_mtu_falls({});
-    call_while_the_mtu_falls({3us, 25'000'000'000});
+    constexpr Ip kLoopbackIpv6(0, 1);
+    call_while_the_mtu_falls(kLoopbackIpv6, kLoopbackIpv6);
+    call_while_the_mtu_falls(kLoopbackIpv6, 0);
+    call_while_the_mtu_falls(kLoopbackIp, Ip());
+    call_while_the_mtu_falls(kLoopbackIp, 0);
+    call_while_the_mtu_falls(kLoopbackIp, 0, {3us, 25'000'000'000});
   }).join();
 }
 

@@ -14,18 +14,21 @@
 namespace farfence::net {
 
 struct CallerKeys {
-  Key cluster{};
+  ClusterKeys cluster;
   Key identity{};
   CallerId id{};
 };
 
 struct CallerSession : Session {
-  CallerSession(const Handshake& challenge, const SessionSecrets& secrets)
-      : Session(challenge.session, secrets.from_caller, secrets.from_listener),
+  CallerSession(const Handshake& challenge, const SessionSecrets& secrets, HeldKey made_under)
+      : Session(challenge.session, secrets.from_caller, secrets.from_listener, std::move(made_under),
+                challenge.listeners_announcement),
         bulk_port(static_cast<uint16_t>(challenge.bulk_port)) {}
 
+  [[nodiscard]] bool is_over() const { return lost.load(std::memory_order_acquire) || key_is_removed(); }
+
   uint32_t bulk_port;
-  std::atomic<bool> ended = false;
+  std::atomic<bool> lost = false;           // By the listener.
   std::atomic<Instant> bulk_answered_at{};  // To any port.
   PathProbes probes;
   Transits transits;
@@ -35,13 +38,13 @@ class Peer {
  public:
   explicit Peer(const CallerKeys& keys) : keys_(keys) {}
 
-  // Null until a handshake completes, and again once the listener has said that it lost the session.
+  // Null until a handshake completes, and again once the session is over.
   [[nodiscard]] std::shared_ptr<CallerSession> session() const;
   // Why the listener last refused, unless it has accepted since.
   [[nodiscard]] std::optional<std::string> problem() const;
 
   // With a session, this asks whether the listener still has it.
-  [[nodiscard]] HandshakeDatagram next_step() const;
+  [[nodiscard]] HandshakeDatagram next_step();
   // Takes an answer to next_step. True if the next step should be sent at once.
   bool advance(const Piece& answer);
 
@@ -51,6 +54,7 @@ class Peer {
     SessionSecrets secrets;
   };
 
+  bool on_wrong_key();
   bool on_challenge(const Handshake& challenge);
   void on_welcome(const Handshake& welcome);
   void start_afresh();
@@ -59,6 +63,8 @@ class Peer {
   mutable std::mutex mutex_;
   uint64_t token_ =
       random_value<uint64_t>();  // New for each handshake, so that old answers count for nothing.
+  HeldKey key_ = keys_.cluster.held().front();  // Of this handshake.
+  bool falls_back_ = false;                     // The listener has refused the preferred key.
   std::optional<Offer> offer_;
   std::shared_ptr<CallerSession> session_;
   std::optional<std::string> problem_;

@@ -14,7 +14,13 @@ constexpr Ip kOtherLoopbackIp = kLoopbackIp.v4() + 1;
 
 Envelope envelope_of(const Message& datagram) { return wire::resized<Envelope>(datagram); }
 Piece piece_of(const Message& datagram) {
-  return {envelope_of(datagram), Bytes(datagram).subspan(sizeof(Envelope))};
+  return {envelope_of(datagram), Bytes(datagram).subspan(kLeastEnvelopeBytes)};
+}
+
+Message joined(std::initializer_list<Bytes> parts) {
+  Message whole;
+  for (const Bytes part : parts) whole.insert(whole.end(), part.begin(), part.end());
+  return whole;
 }
 
 struct RawSocket {
@@ -26,9 +32,7 @@ struct RawSocket {
     const Buffer buffer = make_buffer();
     for (std::span<std::byte> rest; !(rest = socket.receive(*buffer, last_sender)).empty();) {
       while (const auto piece = take_piece(rest)) {
-        const Bytes envelope = bytes_of(piece->envelope);
-        Message& datagram = datagrams.emplace_back(envelope.begin(), envelope.end());
-        datagram.insert(datagram.end(), piece->bytes.begin(), piece->bytes.end());
+        datagrams.push_back(joined({least_part_of(piece->envelope), piece->added, piece->bytes}));
       }
     }
     return datagrams;
@@ -50,8 +54,7 @@ class ListenerSecurity : public testing::Test {
  protected:
   void SetUp() override {
     for (int step = 0; step < 2; ++step) {
-      const HandshakeDatagram sent = peer_.next_step();
-      steps_.emplace_back(sent.bytes().begin(), sent.bytes().end());
+      steps_.push_back(peer_.next_step().bytes());
       peer_.advance(piece_of(exchange(raw_, steps_.back()).at(0)));
     }
     ASSERT_TRUE(peer_.session());
@@ -150,6 +153,58 @@ TEST_F(ListenerSecurity, AnotherVersionIsToldOurs) {
   EXPECT_TRUE(exchange(raw_, bytes_of(foreign)).empty());
 }
 
+TEST_F(ListenerSecurity, ALaterReleasesEnvelopeIsAuthenticatedAndItsTailIgnored) {
+  const Message added = make_message(16, 2);
+  const Message message = make_message(40);
+  Envelope envelope{.purpose = Purpose::request,
+                    .message_bytes = 40,
+                    .token = peer_.session()->id(),
+                    .counter = 1,
+                    .added_words = 2,
+                    .piece_bytes = 40};
+  envelope.tag = peer_.session()->tag(envelope, added, raw_.socket.address().port, message, {});
+  const Message genuine = joined({least_part_of(envelope), added, message});
+  for (size_t byte = 0; byte < genuine.size(); ++byte) {
+    Message altered = genuine;
+    altered[byte] ^= std::byte{1};
+    exchange(raw_, altered);
+  }
+  EXPECT_TRUE(server_.heard.empty());
+  exchange(raw_, genuine);
+  EXPECT_EQ(server_.heard.at(0).message, message);
+}
+
+TEST_F(ListenerSecurity, ALaterReleasesHandshakeOpensASessionWithTheFeaturesOfBoth) {
+  const auto ask = [&](Purpose step, const Handshake& known) {
+    const Message body = joined({bytes_of(known), make_message(24)});
+    const auto size = static_cast<uint16_t>(body.size());
+    Envelope envelope{.purpose = step, .message_bytes = size, .token = 7, .piece_bytes = size};
+    envelope.tag = handshake_tag(kTestClusterKey, envelope, body);
+    const Message answer = exchange(raw_, joined({least_part_of(envelope), body})).at(0);
+    return verify_handshake(kTestClusterKey, piece_of(answer)).value();
+  };
+  Handshake step = ask(Purpose::hello, {.known_bytes = sizeof(Handshake) + 24,
+                                        .caller = public_key_of(identity_),
+                                        .callers_announcement = {.features = UINT64_MAX}});
+  EXPECT_EQ(step.known_bytes, sizeof(Handshake));
+  EXPECT_EQ(step.listeners_announcement.release.view(), kRelease);
+  const SessionSecrets secrets = agree_on_secrets(kTestClusterKey, identity_, step.listener, 7, step).value();
+  step.confirmation = secrets.proof;
+  EXPECT_EQ(ask(Purpose::proof, step).confirmation, secrets.welcome);
+
+  CallerSession session(step, secrets, ClusterKeys().held().front());
+  const Outbound request{{}, Purpose::request, 0, 1, raw_.socket.address().port};
+  raw_.socket.send(server_.address(), raw_.record(session, request).at(0));
+  EXPECT_EQ(server_.urgent->receive().value().features, wire::kFeatures);
+}
+
+TEST_F(ListenerSecurity, AnUnknownPurposeIsDroppedAndTheSessionGoesOn) {
+  const Outbound later{{}, Purpose{200}, 0, ++counter_, raw_.socket.address().port};
+  EXPECT_TRUE(exchange(raw_, raw_.record(*peer_.session(), later).at(0)).empty());
+  EXPECT_TRUE(server_.heard.empty());
+  EXPECT_EQ(exchange(raw_, request(make_message(8)).at(0)).size(), 1U);
+}
+
 TEST_F(ListenerSecurity, LanesPastTheLimitAreRefused) {
   exchange(raw_, request(make_message(8), lane_of(kMaxPortsPerCaller, Traffic::urgent)).at(0));
   EXPECT_TRUE(server_.heard.empty());
@@ -211,8 +266,9 @@ class CallerSecurity : public testing::Test {
     deliver(answers_.back().bytes());
   }
 
-  Message reply(uint64_t counter, Purpose purpose = Purpose::reply, size_t size = 40) {
-    return raw_.record(*session_, {{}, purpose, 0, counter, raw_.last_sender.port, make_message(size)}).at(0);
+  Message reply(uint64_t counter, Purpose purpose = Purpose::reply,
+                const Message& message = make_message(40)) {
+    return raw_.record(*session_, {{}, purpose, 0, counter, raw_.last_sender.port, message}).at(0);
   }
 
   RawSocket raw_;
@@ -236,16 +292,20 @@ TEST_F(CallerSecurity, AReplyCountsOnceAndOnlyUnchanged) {
 }
 
 TEST_F(CallerSecurity, OnlyTheSenderCanLeaveAPayloadToItsSeals) {
-  constexpr size_t kSize = kMaxSealedHeadBytes + 8;
-  const Message plain = reply(1, Purpose::reply, kSize);
-  const Message sealed = reply(2, Purpose::sealed_reply, kSize);
+  wire::Writer head;
+  head.put(wire::Header{})
+      .put(uint64_t{1})
+      .put_all<wire::PageItem>(std::vector<wire::PageItem>(wire::kMaxPagesPerMessage));
+  const Message message = joined({head.bytes(), make_message(8)});
+  const Message plain = reply(1, Purpose::reply, message);
+  const Message sealed = reply(2, Purpose::sealed_reply, message);
   const auto deliver_altered = [&](Message datagram, size_t bit) {
     datagram[bit / 8] ^= std::byte{1} << bit % 8;
     deliver(datagram);
   };
   for (size_t bit = 0; bit < 8 * plain.size(); ++bit) {
     deliver_altered(plain, bit);
-    if (bit < 8 * (sizeof(Envelope) + kMaxSealedHeadBytes)) deliver_altered(sealed, bit);
+    if (bit < 8 * (sizeof(Envelope) + head.bytes().size())) deliver_altered(sealed, bit);
     ASSERT_TRUE(client_.replies.empty()) << bit;
   }
   Message relabelled = plain;
@@ -254,7 +314,7 @@ TEST_F(CallerSecurity, OnlyTheSenderCanLeaveAPayloadToItsSeals) {
   EXPECT_TRUE(client_.replies.empty());
   deliver(sealed);
   deliver(sealed);
-  EXPECT_EQ(client_.replies, std::vector(1, make_message(kSize)));
+  EXPECT_EQ(client_.replies, std::vector(1, message));
 }
 
 TEST_F(CallerSecurity, FalseRefusalsAndOldAnswersLeaveTheSessionWorking) {
@@ -270,6 +330,13 @@ TEST_F(CallerSecurity, FalseRefusalsAndOldAnswersLeaveTheSessionWorking) {
   EXPECT_FALSE(client_.caller->problem(address()));
   deliver(reply(1));
   EXPECT_EQ(client_.replies.size(), 1U);
+}
+
+TEST_F(CallerSecurity, ALaterReleasesRefusalIsReportedAndTheListenersReleaseIsKnown) {
+  deliver(refusal(Purpose{200}, session_->id()).bytes());
+  deliver(refusal(Purpose{200}, envelope_of(raw_.drain().at(0)).token).bytes());
+  EXPECT_NE(client_.caller->problem(address()).value_or("").find("later release"), std::string::npos);
+  EXPECT_EQ(client_.caller->announcement_of(address()).value().release.view(), kRelease);
 }
 
 TEST_F(CallerSecurity, AnUpgradedListenerIsNamed) {

@@ -1,12 +1,13 @@
 // What both ends of a session hold. Safe for any thread.
 #pragma once
 
-#include <algorithm>
 #include <bit>
 
+#include "net/cluster_keys.h"
 #include "net/envelope.h"
 #include "net/path.h"
 #include "net/replay_window.h"
+#include "wire/features.h"
 
 namespace farfence::net {
 
@@ -20,40 +21,52 @@ struct LaneCounters {
 // the nonces apart, whatever purposes the two ends use.
 class Session {
  public:
-  Session(uint64_t id, const Key& sending, const Key& receiving)
-      : id_(id), sending_(sending), receiving_(receiving) {}
+  Session(uint64_t id, const Key& sending, const Key& receiving, HeldKey made_under,
+          const wire::Announcement& other_end)
+      : id_(id),
+        sending_(sending),
+        receiving_(receiving),
+        made_under_(std::move(made_under)),
+        other_end_(other_end) {}
 
   [[nodiscard]] uint64_t id() const { return id_; }
+  [[nodiscard]] const wire::Announcement& other_end() const { return other_end_; }
+  [[nodiscard]] bool key_is_removed() const { return made_under_->removed.load(std::memory_order_relaxed); }
 
   // Covers the message, what its datagrams' envelopes have in common, and the UDP port at the caller's end.
-  [[nodiscard]] Tag tag(const Envelope& envelope, uint32_t callers_port, Bytes head, Bytes payload) const {
-    return tag_under(sending_, envelope, callers_port, head, payload);
+  [[nodiscard]] Tag tag(const Envelope& envelope, Bytes added, uint32_t callers_port, Bytes head,
+                        Bytes payload) const {
+    return tag_under(sending_, envelope, added, callers_port, head, payload);
   }
 
-  // Whether the other end made the envelope's tag.
-  [[nodiscard]] bool verify(const Envelope& envelope, uint32_t callers_port, Bytes message) const {
-    return same_tag(envelope.tag, tag_under(receiving_, envelope, callers_port, message, {}));
+  // Whether the other end made the tag of the message that ends with this piece, and is still to be believed.
+  [[nodiscard]] bool verify(const Piece& last, uint32_t callers_port, Bytes message) const {
+    return !key_is_removed() && same_tag(last.envelope.tag, tag_under(receiving_, last.envelope, last.added,
+                                                                      callers_port, message, {}));
   }
 
   Path path;
 
  private:
-  static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, uint32_t callers_port, Bytes head,
-                       Bytes payload) {
+  static Tag tag_under(const AesGcm& cipher, const Envelope& envelope, Bytes added, uint32_t callers_port,
+                       Bytes head, Bytes payload) {
     if (envelope.purpose == Purpose::sealed_reply || envelope.purpose == Purpose::rehearsal) {
-      head = head.first(std::min(head.size(), kMaxSealedHeadBytes));
-      payload = payload.first(std::min(payload.size(), kMaxSealedHeadBytes - head.size()));
+      // The head says where it ends, and is covered as far as it says.
+      head = head.first(head.size() - wire::Reader(head).rest().size());
+      payload = {};
     }
     const uint32_t stream = static_cast<uint32_t>(envelope.purpose) << 16 | envelope.lane;
     const std::array<uint32_t, 4> bound{envelope.delay_ns,
                                         uint32_t{envelope.message_bytes} << 16 | callers_port,
                                         envelope.stamp_ns, std::bit_cast<uint32_t>(envelope.echo)};
-    return cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), head, payload});
+    return cipher.authenticate({envelope.counter, stream}, {bytes_of(bound), added, head, payload});
   }
 
   uint64_t id_;
   AesGcm sending_;
   AesGcm receiving_;
+  HeldKey made_under_;
+  wire::Announcement other_end_;
 };
 
 }  // namespace farfence::net

@@ -25,54 +25,62 @@ uint64_t ListenerSession::next_reply_counter(uint16_t lane) {
   return ++lanes.at(lane).sent;
 }
 
-SessionTable::SessionTable(const Key& cluster_key, uint32_t bulk_port)
-    : cluster_key_(cluster_key), public_key_(public_key_of(private_key_)), bulk_port_(bulk_port) {}
+SessionTable::SessionTable(ClusterKeys cluster_keys, uint32_t bulk_port)
+    : cluster_keys_(std::move(cluster_keys)),
+      public_key_(public_key_of(private_key_)),
+      bulk_port_(bulk_port) {}
 
 HandshakeDatagram SessionTable::answer(const Piece& piece, Ip from_ip, Instant now) {
   const uint64_t token = piece.envelope.token;
-  const std::optional<Handshake> body = verify_handshake(cluster_key_, piece);
-  if (!body) return refusal(Purpose::wrong_key, token);
-  return piece.envelope.purpose == Purpose::proof ? on_proof(token, *body, from_ip, now)
-                                                  : on_hello(token, *body, from_ip, now);
+  for (const HeldKey& key : cluster_keys_.held()) {
+    const std::optional<Handshake> body = verify_handshake(key->key, piece);
+    if (!body) continue;
+    return piece.envelope.purpose == Purpose::proof ? on_proof(key, token, *body, from_ip, now)
+                                                    : on_hello(key, token, *body, from_ip, now);
+  }
+  return refusal(Purpose::wrong_key, token);
 }
 
 std::shared_ptr<ListenerSession> SessionTable::find(uint64_t id) const {
   const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(id);
-  return found == sessions_.end() ? nullptr : found->second;
+  return found == sessions_.end() || found->second->key_is_removed() ? nullptr : found->second;
 }
 
-HandshakeDatagram SessionTable::on_hello(uint64_t token, const Handshake& hello, Ip ip, Instant now) const {
+HandshakeDatagram SessionTable::on_hello(const HeldKey& key, uint64_t token, const Handshake& hello, Ip ip,
+                                         Instant now) const {
   const auto known = find(hello.session);
   const bool still_good = known && known->ip == ip && known->caller == hello.caller;
-  Handshake challenge{.caller = hello.caller,
-                      .session = still_good ? hello.session : random_value<uint64_t>() | 1,
-                      .listener = public_key_,
-                      .bulk_port = bulk_port_,
-                      .issued_ns = Duration(now.time_since_epoch()).count()};
-  if (!still_good) challenge.cookie = cookie_for(token, challenge, ip);
-  return sign_handshake(cluster_key_, Purpose::challenge, token, challenge);
+  Handshake challenge = hello;
+  challenge.session = still_good ? hello.session : random_value<uint64_t>() | 1;
+  challenge.listener = public_key_;
+  challenge.listeners_announcement = wire::Announcement::own();
+  challenge.bulk_port = bulk_port_;
+  challenge.issued_ns = Duration(now.time_since_epoch()).count();
+  challenge.cookie = still_good ? Tag{} : cookie_for(token, challenge, ip);
+  return sign_handshake(key->key, Purpose::challenge, token, challenge);
 }
 
-HandshakeDatagram SessionTable::on_proof(uint64_t token, Handshake proof, Ip ip, Instant now) {
+HandshakeDatagram SessionTable::on_proof(const HeldKey& key, uint64_t token, Handshake proof, Ip ip,
+                                         Instant now) {
   if (!same_tag(proof.cookie, cookie_for(token, proof, ip)) ||
       now - Instant(Duration(proof.issued_ns)) > kChallengeLife) {
     return refusal(Purpose::unknown_session, token);
   }
   auto session = find(proof.session);
   if (!session) {
-    const auto secrets = agree_on_secrets(cluster_key_, private_key_, proof.caller, token, proof);
+    const auto secrets = agree_on_secrets(key->key, private_key_, proof.caller, token, proof);
     if (!secrets || !same_tag(proof.confirmation, secrets->proof)) return refusal(Purpose::wrong_key, token);
-    session = insert(std::make_shared<ListenerSession>(proof, *secrets, ip), now);
+    session = insert(std::make_shared<ListenerSession>(proof, *secrets, key, ip), now);
     if (!session) return refusal(Purpose::too_many_sessions, token);
   }
   proof.confirmation = session->welcome;
-  return sign_handshake(cluster_key_, Purpose::welcome, token, proof);
+  return sign_handshake(key->key, Purpose::welcome, token, proof);
 }
 
 Tag SessionTable::cookie_for(uint64_t token, Handshake challenge, Ip ip) const {
   challenge.cookie = challenge.confirmation = {};
-  return derive_tag(cookie_key_, "cookie", {bytes_of(token), bytes_of(challenge), bytes_of(ip)});
+  return derive_tag(cookie_key_, "cookie", {bytes_of(token), known_part_of(challenge), bytes_of(ip)});
 }
 
 std::shared_ptr<ListenerSession> SessionTable::insert(const std::shared_ptr<ListenerSession>& session,

@@ -1,6 +1,6 @@
 // The listener's half of the handshake, and the sessions that come of it. Safe for any thread.
 //
-// Nothing is kept for a caller until it has proved the cluster key, its own key, and its IP address.
+// Nothing is kept for a caller until it has proved a cluster key, its own key, and its IP address.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,8 +17,9 @@ namespace farfence::net {
 
 class ListenerSession : public Session {
  public:
-  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, Ip callers_ip)
-      : Session(proof.session, secrets.from_listener, secrets.from_caller),
+  ListenerSession(const Handshake& proof, const SessionSecrets& secrets, HeldKey made_under, Ip callers_ip)
+      : Session(proof.session, secrets.from_listener, secrets.from_caller, std::move(made_under),
+                proof.callers_announcement),
         caller(proof.caller),
         ip(callers_ip),
         welcome(secrets.welcome) {}
@@ -58,23 +59,25 @@ class SessionTable {
   static constexpr Duration kIdleLife = 30s;
   static_assert(kIdleLife > kChallengeLife);
 
-  SessionTable(const Key& cluster_key, uint32_t bulk_port);
+  SessionTable(ClusterKeys cluster_keys, uint32_t bulk_port);
 
   // Answers a hello or a proof. The answer is no longer than the question.
   HandshakeDatagram answer(const Piece& piece, Ip from_ip, Instant now);
 
+  // Null if it has ended, or its key has been removed.
   [[nodiscard]] std::shared_ptr<ListenerSession> find(uint64_t id) const;
   // Changes when sessions end, so that those who keep them let go.
   [[nodiscard]] uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
 
  private:
-  [[nodiscard]] HandshakeDatagram on_hello(uint64_t token, const Handshake& hello, Ip ip, Instant now) const;
-  HandshakeDatagram on_proof(uint64_t token, Handshake proof, Ip ip, Instant now);
+  [[nodiscard]] HandshakeDatagram on_hello(const HeldKey& key, uint64_t token, const Handshake& hello, Ip ip,
+                                           Instant now) const;
+  HandshakeDatagram on_proof(const HeldKey& key, uint64_t token, Handshake proof, Ip ip, Instant now);
   [[nodiscard]] Tag cookie_for(uint64_t token, Handshake challenge, Ip ip) const;
   // Returns the session that has this id from now on, or null if there is no room.
   std::shared_ptr<ListenerSession> insert(const std::shared_ptr<ListenerSession>& session, Instant now);
 
-  const Key cluster_key_;
+  const ClusterKeys cluster_keys_;
   const Key private_key_ = random_value<Key>();
   const Key public_key_;
   const Key cookie_key_ = random_value<Key>();

@@ -11,7 +11,7 @@ namespace farfence::net {
 namespace {
 
 Piece piece_of(const HandshakeDatagram& datagram) {
-  return {datagram.envelope, datagram.bytes().subspan(sizeof(Envelope))};
+  return {datagram.envelope, bytes_of(datagram.body).first(datagram.envelope.piece_bytes)};
 }
 
 CallerKeys new_keys() {
@@ -70,10 +70,10 @@ TEST_F(Sessions, NoTwoMessagesShareAKeyAndANonce) {
       for (const uint64_t counter : {uint64_t{1}, uint64_t{2}, (uint64_t{1} << 32) + 1}) {
         for (size_t sender = 0; sender < 2; ++sender) {
           Envelope envelope{.purpose = static_cast<Purpose>(purpose), .lane = lane, .counter = counter};
-          envelope.tag = ends[sender]->tag(envelope, 1, message, {});
+          envelope.tag = ends[sender]->tag(envelope, {}, 1, message, {});
           ASSERT_TRUE(tags.insert(envelope.tag).second) << "purpose " << purpose;
-          ASSERT_TRUE(ends[1 - sender]->verify(envelope, 1, message));
-          ASSERT_FALSE(ends[sender]->verify(envelope, 1, message));
+          ASSERT_TRUE(ends[1 - sender]->verify({envelope}, 1, message));
+          ASSERT_FALSE(ends[sender]->verify({envelope}, 1, message));
         }
       }
     }

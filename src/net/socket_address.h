@@ -17,6 +17,11 @@ inline in6_addr to_in6(Ip ip) {
   return std::bit_cast<in6_addr>(std::array{htobe64(ip.high), htobe64(ip.low)});
 }
 
+inline Ip from_in6(const in6_addr& bytes) {
+  const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(bytes);
+  return {be64toh(high), be64toh(low)};
+}
+
 class SocketAddress {
  public:
   SocketAddress() = default;  // For the kernel to fill.
@@ -32,8 +37,7 @@ class SocketAddress {
 
   [[nodiscard]] Address address() const {
     if (v6_.sin6_family == AF_INET) return {ntohl(v4_.sin_addr.s_addr), ntohs(v4_.sin_port)};
-    const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(v6_.sin6_addr);
-    return {{be64toh(high), be64toh(low)}, ntohs(v6_.sin6_port)};
+    return {from_in6(v6_.sin6_addr), ntohs(v6_.sin6_port)};
   }
 
   sockaddr* get() { return reinterpret_cast<sockaddr*>(this); }

@@ -42,8 +42,9 @@ struct Heard {
 
 // Echoes every request, and remembers it.
 struct EchoServer {
-  explicit EchoServer(Address address = {kLoopbackIp, 0}, LinkInjection injection = {})
-      : listener(Listener::create({kTestClusterKey, address, make_link(injection)}).value()) {}
+  explicit EchoServer(Address address = {kLoopbackIp, 0}, LinkInjection injection = {},
+                      const ClusterKeys& keys = kTestClusterKey)
+      : listener(Listener::create({keys, address, make_link(injection)}).value()) {}
 
   void serve() {
     for (const Traffic traffic : {Traffic::urgent, Traffic::bulk}) {
@@ -68,8 +69,8 @@ struct EchoServer {
 };
 
 struct TestCaller {
-  explicit TestCaller(LinkInjection injection = {}, const Key& cluster_key = kTestClusterKey)
-      : caller(Caller::create({cluster_key, identity, 0, make_link(injection)}).value()) {}
+  explicit TestCaller(LinkInjection injection = {}, const ClusterKeys& keys = kTestClusterKey, Ip ip = 0)
+      : caller(Caller::create({keys, identity, ip, make_link(injection)}).value()) {}
 
   void collect() {
     while (const auto reply = port->receive())

@@ -19,6 +19,7 @@
 #include "net/listener.h"
 #include "net/socket_address.h"
 #include "net/udp_socket.h"
+#include "wire/codec.h"
 
 namespace farfence::net {
 namespace {
@@ -30,18 +31,26 @@ constexpr Duration kPause = 400us;
 constexpr size_t kStreamWindow = 8;
 
 constexpr size_t read_reply_bytes(size_t pages) {
-  return sizeof(wire::Header) + pages * (sizeof(wire::PageItem) + sizeof(wire::SealedPage));
+  return sizeof(wire::Run) + sizeof(wire::Header) +
+         pages * (sizeof(wire::PageItem) + sizeof(wire::SealedPage));
 }
+
+constexpr size_t kHeadBytes = read_reply_bytes(1) - sizeof(wire::SealedPage);
 
 // As long as a one-page read. The answer is `reply_bytes` of the pattern, starting from word `id % 8`.
 struct Question {
   uint64_t id = 0;
   uint64_t reply_bytes = 0;
-  std::array<uint64_t, 9> padding{};
+  std::array<uint64_t, 13> padding{};
 
   [[nodiscard]] Bytes bytes() const { return std::as_bytes(std::span(this, 1)); }
   [[nodiscard]] Bytes answer() const {
-    static const auto pattern = random_value<BufferBytes>();
+    static const auto pattern = [] {
+      auto bytes = random_value<BufferBytes>();
+      const wire::Run head{kHeadBytes - sizeof(wire::Run), 1, 1};  // Wherever an answer starts.
+      for (size_t word = 0; word < 8; ++word) std::memcpy(&bytes[8 * word], &head, sizeof head);
+      return bytes;
+    }();
     return Bytes(pattern).subspan(id % 8 * 8, reply_bytes);
   }
   static Question from(Bytes bytes) { return *reinterpret_cast<const Question*>(bytes.data()); }
@@ -103,7 +112,7 @@ class Transport final : public Rival {
 
  private:
   void reply(const Question& question) {
-    server_port_->reply(path_, question.answer().first(48), question.answer().subspan(48));
+    server_port_->reply(path_, question.answer().first(kHeadBytes), question.answer().subspan(kHeadBytes));
   }
 
   Key key_ = random_value<Key>();

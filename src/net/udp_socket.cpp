@@ -66,11 +66,43 @@ ssize_t receive_timed(int fd, std::span<std::byte> buffer, SocketAddress& name, 
   return received;
 }
 
+// The control messages of one send.
+class Controls {
+ public:
+  template <typename T>
+  void add(int level, int type, const T& value) {
+    const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+    std::memcpy(&bytes_[size_], &header, sizeof header);
+    std::memcpy(&bytes_[size_ + CMSG_LEN(0)], &value, sizeof value);
+    size_ += CMSG_SPACE(sizeof value);
+  }
+
+  void add_source(Ip ip) {
+    if (ip.is_v4()) return add(IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = {htonl(ip.v4())}});
+    add(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = to_in6(ip)});
+  }
+
+  void attach_to(msghdr& message) {
+    message.msg_control = bytes_.data();
+    message.msg_controllen = size_;
+  }
+
+ private:
+  alignas(
+      cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes_{};
+  size_t size_ = 0;
+};
+
 Fd open_bound(Address address) {
   Fd fd(socket(family_of(address.ip), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const SocketAddress name(address);
-  if (fd && bind(fd.get(), name.get(), SocketAddress::kSize) == 0) return fd;
-  return {};
+  if (!fd || (address.ip == Ip() && !set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0))) return {};
+  if (bind(fd.get(), SocketAddress(address).get(), SocketAddress::kSize) != 0) return {};
+  return fd;
+}
+
+bool forbid_fragments(const Fd& fd, Ip ip) {
+  return set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) &&
+         (ip.is_v4() || set_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO));
 }
 
 }  // namespace
@@ -81,23 +113,28 @@ Result<UdpSocket> UdpSocket::bind(Address address) {
   SocketAddress name;
   socklen_t size = SocketAddress::kSize;
   if (!enlarge_buffer(fd, SO_RCVBUFFORCE, SO_RCVBUF) || !enlarge_buffer(fd, SO_SNDBUFFORCE, SO_SNDBUF) ||
-      !set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) || !set_option(fd, SOL_UDP, UDP_GRO, 1) ||
+      !forbid_fragments(fd, address.ip) || !set_option(fd, SOL_UDP, UDP_GRO, 1) ||
       getsockname(fd.get(), name.get(), &size) != 0) {
     return fail_errno("cannot set up the UDP socket at {}", address);
   }
   return UdpSocket(std::move(fd), name.address());
 }
 
-void UdpSocket::change_port() {
-  const auto other = bind({address_.ip, 0});
+void UdpSocket::change_port() { reopen(is_dual_); }
+
+void UdpSocket::reopen(bool dual) {
+  const auto other = bind({dual ? Ip() : address_.ip, 0});
   if (!other || dup3(other->fd(), fd(), O_CLOEXEC) < 0) return;
-  address_ = other->address_;
+  address_.port = other->address_.port;
+  is_dual_ = dual;
   notes_arrivals_ = false;
+  set_class(std::exchange(class_, Traffic::bulk));
 }
 
 Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : address_.ip, address_.port}; }
 
-void UdpSocket::set_class(Traffic traffic) const {
+void UdpSocket::set_class(Traffic traffic) {
+  if (std::exchange(class_, traffic) == traffic) return;
   FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_PRIORITY,
                             traffic == Traffic::urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
 }
@@ -121,39 +158,35 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
   SocketAddress name(to);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  if (segment_bytes == 0 && size <= kJoinedBytes) return send_joined(fd(), name, parts);
+  if (segment_bytes == 0 && size <= kJoinedBytes && !names_source(to)) return send_joined(fd(), name, parts);
 
   msghdr message{.msg_name = name.get(),
                  .msg_namelen = SocketAddress::kSize,
                  .msg_iov = parts.data(),
                  .msg_iovlen = parts.size()};
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof segment_bytes)> control{};
-  if (segment_bytes != 0) {
-    message.msg_control = control.data();
-    message.msg_controllen = control.size();
-    const cmsghdr header{
-        .cmsg_len = CMSG_LEN(sizeof segment_bytes), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    std::memcpy(control.data(), &header, sizeof header);
-    std::memcpy(control.data() + CMSG_LEN(0), &segment_bytes, sizeof segment_bytes);
-  }
+  Controls controls;
+  if (segment_bytes != 0) controls.add(SOL_UDP, UDP_SEGMENT, segment_bytes);
+  if (names_source(to)) controls.add_source(address_.ip);
+  controls.attach_to(message);
   return outcome(sendmsg(fd(), &message, 0));
 }
 
 void UdpSocket::send(Address to, Bytes datagram) const {
-  const SocketAddress name(to);
-  sendto(fd(), datagram.data(), datagram.size(), 0, name.get(), SocketAddress::kSize);
+  iovec part{const_cast<std::byte*>(datagram.data()), datagram.size()};
+  send(to, {&part, 1}, 0);
 }
 
 std::optional<uint32_t> UdpSocket::largest_datagram_to(Address to) const {
-  const Fd probe = open_bound({address_.ip, 0});
-  const SocketAddress name(to);
+  const bool v4 = to.ip.is_v4();
+  const Ip any = v4 ? Ip(INADDR_ANY) : Ip();
+  const Fd probe = open_bound({v4 == address_.ip.is_v4() ? address_.ip : any, 0});
   uint32_t mtu = 0;
   socklen_t size = sizeof mtu;
-  if (!probe || connect(probe.get(), name.get(), SocketAddress::kSize) != 0 ||
-      getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &size) != 0) {
+  if (!probe || connect(probe.get(), SocketAddress(to).get(), SocketAddress::kSize) != 0 ||
+      getsockopt(probe.get(), v4 ? IPPROTO_IP : IPPROTO_IPV6, v4 ? IP_MTU : IPV6_MTU, &mtu, &size) != 0) {
     return std::nullopt;
   }
-  return mtu - kIpAndUdpHeaderBytes;
+  return mtu - (v4 ? kIpAndUdpHeaderBytes : kIpv6AndUdpHeaderBytes);
 }
 
 }  // namespace farfence::net

@@ -22,9 +22,16 @@ class UdpSocket {
 
   static Result<UdpSocket> bind(Address address);
 
-  // Moves to another port number, under the same descriptor, or stays if it cannot. What is unread is lost,
-  // and so is the class. Not while another thread uses it.
+  // Moves to another port number, under the same descriptor, or stays if it cannot. What is unread is lost.
+  // Not while another thread uses it.
   void change_port();
+
+  // Lets it send to `ip`. For the first of the other family it changes its port, and takes all the machine's
+  // addresses. Datagrams of that family then leave from the one that the kernel picks, and the others as
+  // before. A socket on loopback stays there.
+  void reach(Ip ip) {
+    if (ip.is_v4() != address_.ip.is_v4() && !is_dual_ && !address_.ip.is_loopback()) reopen(/*dual=*/true);
+  }
 
   [[nodiscard]] int fd() const { return fd_.get(); }
   [[nodiscard]] Address address() const { return address_; }
@@ -33,7 +40,7 @@ class UdpSocket {
 
   // Lets urgent datagrams pass others in this machine's own sending queue, if that has bands. Bulk is the
   // default.
-  void set_class(Traffic traffic) const;
+  void set_class(Traffic traffic);
 
   // From now on, receive says when the kernel took each datagram. Not while another thread receives.
   void note_arrivals();
@@ -41,20 +48,29 @@ class UdpSocket {
   std::span<std::byte> receive(std::span<std::byte> buffer, Address& from, Instant* arrived = nullptr) const;
 
   // Sends the parts joined together, and cut into datagrams of `segment_bytes` unless that is zero.
-  [[nodiscard]] Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
+  Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
   void send(Address to, Bytes datagram) const;
 
   // The largest datagram that the kernel would now send there.
   [[nodiscard]] std::optional<uint32_t> largest_datagram_to(Address to) const;
 
  private:
-  UdpSocket(Fd fd, Address address) : fd_(std::move(fd)), address_(address) {}
+  UdpSocket(Fd fd, Address address) : fd_(std::move(fd)), address_(address), is_dual_(address.ip == Ip()) {}
+
+  void reopen(bool dual);
+  // Whether the kernel must be told the address to send from.
+  [[nodiscard]] bool names_source(Address to) const {
+    return is_dual_ && to.ip.is_v4() == address_.ip.is_v4() && !address_.ip.is_any();
+  }
 
   Fd fd_;
   Address address_;
+  bool is_dual_;  // Bound to ::, whatever address_ says.
+  Traffic class_ = Traffic::bulk;
   bool notes_arrivals_ = false;
 };
 
 inline constexpr uint32_t kIpAndUdpHeaderBytes = 28;
+inline constexpr uint32_t kIpv6AndUdpHeaderBytes = 48;
 
 }  // namespace farfence::net

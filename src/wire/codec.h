@@ -38,8 +38,12 @@ struct Run {
 template <Part T>
 T resized(Bytes sent) {
   T part;
-  std::memset(static_cast<void*>(&part), 0, sizeof part);
-  std::copy_n(sent.data(), std::min(sent.size(), sizeof part), reinterpret_cast<std::byte*>(&part));
+  auto* const bytes = reinterpret_cast<std::byte*>(&part);
+  if (sent.size() >= sizeof part) {
+    std::memcpy(bytes, sent.data(), sizeof part);
+  } else {
+    std::fill(std::ranges::copy(sent, bytes).out, bytes + sizeof part, std::byte{});
+  }
   return part;
 }
 

@@ -57,7 +57,7 @@ Borrower::Borrower(const Options& options)
     : options_(options),
       dice_(options.seed, options.index),
       popularity_(options.extents, kExtentExponent),
-      caller_(must(net::Caller::create({.cluster_key = options.cluster_key,
+      caller_(must(net::Caller::create({.cluster_keys = options.cluster_key,
                                         .identity_key = random_value<Key>(),
                                         .link = net::make_link(options.link)}))),
       port_(must(caller_->open_port())) {}

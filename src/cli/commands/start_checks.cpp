@@ -5,7 +5,6 @@
 #include "admin/operators.h"
 #include "base/directories.h"
 #include "cli/machine.h"
-#include "crypto/key_file.h"
 #include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/recorded_runs.h"
@@ -24,12 +23,12 @@ Result<> of_option(const Settings& settings, std::string_view name, const Result
 
 template <typename NodeOptions>
 Result<> prepare_node(const Settings& settings, NodeOptions& options) {
-  const auto key = read_key_file(settings.get("key-file"));
+  const auto key = net::ClusterKeys::read(settings.get("key-file"));
   if (!key) {
     return settings.blame(
         "key-file", key.error() + "; copy the fleet's key there, or make the first with `farfence keygen`");
   }
-  options.cluster_key = *key;
+  options.cluster_keys = *key;
   // A start goes on in spite of this, since it stops only operators' commands.
   if (settings.flag("check-config")) FARFENCE_TRY(admin::read_operators(options.operators_file));
   return of_option(settings, "listen", net::UdpSocket::bind({options.listen.ip, 0}));

@@ -36,6 +36,18 @@ void add_unknown(std::vector<Node>& nodes, const char* role, std::map<std::strin
   }
 }
 
+// Any address, unless the fleet is on one loopback.
+Ip ip_to_call(const Seeds& seeds) {
+  const Ip first = seeds.addresses.front().ip;
+  const auto is_alike = [&](Address seed) {
+    return seed.ip.is_loopback() && seed.ip.is_v4() == first.is_v4();
+  };
+  const bool all_resolve =
+      std::ranges::none_of(seeds.names, [](const auto& name) { return name.addresses.empty(); });
+  if (!all_resolve || !std::ranges::all_of(seeds.addresses, is_alike)) return 0;
+  return first.is_v4() ? net::kLoopbackIp : first;
+}
+
 // So that host2 comes before host10.
 void sort_by_name(std::vector<Node>& nodes) {
   for (Node& node : nodes) {
@@ -63,17 +75,15 @@ Result<Fleet> Fleet::open(const Settings& settings) {
     return fail(
         "which cluster? Give --dir for a local one, or set seeds in the configuration file or with --seeds");
   }
-  const auto key = read_key_file(local ? local->key_path().string() : settings.get("key-file"));
+  const auto key = net::ClusterKeys::read(local ? local->key_path().string() : settings.get("key-file"));
   if (!key) return fail("{}; this command needs the cluster key, so run it as the key's owner", key.error());
-  const bool all_loopback = std::ranges::all_of(
-      seeds.names, [](const net::SeedName& seed) { return seed.address && is_loopback(*seed.address); });
   const auto operator_key = read_key_file(local && !settings.has("operator-key")
                                               ? local->operator_key_path()
                                               : beside_cluster_key(settings, "operator-key", "operator.key"));
-  auto client = admin::Client::create(*key, all_loopback ? net::kLoopbackIp : 0,
+  auto client = admin::Client::create(*key, local ? local->ip() : ip_to_call(seeds),
                                       operator_key.value_or(random_value<Key>()));
   FARFENCE_TRY(client);
-  return Fleet(std::move(*client), seeds, std::move(local),
+  return Fleet(std::move(*client), *key, seeds, std::move(local),
                operator_key.map(public_key_of).map(admin::public_key_text));
 }
 
@@ -95,7 +105,9 @@ Survey Fleet::first_nodes() {
 }
 
 Survey Fleet::survey() {
+  std::ignore = keys_.reread();  // If it is broken, the nodes' keys are compared with the last good ones.
   Survey survey = first_nodes();
+  survey.cluster_keys = keys_.fingerprints();
   for (size_t hosts_asked = 0, donors_asked = 0;;) {
     std::vector<Node*> unasked;
     while (hosts_asked < survey.hosts.size()) unasked.push_back(&survey.hosts[hosts_asked++]);

@@ -22,6 +22,8 @@ class Fleet {
   [[nodiscard]] const std::vector<net::SeedName>& seed_names() const { return seeds_.names; }
   void add_seed(Address seed) { seeds_.addresses.push_back(seed); }
 
+  [[nodiscard]] const std::filesystem::path& key_file() const { return keys_.file(); }
+
   // Finds every node, and asks it for its status. Silence is recorded, and is no error.
   Survey survey();
   // The hosts of a new survey, or the one that kHostOption names.
@@ -40,8 +42,10 @@ class Fleet {
   Result<> retire(const Node& node);
 
  private:
-  Fleet(admin::Client client, Seeds seeds, std::optional<LocalCluster> local, Result<std::string> public_key)
+  Fleet(admin::Client client, net::ClusterKeys keys, Seeds seeds, std::optional<LocalCluster> local,
+        Result<std::string> public_key)
       : client_(std::move(client)),
+        keys_(std::move(keys)),
         seeds_(std::move(seeds)),
         local_(std::move(local)),
         public_key_(std::move(public_key)) {}
@@ -50,6 +54,7 @@ class Fleet {
   void ask_status(const std::vector<Node*>& nodes);
 
   admin::Client client_;
+  net::ClusterKeys keys_;
   Seeds seeds_;
   std::optional<LocalCluster> local_;
   Result<std::string> public_key_;  // The operator's.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/fleet/keys_behind.h"
 #include "cli/fleet/objections.h"
 #include "net/address.h"
 #include "wire/messages.h"
@@ -194,8 +195,11 @@ std::vector<std::string> paths_never_used(const Survey& survey) {
         return view.at("address") == net::to_string(donor.address) ||
                view.value("identity", "?") == donor.status->value("identity", "");
       };
-      if (host.status && donor.status && std::ranges::none_of(list_of(host, "donors"), is_of_donor))
-        paths.push_back(host.name + " to " + donor.name);
+      if (!host.status || !donor.status || std::ranges::any_of(list_of(host, "donors"), is_of_donor))
+        continue;
+      const bool v4 = donor.address.ip.is_v4();
+      const std::string need = fmt::format(" (which takes a route over IPv{})", v4 ? 4 : 6);
+      paths.push_back(host.name + " to " + donor.name + (host.address.ip.is_v4() == v4 ? "" : need));
     }
   }
   return paths;
@@ -292,6 +296,16 @@ void check_operators(const Survey& survey, Problems& problems) {
        "Give every node the same `operators-file`. No restart is needed."});
 }
 
+void check_keys(const Survey& survey, Problems& problems) {
+  const auto behind = behind_with_keys(survey);
+  if (behind.empty()) return;
+  problems.push_back({"KEYS_DIFFER", "warn",
+                      fmt::format("this machine's key file has {}, unlike that of {}",
+                                  fmt::join(survey.cluster_keys, " and "), some_of(behind)),
+                      "Two nodes reach each other only while they have a key in common.",
+                      "Give every machine the same `key-file`. No restart is needed."});
+}
+
 // Hosts know a donor by its store, and take a second one for another address of the first.
 void check_stores(const Survey& survey, Problems& problems) {
   std::map<std::string, std::set<std::string>> names;
@@ -364,6 +378,7 @@ Problems problems_in(const Survey& survey) {
   check_waits(survey, problems);
   check_names(survey, problems);
   check_operators(survey, problems);
+  check_keys(survey, problems);
   check_stores(survey, problems);
   std::ranges::stable_sort(problems, {}, &Problem::severity);  // Errors first.
   return problems;

@@ -28,6 +28,7 @@ struct Survey {
   std::vector<Node> donors;
   Instant taken;
   std::vector<Node> ended_boots;  // Silent owners of pages, whose machines seem to have restarted since.
+  std::vector<std::string> cluster_keys;  // The fingerprints of the command's own.
 };
 
 // Of a count in a status. Zero if the node is silent.

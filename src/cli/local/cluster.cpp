@@ -18,8 +18,13 @@
 #include "net/address.h"
 
 namespace farfence {
-void to_json(admin::Json& json, Ip ip) { json = ip.v4(); }
-void from_json(const admin::Json& json, Ip& ip) { ip = json.get<uint32_t>(); }
+// An IPv4 address is a number, and an IPv6 address two.
+void to_json(admin::Json& json, Ip ip) {
+  json = ip.is_v4() ? admin::Json(ip.v4()) : admin::Json{ip.high, ip.low};
+}
+void from_json(const admin::Json& json, Ip& ip) {
+  ip = json.is_array() ? Ip(json.at(0), json.at(1)) : Ip(json.get<uint32_t>());
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, ip, port)
 }  // namespace farfence
 

@@ -48,7 +48,8 @@ struct LocalCluster {
   void discard_pages(const LocalNode& node) const;
 
   [[nodiscard]] bool is_down() const { return runtime_dir.empty(); }
-  LocalNode* node_at(Address address);  // Null if there is none.
+  [[nodiscard]] Ip ip() const { return nodes.at(0).address.ip; }  // Of every node.
+  LocalNode* node_at(Address address);                            // Null if there is none.
   // The daemon's arguments.
   [[nodiscard]] std::vector<std::string> command_line(const LocalNode& node) const;
   [[nodiscard]] std::optional<pid_t> pid_of(const LocalNode& node) const;

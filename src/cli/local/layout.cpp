@@ -12,12 +12,14 @@ namespace {
 constexpr uint64_t kMaxNodes = 1000;
 constexpr uint32_t kFirstPort = 12400;  // Below the ephemeral range, so a stopped node's port stays free.
 
-// Every cluster has a loopback address to itself, so clusters never compete for ports.
-Address next_address(const LocalCluster& cluster) {
-  if (!cluster.nodes.empty()) return {cluster.nodes.back().address.ip, cluster.nodes.back().address.port + 1};
+// Unless it is told where, a cluster has a loopback address to itself, so clusters never compete for ports.
+Result<Address> next_address(const LocalCluster& cluster, const Settings& up) {
+  if (!cluster.nodes.empty()) return Address{cluster.ip(), cluster.nodes.back().address.port + 1};
+  if (up.has("listen")) return up.resolve("listen");
   const auto random = random_value<uint32_t>();
-  return {(127U << 24) | ((1 + random % 254) << 16) | (random >> 16 & 0xff00) | (1 + (random >> 8) % 254),
-          kFirstPort};
+  return Address{
+      (127U << 24) | ((1 + random % 254) << 16) | (random >> 16 & 0xff00) | (1 + (random >> 8) % 254),
+      kFirstPort};
 }
 
 // The daemon options of one node. Errors still point at the flag of `up` that they came from.
@@ -101,7 +103,11 @@ Result<> add_nodes(LocalCluster& cluster, const Settings& up, const std::string&
     if (std::ranges::count(cluster.nodes, name, &LocalNode::name) != 0) continue;
     const auto flags = role == "host" ? host_flags(up) : donor_flags(up, name, index);
     FARFENCE_TRY(flags);
-    cluster.nodes.push_back({name, role, next_address(cluster), *flags});
+    const auto address = next_address(cluster, up);
+    FARFENCE_TRY(address);
+    if (address->ip.is_any() || address->port == 0 || address->port > UINT16_MAX)
+      return up.blame("listen", "give one address of this machine, and a port that leaves one for each node");
+    cluster.nodes.push_back({name, role, *address, *flags});
   }
   return {};
 }
@@ -114,6 +120,8 @@ Options layout_options() {
       {"donors", Type::count, "How many donors", "3"},
       {"cache", Type::size, "Each host's cache", "256MiB"},
       {"donor-size", Type::size, "What each donor lends; repeat it for unequal donors", "2GiB", Form::list},
+      {"listen", Type::address,
+       "The first node's address; the rest take the next ports (default: on loopback)"},
       {"latency", Type::duration, "Injected each way", "3us"},
       {"link", Type::rate, "Injected cap on each node, or 0 for none", "25Gbit"},
       {"reservations", Type::reservation, "Standing reservations on every host", "", Form::list},

@@ -11,7 +11,6 @@
 #include "base/units.h"
 #include "cli/local/process.h"
 #include "cli/terminal.h"
-#include "crypto/key_file.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -143,9 +142,9 @@ class Startup {
 
 Result<> start_nodes(const LocalCluster& cluster, bool empty, const sigset_t& interrupts,
                      StartedNodes& started) {
-  const auto key = read_key_file(cluster.key_path());
+  const auto key = net::ClusterKeys::read(cluster.key_path());
   FARFENCE_TRY(key);
-  auto client = admin::Client::create(*key, net::kLoopbackIp);
+  auto client = admin::Client::create(*key, cluster.ip());
   FARFENCE_TRY(client);
   Startup startup(cluster, std::move(*client), empty, interrupts, started);
   return startup.run().or_else([&](const std::string& /*cause*/) { startup.see_which_started(); });

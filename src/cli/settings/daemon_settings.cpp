@@ -37,7 +37,7 @@ Result<> check_addresses(const Settings& settings, Address listen, const std::ve
   for (const Address seed : seeds) {
     if (seed.ip.is_any() || seed.port == 0)
       return settings.blame("seeds", fmt::format("no donor can be at {}", seed));
-    if (is_loopback(listen) && !is_loopback(seed)) {
+    if (listen.ip.is_loopback() && !(seed.ip.is_loopback() && seed.ip.is_v4() == listen.ip.is_v4())) {
       return settings.blame(
           "seeds",
           fmt::format("{} cannot be reached from {}; set listen to this machine's address", seed, listen));
@@ -50,7 +50,7 @@ template <typename NodeOptions>
 Result<NodeOptions> node_from(const Settings& settings) {
   const auto listen = settings.resolve("listen");
   FARFENCE_TRY(listen);
-  const Seeds seeds = resolve_seeds(settings);
+  const Seeds seeds = resolve_seeds(settings, listen->ip);
   FARFENCE_TRY(check_addresses(settings, *listen, seeds.addresses));
   if (settings.has("link") && settings.get<uint64_t>("link") < kLeastLinkRate) {
     return settings.blame("link", "the least is " + format_rate(kLeastLinkRate));
@@ -96,17 +96,13 @@ Result<host::CacheOptions> cache_from(const Settings& settings) {
 
 }  // namespace
 
-bool is_loopback(Address address) { return address.ip.is_loopback(); }
-
-Seeds resolve_seeds(const Settings& settings) {
+Seeds resolve_seeds(const Settings& settings, std::optional<Ip> called_from) {
   Seeds seeds;
   for (const std::string& text : settings.all("seeds")) {
-    if (const auto address = net::parse_address(text)) {
-      seeds.addresses.push_back(*address);
-      seeds.names.push_back({text, *address});
+    if (const auto found = seeds.names.emplace_back(net::SeedName{text, called_from}).resolve()) {
+      seeds.addresses.insert(seeds.addresses.end(), found->begin(), found->end());
     } else {
-      complain(settings.blame("seeds", address.error() + "; going on without it for now").value());
-      seeds.names.push_back({text, std::nullopt});
+      complain(settings.blame("seeds", found.error() + "; going on without it for now").value());
     }
   }
   return seeds;

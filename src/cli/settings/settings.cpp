@@ -143,8 +143,9 @@ void Settings::fill_defaults(const Options& options) {
 }
 
 Result<Address> Settings::resolve(std::string_view name) const {
-  const auto address = net::parse_address(get(name));
-  return address ? address : blame(name, address.error());
+  const auto addresses = net::own_addresses_of(get(name));
+  if (!addresses) return blame(name, addresses.error());
+  return addresses->front();
 }
 
 std::vector<std::string> Settings::texts(std::string_view name) const {

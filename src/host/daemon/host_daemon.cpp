@@ -134,13 +134,14 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
 
   WaitWatch waits(processes, socket->get());
   const auto operators = admin::Service::start(
-      {.cluster_key = options.cluster_key, .address = options.listen}, options.operators_file,
+      {.cluster_keys = options.cluster_keys, .address = options.listen}, options.operators_file,
       Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, admission, processes, caller,
                waits));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);
   fleet.finish_restoring();
+  const auto key_follower = options.cluster_keys.follow();
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { fleet.add_seed(seed); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
@@ -189,7 +190,7 @@ Result<> run_host(const HostOptions& options, const std::function<void(Address)>
   FARFENCE_TRY(check_for_later_features(options.state_dir));
   note_own_features(state->host());
   const auto caller =
-      net::Caller::create({.cluster_key = options.cluster_key,
+      net::Caller::create({.cluster_keys = options.cluster_keys,
                            .identity_key = state->identity_key(),
                            .bind_ip = options.listen.ip,
                            .link = net::make_link(options.injection),

@@ -14,7 +14,7 @@ namespace farfence::host {
 
 struct HostOptions {
   std::string name;
-  Key cluster_key{};
+  net::ClusterKeys cluster_keys;
   Address listen;  // For operators' queries. Requests to donors leave from the same IP address.
   std::vector<Address> seeds;
   std::vector<net::SeedName> seed_names;
