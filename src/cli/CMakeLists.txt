@@ -1,7 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
+pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 
 add_library(farfence_operator STATIC
@@ -38,8 +39,9 @@ add_executable(farfence_cli
   commands/status.cpp
   commands/top.cpp
   commands/up_down.cpp
-  main.cpp)
+  main.cpp
+  web_page.cpp)
 set_target_properties(farfence_cli PROPERTIES OUTPUT_NAME farfence)
 target_link_libraries(farfence_cli PRIVATE
   farfence farfence_donor farfence_host farfence_launch farfence_operator
-  CLI11::CLI11 PkgConfig::systemd)
+  CLI11::CLI11 PkgConfig::microhttpd PkgConfig::systemd)

@@ -1,10 +1,10 @@
 // metrics: one Prometheus exporter for the whole fleet. The daemons themselves speak no HTTP.
 #include "cli/fleet/metrics.h"
 
-#include <prometheus/exposer.h>
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <mutex>
 
 #include "cli/commands/commands.h"
@@ -12,13 +12,14 @@
 #include "cli/fleet/health.h"
 #include "cli/fleet/past_counts.h"
 #include "cli/terminal.h"
+#include "cli/web_page.h"
 #include "net/address.h"
 
 namespace farfence::cli {
 namespace {
 
 // Surveys the fleet at each scrape.
-class FleetCollector : public prometheus::Collectable {
+class FleetCollector {
  public:
   explicit FleetCollector(Fleet fleet) : fleet_(std::move(fleet)) {}
 
@@ -27,18 +28,16 @@ class FleetCollector : public prometheus::Collectable {
   }
 
   // On the web server's thread, where an exception would end the program. The alerts notice an empty scrape.
-  std::vector<prometheus::MetricFamily> Collect() const override try {
-    return survey();
-  } catch (const std::exception& error) {
+  std::string scrape() try { return survey(); } catch (const std::exception& error) {
     complain(fmt::format("cannot survey the fleet: {}", error.what()));
     return {};
   }
 
-  std::vector<prometheus::MetricFamily> survey() const {
+  std::string survey() {
     const std::scoped_lock lock(mutex_);
     Json report = report_on(fleet_.survey());
     past_counts_.add_to(report);
-    return to_metrics(report);
+    return prometheus::TextSerializer().Serialize(to_metrics(report));
   }
 
  private:
@@ -47,39 +46,32 @@ class FleetCollector : public prometheus::Collectable {
     fleet_.add_seed(seed);
   }
 
-  mutable std::mutex mutex_;
-  mutable Fleet fleet_;
-  mutable PastCounts past_counts_;
+  std::mutex mutex_;
+  Fleet fleet_;
+  PastCounts past_counts_;
   std::jthread resolver_;  // A scrape never waits for a name server.
 };
-
-Result<std::unique_ptr<prometheus::Exposer>> listen_on(Address address) {
-  try {
-    return std::make_unique<prometheus::Exposer>(std::vector<std::string>{
-        "listening_ports", net::to_string(address), "num_threads", "4", "request_timeout_ms", "5000"});
-  } catch (const std::exception&) {
-    return fail("cannot listen on {}: it is in use, or not this machine's; choose another with --listen",
-                address);
-  }
-}
 
 Result<int> metrics(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  const auto collector = std::make_shared<FleetCollector>(std::move(*fleet));
+  FleetCollector collector(std::move(*fleet));
   if (call.settings.flag("once")) {
-    fmt::print("{}", prometheus::TextSerializer().Serialize(collector->survey()));
+    fmt::print("{}", collector.survey());
     return 0;
   }
-  const auto wanted = call.settings.resolve("listen");
-  FARFENCE_TRY(wanted);
-  Address address = *wanted;
-  const auto exposer = listen_on(address);
-  FARFENCE_TRY(exposer);
-  collector->follow_seeds();
-  (*exposer)->RegisterCollectable(collector);
-  address.port = (*exposer)->GetListeningPorts().front();
-  say(fmt::format("Serving http://{}/metrics", address));
+  const auto addresses = net::own_addresses_of(call.settings.get("listen"));
+  if (!addresses) return call.settings.blame("listen", addresses.error());
+  std::signal(SIGPIPE, SIG_IGN);  // The end of its log's reader is no reason to stop serving.
+  const WebPage page{"/metrics", "text/plain; version=0.0.4; charset=utf-8",
+                     [&] { return collector.scrape(); }};
+  for (const Address wanted : *addresses) {
+    const auto address = serve_page(page, wanted);
+    // Not by returning: an earlier address may be serving the page.
+    if (!address) std::_Exit(stop(kExitFailure, address.error() + "; choose another address with --listen"));
+    say(fmt::format("Serving http://{}/metrics", *address));
+  }
+  collector.follow_seeds();
   for (;;) pause();
 }
 
