@@ -30,6 +30,7 @@ std::vector<Command> all_commands() {
           host_command(),
           donor_command(),
           keygen_command(),
+          key_command(),
           bench_command()};
 }
 

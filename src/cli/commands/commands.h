@@ -56,6 +56,7 @@ Command metrics_command();
 Command host_command();
 Command donor_command();
 Command keygen_command();
+Command key_command();
 Command bench_command();
 
 }  // namespace farfence::cli
