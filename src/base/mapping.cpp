@@ -10,6 +10,10 @@
 
 namespace farfence {
 
+Mapping::Mapping(void* address, size_t size) : bytes_(static_cast<std::byte*>(address), size) {
+  madvise(address, size, MADV_DONTDUMP);
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }

@@ -10,6 +10,9 @@
 namespace farfence {
 
 // Owns a readable and writable memory mapping. Pages cost memory only once touched.
+//
+// It is left out of core dumps. These are vast, sparse tables, keys and users' pages, and no successor can
+// start until the dump has been written.
 class Mapping {
  public:
   Mapping() = default;
@@ -32,7 +35,7 @@ class Mapping {
   }
 
  private:
-  Mapping(void* address, size_t size) : bytes_(static_cast<std::byte*>(address), size) {}
+  Mapping(void* address, size_t size);
 
   std::span<std::byte> bytes_;
 };
