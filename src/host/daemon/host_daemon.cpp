@@ -53,34 +53,31 @@ void claim_resources() {
 
 Duration time_asleep() { return machine_uptime() - clock_now().time_since_epoch(); }
 
-bool wait_until(Instant deadline, Duration between_looks, const std::function<bool()>& condition) {
-  for (; !condition(); std::this_thread::sleep_for(between_looks)) {
-    if (clock_now() >= deadline) return false;
-  }
-  return true;
+void wait_until(Duration between_looks, const std::function<bool()>& condition) {
+  while (!condition()) std::this_thread::sleep_for(between_looks);
 }
 
 void outlast_programs(const Runs& runs) {
   std::vector<std::string> names;
   for (const auto& run : runs.all()) names.emplace_back(runs.spec_of(*run).name.view());
   if (!names.empty()) spdlog::info("stopping once these runs have ended: {}", fmt::join(names, ", "));
-  wait_until(kNever, 10ms, [&] { return runs.all().empty(); });
+  wait_until(10ms, [&] { return runs.all().empty(); });
 }
 
 // If the machine is shutting down, no later daemon will free the pages of the processes that have ended.
 // While others live, one is expected, and should not be kept waiting.
 void leave_donors(const Processes& processes, Fleet& fleet) {
-  const Instant start = clock_now();
-  const Instant soon = start + 100ms;
-  wait_until(soon, 1ms, [&] { return !processes.has_ends_to_tend(); });
-  const bool idle = processes.list().empty();
-  const Instant deadline = idle ? start + 10s : soon;
-  wait_until(deadline, 1ms, [&] { return !idle || !fleet.has_extents(); });
+  const Instant last_moment = clock_now() + 10s;
+  wait_until(1ms, [&] { return !processes.has_ends_to_tend() || clock_now() >= last_moment; });
   fleet.begin_leaving();
-  for (Instant asked = clock_now();
-       wait_until(deadline, 1ms, [&] { return fleet.hear_afresh(asked, Health::up, clock_now()); }) &&
-       !fleet.has_nothing_to_free();)
+  Instant asked = clock_now();
+  wait_until(1ms, [&, soon = asked + 100ms] {
+    const bool idle = processes.list().empty();
+    if (clock_now() >= (idle ? last_moment : soon)) return true;
+    if (!fleet.hear_afresh(asked, Health::up, clock_now())) return false;
     asked = clock_now();
+    return !fleet.has_copies_to_free(idle);
+  });
 }
 
 Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, net::Caller& caller, int stop,

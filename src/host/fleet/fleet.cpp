@@ -100,13 +100,13 @@ bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {
   return heard;
 }
 
-bool Fleet::has_nothing_to_free() const {
+bool Fleet::has_copies_to_free(bool any) const {
   const std::lock_guard lock(mutex_);
   for (size_t donor = 0; donor < view_.size(); ++donor) {
-    if (view_[donor].up() && donors_[donor].copies.freed_by() > donors_[donor].pulse.confirmed_at())
-      return false;
+    if (view_[donor].up() && donors_[donor].own_copies > (any ? 0 : donors_[donor].copies.size()))
+      return true;
   }
-  return true;
+  return false;
 }
 
 bool Fleet::expects_first_word(Instant now) const {

@@ -89,8 +89,8 @@ class Fleet final : private Trials::Surroundings {
   // Asks those that have not, so call it again until it says yes. One that is down is waited for only
   // briefly.
   [[nodiscard]] bool hear_afresh(Instant since, Health worst, Instant now);
-  // Whether the donors that are up had no copy that is still to be freed, when they last answered.
-  [[nodiscard]] bool has_nothing_to_free() const;
+  // By the last count of any donor that is up: more than this host has in use, or `any` at all.
+  [[nodiscard]] bool has_copies_to_free(bool any) const;
   // The daemon has just started, and knows of a donor whose size it has never heard.
   [[nodiscard]] bool expects_first_word(Instant now) const;
   // False if no such donor is known, or it is up. A donor of that name at another address stays.
@@ -142,7 +142,6 @@ class Fleet final : private Trials::Surroundings {
     committed_extents_ += change;
     if (change < 0) options_.wake();
   }
-  [[nodiscard]] bool has_extents() const { return committed_extents_ != 0; }
   void count_single(int64_t change) { single_extents_ += change; }
 
   // Bounds the repairs that the whole host has under way.
@@ -177,6 +176,7 @@ class Fleet final : private Trials::Surroundings {
     uint64_t extents_told = 0;    // This host's, in the last heartbeat.
     bool refuses = false;         // This host, by its last answer.
     uint64_t last_answered = 0;   // The number of a heartbeat.
+    uint32_t own_copies = 0;
     uint32_t others_copies = 0;
     bool keeps_ended_boots = false;
     // By its own word. The load in the view also falls for copies that it never granted.

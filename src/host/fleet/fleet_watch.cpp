@@ -161,6 +161,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   donors_[asked].directory_digest = info->directory_digest;
   donors_[asked].others_extents = info->others_extents;
   donors_[asked].keeps_ended_boots = info->ended_extents != 0;
+  donors_[asked].own_copies = info->callers_copies;
   donors_[asked].others_copies =
       info->committed_extents - std::min(info->callers_copies, info->committed_extents);
   donors_[asked].has_copies_to_move = info->draining != 0 && info->committed_extents != 0;
