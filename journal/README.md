@@ -96,7 +96,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [ailing-donors](ailing-donors.md), [late-donors](late-donors.md) | Hosts try donors with test pages, and go around one before judging it |
 | [overload](overload.md) | How overload is told from a fault |
 | [real-work-judges-donors](real-work-judges-donors.md) | Lost writes count against a donor that passes its trials |
-| [host-identity](host-identity.md) | What proves a reboot |
+| [host-identity](host-identity.md) | Boots, twins and backups |
 
 ## Donors
 

@@ -9,3 +9,5 @@
 **Rejected.** Letting it in and shelving the old copies, which would let a clone destroy living pages on a full fleet. Taking a new identity after a refusal, since the daemon has by then opened its door and its sessions under the old one.
 
 **Tests,** in `tests/faults/hosts/test_identity.py`: `test_a_machine_boots_from_a_backup_that_is_older_than_its_move`, and `test_a_clone_at_the_address_that_a_host_has_left_frees_nothing` for the reason.
+
+**Since 0.6.0** [each boot is an owner of its own](../host-identity.md), so this rule is gone, and the tests ask only that the host is served and no page freed.

@@ -13,3 +13,5 @@ Keeping the first home for good, or naming earlier homes, was rejected: a clone 
 
 **Tests.** `test_a_donor_misses_a_hosts_moves_and_reboots` and `test_a_clone_at_the_address_that_a_host_has_left_frees_nothing` in
 `tests/faults/hosts/test_identity.py`, and `ABootEndsAtAnotherHomeOnlyIfItHasNotJoinedSinceThatEnd` in `src/donor/store/store_test.cpp`.
+
+**Since 0.6.0** [each boot is an owner of its own](../host-identity.md), so this rule is gone, and the tests ask only that the host is served and no page freed.

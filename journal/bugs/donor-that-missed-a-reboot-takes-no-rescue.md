@@ -10,3 +10,5 @@ Letting another donor's word end the old boot was rejected: boots have no order 
 **Cost.** While the host is away, the returned donor's copies of the old boot are rescued too, and take room until the host is back.
 
 **Tests.** `test_a_donor_that_missed_the_hosts_reboot_takes_rescues` in `tests/faults/repair/test_rescue.py`, and `ARescueOutlastsABootAndDoesNotSpeakForALostOwnersRecord`.
+
+**Since 0.6.0** [each boot is an owner of its own](../host-identity.md), so this rule is gone, and the tests ask only that the host is served and no page freed.

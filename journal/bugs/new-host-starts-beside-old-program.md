@@ -7,3 +7,5 @@
 **Fix.** A daemon with no state also looks for the name that 0.3.0 and 0.4.0 gave their channels. Any user can imitate that one, so it counts only if such a release was the last to write to `identity-dir`. The manual says to rename the state.
 
 **Test.** `test_a_daemon_does_not_start_beside_an_earlier_releases_program` in `tests/faults/hosts/test_identity.py`, with a stand-in for the program. The finder's script, which runs the real 0.4.0, now passes.
+
+**Since 0.6.0** a new boot frees nothing, so this check and its test are gone.

@@ -11,6 +11,6 @@ An earlier attempt stopped because a process that was attaching when the daemon 
 
 **Cost.** The program is killed even if its record still exists elsewhere.
 
-**Left.** If the backup is of an earlier [boot](../../docs/architecture.md#reboot), the program's channel has another name, and [it still waits](earlier-boots-backup-strands-programs.md).
+**Since then,** this covers [a backup of an earlier boot](earlier-boots-backup-strands-programs.md) too.
 
 **Test.** `test_a_program_that_a_restored_state_lacks_is_not_left_waiting` in `tests/faults/hosts/test_copied_disks.py`. As an expected failure it gave up after 5 s. It now has the rig's usual patience.

@@ -15,6 +15,9 @@ We tried for that wrong answer in 20 runs, and got only forks that did not succe
 
 **Cost.** Donors no longer refuse a state that is several starts old, so they free the pages of [programs that it lacks](program-younger-than-the-state-waits.md), as they did for one that was a single start old.
 
-**Left,** by reading. A daemon that has been starting over four times a second runs ahead of the clock, and a state from before a reboot is ahead of it too. Donors can then refuse a restored one as before, and status shows `HOST_REFUSED`. If the date is set back too, versions can repeat, though not within one copy.
+**Left,** by reading. A daemon that has been starting over four times a second runs ahead of the clock, and a state from before a reboot is ahead of it too. Donors can then refuse a restored one as before, and status shows `HOST_REFUSED`.
+
+**Since then,** the date proved too weak. With the daemon's date held still by a preloaded library, the first test below found 12,740 versions used again. Versions now follow the uptime too, from an origin that the date sets once for each boot, and it finds none.
+`ARestoredStateSkipsTheVersionsSinceWhateverTheDate` keeps that.
 
 **Tests.** `test_a_child_gets_no_number_of_one_that_a_restored_state_lacks` and `test_donors_take_a_daemon_whose_state_is_several_starts_old` in `tests/faults/hosts/test_copied_disks.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** An idle host's container that comes back at a new address must have its state removed.
 
-**Left.** In another container at the same address, the backup passes for the original, and the programs that began since lose their pages.
+**Since then,** [the kernel shows the running daemon](backup-twin-kills-programs.md), also to one in another container at the same address.
 
 **Test.** `test_a_hosts_backup_is_refused_in_another` and `test_an_operators_file_is_no_program_of_another_pid_namespace` in `tests/faults/hosts/test_identity.py`.

@@ -11,3 +11,5 @@
 **What is left,** by reading. A donor that had missed the first machine's last reboot shelves them under the boot before, and so gives them back only when it restarts.
 
 **Test.** `test_a_twin_leaves_the_first_machine_its_rescues` in `tests/faults/hosts/test_copied_disks.py`.
+
+**Since 0.6.0** [each boot is an owner of its own](../host-identity.md), so this rule is gone, and the tests ask only that the host is served and no page freed.

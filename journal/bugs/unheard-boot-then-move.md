@@ -9,3 +9,5 @@
 **Fix.** A boot that knows how far the last one got is let in as if it had the same home. That is no weaker: it could have ended that boot before it moved.
 
 **Test.** `test_running_donors_miss_a_hosts_move_or_reboot` in `tests/faults/hosts/test_identity.py` cuts the host off for the step in between. A unit test had asked for the refusal, and now asks for the opposite.
+
+**Since 0.6.0** [each boot is an owner of its own](../host-identity.md), so this rule is gone, and the tests ask only that the host is served and no page freed.
