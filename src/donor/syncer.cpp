@@ -138,6 +138,7 @@ void Syncer::finish(const Job& job, Outcome outcome, Responder& responder) {
     return;
   }
   outcome.incarnation = job.incarnation;
+  outcome.result.sources_asked = job.sources_asked;
   outcome.send(*job.path, responder);
   if (outcomes_.insert_or_assign(job.key, outcome).second) outcome_order_.push_back(job.key);
   if (outcome_order_.size() > kMaxOutcomes) {
@@ -240,6 +241,7 @@ bool Syncer::choose_source(Job& job) {
   const PageSet lacking = store_.lacking(job.key, job.sync.wanted).value_or(PageSet());
   job.unasked = offsets_in(lacking);
   if (lacking.none()) job.denied_by_all.reset();  // The sources left were not asked.
+  job.sources_asked += lacking.any() ? 1 : 0;
   return lacking.any();
 }
 

@@ -45,6 +45,7 @@ class Syncer {
     wire::Sync sync;
     bool dropped = false;  // Replaced by a newer sync of the same copy.
     size_t sources_tried = 0;
+    size_t sources_asked = 0;                 // Those of them that it had anything to ask for.
     wire::SyncSource source;                  // The one being tried.
     std::deque<uint16_t> unasked;             // Offsets still to ask it for.
     uint32_t in_flight = 0;                   // Pulls, until their pages are stored.

@@ -23,6 +23,7 @@ add_library(farfence_pager STATIC
   paging/fetching/loader.cpp
   paging/fetching/loader_ahead.cpp
   paging/fetching/prefetch.cpp
+  paging/fetching/read_back.cpp
   paging/inherited_pages.cpp
   paging/page_table.cpp
   paging/partition.cpp

@@ -21,7 +21,7 @@ struct Read {
 };
 
 // read: asks for this version or a later one; the reply gives the version sent.
-// write: a version no newer than the donor's is not stored, and is acknowledged all the same.
+// write: a version older than the donor's is not stored, and is acknowledged all the same.
 struct PageItem {
   CopyId copy = 0;
   Version version = 0;

@@ -45,6 +45,7 @@ struct SyncResult {
   PageBits lacking{};
   // One if every source said of every lacking page that it does not have it. Silence is no such answer.
   uint64_t conclusive = 0;
+  uint64_t sources_asked = 0;
 };
 
 }  // namespace farfence::wire

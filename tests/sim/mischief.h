@@ -23,6 +23,7 @@ class Mischief {
   void destroy(DonorNode& donor, bool for_good);
   // Leaves a donor answering heartbeats, and doing little else, for that long.
   DonorNode& hinder_one_donor(Duration duration);
+  void kill_daemon(HostNode& host, std::optional<Duration> absence = {});
   void drain(DonorNode& donor);
   void spoil_network();
   // Ends the damage once the hosts say that they have made it good, and checks that they are right.
@@ -40,7 +41,6 @@ class Mischief {
   void mark_damaged(const DonorNode& donor);
   void pause(DonorNode& donor);
   void stop_a_process();
-  void kill_daemon(HostNode& host, std::optional<Duration> absence = {});
   void cut(NodeId node);
   [[nodiscard]] bool can_do_without(const DonorNode& lost) const;
 

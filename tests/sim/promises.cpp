@@ -274,9 +274,18 @@ bool Promises::has_noticed_damage(const Daemon& daemon) const {
 }
 
 bool Promises::hosts_claim_recovery() {
+  return std::ranges::all_of(hosts_,
+                             [&](const HostNode& host) {
+                               return host.daemon() != nullptr && !host.daemon()->is_doomed() &&
+                                      has_noticed_damage(*host.daemon());
+                             }) &&
+         hosts_claim_two_copies();
+}
+
+bool Promises::hosts_claim_two_copies() {
   return std::ranges::all_of(hosts_, [&](const HostNode& host) {
     const Daemon* daemon = host.daemon();
-    return daemon != nullptr && !daemon->is_doomed() && has_noticed_damage(*daemon) &&
+    return daemon != nullptr && !daemon->is_doomed() &&
            std::ranges::all_of(daemon->services(), [](const Service& service) {
              return service.report().single_copy_extents == 0;
            });

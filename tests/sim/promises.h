@@ -38,6 +38,7 @@ class Promises {
 
   // Whether every host has noticed the damage and reports two copies of everything.
   bool hosts_claim_recovery();
+  bool hosts_claim_two_copies();
 
   DonorSet damaged;
   // Data is destroyed only while every page is in two failure domains, so none may ever be lost.

@@ -1,5 +1,6 @@
 #include "sim/scenario.h"
 
+#include "sim/forgery.h"
 #include "sim/mischief.h"
 #include "sim/model/program.h"
 #include "sim/siege.h"
@@ -20,6 +21,8 @@ class Scenario {
   void run() {
     if (world_.is_besieged) {
       Siege(world_, mischief_).run();
+    } else if (world_.has_forger) {
+      live_with_a_forger(world_, mischief_);
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
       serve_through_one_failure();
     } else if (world_.is_roomy && stage_.dice.chance(0.15)) {
@@ -36,6 +39,10 @@ class Scenario {
             "health: a donor is not taken back");
     recover();
     read_everything();
+    if (world_.has_forger) {
+      recover();
+      check_forgeries_are_mended(world_);
+    }
     commit_again();
     require(wait_until([&] { return copies_held() == 2 * extents_committed(); }),
             "leak: donors hold {} copies of {} extents", copies_held(), extents_committed());
@@ -174,6 +181,7 @@ class Scenario {
       if (donor.store() != nullptr) donor.store()->set_draining(false);
     }
     const auto recovered = [&] {
+      if (world_.has_forger) return programs_idle() && world_.promises.hosts_claim_two_copies();
       mischief_.review_damage();
       for (DonorNode& donor : world_.donors) donor.forget_earlier_boots();
       if (some_page_is_lost()) forget_dead_donor();

@@ -5,7 +5,10 @@
 namespace farfence::sim {
 
 World::World(uint64_t seed, Tally& tally)
-    : stage(seed, tally), is_besieged(seed >= kFirstSiege), is_tight(stage.dice.chance(0.25)) {
+    : stage(seed, tally),
+      is_besieged(seed >= kFirstSiege && seed < kFirstForgery),
+      has_forger(seed >= kFirstForgery),
+      is_tight(stage.dice.chance(0.25)) {
   stage.network.conditions.latency = stage.dice.chance(0.8) ? 5us : stage.draw(20us, 3ms);
   const uint32_t donor_count = stage.between(3, is_besieged ? 7 : 5);
   const uint32_t domains = stage.dice.chance(is_besieged ? 0.5 : 0.7) ? donor_count : stage.between(2, 3);

@@ -6,6 +6,7 @@ namespace farfence::sim {
 
 // Seeds from here on run a siege, on up to seven donors.
 inline constexpr uint64_t kFirstSiege = 1'000'000'000;
+inline constexpr uint64_t kFirstForgery = 2'000'000'000;  // From here on, a donor forges pages instead.
 
 // A small fleet drawn from a seed: three to five donors, and one or two hosts with a few processes each.
 struct World {
@@ -18,6 +19,7 @@ struct World {
 
   Stage stage;
   bool is_besieged;
+  bool has_forger;
   bool is_tight;          // The donors have less room than the programs may ask for.
   bool is_roomy = false;  // A fast network, and any one donor can be done without.
   std::list<DonorNode> donors;

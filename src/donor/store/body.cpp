@@ -185,7 +185,11 @@ bool Body::back(uint32_t first, uint32_t count) {
 void Body::write(uint32_t offset, Version version, const SealedPage& page) {
   const std::lock_guard lock(lock_of(offset));
   layout::PageLabel& label = label_at(offset);
-  if (SealedPage held; label.version >= version && read_locked(offset, held) >= version) return;
+  if (SealedPage held; label.version >= version) {
+    // Another page of the same version is how a host mends one that does not open.
+    const Version found = read_locked(offset, held);
+    if (found > version || (found == version && held.checksum == page.checksum)) return;
+  }
   const layout::PageLabel written{version, page.seal, page.checksum + offset + salt_at(offset)};
   layout::store_in_order(label.version, 0);
   data_.pages[offset] = page.ciphertext;

@@ -47,6 +47,7 @@ struct DonorView {
   Ailment ailment = Ailment::none;
   bool late = false;  // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
   bool draining = false;
+  bool forged = false;  // In this generation it has served a page that fits its checksum, and does not open.
   uint32_t capacity_extents = 0;
   uint32_t crowded_out_extents = 0;  // Further ones, whose memory other programs have.
   uint32_t committed_extents = 0;    // As last heard, plus this host's own changes since.

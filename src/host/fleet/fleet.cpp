@@ -1,6 +1,8 @@
 // The fleet's services to partitions. fleet_watch.cpp keeps its view current.
 #include "host/fleet/fleet.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -83,6 +85,15 @@ void Fleet::suspect(DonorIndex donor) {
 void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
   const std::lock_guard lock(mutex_);
   trials_.on_out_of_memory(donor, now);
+}
+
+void Fleet::note_forgery(DonorIndex donor) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(view_[donor].forged, true)) return;
+  spdlog::error("donor {} has a forged page, so its copies count only once they have been read back",
+                name_of(donor));
+  ++revision_;
+  options_.wake();
 }
 
 bool Fleet::hear_afresh(Instant since, Health worst, Instant now) {

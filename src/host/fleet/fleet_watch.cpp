@@ -147,6 +147,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
                  .ailment = view_[asked].ailment,
                  .late = view_[asked].late,
                  .draining = info->draining != 0,
+                 .forged = view_[asked].forged && view_[asked].generation == header.stamp,
                  .capacity_extents = info->capacity_extents,
                  .crowded_out_extents = info->crowded_out_extents,
                  .committed_extents = view_[asked].committed_extents});

@@ -13,7 +13,8 @@ namespace farfence::host {
 // A reply to a read, with its pages opened. Whether they are still wanted is decided later, under the lock.
 struct OpenedReply {
   struct Item : wire::PageItem {
-    bool genuine = false;  // It opened under the version that the item gives.
+    bool genuine = false;        // It opened under the version that the item gives.
+    bool checksum_fits = false;  // It did not, though it is as its donor sent it.
   };
   absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;
   std::vector<std::byte> plain = std::vector<std::byte>(wire::kMaxPagesPerMessage * kPageBytes);

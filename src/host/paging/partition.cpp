@@ -133,7 +133,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   Shipment shipment;
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
-  due = std::min(due, context_.replicas.grants.send(lane.outgoing, now));
+  due = std::min({due, read_back_.step(lane, now), context_.replicas.grants.send(lane.outgoing, now)});
   upkeep_due_.store(zeros.items.empty() ? due : now, std::memory_order_relaxed);
   // This worker is about to be busy, so what is left is offered to another.
   const bool more = loader_.has_fresh() || (!shipment.items.empty() && due <= now);
@@ -188,11 +188,9 @@ void Partition::open_reply(Bytes message, Lane& lane) const {
 }
 
 void Partition::take_reply(Lane& lane, Instant now) {
-  if (lane.header.kind == wire::Kind::read) return take_pages(lane, now);
-  wire::Reader reader(lane.reply);
-  reader.take<wire::Header>();
+  if (lane.header.kind == wire::Kind::read && !ReadBack::asked(lane.header)) return take_pages(lane, now);
   Lock lock(mutex_);
-  take_answer(lane.header, reader, now);
+  take_answer(lane, now);
   const bool unblocked = faults_.any_waiting() && context_.free_frames() != 0;
   const bool upkeep = needs_waking(true);
   lock.unlock();
@@ -200,8 +198,13 @@ void Partition::take_reply(Lane& lane, Instant now) {
   if (upkeep) context_.surroundings.wake_for_upkeep();
 }
 
-void Partition::take_answer(const wire::Header& header, wire::Reader reader, Instant now) {
-  if (header.kind == wire::Kind::write) {
+void Partition::take_answer(const Lane& lane, Instant now) {
+  const wire::Header& header = lane.header;
+  wire::Reader reader(lane.reply);
+  reader.take<wire::Header>();
+  if (header.kind == wire::Kind::read) {
+    read_back_.on_reply(lane, now);
+  } else if (header.kind == wire::Kind::write) {
     outbox_.on_reply(header, reader, now);
   } else if (header.kind == wire::Kind::grant) {
     context_.replicas.grants.on_reply(header, reader);
@@ -220,7 +223,8 @@ void Partition::take_pages(Lane& lane, Instant now) {
   const bool window_opened = loader_.next_turn() < next_turn;
   deliver(delivery, lock, now);
   if (!loader_.any_awaited() && !faults_.any_waiting()) demand_due_.store(kNever, std::memory_order_relaxed);
-  const bool upkeep = needs_waking(window_opened || context_.map.has_changed() || eviction_.is_due(now));
+  const bool upkeep = needs_waking(window_opened || context_.map.has_changed() ||
+                                   context_.map.wants_read_back() || eviction_.is_due(now));
   lock.unlock();
   if (retry) context_.surroundings.wake_for_faults();
   if (upkeep) context_.surroundings.wake_for_upkeep();

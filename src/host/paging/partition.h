@@ -6,6 +6,7 @@
 #include "host/paging/backoff.h"
 #include "host/paging/calls/calls.h"
 #include "host/paging/fetching/faults.h"
+#include "host/paging/fetching/read_back.h"
 #include "host/paging/wait.h"
 
 namespace farfence::host {
@@ -76,7 +77,7 @@ class Partition final : private StoredPages {
   Instant review_fork(Instant now);
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
   void take_pages(Lane& lane, Instant now);
-  void take_answer(const wire::Header& header, wire::Reader reader, Instant now);
+  void take_answer(const Lane& lane, Instant now);
   void deliver(Delivery& delivery, Lock& lock, Instant now);
   void wake_after_calls();
   [[nodiscard]] bool needs_waking(bool has_work) { return has_work && !std::exchange(upkeep_asked_, true); }
@@ -88,6 +89,7 @@ class Partition final : private StoredPages {
   SpinningMutex mutex_;
   Context context_;
   Loader loader_{context_};
+  ReadBack read_back_{context_};
   Outbox outbox_{context_};
   Eviction eviction_{context_, outbox_};
   Prefetch prefetch_{context_, loader_, eviction_};

@@ -33,7 +33,7 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
         stored.copies[slot] = CopyRef{};
         continue;
       }
-      states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false};
+      states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false, .all_unread = true};
       fleet.restore_copy(copy);
     }
     note_change(extent);
@@ -57,6 +57,7 @@ bool ExtentMap::refresh() {
     for (const Copy& copy : copies(extent)) {
       const DonorView& was = before[copy.donor()];
       const DonorView& is = view_[copy.donor()];
+      if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
       if (is.health == Health::gone || (!is.up() && !copy.granted)) {
         remove(extent, copy.id());
       } else if (is.generation != was.generation) {
@@ -117,7 +118,7 @@ void ExtentMap::adopt_spares(Extent extent) {
 Copies ExtentMap::spares(Extent extent) const {
   Copies found;
   for (auto [spare, end] = spares_.equal_range(extent); spare != end; ++spare)
-    found.push_back({.ref = spare->second, .granted = true, .complete = false});
+    found.push_back({.ref = spare->second, .granted = true, .complete = false, .all_unread = true});
   return found;
 }
 
@@ -146,13 +147,28 @@ bool ExtentMap::give_up_stranded(Extent extent) {
   return true;
 }
 
-void ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
-  for (const Copy& copy : copies(extent)) {
-    if (copy.id() == one.id() || copy.id() == other.id()) continue;
-    give_up(extent, vacate(extent, copy.id()), one, other);
+bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
+  Copies rest = spares(extent);
+  std::ranges::copy_if(copies(extent), std::back_inserter(rest),
+                       [&](const Copy& copy) { return copy.ref != one.ref && copy.ref != other.ref; });
+  if (rest.empty()) return true;
+  const Copy& doubtful = unread(extent, one.id()).any() ? one : other;
+  const bool proven = !written(extent) || unread(extent, doubtful.id()).none();
+  if (!proven && std::ranges::any_of(rest, [&](const Copy& copy) { return view_[copy.donor()].up(); })) {
+    ask_for_read_back(extent, doubtful.id());
+    return false;
   }
-  for (const Copy& spare : spares(extent)) give_up(extent, spare.ref, one, other);
   spares_.erase(extent);
+  for (const Copy& copy : rest) {
+    if (const Copy* held = find(extent, copy.id()); held != nullptr && held->ref == copy.ref)
+      vacate(extent, copy.id());
+    if (proven) {
+      give_up(extent, copy.ref, one, other);
+    } else {
+      fleet_.disown(copy.ref);  // Most such donors are dead. If this one returns, so does the question.
+    }
+  }
+  return true;
 }
 
 // This map's view may be of any age, so the fleet asks the keepers' donors first.
@@ -274,7 +290,7 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
 }
 
 void ExtentMap::add(Extent extent, CopyRef copy) {
-  enter(extent, {.ref = copy, .granted = false, .complete = false, .dispensable = true});
+  enter(extent, {.ref = copy, .granted = false, .complete = false, .dispensable = true, .unfilled = true});
   refresh();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
@@ -282,6 +298,7 @@ CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
   const size_t slot = slot_of(extent, id);
   const CopyRef copy = record_.extents[extent].copies.at(slot).exchange({});
   states()[extent].copies[slot] = {};
+  unread_.erase({extent, id});
   rely_on_all(extent);
   note_change(extent);
   ++revision_;
@@ -304,6 +321,8 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   // A clone is as good as its original, unless the donor has had a setback since it was asked for.
   copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
   copy.dispensable &= !copy.complete && !cloned;
+  copy.unfilled &= !copy.complete;
+  copy.all_unread |= cloned && copies(extent).size() > 2;  // The parent may be reading its own back.
   note_change(extent);
   ++revision_;
 }
@@ -312,6 +331,7 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   const size_t slot = slot_of(extent, id);
   states()[extent].copies.at(slot).complete = complete;
   if (complete) states()[extent].copies[slot].failed_pulls = 0;
+  if (complete) states()[extent].copies[slot].unfilled = false;
   if (!complete) states()[extent].setbacks[slot] = ++last_setback_;
   rely_on_all(extent);
   note_change(extent);
@@ -321,7 +341,8 @@ uint16_t ExtentMap::count_failed_pull(Extent extent, wire::CopyId id) {
   return ++states()[extent].copies.at(slot_of(extent, id)).failed_pulls;
 }
 
-void ExtentMap::note_write(Extent extent, const Copies& targets) {
+void ExtentMap::note_write(Page page, const Copies& targets) {
+  const Extent extent = extent_of(page);
   State& state = states()[extent];
   for (size_t slot = 0; slot < kMaxCopies; ++slot) {
     Copy& copy = state.copies[slot];
@@ -334,8 +355,46 @@ void ExtentMap::note_write(Extent extent, const Copies& targets) {
       continue;
     }
     state.setbacks[slot] = ++last_setback_;
+    note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
     if (std::exchange(copy.complete, false)) note_change(extent);
   }
+}
+
+PageSet ExtentMap::unread(Extent extent, wire::CopyId id) const {
+  if (find(extent, id)->all_unread) return PageSet().set();
+  const auto found = unread_.find({extent, id});
+  return found == unread_.end() ? PageSet() : found->second;
+}
+
+void ExtentMap::note_unread(Extent extent, wire::CopyId id, const PageSet& pages) {
+  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
+  copy.all_unread |= pages.all();
+  if (!copy.all_unread) unread_[{extent, id}] |= pages;
+}
+
+void ExtentMap::note_read(Extent extent, wire::CopyId id, const PageSet& pages) {
+  const PageSet left = unread(extent, id) & ~pages;
+  states()[extent].copies.at(slot_of(extent, id)).all_unread = false;
+  unread_.erase({extent, id});
+  if (left.any()) note_unread(extent, id, left);
+}
+
+void ExtentMap::suspect_forgery(Extent extent, wire::CopyId id) {
+  Forgery& forgery = states()[extent].copies.at(slot_of(extent, id)).forgery;
+  if (forgery != Forgery::none) return;
+  forgery = Forgery::suspected;
+  note_unread(extent, id);
+  set_complete(extent, id, false);
+}
+
+void ExtentMap::judge_forgery(Extent extent, wire::CopyId id, bool unmended) {
+  states()[extent].copies.at(slot_of(extent, id)).forgery = unmended ? Forgery::lasting : Forgery::none;
+  note_change(extent);
+}
+
+std::optional<CopyOfExtent> ExtentMap::take_read_back() {
+  if (to_read_back_.empty()) return std::nullopt;
+  return to_read_back_.extract(to_read_back_.begin()).value();
 }
 
 uint64_t ExtentMap::setbacks(Extent extent, wire::CopyId id) const {

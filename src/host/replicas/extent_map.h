@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <bitset>
 #include <deque>
 
 #include "base/mapping.h"
@@ -10,18 +11,31 @@
 
 namespace farfence::host {
 
+using PageSet = std::bitset<kExtentPages>;
+
+// A copy with any is not complete.
+enum class Forgery : uint8_t {
+  none,
+  suspected,  // A page of it, or of its donor, does not open. The rest have yet to be read.
+  lasting,    // A page could not be mended.
+};
+
 struct Copy {
   CopyRef ref;
   bool granted;
   bool complete;          // It holds the latest version of every page whose frame may be reused.
   uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.
   bool dispensable;       // It is new, and every write that it took went to two other failure domains too.
+  bool unfilled;          // It is new, and has never been complete.
+  bool all_unread;
+  Forgery forgery;
 
   [[nodiscard]] DonorIndex donor() const { return ref.donor; }
   [[nodiscard]] wire::CopyId id() const { return ref.id; }
 };
 
 using Copies = absl::InlinedVector<Copy, kMaxCopies>;
+using CopyOfExtent = std::pair<Extent, wire::CopyId>;
 
 struct ExtentTotals {
   uint64_t committed = 0;
@@ -35,6 +49,9 @@ struct ExtentTotals {
 // A write goes to every granted copy on a donor that is up, and counts once all of them, in at least two
 // failure domains, have acknowledged it. A copy that was left out is incomplete until a sync says otherwise.
 // Every change puts the extent in `changed`, for Repair to look at.
+//
+// Donors cannot open the pages that they pull, so two copies may both rest on one donor's word. A page of a
+// copy is *unread* if that may be so, until the host has read it there. No other copy is freed meanwhile.
 class ExtentMap {
  public:
   // Takes over the copies in the record. None is complete until it has been audited.
@@ -83,8 +100,9 @@ class ExtentMap {
   bool take_news_of_stray(Extent extent) { return std::exchange(states()[extent].has_new_stray, false); }
   // Sees to it that a slot is free, and leaves `keeper` in its own. No page has fewer copies for that.
   void make_way(Extent extent, const Copy* keeper);
-  // Gives up the other copies and the spares. These two must be complete.
-  void keep_only(Extent extent, const Copy& one, const Copy& other);
+  // Gives up the other copies and the spares. These two must be complete. False if that has to wait until
+  // they have been read back.
+  bool keep_only(Extent extent, const Copy& one, const Copy& other);
 
   void add(Extent extent, CopyRef copy);
   // For a copy that has no page that is wanted, or that no longer exists.
@@ -95,9 +113,19 @@ class ExtentMap {
   void set_complete(Extent extent, wire::CopyId id, bool complete);
   uint16_t count_failed_pull(Extent extent, wire::CopyId id);
   // A write counted, which only `targets` have.
-  void note_write(Extent extent, const Copies& targets);
+  void note_write(Page page, const Copies& targets);
   // Rises whenever that copy's claim to be complete is undermined.
   [[nodiscard]] uint64_t setbacks(Extent extent, wire::CopyId id) const;
+
+  [[nodiscard]] PageSet unread(Extent extent, wire::CopyId id) const;
+  void note_unread(Extent extent, wire::CopyId id, const PageSet& pages = PageSet().set());
+  void note_read(Extent extent, wire::CopyId id, const PageSet& pages);
+  void suspect_forgery(Extent extent, wire::CopyId id);
+  // Once all its unread pages have been tried.
+  void judge_forgery(Extent extent, wire::CopyId id, bool unmended);
+  // The queue of copies for ReadBack.
+  void ask_for_read_back(Extent extent, wire::CopyId id) { to_read_back_.emplace(extent, id); }
+  std::optional<CopyOfExtent> take_read_back();
 
   // The copy that a move is to replace, or zero. It is kept only if there is no other.
   [[nodiscard]] wire::CopyId leaving(Extent extent) const { return states()[extent].leaving; }
@@ -113,6 +141,7 @@ class ExtentMap {
   // Those that somebody waits for come first.
   std::optional<Extent> take_changed();
   [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
+  [[nodiscard]] bool wants_read_back() const { return !to_read_back_.empty(); }
 
  private:
   // An extent's part in the totals.
@@ -152,6 +181,8 @@ class ExtentMap {
   std::deque<Extent> changed_;  // An entry is stale if its extent's flag is clear.
   ExtentTotals totals_;
   std::multimap<Extent, CopyRef> spares_;
+  std::map<CopyOfExtent, PageSet> unread_;  // Of copies that have some, but not all.
+  absl::btree_set<CopyOfExtent> to_read_back_;
   FleetView view_;
   uint64_t fleet_revision_ = 0;
   uint64_t revision_ = 0;

@@ -20,6 +20,7 @@ class Inquest {
     uint64_t setbacks = 0;  // Of the target, when its wanted versions were noted.
     uint64_t census = 0;    // Zero if none was complete by then.
     Copies sources;
+    bool hands_on = false;  // The first of them is leaving.
   };
 
   Inquest(const ExtentMap& map, Fleet& fleet) : map_(map), fleet_(fleet) {}

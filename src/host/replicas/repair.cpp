@@ -99,9 +99,15 @@ void Repair::reconcile(Extent extent, Instant now) {
   const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
   if (std::ranges::count(kept, true, &Copy::complete) == 2) {
-    map_.keep_only(extent, kept[0], kept[1]);
+    const wire::CopyId leaving = map_.leaving(extent);
     map_.clear_waiters(extent);
-    return finish(extent);
+    finish(extent);
+    if (!map_.keep_only(extent, kept[0], kept[1])) map_.set_leaving(extent, leaving);
+    return;
+  }
+  for (const Copy& copy : copies) {
+    if (copy.forgery != Forgery::none && map_.view()[copy.donor()].up())
+      map_.ask_for_read_back(extent, copy.id());
   }
   if (map_.written(extent) && std::ranges::none_of(copies, &Copy::granted)) lose_all(extent, now);
 
@@ -200,7 +206,8 @@ void Repair::advance(Extent extent, Job& job, Instant now) {
   Copies lagging;
   for (const Copy& copy : to_complete(extent)) {
     if (!copy.granted) return;
-    if (!copy.complete && map_.view()[copy.donor()].up()) lagging.push_back(copy);
+    if (!copy.complete && copy.forgery != Forgery::suspected && map_.view()[copy.donor()].up())
+      lagging.push_back(copy);
   }
   if (lagging.empty()) return end_job(extent);
   // They take turns, since one that cannot be completed must not keep the other from being filled.
@@ -214,6 +221,10 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
   pages_.relied_on(extent, sync.request.wanted);
   sync.question = inquest_.question_for(extent, target, turn_);
+  if (target.unfilled &&
+      (!sync.question.hands_on || map_.unread(extent, sync.question.sources[0].id()).any())) {
+    map_.note_unread(extent, target.id());
+  }
   std::ranges::transform(sync.question.sources, sync.request.sources.begin(), [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
     return wire::SyncSource{.address = donor.address, .copy = copy.id(), .generation = donor.generation};
@@ -280,7 +291,9 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
       lacking.push_back(offset);
   }
   const bool undisturbed = map_.setbacks(extent, target) == sync.question.setbacks;
-  if (undisturbed && lacking.empty()) {
+  const Copy copy = *map_.find(extent, target);
+  if (copy.unfilled && result.sources_asked > 1) map_.note_unread(extent, target);
+  if (undisturbed && lacking.empty() && copy.forgery == Forgery::none) {
     if (!sync.question.sources.empty()) fleet_.count_repair();
     inquest_.close(extent);
     return map_.set_complete(extent, target, true);
@@ -295,6 +308,7 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
     return find_detour(extent, target, now);
   }
   if (!undisturbed) return;
+  if (lacking.empty()) return find_detour(extent, target, now);  // Its forged pages cannot be mended.
   inquest_.note_denial(extent, sync.question);
   if (!inquest_.proves_loss(extent, target)) return;
   for (const uint32_t offset : lacking) pages_.lose(first_page_of(extent) + offset, wanted[offset]);

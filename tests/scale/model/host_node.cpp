@@ -25,6 +25,13 @@ Instant Process::step(Instant now) {
   map().refresh();
   if (!ready_) commit(now);
   Instant due = repair_.run(outgoing_, now);
+  // The model's pages have no seals, so reading them back costs it nothing.
+  while (const auto wanted = map().take_read_back()) {
+    if (map().find(wanted->first, wanted->second) == nullptr) continue;
+    map().note_read(wanted->first, wanted->second, host::PageSet().set());
+    map().note_change(wanted->first);
+    due = now;
+  }
   due = std::min(due, replicas_.grants.send(outgoing_, now));
   outgoing_.flush(*this);
   return ready_ ? due : std::min(due, now + 1ms);

@@ -1,5 +1,7 @@
 #include "sim/nodes/donor_node.h"
 
+#include "crypto/page_seal.h"
+
 namespace farfence::sim {
 namespace {
 
@@ -147,6 +149,21 @@ void DonorNode::corrupt_pages() {
     }
   }
   snapshot_.clear();
+}
+
+void DonorNode::forge_pages() {
+  for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
+    if (view_.copy(slot).check == 0 || body_of(view_.copy(slot)) == nullptr) continue;
+    layout::Body& body = view_.body(view_.copy(slot).body());
+    for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
+      layout::PageLabel& label = body.labels[offset];
+      if (label.version == 0 || !stage_.dice.chance(0.3)) continue;
+      const auto checksum = [&] { return page_checksum({body.pages[offset], label.seal}, label.version); };
+      label.placed_checksum -= checksum();
+      body.pages[offset][stage_.dice.below(kPageBytes)] ^= std::byte{1};
+      label.placed_checksum += checksum();
+    }
+  }
 }
 
 void DonorNode::take_snapshot() {

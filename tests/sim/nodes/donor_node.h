@@ -49,7 +49,8 @@ class DonorNode final : private donor::Responder {
   // Damage. All but the last are for a donor that is down.
   void wipe();
   void corrupt_anything();
-  void roll_back();  // To the last snapshot.
+  void forge_pages();  // Their checksums still fit.
+  void roll_back();    // To the last snapshot.
   void corrupt_pages();
   void take_snapshot();
   [[nodiscard]] bool has_snapshot() const { return !snapshot_.empty(); }

@@ -49,7 +49,7 @@ void HostNode::reap() {
     return process->has_exited;
   });
   for (const auto& process : state_.processes) {
-    process->program->may_fork = state_.processes.size() < kMostProcesses;
+    process->program->may_fork = allows_forks && state_.processes.size() < kMostProcesses;
   }
 }
 

@@ -23,6 +23,8 @@ class HostNode {
   // Clears away the processes that have exited, and lets the others fork while there are few.
   void reap();
 
+  bool allows_forks = true;
+
  private:
   Stage& stage_;
   Promises& promises_;

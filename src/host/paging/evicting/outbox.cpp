@@ -122,7 +122,7 @@ Copies Outbox::settle(uint32_t index) {
   if (missing.empty()) {
     // Otherwise a read could be sent to a donor for a version that it was never given.
     FARFENCE_CHECK(slot.version != 0 && slot.version == context_.table.version(slot.page));
-    context_.map.note_write(extent, targets);
+    context_.map.note_write(slot.page, targets);
     free_frame(index);
     ++context_.pages_written;
     window_.on_stored(1);

@@ -184,8 +184,10 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
   for (const wire::PageItem& item : reader.take<wire::PageItem>(count)) {
     const auto* sealed = item.status == wire::Status::ok ? reader.take<wire::SealedPage>() : nullptr;
     std::byte* const plain = &reply.plain[reply.items.size() * kPageBytes];
+    const bool genuine = sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain);
     reply.items.push_back(
-        {item, sealed != nullptr && context_.sealer.open(item.tag, item.version, *sealed, plain)});
+        {item, genuine,
+         sealed != nullptr && !genuine && page_checksum(*sealed, item.version) == sealed->checksum});
   }
 }
 
@@ -199,11 +201,9 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
     if (!is_loading(item.tag)) continue;
     if (item.status != wire::Status::ok) {
       on_refusal(lane.header, item, now);
-    } else if (item.version != context_.table.version(item.tag)) {
-      continue;
     } else if (!item.genuine) {
-      on_forgery(item.tag);
-    } else {
+      on_forgery(item);
+    } else if (item.version == context_.table.version(item.tag)) {
       claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
     }
   }
@@ -233,10 +233,14 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
   }
 }
 
-void Loader::on_forgery(Page page) {
-  Load* const load = load_of(page);
-  if (load == nullptr || !std::exchange(load->mend, true))
+void Loader::on_forgery(const wire::PageItem& item) {
+  Load* const load = load_of(item.tag);
+  if (load == nullptr || !std::exchange(load->logged, true))
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");
+  const Extent extent = extent_of(item.tag);
+  if (context_.map.find(extent, item.copy) == nullptr) return;
+  context_.map.note_unread(extent, item.copy, PageSet().set(item.tag % kExtentPages));
+  context_.map.ask_for_read_back(extent, item.copy);
 }
 
 // Runs take turns. So no thread waits behind another's whole window, and workers that work side by side are
@@ -261,7 +265,7 @@ void Loader::claim_overtaken(Page first, Delivery& delivery) {
 
 void Loader::claim_page(Page page, const std::byte* contents, Delivery& delivery) {
   const Load* const load = load_of(page);
-  const bool likely = writes_expected().test(page) || (load != nullptr && (load->write || load->mend));
+  const bool likely = writes_expected().test(page) || (load != nullptr && load->write);
   context_.table.set_state(page, PageState::installing);
   delivery.items.push_back({.page = page,
                             .version = context_.table.version(page),

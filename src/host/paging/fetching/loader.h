@@ -70,7 +70,7 @@ class Loader {
   struct Load {
     bool write = false;
     bool speculative = false;  // It began as read-ahead.
-    bool mend = false;         // A donor has a forged copy, so the page is to be written afresh.
+    bool logged = false;       // That it came damaged.
     uint8_t attempts = 0;
     DonorIndex donor = 0;  // Last asked.
     Instant wanted_at{};
@@ -106,7 +106,7 @@ class Loader {
   void abandon(Page page);
 
   void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
-  void on_forgery(Page page);
+  void on_forgery(const wire::PageItem& item);
   void claim_page(Page page, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
