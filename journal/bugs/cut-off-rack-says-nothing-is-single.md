@@ -1,4 +1,4 @@
-# Status can vouch for two copies when all its seeds have forgotten the fleet (open)
+# Status vouched for two copies when all its seeds had forgotten the fleet
 
 **Found by:** A model, as what is left of [an earlier fix](rebooted-rack-says-nothing-is-single.md).
 
@@ -7,6 +7,8 @@ By reading, it is 0 for a moment too if seeds in two domains all reboot with a h
 
 **Cause.** Status knows only what its seeds lead to, and these have lost every trace of the others.
 
-**Still open.** They look just like a new fleet with one domain. Giving null for every such fleet was tried, and then one that is really so never showed 0. Naming a seed in every domain avoids it.
+**Tried.** They look just like a new fleet with one domain. Giving null for every such fleet meant that one which is really so never showed 0.
 
-**Test.** `test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host` in `tests/faults/reports/test_unseen_nodes.py`, expected to fail.
+**Fix.** Nodes [keep the members on disk](../members.md). The seed then names the silent nodes, and the total is null.
+
+**Tests.** `test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host` in `tests/faults/reports/test_unseen_nodes.py`, and `test_members.py` beside it.

@@ -4,7 +4,7 @@ add_library(farfence_donor STATIC
   store/body.cpp store/catalog.cpp store/layout.cpp store/memory_budget.cpp
   store/rescues.cpp store/store.cpp store/tables.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
-  PUBLIC farfence_admin absl::btree
+  PUBLIC farfence_members absl::btree
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})
 
 farfence_unit_test(donor_test

@@ -52,6 +52,8 @@ Json status(const Donor& donor, Instant now) {
           {"free_bytes_by_pool", std::move(pools)},
           {"donors", std::move(donors)},
           {"hosts", std::move(hosts)},
+          {"members", donor.config().members->to_json()},
+          {"members_error", donor.config().members->trouble()},
           {"refused_hosts", std::move(refused)},
           {"syncs_pending", report.syncs_pending},
           {"counters",
@@ -71,17 +73,18 @@ Json drain(const Donor& donor, const Json& request) {
 // A host is given by its identity and a donor by its address, since a successor may have taken the name.
 // An operator tells every donor, so one that does not know the node has nothing to complain of.
 Json forget(Donor& donor, const Json& request, Instant now) {
-  const DonorReport report = donor.report();
-  for (const HostReport& host : report.hosts) {
+  if (const auto address = net::parse_address(request.value("donor", "")))
+    return {{"forgotten", donor.forget_donor(*address)}};
+  bool forgotten = false;
+  for (const HostReport& host : donor.report().hosts) {
     if (request.value("host", "") != net::identity_of(host.id)) continue;
     if (!donor.forget_host(host.id, now)) return admin::error("it still hears that host");
-    return {{"forgotten", true}};
+    forgotten = true;
   }
-  for (const Directory::Entry& other : report.donors) {
-    if (request.value("donor", "") == net::to_string(other.address))
-      return {{"forgotten", donor.forget_donor(other.address)}};
-  }
-  return {{"forgotten", false}};
+  // After a reboot this donor knows it only as a member, perhaps by an earlier boot.
+  if (const auto address = net::parse_address(request.value("address", "")); address && address->port != 0)
+    donor.config().members->forget(wire::Role::host, *address);
+  return {{"forgotten", forgotten}};
 }
 
 }  // namespace

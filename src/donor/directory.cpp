@@ -1,5 +1,6 @@
 #include "donor/directory.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -16,9 +17,9 @@ constexpr uint32_t kHearsayAttempts = 6;
 
 }  // namespace
 
-Directory::Directory(Address self, std::span<const Address> seeds, std::span<const Address> remembered)
-    : self_(self) {
-  for (const Address address : remembered) {
+Directory::Directory(Address self, std::span<const Address> seeds, Members& members)
+    : self_(self), members_(members) {
+  for (const Address address : members.addresses(wire::Role::donor)) {
     if (Peer* peer = find_or_add(address)) peer->remembered = true;
   }
   for (const Address seed : seeds) add_seed(seed);
@@ -52,17 +53,6 @@ std::vector<Directory::Entry> Directory::entries() const {
   return entries;
 }
 
-std::vector<Address> Directory::worth_remembering() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<Address> addresses;
-  for (const auto& [address, peer] : peers_) {
-    if (peer.listed || peer.remembered) addresses.push_back(address);
-  }
-  // Only so many are kept, and one that has never answered this process may be gone for good.
-  std::ranges::stable_partition(addresses, [&](Address address) { return peers_.at(address).listed; });
-  return addresses;
-}
-
 bool Directory::on_introduction(Address address) {
   const std::lock_guard lock(mutex_);
   if (peers_.contains(address) || find_or_add(address) == nullptr) return false;
@@ -89,7 +79,10 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
   Peer& peer = found->second;
   peer.name = info.name;
   const bool was_silent = std::exchange(peer.unanswered, 0) > 1;
-  if (std::exchange(peer.identity, info.identity) != info.identity || was_silent) note_arrival(peer);
+  if (std::exchange(peer.identity, info.identity) != info.identity || was_silent) {
+    note_arrival(peer);
+    members_.note_heard(wire::Role::donor, from, info.name.view(), fmt::format("{:016x}", info.identity));
+  }
   peer.digest = info.directory_digest;
   // Whole seconds, so that an idle donor wakes once for many heartbeats.
   peer.due = std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval));
@@ -103,6 +96,7 @@ void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<co
 
 bool Directory::forget(Address address) {
   const std::lock_guard lock(mutex_);
+  members_.forget(wire::Role::donor, address);
   const auto peer = peers_.extract(address);
   if (peer && peer.mapped().seed) peers_[address].seed = true;
   update_listing();

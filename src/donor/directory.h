@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "base/time.h"
+#include "members/members.h"
 #include "wire/messages.h"
 
 namespace farfence::donor {
@@ -35,16 +36,15 @@ class Directory {
     uint64_t their_digest = 0;
   };
 
-  // Those that an earlier process knew are called until they answer, or are forgotten.
-  Directory(Address self, std::span<const Address> seeds, std::span<const Address> remembered = {});
+  // It enters in `members` the donors that answer. Those that are there already are called until they answer,
+  // or are forgotten.
+  Directory(Address self, std::span<const Address> seeds, Members& members);
 
   // The page after that of `known_digest`: the first if the list has changed, and no addresses after the
   // last.
   [[nodiscard]] Listing listing(uint64_t known_digest) const;
   // The listed donors other than this one.
   [[nodiscard]] std::vector<Entry> entries() const;
-  // For the next process.
-  [[nodiscard]] std::vector<Address> worth_remembering() const;
 
   void add_seed(Address address);
   // From a host. Returns whether a heartbeat is now due.
@@ -77,6 +77,7 @@ class Directory {
   void update_listing();
 
   const Address self_;
+  Members& members_;
   mutable std::mutex mutex_;
   std::map<Address, Peer> peers_;
   Listing listing_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "donor/joining.h"
+#include "net/address.h"
 
 namespace farfence::donor {
 
@@ -80,7 +81,7 @@ Donor::Donor(DonorConfig config, Store& store)
       store_(store),
       inbound_(static_cast<double>(config_.link_bits_per_second) / 8),
       outbound_(static_cast<double>(config_.link_bits_per_second) / 8),
-      directory_(config_.address, config_.seeds, store.peers()),
+      directory_(config_.address, config_.seeds, *config_.members),
       syncer_(store, inbound_) {}
 
 bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Responder& responder) {
@@ -145,6 +146,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
       return status;
     }
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
+    config_.members->note_heard(wire::Role::host, address, beat->name.view(), net::identity_of(caller));
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
     others_extents = demand_.note(caller, beat->extents);
     exchange.wants_tick = directory_.on_introduction(beat->other_donor);
@@ -330,7 +332,6 @@ void Donor::keep_up(Instant now) {
   outbound_.tick(now);
   review_ended_boots(now);
   store_.review_memory();
-  store_.set_peers(directory_.worth_remembering());
   store_.scrub_next();
 }
 
@@ -385,6 +386,7 @@ bool Donor::is_silent(const CallerId& host, Instant now) const {
 bool Donor::forget_host(const CallerId& id, Instant now) {
   if (hears(id, now) && store_.count_copies(id) != 0) return false;
   store_.forget(id);
+  config_.members->forget(wire::Role::host, net::identity_of(id));
   sightings_.forget(id);
   progress_.forget(id, now);
   demand_.forget(id);

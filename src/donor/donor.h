@@ -19,6 +19,7 @@ struct DonorConfig {
   // Gives a crashed host's room back with no operator. It is off because a twin of a machine whose daemon is
   // away would then destroy that one's pages. Turn it on where machines are fenced: journal/host-identity.md.
   bool frees_ended_boots = false;
+  std::shared_ptr<Members> members = std::make_shared<Members>();
 };
 
 struct HostReport {

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "donor/server.h"
 #include "donor/store_watch.h"
+#include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
 
@@ -32,13 +33,19 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   FARFENCE_TRY(caller);
 
   const Address address = (*listener)->address();
+  const auto members = std::make_shared<Members>();
+  // Donors that share a machine, and so perhaps that folder, have different stores.
+  const MembersFile members_file(
+      options.identity_dir / fmt::format("members-{:08x}.json", wire::digest_of(options.store_path.native())),
+      options.cluster_keys, *members);
   Donor donor({.name = Name::from(options.name),
                .failure_domain = Name::from(options.failure_domain),
                .address = address,
                .seeds = options.seeds,
                .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate()),
                .date = date_now,
-               .frees_ended_boots = options.frees_ended_boots},
+               .frees_ended_boots = options.frees_ended_boots,
+               .members = members},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto key_follower = options.cluster_keys.follow();

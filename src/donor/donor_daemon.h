@@ -23,6 +23,7 @@ struct DonorOptions {
   std::vector<net::SeedName> seed_names;
   std::filesystem::path operators_file;
   std::filesystem::path store_path;  // A file on tmpfs.
+  std::filesystem::path identity_dir;
   uint64_t capacity_bytes = 0;
   uint64_t link_bits_per_second = 0;  // A ceiling on the rate that is found, or none.
   net::LinkInjection injection;

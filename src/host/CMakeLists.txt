@@ -80,7 +80,7 @@ add_library(farfence_host STATIC
   state/run_file.cpp
   state/state_dir.cpp
   state/succession.cpp)
-target_link_libraries(farfence_host PUBLIC farfence_pager farfence_admin farfence_net absl::strings)
+target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfence_net absl::strings)
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)

@@ -106,6 +106,11 @@ class Rig(Cluster):
     def store(self, donor):
         return self.memory / f"{donor}.store"
 
+    def members_on_disk(self, name):
+        files = (self.dir / f"{name}.identity").glob("members*.json")
+        return {entry["name"] for file in files for entry in json.loads(file.read_text())["members"]
+                if not entry["forgotten"]}
+
     def copy_store(self, donor):
         copy = self.memory / f"{donor}.old"
         execute(["cp", "--sparse=always", self.store(donor), copy])
@@ -115,7 +120,7 @@ class Rig(Cluster):
         name = f"donor{len(self.donors)}"
         self.donors.append(name)
         self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name,
-                               "unbacked": self._unbacked}
+                               "identity_dir": self.dir / f"{name}.identity", "unbacked": self._unbacked}
         self.start_node(name)
         return name
 

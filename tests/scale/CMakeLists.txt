@@ -5,7 +5,7 @@ add_executable(fleet_model
   ${donor}/credit.cpp ${donor}/directory.cpp ${donor}/donor.cpp ${donor}/rescuer.cpp ${donor}/syncer.cpp
   ${donor}/joining.cpp ${donor}/taker.cpp)
 target_include_directories(fleet_model BEFORE PRIVATE model/hollow .)
-target_link_libraries(fleet_model PRIVATE farfence_pager farfence_net ${XXHASH_LIBRARY} nlohmann_json::nlohmann_json)
+target_link_libraries(fleet_model PRIVATE farfence_pager farfence_members ${XXHASH_LIBRARY})
 
 add_executable(spread spread.cpp)
 target_link_libraries(spread PRIVATE farfence_base)

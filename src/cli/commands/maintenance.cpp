@@ -204,8 +204,9 @@ Result<int> forget(const Invocation& call) {
   // Donors first, or they would tell the hosts of it again.
   const std::string address = net::to_string(node.address);
   std::erase_if(survey.donors, [&](const Node& donor) { return !is_host && donor.address == node.address; });
-  auto missed = fleet->tell_all(survey.donors, is_host ? Json{{"command", "forget"}, {"host", node.identity}}
-                                                       : Json{{"command", "forget"}, {"donor", address}});
+  auto missed = fleet->tell_all(
+      survey.donors, is_host ? Json{{"command", "forget"}, {"host", node.identity}, {"address", address}}
+                             : Json{{"command", "forget"}, {"donor", address}});
   if (!is_host) {
     const Json request{{"command", "forget"}, {"donor", node.name}, {"address", address}};
     std::ranges::copy(fleet->tell_all(survey.hosts, request), std::back_inserter(missed));

@@ -9,6 +9,7 @@
 #include "cli/commands/commands.h"
 #include "crypto/key_agreement.h"
 #include "crypto/key_file.h"
+#include "members/members.h"
 #include "net/address.h"
 
 namespace farfence::cli {
@@ -23,6 +24,13 @@ void collect(const std::vector<Node>& witnesses, const char* list,
       named.try_emplace(entry.at("address"), entry.at("name"));
     }
   }
+}
+
+std::map<std::string, std::string> with_members(std::map<std::string, std::string> named,
+                                                const Members& members, wire::Role role) {
+  for (const Member& member : members.current(role))
+    named.try_emplace(net::to_string(member.address), member.name);
+  return named;
 }
 
 void add_unknown(std::vector<Node>& nodes, const char* role, std::map<std::string, std::string> named) {
@@ -46,6 +54,15 @@ Ip ip_to_call(const Seeds& seeds) {
       std::ranges::none_of(seeds.names, [](const auto& name) { return name.addresses.empty(); });
   if (!all_resolve || !std::ranges::all_of(seeds.addresses, is_alike)) return 0;
   return first.is_v4() ? net::kLoopbackIp : first;
+}
+
+// The first node to answer may not have been told. One that a witness still lists has to be forgotten again.
+void drop_forgotten(std::vector<Node>& nodes, wire::Role role, const Members& members,
+                    const std::map<std::string, std::string>& listed) {
+  std::erase_if(nodes, [&](const Node& node) {
+    return !node.status && !node.local_pid && members.has_forgotten(role, node.address) &&
+           !listed.contains(net::to_string(node.address));
+  });
 }
 
 // So that host2 comes before host10.
@@ -108,6 +125,9 @@ Survey Fleet::survey() {
   std::ignore = keys_.reread();  // If it is broken, the nodes' keys are compared with the last good ones.
   Survey survey = first_nodes();
   survey.cluster_keys = keys_.fingerprints();
+  Members members;
+  std::map<std::string, std::string> hosts;
+  std::map<std::string, std::string> donors;
   for (size_t hosts_asked = 0, donors_asked = 0;;) {
     std::vector<Node*> unasked;
     while (hosts_asked < survey.hosts.size()) unasked.push_back(&survey.hosts[hosts_asked++]);
@@ -115,15 +135,16 @@ Survey Fleet::survey() {
     if (unasked.empty()) break;
     survey.taken = clock_now();
     ask_status(unasked);
+    for (const Node* node : unasked) members.merge(list_of(*node, "members"));
 
-    std::map<std::string, std::string> hosts;
-    std::map<std::string, std::string> donors;
     collect(survey.donors, "hosts", hosts);
     collect(survey.donors, "donors", donors);
     collect(survey.hosts, "donors", donors);
-    add_unknown(survey.hosts, "host", std::move(hosts));
-    add_unknown(survey.donors, "donor", std::move(donors));
+    add_unknown(survey.hosts, "host", with_members(hosts, members, wire::Role::host));
+    add_unknown(survey.donors, "donor", with_members(donors, members, wire::Role::donor));
   }
+  drop_forgotten(survey.hosts, wire::Role::host, members, hosts);
+  drop_forgotten(survey.donors, wire::Role::donor, members, donors);
   account_for_owners(survey);
   // A silent seed that no live node knows of was forgotten, or never started.
   if (any_answers(survey.donors)) {

@@ -33,7 +33,7 @@ uint64_t unverified_bytes(const Survey& survey) {
 // Zero is a claim, which needs witnesses.
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
 
-// Seeds that have just rebooted know no host, or only those that rebooted with them.
+// Seeds that have just started do not know a host that joined while they were away.
 bool know_every_host(std::vector<Node> donors) {
   std::erase_if(donors, [](const Node& donor) { return !donor.status; });
   return failure_domains_of(donors) >= 2 || std::ranges::any_of(donors, [](const Node& donor) {
@@ -271,6 +271,18 @@ void check_names(const Survey& survey, Problems& problems) {
                       "Give each its own `name`, and restart it."});
 }
 
+void check_members(const Survey& survey, Problems& problems) {
+  std::vector<std::string> causes;
+  for (const Node& donor : survey.donors) {
+    const std::string cause = donor.status ? donor.status->value("members_error", "") : "";
+    if (!cause.empty()) causes.push_back(fmt::format("{} ({})", donor.name, cause));
+  }
+  if (causes.empty()) return;
+  problems.push_back({"MEMBERS_UNSAVED", "warn", "the list of members is not on disk at " + some_of(causes),
+                      "After a restart, such a donor may lead status to only a part of the fleet.",
+                      "Give it an `identity-dir` that it can write. It tries again every second."});
+}
+
 void check_operators(const Survey& survey, Problems& problems) {
   std::map<Json, std::vector<std::string>> by_list;
   std::vector<std::string> behind;
@@ -377,6 +389,7 @@ Problems problems_in(const Survey& survey) {
   check_work(survey, problems);
   check_waits(survey, problems);
   check_names(survey, problems);
+  check_members(survey, problems);
   check_operators(survey, problems);
   check_keys(survey, problems);
   check_stores(survey, problems);
@@ -386,6 +399,7 @@ Problems problems_in(const Survey& survey) {
 
 Json describe(const Node& node, Json if_silent) {
   Json entry = node.status.value_or(std::move(if_silent));
+  entry.erase("members");
   entry["name"] = node.name;
   entry["address"] = net::to_string(node.address);
   if (!node.status) {

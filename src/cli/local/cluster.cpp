@@ -169,10 +169,10 @@ std::vector<std::string> LocalCluster::command_line(const LocalNode& node) const
   if (node.is_host()) {
     words.push_back("--socket=" + runtime_path(node, ".sock").string());
     words.push_back("--state-dir=" + runtime_path(node, ".state").string());
-    words.push_back("--identity-dir=" + (dir / (node.name + ".identity")).string());
   } else {
     words.push_back("--store=" + runtime_path(node, ".store").string());
   }
+  words.push_back("--identity-dir=" + (dir / (node.name + ".identity")).string());
   words.insert(words.end(), node.flags.begin(), node.flags.end());
   for (const LocalNode& other : nodes) {
     if (!other.is_host() && !other.forgotten && &other != &node)

@@ -153,6 +153,8 @@ Options donor_options() {
              {"polling-cores", Type::count,
               "0 never spins; any other allows two (default: 0 under four cores)"},
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
+             {"identity-dir", Type::path, "Where it remembers the fleet's members, on disk",
+              "/var/lib/farfence"},
              {"free-ended-boots", Type::flag,
               "Free a crashed host's pages unasked once it has restarted. Only where no machine can have a "
               "twin"},
@@ -193,6 +195,7 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
   donor->unbacked = settings.flag("unbacked");
   donor->polls = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on()) != 0;
   donor->store_path = settings.get("store");
+  donor->identity_dir = settings.get("identity-dir");
   return donor;
 }
 

@@ -179,7 +179,9 @@ Json Commands::operator()(const Json& request) const {
     std::ignore = hear_from_donors();
     const auto address = net::parse_address(request.at("address").get<std::string>());
     if (!address) return admin::error(address.error());
-    return forget(fleet_, request.at("donor"), *address);
+    Json outcome = forget(fleet_, request.at("donor"), *address);
+    if (!outcome.contains("error")) members_.forget(wire::Role::donor, *address);
+    return outcome;
   }
   if (command != "explain" && command != "set") return admin::error("a host has no command " + command);
 
@@ -214,6 +216,7 @@ Json Commands::status() const {
               {"cache_bytes", options_.cache.bytes},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
               {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
+              {"members", members_.to_json()},
               {"partitions", Json::array()},
               {"donors", Json::array()}};
   for (const Duration bound : MissTimes::kBounds) status["miss_bounds_seconds"].push_back(to_seconds(bound));

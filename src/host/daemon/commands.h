@@ -4,17 +4,20 @@
 #include "host/daemon/host_daemon.h"
 #include "host/daemon/processes/admission.h"
 #include "host/daemon/wait_watch.h"
+#include "members/members.h"
 
 namespace farfence::host {
 
 // What operators can ask of a host. Safe for any thread; a command may take seconds.
 class Commands {
  public:
-  Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Cache& cache, Runs& runs,
-           Admission& admission, Processes& processes, const net::Caller& caller, const WaitWatch& waits)
+  Commands(const HostOptions& options, const CallerId& id, Fleet& fleet, Members& members, Cache& cache,
+           Runs& runs, Admission& admission, Processes& processes, const net::Caller& caller,
+           const WaitWatch& waits)
       : options_(options),
         id_(id),
         fleet_(fleet),
+        members_(members),
         cache_(cache),
         runs_(runs),
         admission_(admission),
@@ -32,6 +35,7 @@ class Commands {
   const HostOptions& options_;
   CallerId id_;
   Fleet& fleet_;
+  Members& members_;
   Cache& cache_;
   Runs& runs_;
   Admission& admission_;

@@ -17,6 +17,7 @@
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/launchers.h"
 #include "host/state/numbering.h"
+#include "members/members_file.h"
 #include "net/address.h"
 #include "net/resolver.h"
 
@@ -48,6 +49,14 @@ void claim_resources() {
   setrlimit(RLIMIT_NOFILE, &files);
   if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) {
     spdlog::warn("cannot lock the daemon's memory, so swapping could stall faults; grant CAP_IPC_LOCK");
+  }
+}
+
+void note_donors(const Fleet& fleet, Members& members) {
+  for (const DonorReport& donor : fleet.report()) {
+    if (!donor.view.up()) continue;
+    members.note_heard(wire::Role::donor, donor.view.address, donor.name,
+                       fmt::format("{:016x}", donor.identity));
   }
 }
 
@@ -86,9 +95,12 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   FARFENCE_TRY(port);
   Bell fleet_bell;
   Bell controller_bell;
+  Members members;
+  const MembersFile members_file(options.identity_dir / "members.json", options.cluster_keys, members);
   Fleet fleet(state.host(), {.host_name = Name::from(options.name),
                              .incarnation = state.incarnation(),
                              .seeds = options.seeds,
+                             .remembered = members.addresses(wire::Role::donor),
                              .random_seed = random_value<uint64_t>(),
                              .restoring = true,
                              .time_asleep = time_asleep,
@@ -113,6 +125,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
         const Instant due = fleet.tick(**port, clock_now());
         if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
           processes.on_fleet_change();
+          note_donors(fleet, members);
         }
         return std::min(due, (*port)->next_due());
       });
@@ -132,8 +145,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   WaitWatch waits(processes, socket->get());
   const auto operators = admin::Service::start(
       {.cluster_keys = options.cluster_keys, .address = options.listen}, options.operators_file,
-      Commands(options, public_key_of(state.identity_key()), fleet, cache, runs, admission, processes, caller,
-               waits));
+      Commands(options, public_key_of(state.identity_key()), fleet, members, cache, runs, admission,
+               processes, caller, waits));
   FARFENCE_TRY(operators);
   const Address address = (*operators)->address();
   fleet.set_own_address(address);

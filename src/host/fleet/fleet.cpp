@@ -39,6 +39,7 @@ Fleet::Fleet(HostRecord& record, FleetOptions options)
   for (const Address seed : options_.seeds) {
     if (!find(seed)) add(seed);
   }
+  seeds_.insert(options_.remembered.begin(), options_.remembered.end());
 }
 
 void Fleet::add_seed(Address address) {

@@ -20,6 +20,7 @@ struct FleetOptions {
   Name host_name;
   uint64_t incarnation = 0;
   std::vector<Address> seeds;
+  std::vector<Address> remembered;  // Donors of an earlier daemon's. They are called if no other is up.
   uint64_t random_seed = 0;
   bool restoring = false;  // Partitions are still to be restored after the first tick.
   // How long the machine has been suspended in all, which the instants that the fleet is told leave out.

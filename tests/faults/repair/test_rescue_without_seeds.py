@@ -2,7 +2,6 @@
 
 import pytest
 
-import store
 from local_cluster import wait_until
 from record import PATIENCE
 from rig import Rig
@@ -25,7 +24,7 @@ def test_donors_that_only_a_host_knows_rescue_its_pages(own_network, make_cluste
     rig = make_cluster(rig_with({f"donor{index}": f"donor{seed}" for index, seed in enumerate(seeds)}),
                        donors=len(seeds), donor_mib=128)
     rig.clean_recorder()
-    wait_until(lambda: all(len(store.peers(rig.store(donor))) == len(seeds) - 1 for donor in rig.donors), PATIENCE,
+    wait_until(lambda: all(rig.members_on_disk(donor) == set(rig.others(donor)) for donor in rig.donors), PATIENCE,
                what="the donors to know each other")
     rig.kill("host0")
     destroy(rig, "donor0")

@@ -2,9 +2,8 @@
 
 import json
 import re
+import shutil
 import signal
-
-import pytest
 
 from holder import Holder
 from local_cluster import ROOT, execute, wait_until
@@ -56,23 +55,27 @@ def test_a_donor_that_a_host_has_never_reached_is_reported(make_rig):
 
 
 def test_a_rebooted_seed_that_has_heard_nobody_vouches_for_no_copy(own_network, make_cluster):
-    """The cut prolongs the moment before the first heartbeat reaches it."""
+    """It has lost its disk too. The cut prolongs the moment before the first heartbeat reaches it."""
     rig = make_cluster(OneSeed, donors=2)
     Holder(rig)
+    wait_until(lambda: rig.members_on_disk("donor0"))
     rig.cut(["donor0"], ["donor1", "host0"])
-    rig.restart("donor0", empty=True)
+    rig.kill("donor0")
+    shutil.rmtree(rig.dir / "donor0.identity")
+    rig.start_node("donor0", empty=True)
     status = rig.wait_for(lambda status: rig.entry(status, "donor0").get("state") == "up")
     assert (status["single_copy_bytes"], status["lost_bytes"]) == (None, None)
     rig.heal()
     rig.await_health()
 
 
-@pytest.mark.known_bug("cut-off-rack-says-nothing-is-single", shows="status vouches for two copies")
 def test_nor_does_it_while_it_is_cut_off_with_a_rebooted_host(own_network, make_cluster):
     rig = make_cluster(OneSeed, donors=2, hosts=2)
     Holder(rig)
+    wait_until(lambda: rig.members_on_disk("donor0") == set(rig.others("donor0")))
     rig.cut(["donor0", "host1"], ["donor1", "host0"])
     rig.restart("donor0", "host1", empty=True)
     status = rig.wait_for(lambda status: rig.entry(status, "donor0").get("uptime_seconds", 0) > 10
                           and rig.entry(status, "host1").get("state") == "up")
     assert status["single_copy_bytes"] != 0, "status vouches for two copies"
+    assert rig.entry(status, "host0")["single_copy_bytes"] == status["single_copy_bytes"]

@@ -25,7 +25,8 @@ DonorNode::Running::Running(DonorNode& node)
              .address = node.address(),
              .seeds = kSeeds,
              .link_bits_per_second = 25'000'000'000,
-             .frees_ended_boots = node.plan_.id % 2 == 0},
+             .frees_ended_boots = node.plan_.id % 2 == 0,
+             .members = node.members_},
             *store),
       keeper(node.stage_.schedule, node.stage_.dice, [&node] { return node.keep(); }),
       port(node.stage_.network, node.plan_.id, keeper) {

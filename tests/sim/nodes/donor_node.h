@@ -89,6 +89,7 @@ class DonorNode final : private donor::Responder {
   donor::layout::View view_{medium_};
   std::vector<std::pair<std::byte*, std::array<std::byte, kPageBytes>>> snapshot_;
 
+  std::shared_ptr<Members> members_ = std::make_shared<Members>();  // On its disk.
   Hindrance hindrance_ = Hindrance::none;
   Instant link_free_at_{};
   std::unique_ptr<Running> running_;
