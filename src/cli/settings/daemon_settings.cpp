@@ -1,9 +1,12 @@
 #include "cli/settings/daemon_settings.h"
 
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/un.h>
 #include <sys/utsname.h>
 
 #include "base/geometry.h"
+#include "base/proc_files.h"
 #include "base/scheduling.h"
 #include "base/units.h"
 #include "cli/terminal.h"
@@ -29,6 +32,21 @@ std::string machine_name() {
   utsname machine{};
   uname(&machine);
   return machine.nodename;
+}
+
+// Containers have names of their own, and machines may all have one name. But a store lasts only as long as
+// its kernel, so it does not matter that this changes at a reboot.
+Result<std::string> failure_domain_from(const Settings& settings) {
+  if (settings.has("failure-domain")) return settings.get("failure-domain");
+  constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+  struct statfs file_system{};
+  const std::string boot = word_in(kBootId);
+  if (boot.empty() || statfs(kBootId, &file_system) != 0 || file_system.f_type != PROC_SUPER_MAGIC) {
+    return settings.blame(
+        "failure-domain",
+        "the kernel's boot id is hidden here, so name the machine or rack that this donor is in");
+  }
+  return "kernel-" + boot;
 }
 
 Result<> check_addresses(const Settings& settings, Address listen, const std::vector<Address>& seeds) {
@@ -149,7 +167,7 @@ Options donor_options() {
              {"size", Type::size, "Memory to lend"},
              {"listen", Type::address, "This donor's address", "127.0.0.1:7400"},
              {"failure-domain", Type::name,
-              "Donors that fail together share one (default: the machine's name)"},
+              "Donors that fail together share one (default: one for each kernel)"},
              {"polling-cores", Type::count,
               "0 never spins; any other allows two (default: 0 under four cores)"},
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
@@ -190,7 +208,9 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
   if (*capacity > donor::kMaxCapacityBytes)
     return settings.blame("size", "a donor lends at most " + format_size(donor::kMaxCapacityBytes));
   donor->capacity_bytes = *capacity;
-  donor->failure_domain = settings.get_or("failure-domain", machine_name());
+  const auto domain = failure_domain_from(settings);
+  FARFENCE_TRY(domain);
+  donor->failure_domain = *domain;
   donor->frees_ended_boots = settings.flag("free-ended-boots");
   donor->unbacked = settings.flag("unbacked");
   donor->polls = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on()) != 0;
