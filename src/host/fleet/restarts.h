@@ -12,13 +12,17 @@ namespace farfence::host {
 class Restarts {
  public:
   // Call it often. `all_safe` is whether each of the host's extents has two complete copies.
-  void note(uint64_t generation, bool all_safe, Instant now) {
+  void note(uint64_t generation, bool up, bool all_safe, Instant now) {
+    const Duration absence = now - up_at_;
+    if (up) up_at_ = now;
     if (all_safe && !too_frequent(now)) in_a_row_ = 0;
     const uint64_t before = std::exchange(generation_, generation);
     if (before == 0 || generation - before < kMostRiseInOneLife) return;
     const Duration life = now - std::exchange(last_, now);
     in_a_row_ = life < kLongestLife ? in_a_row_ + 1 : 1;
-    if (in_a_row_ >= kTooMany) distrusted_until_ = now + std::max(2 * life, kLeastDistrust);
+    // A donor that was out of reach may have had many lives meanwhile.
+    const Duration last_life = life - std::max(absence - kLongestPause, Duration());
+    if (in_a_row_ >= kTooMany) distrusted_until_ = now + std::max(2 * last_life, kLeastDistrust);
   }
 
   [[nodiscard]] bool too_frequent(Instant now) const { return now < distrusted_until_; }
@@ -28,11 +32,13 @@ class Restarts {
   static constexpr uint64_t kMostRiseInOneLife = uint64_t{1} << 32;
   static constexpr Duration kLongestLife = 5min;
   static constexpr Duration kLeastDistrust = 3s;
+  static constexpr Duration kLongestPause = 6s;  // Between two lives.
   static constexpr int kTooMany = 4;
 
   uint64_t generation_ = 0;
   int in_a_row_ = 0;
   Instant last_{};
+  Instant up_at_{};
   Instant distrusted_until_{};
 };
 

@@ -64,7 +64,7 @@ Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
   judge_work(index, now);
-  donor.restarts.note(view.generation, fleet_.all_extents_safe(), now);
+  donor.restarts.note(view.generation, view.up(), fleet_.all_extents_safe(), now);
   if (donor.restarts.too_frequent(now) && !view.ailing()) convict(index, Ailment::restarting, now);
   if (!view.up() && (view.ailment != Ailment::mute || fleet_.pulse_of(index).silent(now))) {
     donor.trial.reset();
