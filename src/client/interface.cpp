@@ -33,7 +33,7 @@ MaybeFailure attach_with(const farfence_options& options) {
                               .run_class = run_class};
   if (auto failure = invitation.make(path != nullptr ? path : channel::kDefaultSocketPath, spec))
     return failure;
-  const auto attach_in_run = farfence_process_5.attach_in_run;
+  const auto attach_in_run = farfence_process_6.attach_in_run;
   return attach_in_run != nullptr ? attach_in_run(invitation) : attach_standalone(invitation);
 }
 
@@ -102,10 +102,10 @@ const char* farfence_error_message(farfence_error error) {
 
 farfence_error farfence_attach(const farfence_options* options) {
   MaybeFailure failure;
-  if (farfence_process_5.attach_in_run == nullptr) failure = have_children_start_unattached();
-  const std::lock_guard lock(farfence_process_5.attaching);
+  if (farfence_process_6.attach_in_run == nullptr) failure = have_children_start_unattached();
+  const std::lock_guard lock(farfence_process_6.attaching);
   if (current_attachment() != nullptr) return FARFENCE_OK;
-  farfence_process_5.attaching.stay_killable();
+  farfence_process_6.attaching.stay_killable();
   if (!failure) failure = attach_with(options != nullptr ? *options : farfence_options{});
   attach_failure = failure ? failure->reason : Message();
   return failure ? failure->error : FARFENCE_OK;

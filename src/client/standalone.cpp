@@ -50,14 +50,14 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
         FARFENCE_ERROR_INVALID,
         Message({"under `farfence run`, a program must link the libfarfence.so of the same release"})};
   }
-  if (!farfence_process_5.has_arena) {
+  if (!farfence_process_6.has_arena) {
     if (has_an_evictor()) {
       return Failure{FARFENCE_ERROR_INVALID,
                      Message({"another copy of libfarfence.a has attached this process, "
                               "and hides its symbols: link both with libfarfence.so"})};
     }
     if (auto failure = make_arena()) return failure;
-    farfence_process_5.has_arena = true;
+    farfence_process_6.has_arena = true;
   }
   return join(*latest, invitation);
 }
@@ -67,19 +67,19 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
 // Each plugin that links the archive has a copy of this code. This unique symbol leads to the first, which
 // the dynamic linker therefore never unloads. So the evictor's code and stack stay.
 extern "C" {
-[[gnu::visibility("default")]] inline constinit auto* farfence_first_copy_5 = &attach_by_this_copy;
+[[gnu::visibility("default")]] inline constinit auto* farfence_first_copy_6 = &attach_by_this_copy;
 }
 
 MaybeFailure have_children_start_unattached() {
-  const long result = sys(SYS_madvise, &farfence_process_5, sizeof farfence_process_5, MADV_WIPEONFORK);
+  const long result = sys(SYS_madvise, &farfence_process_6, sizeof farfence_process_6, MADV_WIPEONFORK);
   return failure_if_negative("keep the attachment from children", result);
 }
 
 void stop_if_mapped_over(const Arena& arena) {
-  if (farfence_process_5.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
+  if (farfence_process_6.attach_in_run == nullptr && !is_readable(reinterpret_cast<void*>(page_below(arena))))
     stop_program({"the program has put a fixed mapping over its far memory"});
 }
 
-MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_5(invitation); }
+MaybeFailure attach_standalone(const Invitation& invitation) { return farfence_first_copy_6(invitation); }
 
 }  // namespace farfence::client

@@ -169,7 +169,7 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
   attachment.process_id = sys(SYS_getpid);
-  new (&farfence_process_5.attaching) Mutex;  // Another thread may have held it.
+  new (&farfence_process_6.attaching) Mutex;  // Another thread may have held it.
   if (childs_stack != 0) call.stack = childs_stack;
   return 0;
 }

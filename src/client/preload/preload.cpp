@@ -130,7 +130,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   if (auto failure = divert_calls(*own_attachment, handle_preloaded_call)) give_up(failure->reason.view());
   ensure_filter();
   if (auto failure = guard_loaded_code()) give_up(failure->reason.view());
-  farfence_process_5.attach_in_run = attach_when_asked;
+  farfence_process_6.attach_in_run = attach_when_asked;
   if (invitation->hello.spec.heap == channel::Heap::far) make_heap_far(*own_attachment);
   next_malloc_trim = reinterpret_cast<decltype(&malloc_trim)>(dlsym(RTLD_NEXT, "malloc_trim"));
   next_fork = reinterpret_cast<decltype(&fork)>(dlsym(RTLD_NEXT, "fork"));
