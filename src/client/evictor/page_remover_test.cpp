@@ -102,6 +102,11 @@ TEST_F(PageRemoverTest, DropsAndMovesInOneOrder) {
   EXPECT_EQ(contents(), "..c.ef..");
 }
 
+TEST_F(PageRemoverTest, ThePagesOfAnUnknownActionStay) {
+  EXPECT_EQ(carry_out({{static_cast<Action>(200), {0, 2}}, {Action::move, {3, 1}}}), "==d");
+  EXPECT_EQ(contents(), "abc.efgh");
+}
+
 TEST_F(PageRemoverTest, ALockedPageStopsNoOtherDrop) {
   lock(3);
   EXPECT_EQ(carry_out({{Action::drop, {0, 1}}, {Action::drop, {2, 3}}, {Action::drop, {6, 2}}}), "..=...");
