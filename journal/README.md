@@ -122,6 +122,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [operating](operating.md) | Commands ask every node themselves |
 | [operators-keys](operators-keys.md) | Only an operator's key changes the fleet |
+| [rolling-upgrades](rolling-upgrades.md) | The channel and the state grow by addition, and say what they need |
 | [upgrade-to-0.4](upgrade-to-0.4.md) | The upgrade from 0.3.0, as it was checked |
 
 ## Tests

@@ -34,12 +34,12 @@ The promises are in [guarantees.md](../docs/guarantees.md). Tests are in `tests/
 | Small discards, `mprotect` and hints, racing eviction, `fork`, and the deaths of donors and of the host daemon | `calls/test_shortcuts.py` |
 | An allocator's discards and growing thread heaps, racing eviction, `fork` and the same faults | `calls/test_allocators.py` |
 | Programs started by `posix_spawn` or `exec` while daemons restart or pause. None is killed or given wrong arguments | `calls/test_starts.py` |
-| Programs of an earlier release, while this one's daemons take over and give way again | `upgrade.py`, run by hand |
+| Programs of an earlier release, while this one's daemons take over and give way again | `upgrades/test_rolling_upgrade.py` |
 | Pages that the kernel writes to while they are being evicted | `tests/programs/behaviour`: `kernel_access_test.cpp`, `fuse_server.cpp` |
 | `mremap`, `farfence_prefetch` and `farfence_read`, while donors and the host daemon die | `calls/test_moves_and_hints.py` |
 | All of these faults overlapping | `test_mixed_faults.py` |
 
-Every fault test checks every access against this promise. `upgrade.py` applies only between releases whose formats agree.
+Every fault test checks every access against this promise.
 
 ## 3. A reservation is kept
 

@@ -1,7 +1,7 @@
 # Upgrading from 0.3.0
 
 Release 0.4.0 changes the network protocol, the channel and the host's state, but keeps store format 1. This entry checks that a store
-written by 0.3.0 opens whole, and that the steps in [deploy.md](../docs/deploy.md#upgrade-when-a-format-changes) work. Both held.
+written by 0.3.0 opens whole, and that the steps in the manual work. Both held.
 
 The steps alone cannot show the first, because ending the programs empties the stores. Nor can `tests/faults/upgrade.py`, which needs
 programs to outlive the upgrade.

@@ -8,4 +8,4 @@
 
 **Fix.** A test keeps a digest of each format's definitions, without comments, for each release. A changed digest must be recorded, with a higher number than the last release's or with the reason why no byte has changed its meaning.
 
-**Test.** `test_a_formats_number_rises_with_its_layout`, in `tests/system/test_sources.py`.
+**Test.** `tests/system/test_layouts.py`, which has [replaced the digests](../rolling-upgrades.md).
