@@ -27,14 +27,17 @@ Only the last was built. The others were judged by reading.
 - **A position-independent static program,** such as `ldconfig`, lies where libraries do. But under `ADDR_COMPAT_LAYOUT` Linux maps upwards from 42.7 TiB, where the usual layout
   puts nothing, even with an unlimited stack. So `exec` sets that flag, and the filter leaves 32 to 64 TiB alone. The flag is inherited, which covers the program's own children.
 - **A paged descendant** would inherit it too, and would have to guard that range, after which it could have no static child. So the preload clears the flag and execs the same program
-  again, before any constructor has run. If it cannot, it adds a filter for the range. It also refuses an open ring, since a static parent's are not restricted.
+  again, before any constructor has run. If it cannot, it adds a filter for the range.
 - **Other static programs** lie at 4 MiB, and so do Debian's Python, Node, GCC and most Go. A paged program with code below 4 GiB searches it for the bytes of `syscall`, and adds a filter
   for just those addresses. Python has 8, and Go 45. A probe tells whether an address is listed, so a program that starts itself again adds nothing, and `exec` refuses a static program that
   has a call at a listed address.
 
 [An earlier design](sigsys.md) also guessed from addresses, and was [removed](library-contract.md). There a wrong guess gave a wrong answer. Here the rules on far addresses bind all code as before, a process
 checks its own code before it runs, and a static program that is taken for a paged one is refused or dies of `SIGSYS`. One gap is new: code that a paged program maps later in either range, and that
-forks, makes a ring or takes `SIGSYS` without libc. Guarding each such mapping would catch only compilers' output, which makes no such calls, and would cost Node all its static children.
+forks or takes `SIGSYS` without libc. Guarding each such mapping would catch only compilers' output, which makes no such calls, and would cost Node all its static children.
+
+At first such code could also make a ring, and a check by another model got an old byte back in two ways: from a library that was linked for a low address, and from a program that attached by the library below a static one that had cleared its environment.
+Now code that is not guarded gets no ring at all, which replaced the search for a static parent's, and nothing attaches by itself under a run's filter. The price is that static children have no io_uring.
 
 An unlimited stack would also move a program, and needs no `personality` call. But glibc then gives threads 2 MiB in place of 8. The container profile allows the call instead.
 

@@ -45,10 +45,10 @@ bool has_an_evictor() {
 }
 
 MaybeFailure attach_by_this_copy(const Invitation& invitation) {
-  if (std::getenv("FARFENCE_RUN") != nullptr) {
-    return Failure{
-        FARFENCE_ERROR_INVALID,
-        Message({"under `farfence run`, a program must link the libfarfence.so of the same release"})};
+  if (std::getenv("FARFENCE_RUN") != nullptr || has_run_filter()) {
+    return Failure{FARFENCE_ERROR_INVALID,
+                   Message({"under `farfence run`, a program must link the libfarfence.so of the same "
+                            "release, and keep the run's environment"})};
   }
   if (!farfence_process_6.has_arena) {
     if (has_an_evictor()) {

@@ -9,7 +9,6 @@
 #include "client/os/byte_pairs.h"
 #include "client/preload/executable.h"
 #include "client/traps/call_filter.h"
-#include "client/traps/rings.h"
 
 namespace farfence::client {
 namespace {
@@ -56,18 +55,15 @@ MaybeFailure guard_object(const dl_phdr_info& object) {
 
 }  // namespace
 
-MaybeFailure leave_legacy_layout(char** arguments, char** environment) {
-  if (!is_in_legacy_layout(reinterpret_cast<uintptr_t>(&leave_legacy_layout))) return std::nullopt;
-  // A static parent's rings were not restricted.
-  if (auto failure = check_no_ring_is_open()) return failure;
+void leave_legacy_layout(char** arguments, char** environment) {
+  if (!is_in_legacy_layout(reinterpret_cast<uintptr_t>(&leave_legacy_layout))) return;
   const long personality = own_personality();
   const bool has_interpreter = getauxval(AT_BASE) != 0;  // Or else the loader was run by name.
-  if (personality < 0 || (personality & ADDR_COMPAT_LAYOUT) == 0 || !has_interpreter) return std::nullopt;
+  if (personality < 0 || (personality & ADDR_COMPAT_LAYOUT) == 0 || !has_interpreter) return;
   const auto* path = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
   char** given = given_arguments(path, arguments);
   if (sys(SYS_personality, personality & ~ADDR_COMPAT_LAYOUT) >= 0 && given != nullptr)
     sys(SYS_execve, path, given, environment);
-  return std::nullopt;
 }
 
 MaybeFailure guard_loaded_code() {

@@ -9,7 +9,7 @@ namespace farfence::client {
 
 // At the start of a program. If it has inherited the legacy layout, it starts afresh in the usual one, so
 // that it can have static children in its turn.
-MaybeFailure leave_legacy_layout(char** arguments, char** environment);
+void leave_legacy_layout(char** arguments, char** environment);
 
 // Once the process has the run's filter, and before the program runs.
 MaybeFailure guard_loaded_code();

@@ -115,7 +115,7 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
 
 // Runs before libc's own initialisers (-z initfirst), so `environ` is not yet set.
 [[gnu::constructor]] void start(int /*argc*/, char** arguments, char** environment) {
-  if (auto failure = leave_legacy_layout(arguments, environment)) give_up(failure->reason.view());
+  leave_legacy_layout(arguments, environment);
   while (*environment != nullptr && !std::string_view(*environment).starts_with(kRunVariable)) ++environment;
   const auto invitation = *environment != nullptr ? decode_invitation(*environment) : std::nullopt;
   if (!invitation)

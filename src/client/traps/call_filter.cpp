@@ -122,6 +122,16 @@ void allow_all_but_process_calls(SeccompProgram& filter) {
   filter.allow_unless_among(offsetof(seccomp_data, nr), kProcessCalls);
 }
 
+// A paged program can load such code, or inherit its descriptors. A further filter's trap outranks this
+// error.
+void refuse_rings_to_unguarded_code(SeccompProgram& filter) {
+  for (const int number : {SYS_io_uring_setup, SYS_pidfd_getfd}) {
+    for (const Test unguarded : {equals(kCallersUpperHalf, 0),
+                                 equals(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits)})
+      filter.add(number, failing_with(ENOSYS), {unguarded, unmarked()});
+  }
+}
+
 void guard_process_calls(SeccompProgram& filter) {
   for (const int number : {SYS_fork, SYS_execve, SYS_execveat, SYS_io_uring_setup, SYS_pidfd_getfd})
     filter.add(number, kTrap, {unmarked()});
@@ -175,6 +185,7 @@ MaybeFailure filter_run() {
   answer(filter, Probe::run);
   guard_window(filter, kTrap);
   filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
+  refuse_rings_to_unguarded_code(filter);
   allow_all_but_process_calls(filter);
   filter.allow_unless(differs(kCallersUpperHalf, 0));
   filter.allow_unless(differs(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits));

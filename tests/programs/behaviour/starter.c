@@ -1,11 +1,10 @@
-// Makes each call that a run's filter would trap, with every signal blocked, and prints what it sees. Then it
+// Makes calls that a run's filter would trap, with every signal blocked, and prints what it sees. Then it
 // runs its arguments three times: by fork, by posix_spawn and by exec. It is built with several C libraries.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -32,8 +31,6 @@ int main(int argc, char** argv) {
   char self[4096] = {0};
   check(readlink("/proc/self/exe", self, sizeof self - 1) > 0, "readlink");
   puts(self);
-  char parameters[120] = {0};
-  printf("ring %d\n", syscall(SYS_io_uring_setup, 1, parameters) >= 0);
   if (argc < 2) return 0;
 
   pid_t child = fork();

@@ -70,7 +70,7 @@ def test_its_dynamic_child_is_paged_and_may_have_static_children_again(cluster, 
 
 
 def static_program(directory, body):
-    source = f"#include <fcntl.h>\n#include <unistd.h>\nint main(int argc, char** argv) {{ {body} }}"
+    source = f"#include <errno.h>\n#include <unistd.h>\nint main(int argc, char** argv) {{ {body} }}"
     execute(["gcc", "-static", "-xc", "-", "-o", directory / "static"], input=source)
     return directory / "static"
 
@@ -80,10 +80,20 @@ def test_its_child_with_a_cleared_environment_runs_too(cluster, starters, tmp_pa
     assert_as_natively(cluster, ["env", clearing, "/bin/sh", "-c", f"{starters['glibc-pie']} | /bin/cat"])
 
 
-def test_its_paged_child_is_refused_its_ring(cluster, tmp_path):
-    passing = static_program(tmp_path, "fcntl(syscall(425, 1, (char[120]){0}), F_SETFD, 0); execv(argv[1], argv + 1);")
-    result = cluster.run(["env", passing, "/bin/true"], check=False)
-    assert result.returncode == 126 and "io_uring" in result.stderr
+@pytest.mark.parametrize("call", ["425, 1, (char[120]){0}", "438, syscall(434, getpid(), 0), 1, 0"],
+                         ids=["io_uring_setup", "pidfd_getfd"])
+def test_code_that_is_not_guarded_gets_no_ring(cluster, tmp_path, call):
+    """A paged child could inherit it, and a paged program can load such code. It would discard far pages unseen."""
+    asking = static_program(tmp_path, f"return syscall({call}) < 0 ? errno : 0;")
+    execute([asking])
+    assert cluster.run(["env", asking], check=False).returncode == errno.ENOSYS
+
+
+def test_its_child_with_a_cleared_environment_is_not_paged_by_the_library_alone(cluster, tmp_path):
+    clearing = static_program(tmp_path, "execve(argv[2], argv + 2, (char*[]){argv[1], 0});")
+    squares = BUILD / "examples/squares"
+    result = cluster.run(["env", clearing, f"FARFENCE_SOCKET={cluster.socket()}", squares], check=False)
+    assert result.returncode == 1 and "keep the run's environment" in result.stderr
 
 
 def test_one_is_refused_where_the_layout_may_not_change(cluster, starters):
