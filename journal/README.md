@@ -105,6 +105,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | Entry | Decision |
 |---|---|
 | [donor-store](donor-store.md) | The store is one file on tmpfs |
+| [owned-memory](owned-memory.md) | A donor owns its whole size, in huge pages |
+| [store-format-3](store-format-3.md) | Random salts, a claim, and a migration that moves pages |
 | [limits](limits.md) | A donor heeds its cgroup and its machine |
 
 ## The network

@@ -1,4 +1,4 @@
-# A donor keeps a rebooted host's pages although a neighbour needs the room (open)
+# A donor keeps a rebooted host's pages although a neighbour needs the room
 
 **Found by:** A model, with [a drained donor's shelf](shelf-starves-a-neighbouring-donor.md).
 
@@ -6,7 +6,4 @@
 
 **Cause.** A shelf yields only to its own donor's grants, and no donor hears that another wants memory.
 
-**Still open.** No fix was built. Giving up the shelf whenever memory is short would let a twin machine destroy the first one's pages at once. Giving it up on demand needs a new message between donors, and a capacity that counts the neighbours' shelves.
-`farfence drain`, and then `--cancel`, empties a shelf.
-
-**Test,** expected to fail: `test_a_shelf_yields_to_a_neighbour_on_its_tmpfs` in `tests/faults/stores/test_competing_for_memory.py`.
+**Gone with its premise.** A donor [owns its size](../owned-memory.md) whatever it holds, so donors no longer trade memory. An ended boot's pages count as used until an operator frees them. The test went too.

@@ -1,4 +1,4 @@
-# A stale store's rescue closes the way back to 0.4.0 (open)
+# A stale store's rescue closes the way back to 0.4.0
 
 **Found by:** A model, testing [the fix that caused it](upgraded-host-taken-for-old-is-not-rescued.md).
 
@@ -6,6 +6,4 @@
 
 **Cause,** by reading. `Store::add_rescue` takes any offer that names a home as proof that its host has been upgraded, even one from an earlier boot.
 
-**Still open.** The bug that the fix cured needs no operator's mistake, so it was not undone. Keeping that home in memory only is untried.
-
-**Test.** None, since it takes the programs of 0.4.0.
+**Gone with its code.** No store stays usable by 0.4.0 any more. Every earlier one is [migrated](../store-format-3.md) at its first start.

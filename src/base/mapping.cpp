@@ -26,6 +26,12 @@ Mapping Mapping::zeroed(size_t size) {
   return {address, size};
 }
 
+Mapping Mapping::reserved(size_t size) {
+  void* address = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  return {address, size};
+}
+
 Result<Mapping> Mapping::shared(int fd, size_t size) {
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd, 0);
   if (address == MAP_FAILED) return fail_errno("cannot map {} bytes", size);

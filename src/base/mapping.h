@@ -24,6 +24,8 @@ class Mapping {
   ~Mapping();
 
   static Mapping zeroed(size_t size);
+  // Only addresses, for its owner to map something over.
+  static Mapping reserved(size_t size);
   static Result<Mapping> shared(int fd, size_t size);
   // Creates the file, readable by its owner alone, if it is missing, and grows it to `size`.
   static Result<Mapping> file(const std::filesystem::path& path, size_t size);

@@ -11,7 +11,6 @@ add_library(farfence_operator STATIC
   fleet/metrics.cpp
   fleet/objections.cpp
   fleet/past_counts.cpp
-  fleet/shared_memory.cpp
   fleet/survey.cpp
   local/cluster.cpp
   local/layout.cpp

@@ -36,8 +36,6 @@ Json status(const Donor& donor, Instant now) {
                        {"address", net::to_string(address)},
                        {"reason", wire::why_host_is_refused(cause)}});
   }
-  Json pools = Json::object();
-  for (const auto& [name, free_bytes] : store.memory_pools()) pools[name] = free_bytes;
   return {{"name", donor.config().name.view()},
           {"role", "donor"},
           {"release", kRelease},
@@ -49,7 +47,9 @@ Json status(const Donor& donor, Instant now) {
           {"capacity_bytes", store.capacity_extents() * kExtentBytes},
           {"committed_bytes", store.committed_extents() * kExtentBytes},
           {"set_aside_bytes", store.extents_with_memory() * kExtentBytes},
-          {"free_bytes_by_pool", std::move(pools)},
+          {"size_bytes", store.size_extents() * kExtentBytes},
+          {"taking_memory", store.taking_memory()},
+          {"small_page_bytes", store.bytes_in_small_pages()},
           {"donors", std::move(donors)},
           {"hosts", std::move(hosts)},
           {"members", donor.config().members->to_json()},

@@ -48,7 +48,7 @@ class CopierTest : public testing::Test {
   }
 
   MemoryMedium medium{40};
-  std::unique_ptr<Store> store = Store::open(medium, {40, 1, 1}).value();
+  std::unique_ptr<Store> store = Store::open(medium, {40, 1, 1});
   DeafListener listener;
   std::latch all_sent{1};
   std::latch all_served{3};

@@ -163,8 +163,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .identity = store_.identity(),
                              .directory_digest = listing.digest,
                              .capacity_extents = store_.capacity_extents(),
-                             .configured_extents = store_.configured_extents(),
-                             .crowded_out_extents = store_.crowded_out_extents(),
+                             .configured_extents = store_.size_extents(),
+                             .coming_extents = store_.coming_extents(),
                              .lists_more = listing.more ? 1U : 0U,
                              .committed_extents = store_.committed_extents(),
                              .callers_copies = store_.count_copies(caller),
@@ -189,7 +189,6 @@ Status Donor::serve_grant(Exchange& exchange) {
   std::vector<wire::GrantItem> items(asked->begin(), asked->end());
   frees_.grant(exchange.request.caller, exchange.header, *grant, items);
   grants_refused_ += count_with(items, Status::no_room);
-  exchange.wants_tick = count_with(items, Status::working) != 0;
   return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
 }
 
@@ -197,7 +196,6 @@ Status Donor::serve_free(Exchange& exchange) {
   const auto copies = exchange.take_counted<wire::FreeItem>(wire::kMaxCopiesPerMessage);
   if (!copies || !exchange.at_end()) return Status::malformed;
   frees_.free(exchange.request.caller, exchange.header, *copies, exchange.now);
-  exchange.wants_tick = true;
   return exchange.send(exchange.begin_reply(0));
 }
 
@@ -279,7 +277,6 @@ Status Donor::serve_sync(Exchange& exchange) {
 }
 
 Status Donor::serve_trial(Exchange& exchange) {
-  if (store_.short_of_memory()) return Status::no_room;
   exchange.responder.reply(exchange.request.path, exchange.begin_reply(0).bytes(), exchange.rest.rest());
   return Status::ok;
 }
@@ -310,7 +307,6 @@ Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
   const Instant rescue_due = rescuer_.tick(now, sender);
   const Instant sync_due = pull(now, sender, responder);
   if (now >= upkeep_due_) keep_up(now);
-  if (store_.tend_memory()) return now;
   return std::min({sync_due, rescue_due, directory_.next_due(), upkeep_due_});
 }
 
@@ -331,7 +327,6 @@ void Donor::keep_up(Instant now) {
   inbound_.tick(now);
   outbound_.tick(now);
   review_ended_boots(now);
-  store_.review_memory();
   store_.scrub_next();
 }
 

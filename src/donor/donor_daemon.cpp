@@ -11,6 +11,7 @@
 #include "base/thread_room.h"
 #include "base/units.h"
 #include "donor/server.h"
+#include "donor/store/store_file.h"
 #include "donor/store_watch.h"
 #include "members/members_file.h"
 #include "net/address.h"
@@ -21,6 +22,13 @@ namespace farfence::donor {
 namespace {
 
 uint32_t extents_of(const DonorOptions& options) { return options.capacity_bytes / kExtentBytes; }
+
+TmpfsMedium::Options medium_options(const DonorOptions& options) {
+  return {.length = layout::bytes_for(extents_of(options)),
+          .claim = claim_of(options.cluster_keys.held().front()->key, options.listen, options.name),
+          .bounds = memory_bounds(),
+          .unbacked = options.unbacked};
+}
 
 Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
@@ -52,16 +60,19 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
   Server server(donor, **listener, options.polls, options.cluster_keys, options.operators_file);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
-               format_size(store.committed_extents() * kExtentBytes), format_size(options.capacity_bytes));
+               format_size(store.committed_extents() * kExtentBytes),
+               format_size(store.size_extents() * kExtentBytes));
   on_ready(address);
   return server.run(**caller, stop_fd);
 }
 
-void keep_stocked(Store& store, TmpfsMedium& medium, const std::stop_token& stop) {
+void keep_memory(Store& store, TmpfsMedium& medium, const std::stop_token& stop) {
+  begin_thread("donor-memory");
+  set_precedence(Precedence::ordinary);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   for (std::condition_variable_any rest; !stop.stop_requested();) {
-    if (!store.stock_up(medium.free_bytes())) rest.wait_for(lock, stop, 250ms, [] { return false; });
+    if (!medium.map_next() && !store.tend_memory()) rest.wait_for(lock, stop, 250ms, [] { return false; });
   }
 }
 
@@ -73,34 +84,28 @@ auto about_store(const DonorOptions& options) {
 
 Result<> open_and_serve(const DonorOptions& options, TmpfsMedium& medium, int signal_fd,
                         const std::function<void(Address)>& on_ready) {
-  medium.survive_truncation();
+  medium.survive_bus_errors();
   const auto store = Store::open(medium, {extents_of(options), random_value<uint64_t>() | 1,
-                                          random_value<uint64_t>() / 2 + 1})
-                         .map_error(about_store(options));
-  FARFENCE_TRY(store);
+                                          random_value<uint64_t>() / 2 + 1, medium_options(options).claim});
+  // Hosts would take a donor with nothing to lend for a tiny one.
+  constexpr uint32_t kLentAtOnce = (256 << 20) / kExtentBytes;
+  while (store->extents_with_memory() < kLentAtOnce && store->taking_memory()) store->tend_memory();
 
-  // Or it would give up the stock that it found, only to take it again once the store is mapped.
-  if (!options.unbacked) (*store)->stock_up(medium.free_bytes());
-  std::jthread mapper([&](const std::stop_token& stop) {
-    begin_thread("donor-map");
-    set_precedence(Precedence::ordinary);
-    medium.map_existing(stop);
-    if (!options.unbacked) keep_stocked(**store, medium, stop);
-  });
-  StoreWatch watch(options.store_path, medium, **store, signal_fd);
-  FARFENCE_TRY(serve(options, **store, watch.halt_fd(), on_ready));
-  mapper = {};
+  std::jthread keeper([&](const std::stop_token& stop) { keep_memory(*store, medium, stop); });
+  StoreWatch watch(options.store_path, medium, *store, signal_fd);
+  FARFENCE_TRY(serve(options, *store, watch.halt_fd(), on_ready));
+  keeper = {};
   return watch.save().map_error(about_store(options));
 }
 
 }  // namespace
 
 uint64_t memory_needed(const DonorOptions& options) {
-  return memory_for_store(layout::bytes_used(layout::bytes_for(extents_of(options)), extents_of(options)));
+  return memory_for_store(layout::bytes_for(extents_of(options)));
 }
 
 Result<> check_store(const DonorOptions& options) {
-  return TmpfsMedium::check_fit(options.store_path, layout::bytes_for(extents_of(options)));
+  return TmpfsMedium::check(options.store_path, medium_options(options));
 }
 
 Result<> run_donor(const DonorOptions& options, const std::function<void(Address)>& on_ready) {
@@ -109,9 +114,7 @@ Result<> run_donor(const DonorOptions& options, const std::function<void(Address
   start_log_writer();
   const absl::Cleanup before_the_last_word = [] { await_log(); };
   const auto medium =
-      TmpfsMedium::open(options.store_path, layout::bytes_for(extents_of(options)),
-                        options.unbacked ? std::nullopt : std::optional(MemoryBudget(memory_bounds())))
-          .map_error(about_store(options));
+      TmpfsMedium::open(options.store_path, medium_options(options)).map_error(about_store(options));
   FARFENCE_TRY(medium);
   // It goes round again after a deleted store has been written back.
   while (!signals->readable()) FARFENCE_TRY(open_and_serve(options, **medium, signals->get(), on_ready));

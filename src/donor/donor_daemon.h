@@ -29,10 +29,9 @@ struct DonorOptions {
   net::LinkInjection injection;
   bool polls = false;  // Whether its urgent thread spins while reads keep coming.
   bool frees_ended_boots = false;
-  bool unbacked = false;  // For tests: grants set no memory aside.
+  bool unbacked = false;  // For tests: memory is taken only as pages are written.
 };
 
-// With all that it lends written.
 uint64_t memory_needed(const DonorOptions& options);
 
 // Whether the store would open. Changes nothing.

@@ -22,8 +22,8 @@ class Session : Sender, Responder {
         now_ += input_.take<uint16_t>() * 50us;
         break;
       case 1:
-        (*std::next(medium_.backed().begin(), small(255) % medium_.backed().size()))[small(255)] ^=
-            std::byte{1};
+        if (const auto pages = medium_.used_pages(); !pages.empty())
+          pages[small(255) % pages.size()][small(255)] ^= std::byte{1};
         if (small(1) == 1) restart();
         break;
       case 2:
@@ -50,7 +50,7 @@ class Session : Sender, Responder {
   void restart() {
     donor_.reset();
     store_.reset();
-    store_ = Store::open(medium_, {kCapacity, 1, 1}).value();
+    store_ = Store::open(medium_, {kCapacity, 1, 1});
     donor_ =
         std::make_unique<Donor>(DonorConfig{.address = {1, 1}, .link_bits_per_second = 1 << 30}, *store_);
   }
@@ -96,10 +96,10 @@ class Session : Sender, Responder {
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
     } else if (header.kind == Kind::offer) {
-      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
+      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .home = small()});
       writer_.put(wire::Offer{{1, 2}, small(), small(), small(1), {small(), small(), small()}});
     } else if (header.kind == Kind::survey) {
-      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .boot = small()});
+      writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .home = small()});
       repeat([&] { return uint64_t{small()}; });
     } else if (header.kind == Kind::free) {
       repeat([&] { return wire::FreeItem{small(9)}; });
@@ -148,7 +148,7 @@ class Session : Sender, Responder {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static farfence::donor::MemoryMedium medium(farfence::donor::kCapacity);
-  medium.release(medium.bytes());
+  medium.wipe();
   farfence::FuzzInput input(data, size);
   farfence::donor::Session session(medium, input);
   while (!input.empty()) session.step();

@@ -60,30 +60,6 @@ class WideRescueTest : public RescueTest {
   WideRescueTest() : RescueTest(7) {}
 };
 
-class HalfUpgradedRescueTest : public RescueTest {
- protected:
-  HalfUpgradedRescueTest() : RescueTest(7, 2) {}
-};
-
-TEST_F(HalfUpgradedRescueTest, AnEarlierReleasesPagesGoOnlyToStoresThatItCanRead) {
-  for (uint64_t extent = 1; extent <= 8; ++extent) {
-    ask(0, Kind::grant, 1, wire::Grant{extent * kExtent, wire::kFullCeiling},
-        wire::GrantItem{.copy = extent});
-    write(0, extent, 0, 9);
-  }
-  run_for(60s);
-  EXPECT_EQ(rescues().size(), 8);
-  EXPECT_EQ(nodes[1]->store->count_copies(caller), 8);
-}
-
-TEST_F(HalfUpgradedRescueTest, ARescueShowsThatItsHostHasBeenUpgraded) {
-  nodes[1]->dead = true;
-  nodes[0]->store->add_rescue({.id = caller, .boot = 2, .home = 7}, kExtent);
-  ASSERT_EQ(write(0, rescues().at(0).second, 0, 9), Status::ok);
-  run_for(60s);
-  EXPECT_EQ(count_holders(0, 9), 2);
-}
-
 TEST_F(RescueTest, OneOtherDonorTakesOneCopy) {
   hold(0, {9});
   run_for(60s);
@@ -131,13 +107,6 @@ TEST_F(RescueTest, AHostIsLeftToItselfOnlyAtAPaceThatEndsWithinTenMinutes) {
   EXPECT_TRUE(rescues().empty());
   repair_for(2min, 5);
   EXPECT_EQ(count_holders(0, 9), 2);
-}
-
-TEST_F(RescueTest, CopiesFromBeforeTicketsNamedExtentsAreLeftAlone) {
-  hold(0, {9}, kTicket);
-  run_for(60s);
-  EXPECT_TRUE(rescues().empty());
-  EXPECT_EQ(read(0, 1, 0).version, 9);
 }
 
 TEST_F(RescueTest, YieldsItsRoomToHostsUnlessItIsTheLastCopy) {
@@ -211,7 +180,7 @@ TEST_F(WideRescueTest, CopiesThatAllDifferConverge) {
     hold(node, versions);
   }
   for (const uint32_t node : {5, 6}) {
-    nodes[node]->store->add_rescue({.id = caller, .boot = 1}, kExtent);
+    nodes[node]->store->add_rescue({.id = caller}, kExtent);
     write(node, rescues().back().second, node, kLater + node);
   }
   loss = 0.05;

@@ -57,17 +57,10 @@ bool Rescuer::begin_survey(Instant now) {
     if (own.empty()) continue;
     surveyed_ = {owner.id, own.back().copy};
     // An extent that was never written needs no rescue.
-    std::erase_if(own, [](const Holding& held) {
-      return !wire::names_one_extent(held.ticket) || (held.digest == 0 && !wire::is_rescue(held.copy));
-    });
-    survey_ =
-        Survey{.host = {.id = owner.id,
-                        .name = owner.name,
-                        .boot = owner.boot,
-                        .home = owner.home,
-                        .needs_format_1 = store_.has_format_1() && owner.is_of_earlier_release() ? 1U : 0U},
-               .began = now,
-               .own = std::move(own)};
+    std::erase_if(own, [](const Holding& held) { return held.digest == 0 && !wire::is_rescue(held.copy); });
+    survey_ = Survey{.host = {.id = owner.id, .name = owner.name, .home = owner.home},
+                     .began = now,
+                     .own = std::move(own)};
     std::map<Address, Peer> peers;
     for (const Directory::Entry& entry : directory_.entries()) {
       peers[entry.address] = peers_[entry.address];

@@ -23,18 +23,25 @@ StoreWatch::StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& s
 
 bool StoreWatch::must_move() {
   if (successor_) return true;
-  if (!medium_.nameless()) return false;
-  auto successor = medium_.make_successor(path_);
-  if (successor) {
-    spdlog::warn("the store {} was deleted or replaced while in use; writing it back", path_.string());
+  if (!medium_.is_at(path_) && medium_.link_at(path_))
+    spdlog::warn("the store {} was renamed while in use; it has that name again", path_.string());
+  if (!medium_.is_at(path_)) {
+    auto successor = medium_.make_successor(path_);
+    if (!successor) {
+      if (std::exchange(gave_up_, true)) return false;
+      spdlog::error("the store {} has left its path, and cannot be written back: {}; draining this donor",
+                    path_.string(), successor.error());
+      began_drain_ = !store_.draining();
+      store_.set_draining(true);
+      return false;
+    }
+    spdlog::warn("the store {} was deleted, replaced or unmounted while in use; writing it back",
+                 path_.string());
     successor_ = std::move(*successor);
-  } else if (!std::exchange(gave_up_, true)) {
-    spdlog::error(
-        "the store {} was deleted while in use, and cannot be written back: {}; draining this donor",
-        path_.string(), successor.error());
-    store_.set_draining(true);
   }
-  return successor.has_value();
+  gave_up_ = false;
+  if (std::exchange(began_drain_, false)) store_.set_draining(false);
+  return static_cast<bool>(successor_);
 }
 
 Result<> StoreWatch::save() {

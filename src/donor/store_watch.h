@@ -7,8 +7,8 @@
 
 namespace farfence::donor {
 
-// Says when the donor must stop serving: at a signal, or to save a store whose file has been deleted, or
-// the rest of one. Hosts count on such a store's copies, but they would not outlast the daemon.
+// Says when the donor must stop serving: at a signal, or to save a store whose path no longer leads to it,
+// or the rest of one. Hosts count on such a store's copies, but they would not outlast the daemon.
 class StoreWatch {
  public:
   StoreWatch(std::filesystem::path path, TmpfsMedium& medium, Store& store, int signal_fd);
@@ -27,6 +27,7 @@ class StoreWatch {
   Fd halt_;
   Fd successor_;
   bool gave_up_ = false;
+  bool began_drain_ = false;
   std::jthread thread_;
 };
 

@@ -177,15 +177,13 @@ bool Syncer::audit_next(Responder& responder) {
   if (!job) return true;
 
   lock.unlock();
-  const bool cleared = store_.forget_foreign_pages(job->key.owner, job->sync);
+  store_.forget_foreign_pages(job->key.owner, job->sync);
   // Conclusive here means that nothing is lacking, or that there is nobody to ask.
   const Outcome audit =
       outcome_of(job->key, job->id, job->sync, has_source(job->sync) ? PageSet() : PageSet().set());
   lock.lock();
   if (job->dropped) return true;
-  if (!cleared) {
-    drop_job(job->key);  // The host asks again.
-  } else if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
+  if (audit.header.status != Status::ok || audit.result.conclusive != 0) {
     finish(*job, audit, responder);
   } else {
     queued_[static_cast<size_t>(job->sync.rank)].push_back(job);

@@ -16,14 +16,14 @@ int64_t room_for_rescues(const Store& store) {
   return capacity - std::max<int64_t>(capacity / kKeptFreeOneIn, 1) - store.committed_extents();
 }
 
-uint32_t Taker::room_for(const wire::Absentee& host) const {
-  if (store_.draining() || (host.needs_format_1 != 0 && !store_.has_format_1())) return 0;
+uint32_t Taker::room() const {
+  if (store_.draining()) return 0;
   return static_cast<uint32_t>(std::max<int64_t>(room_for_rescues(store_), 0));
 }
 
 wire::Surveyed Taker::describe(const wire::Absentee& host, Instant now) const {
   return {.failure_domain = failure_domain_,
-          .room_extents = room_for(host),
+          .room_extents = room(),
           .host = progress_.state_of(host.id, now),
           .pages_pulled = syncer_.pages_pulled()};
 }
@@ -32,7 +32,7 @@ wire::OfferAnswer Taker::take(const wire::Absentee& host, const wire::Offer& off
                               Instant now) {
   wire::OfferAnswer answer{.owner = host.id, .copy = offer.copy};
   const bool welcome = progress_.state_of(host.id, now) != wire::HostState::coping;
-  if (welcome && offer.wants_rescue != 0 && room_for(host) != 0) store_.add_rescue(host, offer.ticket);
+  if (welcome && offer.wants_rescue != 0 && room() != 0) store_.add_rescue(host, offer.ticket);
 
   wire::Sync sync{.ticket = offer.ticket, .rank = wire::SyncRank::rescue};
   sync.sources[0] = {.address = source, .copy = offer.copy};

@@ -20,7 +20,7 @@ class Taker {
   wire::OfferAnswer take(const wire::Absentee& host, const wire::Offer& offer, Address source, Instant now);
 
  private:
-  [[nodiscard]] uint32_t room_for(const wire::Absentee& host) const;
+  [[nodiscard]] uint32_t room() const;
 
   const Name failure_domain_;
   Store& store_;

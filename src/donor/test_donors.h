@@ -40,26 +40,14 @@ T body_of(const Message& message) {
   return *reader.take<T>();
 }
 
-// One of format 1 has an unwritten copy of an earlier release's host, or it would not stay so.
-inline std::unique_ptr<Store> make_store(Medium& medium, bool format_1) {
-  const auto open = [&] { return Store::open(medium, {40, 1, 1}).value(); };
-  if (format_1) {
-    open()->add_rescue({.id = {1}, .boot = 1}, kTicket);
-    layout::Header& header = layout::View(medium).front().header;
-    header.format_version = 1;
-    header.check = layout::check_of(header);
-  }
-  return open();
-}
-
 // Donors with a virtual clock, on links that delay and lose messages. The test plays the host.
 class DonorTest : public testing::Test {
  protected:
   struct Node : Sender, Responder {
-    Node(DonorTest& owner, uint32_t index, bool format_1 = false)
+    Node(DonorTest& owner, uint32_t index)
         : test(owner),
           address(address_of(index)),
-          store(make_store(medium, format_1)),
+          store(Store::open(medium, {40, 1, 1})),
           donor({Name::from(fmt::format("donor-{}", index)),
                  Name::from(std::to_string(index)),
                  address,
@@ -100,9 +88,9 @@ class DonorTest : public testing::Test {
     Donor donor;
   };
 
-  explicit DonorTest(uint32_t donors = kDonors, uint32_t of_format_1 = 0) {
+  explicit DonorTest(uint32_t donors = kDonors) {
     for (uint32_t index = 0; index < donors; ++index) {
-      nodes.push_back(std::make_unique<Node>(*this, index, index < of_format_1));
+      nodes.push_back(std::make_unique<Node>(*this, index));
       ask(index, Kind::heartbeat, 0, wire::Heartbeat{.name = Name::from("host")});
     }
   }

@@ -27,7 +27,6 @@ inline constexpr uint64_t kTicketsOfProcess = kTicketStep * kArenaExtents;
 constexpr uint64_t ticket_of(uint64_t first_ticket, Extent extent) {
   return first_ticket + kTicketStep * extent;
 }
-constexpr bool names_one_extent(uint64_t ticket) { return ticket % kTicketStep == 0; }
 
 inline constexpr uint32_t kFullCeiling = 1'000'000;
 inline constexpr size_t kMaxCopiesPerMessage = 1024;

@@ -25,11 +25,11 @@ enum class Status : uint8_t {
   ok = 0,
   malformed,
   not_joined,     // The donor has seen no heartbeat from this incarnation of the host, or a newer one.
-  no_room,        // grant: over the ceiling, or draining. write, trial: the store's tmpfs is full.
+  no_room,        // grant: over the ceiling, or draining.
   no_such_copy,   // Also for another host's copy.
   no_such_page,   // read: the copy has no intact page of that version or later.
   bad_checksum,   // write
-  working,        // sync, grant: under way or put off. Ask again, with the same id.
+  working,        // sync: under way or put off. Ask again, with the same id.
   other_home,     // heartbeat: a daemon of this boot may still run at another address.
   drain_unheard,  // grant: put off until the host has heard that the donor drains.
   unknown_kind,   // The request is of a later release. Any status of a later release is a plain refusal.

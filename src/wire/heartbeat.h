@@ -38,10 +38,10 @@ struct DonorInfo {
   Address listens_at;
   uint64_t identity = 0;  // Of the store. Another identity at the same address means that the store is gone.
   uint64_t directory_digest = 0;
-  uint32_t capacity_extents = 0;  // Below what was configured while the donor is short of memory.
+  uint32_t capacity_extents = 0;  // The part of its size for which the donor has memory.
   uint32_t configured_extents = 0;
-  uint32_t crowded_out_extents = 0;  // What it would lend besides, if other programs did not have the memory.
-  uint32_t lists_more = 0;           // Not zero if its list of donors goes on after this reply.
+  uint32_t coming_extents = 0;  // What it is still taking memory for.
+  uint32_t lists_more = 0;      // Not zero if its list of donors goes on after this reply.
   uint32_t committed_extents = 0;
   uint32_t callers_copies = 0;
   uint32_t draining = 0;

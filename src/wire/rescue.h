@@ -9,9 +9,7 @@ namespace farfence::wire {
 struct Absentee {
   CallerId id{};
   Name name;
-  uint64_t boot = 0;
-  uint32_t home = 0;
-  uint32_t needs_format_1 = 0;  // Not zero if its release can read no other store.
+  uint64_t home = 0;
 };
 
 // As one donor sees it. Where donors differ, the later of these counts.

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import store
 from check import Verdict, has_two_copies
-from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, make_keys, wait_until
+from local_cluster import FARFENCE, STARVED, Cluster, MiB, execute, farfence, flags, in_a_test, make_keys, wait_until
 from record import CLIENTS, PATIENCE, Recorder, Sampler, await_ok, sample_status
 from room import GRACE
 
@@ -20,6 +20,7 @@ from room import GRACE
 class Rig(Cluster):
     """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
 
+    TESTS_UNBACKED = False
     OWN_SESSIONS = STARVED  # See conftest.py.
 
     def __init__(self, **options):
@@ -37,7 +38,7 @@ class Rig(Cluster):
 
     def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
            unbacked=False, **host_options):
-        """`donor_mib` and `domains` may have an entry for each donor."""
+        """`donor_mib` and `domains` may have an entry for each donor. In tests, only small donors take their size."""
         make_keys(self.dir)
         self._link, self._latency = link, latency
         self._first_donors, self._unbacked = donors, unbacked
@@ -120,7 +121,8 @@ class Rig(Cluster):
         name = f"donor{len(self.donors)}"
         self.donors.append(name)
         self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name,
-                               "identity_dir": self.dir / f"{name}.identity", "unbacked": self._unbacked}
+                               "identity_dir": self.dir / f"{name}.identity",
+                               "unbacked": self._unbacked or (in_a_test() and mib >= 512)}
         self.start_node(name)
         return name
 

@@ -8,24 +8,32 @@ import random
 import struct
 
 PAGE = 4096
-PEERS = 1024
 OWNERS = PAGE
-COPY_RECORDS = OWNERS + 4096 * 128
-BODIES = COPY_RECORDS + PAGE
+COPY_RECORDS = OWNERS + 4096 * 256
+RECORDS_BYTES = 64 * 128
+BODIES = COPY_RECORDS + RECORDS_BYTES
 LABEL_BYTES = 32
 BODY_BYTES = 1024 * (LABEL_BYTES + PAGE)
-GROUP_BYTES = PAGE + 64 * BODY_BYTES
+GROUP_BYTES = RECORDS_BYTES + 64 * BODY_BYTES
+NO_BODY = 0xffffffff
+Record = collections.namedtuple("Record", "copy ticket body salt")
+
+
+def whole_records(file):
+    for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
+        table = os.pread(file.fileno(), RECORDS_BYTES, group).ljust(RECORDS_BYTES, b"\0")
+        for copy, ticket, *tenancies, check in struct.iter_unpack("32xQQ24xI4xQ8xI4xQ8xQ", table):
+            if check:
+                yield Record(copy, ticket, *tenancies[check % 2 * 2:][:2])
 
 
 def records(file):
-    """(ticket, check word) of each copy."""
-    for group in range(COPY_RECORDS, os.fstat(file.fileno()).st_size, GROUP_BYTES):
-        yield from (record for record in struct.iter_unpack("48xQQ", os.pread(file.fileno(), PAGE, group)) if record[1])
+    """(ticket, index of its body) of each copy."""
+    return ((record.ticket, record.body) for record in whole_records(file))
 
 
-def place_of_body(check):
-    """By its copy's check word. Bodies are not used in order, since two threads may race to give a copy one."""
-    group, body = divmod(check & 0xffffff, 64)
+def place_of_body(index):
+    group, body = divmod(index, 64)
     return BODIES + group * GROUP_BYTES + body * BODY_BYTES
 
 
@@ -33,8 +41,8 @@ def extents(path):
     """By ticket, the latest version of each page, if any has been written. A rescue may lie beside a host's copy."""
     found = {}
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-        for ticket, check in records(file):
-            labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, place_of_body(check))
+        for ticket, body in records(file):
+            labels = os.pread(file.fileno(), 1024 * LABEL_BYTES, place_of_body(body))
             if any(labels):
                 versions = memoryview(labels).cast("Q")[::LABEL_BYTES // 8].tolist()
                 found[ticket] = list(map(max, versions, found.get(ticket, versions)))
@@ -50,12 +58,6 @@ def holdings(path):
     return {"draining": draining, "copies": copies}
 
 
-def peers(path):
-    """The addresses of the other donors that it remembers, as numbers."""
-    with open(path, "rb") as file:
-        return set(struct.unpack("120Q", os.pread(file.fileno(), 120 * 8, PEERS))) - {0}
-
-
 def overwrite(path, offsets, size=8):
     """Returns the rubbish that it wrote at each offset."""
     dice = random.Random(1)
@@ -67,10 +69,11 @@ def overwrite(path, offsets, size=8):
 
 
 def slots(path, every):
-    """(label offset, page offset) of the pages that the first 64 bodies hold, one in `every`."""
-    places = [(body + page * LABEL_BYTES, body + 1024 * LABEL_BYTES + page * PAGE)
-              for body in range(BODIES, BODIES + 64 * BODY_BYTES, BODY_BYTES) for page in range(0, 1024, every)]
+    """(label offset, page offset) of the pages that the first 64 bodies hold for copies, one in `every`."""
     with open(path, "rb") as file:
+        places = [(body + page * LABEL_BYTES, body + 1024 * LABEL_BYTES + page * PAGE)
+                  for body in sorted({place_of_body(index) for _, index in records(file) if index < 64})
+                  for page in range(0, 1024, every)]
         held = [(label, page) for label, page in places if any(os.pread(file.fileno(), 8, label))]
     assert held, f"{path} holds no page"
     return held
@@ -97,29 +100,31 @@ def swap_pages(path):
                 os.pwrite(file.fileno(), contents[1], here)
 
 
-def unsalt_pages(path):
-    """Gives every page its checksum of format 1, which is valid in any body and tenancy."""
+def resalt_pages(path):
+    """Gives every page the checksum that its place and its record call for."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
     xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64), ctypes.c_uint64
     with open(path, "r+b") as file:
+        salts = {record.body: record.salt for record in whole_records(file)}
         for label, page in slots(path, 1):
             version, seal = struct.unpack("Q16s8x", os.pread(file.fileno(), LABEL_BYTES, label))
             sealed = os.pread(file.fileno(), PAGE, page) + seal
             checksum = xxh3(struct.pack("Q", xxh3(sealed, len(sealed), 0)), 8, version)
-            offset = (label - BODIES) % BODY_BYTES // LABEL_BYTES
-            os.pwrite(file.fileno(), struct.pack("Q16sQ", version, seal, (checksum + offset) % 2**64), label)
+            body, within = divmod(label - BODIES, BODY_BYTES)
+            placed = (checksum + within // LABEL_BYTES + salts[body]) % 2**64
+            os.pwrite(file.fileno(), struct.pack("Q16sQ", version, seal, placed), label)
 
 
 def forge_pages(path, but=()):
     overwrite(path, [page for label, page in slots(path, 1) if (label, page) not in but])
-    unsalt_pages(path)
+    resalt_pages(path)
 
 
 DAMAGE = {
     "pages": tear_pages,
     "swapped": swap_pages,
     "versions": lambda path: overwrite(path, [label for label, _ in slots(path, 7)]),
-    "records": lambda path: overwrite(path, range(COPY_RECORDS, BODIES, 128)),
+    "records": lambda path: overwrite(path, range(COPY_RECORDS, BODIES, 256)),
     "owners": lambda path: overwrite(path, [OWNERS], PAGE),
     "header": lambda path: overwrite(path, [16]),
     "cut short": lambda path: os.truncate(path, BODIES + BODY_BYTES * 3 // 2),

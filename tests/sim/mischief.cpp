@@ -70,7 +70,7 @@ void Mischief::strike() {
 
 DonorNode& Mischief::hinder_one_donor(Duration duration) {
   constexpr std::array kWords{"a donor's bulk port is closed", "a donor loses large messages",
-                              "a donor's link is slow", "a donor's memory is taken"};
+                              "a donor's link is slow"};
   DonorNode& donor = stage_.pick(world_.donors);
   const uint64_t choice = stage_.dice.below(kWords.size());
   stage_.note(donor.name(), kWords.at(choice));

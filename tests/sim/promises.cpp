@@ -22,7 +22,7 @@ bool holds(const DonorNode& donor, const donor::layout::CopyRecord& copy, const 
   const donor::layout::PageLabel& label = body->labels[page % kExtentPages];
   if (label.version == 0 || label.version != process.record->versions[page]) return false;
   const wire::SealedPage sealed{body->pages[page % kExtentPages], label.seal,
-                                label.placed_checksum - page % kExtentPages - donor.salt_of(copy)};
+                                label.placed_checksum - page % kExtentPages - copy.tenancy().salt};
   std::array<std::byte, kPageBytes> plain;
   return page_checksum(sealed, label.version) == sealed.checksum &&
          sealer.open(page, label.version, sealed, plain.data()) &&

@@ -188,9 +188,23 @@ class Scenario {
       return programs_idle() && world_.promises.damaged.none() && world_.promises.hosts_claim_recovery() &&
              std::ranges::none_of(world_.donors, &DonorNode::knows_an_earlier_boot);
     };
-    wait_until(recovered);
+    if (!wait_until(recovered) && add_room_if_overfull()) wait_until(recovered);
     require(recovered(), "repair: no recovery after the faults:{}", describe());
     world_.promises.check_everything();
+  }
+
+  // Once a dead donor is forgotten, the rest may hold more than they would admit. By design, an extent that
+  // has lost every copy then waits for room, which the operator adds.
+  bool add_room_if_overfull() {
+    const auto is_overfull = [](const HostNode& host) { return host.daemon()->fleet.is_overcommitted(); };
+    if (!some_page_is_lost() || mischief_.dead_donor() == nullptr ||
+        std::ranges::none_of(world_.hosts, is_overfull))
+      return false;
+    stage_.note("all", "donors grow, since the fleet is overfull");
+    for (const DonorNode& donor : world_.donors) {
+      if (donor.store() != nullptr) FARFENCE_CHECK(donor.store()->resize(kLargestCapacity));
+    }
+    return true;
   }
 
   // Until an operator says so, pages that it alone might hold are waited for.

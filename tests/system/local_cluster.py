@@ -74,9 +74,14 @@ def make_keys(directory):
     Path(directory, "operators").write_text(farfence("keygen", "--operator", f"{directory}/operator.key").stdout)
 
 
+def in_a_test():
+    return "PYTEST_CURRENT_TEST" in os.environ
+
+
 class Cluster:
     """A context manager. Options are those of `farfence up`; nodes are named host0, donor0 and so on."""
 
+    TESTS_UNBACKED = True  # Tests run many clusters at once, whose donors would not all fit.
     OWN_SESSIONS = True  # Otherwise spawn gives a process only a group of its own.
 
     def __init__(self, **options):
@@ -84,6 +89,8 @@ class Cluster:
         self.dir.chmod(0o755)
         self._programs = []
         self._pids = {}
+        if self.TESTS_UNBACKED and in_a_test():
+            options.setdefault("unbacked", True)
         try:
             self.up(**options)
         except BaseException:

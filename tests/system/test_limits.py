@@ -65,10 +65,12 @@ def fill(cluster):
     return int(cluster.run([sys.executable, "-c", FILLER], limit="16M", timeout=60).stdout)
 
 
-def confine_donors(make_cluster, cgroup, **options):
-    cluster = make_cluster(cache="32M", **options)
+def confine_donors(make_cluster, cgroup, before_start=None, **options):
+    cluster = make_cluster(cache="32M", unbacked=False, **options)
     for donor in cluster.status()["donors"]:
         cluster.kill(donor["name"])
+    if before_start:
+        before_start()
     cluster.cli("up", "--empty", preexec_fn=cgroup.enter)
     return cluster
 
@@ -80,16 +82,14 @@ def test_donors_in_one_cgroup_share_its_memory(cgroup, make_cluster):
     assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
 
 
-def test_grants_follow_a_limit_down_and_up(cgroup, make_cluster):
-    cgroup.limit(2048)
-    cluster = confine_donors(make_cluster, cgroup, donor_size="512M")
-    holder = Holder(cluster, mib=24)
+def test_donors_take_more_when_their_limit_rises(cgroup, make_cluster):
     cgroup.limit(300)
-    cluster.wait_for(lambda status: all(donor["capacity_bytes"] < 300 * MiB for donor in status["donors"]))
-    assert fill(cluster) < 100
-    holder.check()
+    cluster = confine_donors(make_cluster, cgroup, donor_size="128M")
+    assert cluster.status()["capacity_bytes"] < 300 * MiB
+    holder = Holder(cluster, mib=24)
     cgroup.limit(2048)
-    cluster.wait_for(lambda status: status["capacity_bytes"] == 3 * 512 * MiB)
+    cluster.wait_for(lambda status: status["capacity_bytes"] == 3 * 128 * MiB)
+    holder.check()
 
 
 LATE_WRITER = """
@@ -113,7 +113,7 @@ def occupy(cgroup, path, left_mib):
 
 def test_granted_memory_can_be_written_after_another_program_has_filled_the_cgroup(cgroup, place, make_cluster):
     cgroup.limit(600)
-    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M")
+    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="240M")
     writer = cluster.start([sys.executable, "-c", LATE_WRITER], limit="16M")
     assert writer.stdout.readline() == "granted\n"
     occupy(cgroup, place / "other", left_mib=48)
@@ -125,8 +125,8 @@ def test_granted_memory_can_be_written_after_another_program_has_filled_the_cgro
 
 def test_memory_that_another_program_in_the_cgroup_has_is_not_granted(cgroup, place, make_cluster):
     cgroup.limit(600)
-    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M")
-    occupy(cgroup, place / "other", left_mib=200)
+    cluster = confine_donors(make_cluster, cgroup, donors=2, donor_size="400M",
+                             before_start=lambda: occupy(cgroup, place / "other", left_mib=200))
     assert 40 < fill(cluster) < 100
     assert all(donor["state"] == "up" for donor in cluster.status()["donors"])
 

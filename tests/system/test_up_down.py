@@ -86,6 +86,9 @@ def test_down_leaves_a_file_that_is_no_store_or_is_anothers(elsewhere, make_clus
     for donor in "donor2", "donor3":
         cluster.kill(donor)
     (elsewhere / "notes").write_text("mine")
+    refusal = other.cli("up", "--donors=3", f"--donor-option=store={elsewhere}/taken", check=False)
+    assert refusal.returncode == 1 and "it is the store of donor3" in refusal.stderr
+    (elsewhere / "taken").unlink()
     other.up(donors=3, donor_option=f"store={elsewhere}/taken")
     inode = (elsewhere / "taken").stat().st_ino
     cluster.cli("down")
@@ -93,8 +96,7 @@ def test_down_leaves_a_file_that_is_no_store_or_is_anothers(elsewhere, make_clus
 
 
 @pytest.mark.parametrize("rebooted, kept", [
-    (True, "state/host"), (True, "pages"), (False, "state/host"),
-    pytest.param(False, "pages", marks=pytest.mark.known_bug("down-removes-anothers-store", shows="pages went"))])
+    (True, "state/host"), (True, "pages"), (False, "state/host"), (False, "pages")])
 def test_down_leaves_what_another_cluster_has_put_in_its_place(elsewhere, make_cluster, rebooted, kept):
     def start_and_kill():
         cluster = make_cluster(donors=2, host_option=f"state-dir={elsewhere}/state")

@@ -12,6 +12,7 @@
 #include "cli/machine.h"
 #include "cli/terminal.h"
 #include "host/daemon/arena/kernel_trial.h"
+#include "wire/messages.h"
 
 namespace farfence::cli {
 namespace {
@@ -20,10 +21,31 @@ constexpr size_t kTestBytes = 16 << 20;
 constexpr size_t kTestCacheBytes = 2 << 20;
 constexpr unsigned kPagingSeconds = 20;
 
-Result<std::string> check_fleet(const Settings& settings) {
-  auto fleet = Fleet::open(settings);
-  FARFENCE_TRY(fleet);
-  const Survey survey = fleet->survey();
+// A donor works without its whole size, and without huge pages, so neither is a failure.
+std::string describe_stores(const Survey& survey) {
+  constexpr Duration kStopForGib = 60ms;
+  std::vector<std::string> lines;
+  for (const Node& donor : survey.donors) {
+    const uint64_t size = count_of(donor, "size_bytes");
+    if (const uint64_t lent = count_of(donor, "capacity_bytes"); lent < size) {
+      lines.push_back(fmt::format(
+          "{} lends {} of its {}: {}", donor.name, format_size(lent), format_size(size),
+          donor.status->at("taking_memory") ? "it is still taking memory"
+                                            : "its tmpfs, its cgroup or its machine has no more"));
+    }
+    if (const uint64_t small = count_of(donor, "small_page_bytes"); small != 0) {
+      lines.push_back(
+          fmt::format("{} got no huge pages for {}, which adds about {} to each restart, and after {} hosts "
+                      "repair it in full",
+                      donor.name, format_size(small),
+                      format_duration(kStopForGib * std::max<int64_t>(static_cast<int64_t>(small >> 30), 1)),
+                      format_duration(wire::kDonorDownAfter)));
+    }
+  }
+  return lines.empty() ? "no donor lacks memory or huge pages" : fmt::format("{}", fmt::join(lines, "; "));
+}
+
+Result<std::string> check_fleet(const Survey& survey) {
   auto problems = report_on(survey).at("problems").get<std::vector<Json>>();
   // What some program was refused says nothing of this machine. The paging check finds a lack of room.
   std::erase_if(problems, [](const Json& problem) { return problem.at("code") == "REFUSED"; });
@@ -104,7 +126,9 @@ Result<int> doctor(const Invocation& call) {
   record("userfaultfd", check_userfaultfd().and_then(host::try_out_kernel).map([] {
     return std::string("this user can start a host");
   }));
-  record("fleet", check_fleet(call.settings));
+  const auto survey = Fleet::open(call.settings).map([](Fleet fleet) { return fleet.survey(); });
+  record("fleet", survey.and_then(check_fleet));
+  if (survey) record("stores", describe_stores(*survey));
   record("paging", check_paging(call.settings));
   if (call.settings.flag("json")) print_json({{"ok", passed}, {"checks", checks}});
   return passed ? 0 : kExitFailure;

@@ -5,7 +5,6 @@
 
 #include "base/geometry.h"
 #include "base/units.h"
-#include "cli/fleet/shared_memory.h"
 #include "host/fleet/placement.h"
 
 namespace farfence::cli {
@@ -45,13 +44,6 @@ uint64_t free_on(const Node& donor) {
   return capacity_of(donor) - std::min(capacity_of(donor), count_of(donor, "committed_bytes"));
 }
 
-// With the capacities that they would have if all grew at once.
-std::vector<Node> growing_together(std::vector<Node> donors) {
-  const SharedMemory memory(donors);
-  for (Node& donor : donors) donor.status->at("capacity_bytes") = memory.capacity_of(donor);
-  return donors;
-}
-
 RoomByDomain room_by_domain(const std::vector<Node>& donors, const RoomOn& room_on) {
   RoomByDomain domains;
   for (const Node& donor : donors) domains[donor.status->at("failure_domain")] += room_on(donor);
@@ -87,7 +79,7 @@ std::optional<std::string> shortage_for(const Node& host, std::vector<Node> dono
 std::vector<Node> takers_besides(const Survey& survey, const Node& donor) {
   auto others = accepting_donors(survey, &donor);
   std::erase_if(others, [&](const Node& other) { return ailment_of(survey, other).has_value(); });
-  return growing_together(std::move(others));
+  return others;
 }
 
 // Counted once, and with what draining donors hold and dead ones held.
@@ -158,20 +150,12 @@ std::vector<std::string> irreplaceable_donors(const Survey& survey) {
                              ? total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)
                              : far_memory_in(survey);
   const auto donors = accepting_donors(survey);
-  const SharedMemory memory(donors);
-  const RoomByDomain all =
-      room_by_domain(donors, [&](const Node& donor) { return memory.capacity_of(donor); });
+  const RoomByDomain all = room_by_domain(donors, capacity_of);
   std::vector<std::string> names;
   for (const Node& donor : donors) {
     RoomByDomain rest = all;
     const auto own = rest.find(donor.status->at("failure_domain"));
-    if ((own->second -= memory.capacity_of(donor)) == 0) rest.erase(own);
-    // Its neighbours would get its share of the free memory.
-    if (memory.capacity_of(donor) < capacity_of(donor) && room_lacking(rest, bytes) != 0) {
-      std::vector<Node> others = donors;
-      others.erase(others.begin() + (&donor - donors.data()));
-      rest = room_by_domain(growing_together(std::move(others)), capacity_of);
-    }
+    if ((own->second -= capacity_of(donor)) == 0) rest.erase(own);
     if (const uint64_t lacking = room_lacking(rest, bytes); lacking != 0 && rest.size() >= 2)
       names.push_back(fmt::format("{} ({} short)", donor.name, format_size(lacking)));
   }

@@ -13,7 +13,8 @@
 #include "channel/attach.h"
 #include "cli/local/process.h"
 #include "crypto/key_file.h"
-#include "donor/store/layout.h"
+#include "donor/store/migration.h"
+#include "donor/store/store_file.h"
 #include "host/state/state_dir.h"
 #include "net/address.h"
 
@@ -54,11 +55,6 @@ fs::path path_after(std::string_view flag, const std::vector<std::string>& words
     if (word.starts_with(flag)) path = fs::path("/") / word.substr(flag.size());
   }
   return path;
-}
-
-bool is_a_store(const Fd& file) {
-  decltype(donor::layout::Header::magic) magic{};
-  return read(file.get(), magic.data(), magic.size()) > 0 && magic == donor::layout::kMagic;
 }
 
 }  // namespace
@@ -151,7 +147,11 @@ void LocalCluster::discard_pages(const LocalNode& node) const {
   const fs::path path = path_after("--store=", words);
   if (path == runtime_path(node, ".store")) fs::remove(path);  // However damaged it is.
   const Fd file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && is_a_store(file)) fs::remove(path);
+  if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0 && fs::is_regular_file(path) &&
+      donor::is_store_of(file, node.address)) {
+    fs::remove(path);
+    fs::remove(donor::migration_draft_of(path));
+  }
 }
 
 LocalNode* LocalCluster::node_at(Address address) {

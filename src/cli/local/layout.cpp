@@ -119,7 +119,7 @@ Options layout_options() {
       {"hosts", Type::count, "How many hosts", "1"},
       {"donors", Type::count, "How many donors", "3"},
       {"cache", Type::size, "Each host's cache", "256MiB"},
-      {"donor-size", Type::size, "What each donor lends; repeat it for unequal donors", "2GiB", Form::list},
+      {"donor-size", Type::size, "What each donor lends; repeat it for unequal donors", "1GiB", Form::list},
       {"listen", Type::address,
        "The first node's address; the rest take the next ports (default: on loopback)"},
       {"latency", Type::duration, "Injected each way", "3us"},

@@ -76,7 +76,10 @@ class Startup {
       if (sigtimedwait(&interrupts_, nullptr, &pause) > 0) return fail("interrupted");
       const Duration waited = clock_now() - start;
       std::erase_if(waiting, [&](auto* node) { return give_up_on(*node, waited); });
-      if (waited > kLongestStart && !waiting.empty()) {
+      const bool take_memory = role == "donor" && std::ranges::all_of(waiting, [&](auto* node) {
+                                 return answered_.contains(node);
+                               });
+      if (waited > kLongestStart && !waiting.empty() && !take_memory) {
         return fail("{} is not ready after {}: {}", waiting.front()->name, format_duration(kLongestStart),
                     last_line_of(cluster_.log_path(*waiting.front())));
       }
@@ -107,9 +110,14 @@ class Startup {
     for (size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i]) answered_.insert(nodes[i]);
       if (replies[i] && !nodes[i]->is_host()) live_donors_.insert(net::to_string(nodes[i]->address));
-      if (!replies[i] || (nodes[i]->is_host() && !sees_every_donor(*replies[i]))) unready.push_back(nodes[i]);
+      if (!replies[i] || !is_ready(*nodes[i], *replies[i])) unready.push_back(nodes[i]);
     }
     return unready;
+  }
+
+  [[nodiscard]] bool is_ready(const LocalNode& node, const Json& status) const {
+    if (node.is_host()) return sees_every_donor(status);
+    return !children_.contains(node.name) || !status.value("taking_memory", false);
   }
 
   [[nodiscard]] bool sees_every_donor(const Json& host) const {

@@ -5,11 +5,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <deque>
 #include <map>
 
 #include "donor/store/body.h"
-#include "donor/store/owner.h"
 #include "donor/store/tables.h"
 
 namespace farfence::donor {
@@ -24,9 +22,7 @@ struct CopyKey {
 class Catalog {
  public:
   struct Copy {
-    uint32_t slot = 0;
-    uint64_t boot = 0;         // By which the owner was known when it was added.
-    uint64_t raised_boot = 0;  // If not zero, its record names this one instead.
+    uint32_t slot = 0;  // Of the record.
     uint64_t ticket = 0;
     std::shared_ptr<Body> body;  // Null until the first write.
   };
@@ -45,54 +41,39 @@ class Catalog {
   [[nodiscard]] const std::map<CallerId, Owner>& owners() const { return owners_; }
   [[nodiscard]] const Owner* find(const CallerId& id) const;
   [[nodiscard]] const Copy* find(const CopyKey& key) const;
-  // With those on the shelf.
-  [[nodiscard]] uint32_t copy_count() const { return view_.slots() - free_copy_slots_.size(); }
+  [[nodiscard]] uint32_t copy_count() const { return free_copy_slots_.used(); }
   // The first copy after `key`, going round.
   [[nodiscard]] std::optional<CopyKey> next_after(const CopyKey& key) const;
 
-  // A change of `boot` shelves the owner's copies, but for rescues, which may be the new boot's. It brings
-  // back the new boot's. False if the table of owners is full.
+  // False if the table of owners is full.
   [[nodiscard]] bool put_owner(const layout::OwnerRecord& record);
   void remove_owner(const CallerId& id);
 
-  // The *shelf* has the copies of boots that were taken for ended, which a twin machine can bring about.
-  [[nodiscard]] std::vector<EndedBoot> ended_boots() const;
-  uint32_t remove_shelved(const CallerId& owner, uint64_t boot);
-
-  // The owner is known, the copy is not, and there are fewer copies than the capacity.
+  // The owner is known, the copy is not, and there are fewer copies than slots.
   void add_copy(const CopyKey& key, uint64_t ticket, std::shared_ptr<Body> body);
   void set_body(const CopyKey& key, std::shared_ptr<Body> body);
   // For a copy that has a body to itself.
-  void name_next_tenancy(const CopyKey& key);
-  // A rescue from an earlier boot is shelved instead, since the present one may be a twin's.
+  void name_next_tenancy(const CopyKey& key, uint64_t salt);
   void remove_copy(const CopyKey& key);
 
- private:
-  struct Shelved {
-    CopyKey key;
-    Copy copy;
-  };
+  // Moves a record to the first free slot, if that comes before its own.
+  void move_record_down(const CopyKey& key);
+  FreeSlots& record_slots() { return free_copy_slots_; }
 
+ private:
   void load_owners();
   void load_copies(BodyPool& pool);
-  bool adopt(uint32_t slot);
   static Copy& enter(Owner& owner, wire::CopyId id, Copy copy);
-  void attach(const CopyKey& key, Copy& copy, std::shared_ptr<Body> body);
-  void write_record(const CopyKey& key, const Copy& copy, uint32_t body, layout::Tenancy tenancy);
-  void erase_record(const Copy& copy);
+  static void attach(Copy& copy, std::shared_ptr<Body> body);
+  void write_record(const CopyKey& key, const Copy& copy, const layout::Tenancy& tenancy);
+  void erase_record(uint32_t slot);
   void erase_record(Owner& owner);
-  void raise_rescues(Owner& owner, uint64_t boot);
-  void set_raised_boot(const CopyKey& key, Copy& copy, uint64_t boot);
-  void shelve_copies(Owner& owner);
-  void unshelve_copies(Owner& owner);
 
   layout::View view_;
-  const bool has_first_format_ = view_.front().header.format_version == 1;
   Tables& tables_;
   std::map<CallerId, Owner> owners_;
-  std::deque<Shelved> shelf_;
   std::vector<uint32_t> free_owner_slots_;
-  std::vector<uint32_t> free_copy_slots_;
+  FreeSlots free_copy_slots_;
 };
 
 }  // namespace farfence::donor

@@ -4,40 +4,31 @@
 
 namespace farfence::donor::layout {
 
-static_assert(sizeof(OwnerRecord) == 128 && sizeof(CopyRecord) == 64 && sizeof(PageLabel) == 32);
-static_assert(offsetof(Front, spare_header) == kPageBytes / 2);
+static_assert(sizeof(Header) == 256 && sizeof(Claim) == 128 && offsetof(Front, spare_header) == 2048);
+static_assert(sizeof(OwnerRecord) == 256 && sizeof(CopyRecord) == 128 && sizeof(PageLabel) == 32);
 static_assert(sizeof(Body) % kPageBytes == 0 && sizeof(Group) % kPageBytes == 0);
+static_assert(slots_in(bytes_for(64)) == 64 && slots_in(bytes_for(65) - 1) == 64 && slots_in(0) == 0);
 
 namespace {
 
+constexpr uint64_t kTopBit = uint64_t{1} << 63;
+
 template <typename Record>
-uint64_t hash_fields(const Record& record, uint64_t seed) {
-  return XXH3_64bits_withSeed(&record, offsetof(Record, check), seed) | uint64_t{1} << 63;
+uint64_t hash_fields(const Record& record) {
+  return XXH3_64bits(&record, offsetof(Record, check)) | kTopBit;
 }
 
 }  // namespace
 
-Result<> check_format(const Header& header) {
-  if (header.format_version >= kOldestFormatVersion && header.format_version <= kFormatVersion) return {};
-  return fail(
-      "it has format version {} and this program reads versions {} to {}; drain the donor with the program "
-      "that wrote it, then remove the file",
-      header.format_version, kOldestFormatVersion, kFormatVersion);
-}
+uint64_t check_of(const Header& header) { return hash_fields(header); }
 
-uint64_t salt_of_body(uint64_t store_identity, uint32_t slot, const CallerId& owner) {
-  return XXH3_64bits_withSeed(owner.data(), owner.size(), store_identity + slot);
-}
+uint64_t check_of(const Claim& claim) { return hash_fields(claim); }
 
-uint64_t check_of(const Header& header) { return hash_fields(header, 0); }
+uint64_t check_of(const OwnerRecord& record) { return hash_fields(record); }
 
-uint64_t check_of(const Peers& peers) { return hash_fields(peers, 0); }
-
-uint64_t check_of(const OwnerRecord& record) { return hash_fields(record, 0); }
-
-uint64_t check_of(const CopyRecord& record, uint32_t body, Tenancy tenancy) {
-  const uint32_t low_half = body | uint32_t{tenancy} << kBodyBits;
-  return (hash_fields(record, low_half) & ~uint64_t{UINT32_MAX}) | low_half;
+uint64_t check_of(const CopyRecord& record, size_t tenancy) {
+  const uint64_t of_tenancy = XXH3_64bits(&record.tenancies[tenancy], sizeof(Tenancy));
+  return XXH3_64bits_withSeed(&record, offsetof(CopyRecord, tenancies), of_tenancy) << 1 | kTopBit | tenancy;
 }
 
 }  // namespace farfence::donor::layout

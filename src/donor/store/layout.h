@@ -1,73 +1,81 @@
 // The bytes of a store, as docs/store-format.md describes them.
 //
 // A record counts once its check word is stored. That is one instruction, and comes last.
+// Spare words are zero. A release may give one a meaning, in which zero stands for "not known".
 #pragma once
 
 #include <atomic>
 #include <cstring>
 #include <optional>
 
-#include "base/result.h"
 #include "donor/store/medium.h"
 #include "wire/messages.h"
 
 namespace farfence::donor::layout {
 
 inline constexpr auto kMagic = std::to_array({'f', 'a', 'r', 'f', 'e', 'n', 'c', 'e'});
-inline constexpr uint64_t kFormatVersion = 2;
-inline constexpr uint64_t kOldestFormatVersion = 1;
+inline constexpr uint64_t kFormatVersion = 3;
 inline constexpr uint64_t kDraining = 0x676e696e69617264;  // "draining"
 
-// Every format version starts with the first four fields.
+// Every format version starts with the first four fields. The others change one by one.
 struct Header {
   std::array<char, 8> magic{};
   uint64_t format_version = 0;
   uint64_t identity = 0;
   uint64_t check = 0;
   uint64_t draining = 0;  // kDraining, or anything else for no.
+  // An operator's size, in extents, in the low half. It holds while the configured one is the high half.
+  uint64_t resized = 0;
+  std::array<uint64_t, 26> spare{};
+};
+
+// The donor that last opened the store.
+struct Claim {
+  uint64_t fleet = 0;    // Derives from the cluster key.
+  uint64_t address = 0;  // A hash of where it listens.
+  Name name;
+  std::array<uint64_t, 5> spare{};
+  uint64_t check = 0;
 };
 
 // Never changed in place: its successor is written before it is erased.
 struct OwnerRecord {
   CallerId id{};
   Name name;
-  uint64_t boot = 0;
-  uint32_t incarnation = 0;
-  uint32_t home = 0;         // Zero if it is not known.
+  uint64_t home = 0;
+  uint64_t incarnation = 0;
   uint64_t rescue_salt = 0;  // Zero if every rescue may have been listed. See rescues.cpp.
+  std::array<uint64_t, 16> spare{};
   uint64_t check = 0;
 };
 
 inline constexpr uint32_t kNoBody = UINT32_MAX;
-inline constexpr int kBodyBits = 24;
 
-// Counts the times that a body has changed hands, and wraps. Both its labels and its copies' records bear it,
-// since a backup of a store in use can pair a record with the pages of another time.
-using Tenancy = uint8_t;
+// A body's time with one copy, or with clones that have not parted. Both its labels and its copies' records
+// bear the salt, since a backup of a store in use can pair a record with the pages of another time.
+struct Tenancy {
+  uint32_t body = kNoBody;
+  uint32_t spare = 0;
+  uint64_t salt = 0;         // Random.
+  uint64_t former_salt = 0;  // A label has this one if a kill came before its turn to be changed.
+};
 
 struct CopyRecord {
   CallerId owner{};
-  uint64_t boot = 0;
   wire::CopyId copy = 0;
   uint64_t ticket = 0;
-  uint64_t check = 0;  // The low half is the body's index and tenancy, so that one store changes them.
+  std::array<uint64_t, 3> spare{};
+  std::array<Tenancy, 2> tenancies{};  // Only one counts, so that the other can be made ready.
+  uint64_t check = 0;                  // Its lowest bit says which.
 
-  [[nodiscard]] uint32_t body() const { return check % (1U << kBodyBits); }
-  [[nodiscard]] Tenancy tenancy() const { return static_cast<Tenancy>(check >> kBodyBits); }
+  [[nodiscard]] const Tenancy& tenancy() const { return tenancies[check % 2]; }
 };
 
 struct PageLabel {
   wire::Version version;  // Zero while the page is absent or being written.
   std::array<std::byte, 16> seal;
-  // Plus the offset and the body's salt, so that a page in the wrong place counts as damaged. A page that was
-  // written in format 1 lacks the salt until it is next checked.
-  uint64_t placed_checksum;
+  uint64_t placed_checksum;  // Plus the offset and the salt, so that a page in the wrong place is damaged.
 };
-
-// It has the owner, since only within one host can an audit tell a foreign page by its version.
-uint64_t salt_of_body(uint64_t store_identity, uint32_t slot, const CallerId& owner);
-// Is added to that.
-constexpr uint64_t salt_of_tenancy(Tenancy tenancy) { return uint64_t{tenancy} * kExtentPages; }
 
 struct Body {
   std::array<PageLabel, kExtentPages> labels;
@@ -76,63 +84,66 @@ struct Body {
 
 inline constexpr uint32_t kMaxOwners = 4096;
 
-// Some of the other donors, for a start at which no seed answers. The rest of the addresses are zero.
-struct Peers {
-  struct Ipv4Address {
-    uint32_t ip = 0;
-    uint32_t port = 0;
-
-    bool operator==(const Ipv4Address&) const = default;
-  };
-
-  std::array<Ipv4Address, 120> addresses{};
-  uint64_t check = 0;
-};
-
 struct Front {
   alignas(kPageBytes) Header header;
-  alignas(kPageBytes / 4) Peers peers;
+  alignas(kPageBytes / 4) Claim claim;
   alignas(kPageBytes / 2) Header spare_header;
   alignas(kPageBytes) std::array<OwnerRecord, kMaxOwners> owners;
 };
 
-// Records and bodies alternate, so that a store grows, or is cut short, without anything moving.
-inline constexpr uint32_t kGroupSlots = kPageBytes / sizeof(CopyRecord);
+// Records and bodies alternate, so that a store grows and shrinks at its end. The last group may be short.
+inline constexpr uint32_t kGroupSlots = 64;
 struct Group {
   std::array<CopyRecord, kGroupSlots> copies;
   std::array<Body, kGroupSlots> bodies;
 };
 
-// Bodies beyond one for each copy: each thread may still hold one that was freed, or race to fill one.
-inline constexpr uint32_t kSpareBodies = 16;
+// Unused. They give a store a length that other files are unlikely to have.
+inline constexpr size_t kTrailingBytes = 1237;
 
-constexpr size_t bytes_for(uint32_t capacity_extents) {
-  const size_t groups = (size_t{capacity_extents} + kSpareBodies + kGroupSlots - 1) / kGroupSlots;
-  return sizeof(Front) + groups * sizeof(Group);
+constexpr size_t groups_for(uint32_t slots) { return (size_t{slots} + kGroupSlots - 1) / kGroupSlots; }
+
+// A *slot* is the room for one record and one body. A store has one for each extent that it lends.
+constexpr size_t bytes_for(uint32_t slots) {
+  return sizeof(Front) + groups_for(slots) * sizeof(Group::copies) + slots * sizeof(Body) + kTrailingBytes;
 }
 
-// How much of a medium of that size has memory behind it once `extents` copies are written.
-constexpr uint64_t bytes_used(size_t medium_bytes, uint32_t extents) {
-  const size_t groups = (medium_bytes - sizeof(Front)) / sizeof(Group);
-  return sizeof(Front) + groups * sizeof(Group::copies) + extents * sizeof(Body);
+constexpr uint32_t slots_in(size_t bytes) {
+  const size_t in_groups = std::max(bytes, bytes_for(0)) - bytes_for(0);
+  const size_t in_last = std::max(in_groups % sizeof(Group), sizeof(Group::copies)) - sizeof(Group::copies);
+  return in_groups / sizeof(Group) * kGroupSlots + in_last / sizeof(Body);
+}
+
+constexpr size_t offset_of_record(uint32_t slot) {
+  return sizeof(Front) + slot / kGroupSlots * sizeof(Group) + slot % kGroupSlots * sizeof(CopyRecord);
+}
+
+constexpr size_t offset_of_body(uint32_t slot) {
+  return sizeof(Front) + slot / kGroupSlots * sizeof(Group) + sizeof(Group::copies) +
+         slot % kGroupSlots * sizeof(Body);
 }
 
 // The check word that a record should have. Never zero.
 uint64_t check_of(const Header& header);
-uint64_t check_of(const Peers& peers);
+uint64_t check_of(const Claim& claim);
 uint64_t check_of(const OwnerRecord& record);
-uint64_t check_of(const CopyRecord& record, uint32_t body, Tenancy tenancy = 0);
+uint64_t check_of(const CopyRecord& record, size_t tenancy);
 
-// The first of the two that is.
+template <typename Record>
+bool is_intact(const Record& record) {
+  return record.check != 0 && record.check == check_of(record);
+}
+inline bool is_intact(const CopyRecord& record) {
+  return record.check != 0 && record.check == check_of(record, record.check % 2);
+}
+
+// The first of the two that is. They lie in the same places in every format version.
 inline std::optional<Header> intact_header(const Front& front) {
-  for (const Header& header : {front.header, front.spare_header}) {
-    if (header.magic == kMagic && header.check == check_of(header)) return header;
+  for (const Header* header : {&front.header, &front.spare_header}) {
+    if (header->magic == kMagic && is_intact(*header)) return *header;
   }
   return std::nullopt;
 }
-
-// Whether this program can read the store.
-Result<> check_format(const Header& header);
 
 // Stores a word after everything before it and before everything after it, as a killed process is seen.
 inline void store_in_order(uint64_t& word, uint64_t value) {
@@ -141,7 +152,7 @@ inline void store_in_order(uint64_t& word, uint64_t value) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-// If only the check word differs from what is in place, the record is valid throughout.
+// If nothing that the old check word covers differs from what is in place, the record is valid throughout.
 template <typename Record>
 void write_record(Record& place, const Record& record, uint64_t check) {
   std::memcpy(static_cast<void*>(&place), &record, offsetof(Record, check));
@@ -156,25 +167,21 @@ std::span<std::byte> bytes_of(T& part) {
 // Finds the parts of a store in its medium.
 class View {
  public:
-  explicit View(const Medium& medium)
-      : front_(reinterpret_cast<Front*>(medium.bytes().data())),
-        groups_(reinterpret_cast<Group*>(front_ + 1),
-                (medium.bytes().size() - sizeof(Front)) / sizeof(Group)) {}
+  explicit View(const Medium& medium) : medium_(medium), start_(medium.bytes().data()) {}
 
-  [[nodiscard]] Front& front() const { return *front_; }
-  [[nodiscard]] std::span<Group> groups() const { return groups_; }
-  // There are as many copy records as bodies.
-  [[nodiscard]] uint32_t slots() const { return groups_.size() * kGroupSlots; }
+  [[nodiscard]] Front& front() const { return *reinterpret_cast<Front*>(start_); }
+  [[nodiscard]] uint32_t slots() const { return slots_in(medium_.bytes().size()); }
+  [[nodiscard]] uint32_t most_slots() const { return slots_in(medium_.most_bytes()); }
   [[nodiscard]] CopyRecord& copy(uint32_t slot) const {
-    return groups_[slot / kGroupSlots].copies[slot % kGroupSlots];
+    return *reinterpret_cast<CopyRecord*>(start_ + offset_of_record(slot));
   }
   [[nodiscard]] Body& body(uint32_t slot) const {
-    return groups_[slot / kGroupSlots].bodies[slot % kGroupSlots];
+    return *reinterpret_cast<Body*>(start_ + offset_of_body(slot));
   }
 
  private:
-  Front* front_;
-  std::span<Group> groups_;
+  const Medium& medium_;
+  std::byte* start_;
 };
 
 }  // namespace farfence::donor::layout

@@ -1,48 +1,31 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
-#include <cstdint>
 #include <span>
-#include <string>
-#include <vector>
 
 namespace farfence::donor {
 
-// A tmpfs, a cgroup or a machine. Donors that share one give it the same name.
-struct MemoryPool {
-  std::string name;
-  uint64_t free_bytes = 0;
-};
-
-// The sparse bytes that a store lives in. They outlast the donor's process. Safe for any thread.
+// The bytes that a store lives in. They outlast the donor's process, and keep their address as they grow.
+// Safe for any thread, but only one changes the length.
 class Medium {
  public:
   virtual ~Medium() = default;
 
-  // Aligned to a page, as is every range passed below.
+  // All of them have memory.
   [[nodiscard]] virtual std::span<std::byte> bytes() const = 0;
-  // Takes all the memory that a range can need, so that no other program can. It keeps its content.
-  [[nodiscard]] virtual bool set_aside(std::span<std::byte> range) = 0;
-  [[nodiscard]] virtual bool has_memory(std::span<std::byte> range) const = 0;
-  // Makes a range ready to be written. It keeps its content. Unless it was set aside, there may be no room.
-  [[nodiscard]] virtual bool back(std::span<std::byte> range) = 0;
-  // Gives up a range's memory. It then reads as zeros.
-  virtual void release(std::span<std::byte> range) = 0;
+  // The length that it can never exceed.
+  [[nodiscard]] virtual size_t most_bytes() const = 0;
+  // By about how much it should grow in one go.
+  virtual size_t next_step() = 0;
+  // Adds zeros. False, and unchanged, if there was no memory for them.
+  virtual bool grow_to(size_t length) = 0;
+  // Nobody may be using what is cut off.
+  virtual void shrink_to(size_t length) = 0;
+  // Of what it has mapped, the part for which the kernel gave no huge pages.
+  [[nodiscard]] virtual size_t bytes_in_small_pages() const { return 0; }
   // Between the steps of a long copy, which may be on a core that a spinning reader has lent it. False if the
   // core was kept for long, as a busy program would.
   virtual bool offer_core() { return false; }
-  // The most that it could hold just now, were nothing else to use memory.
-  virtual uint64_t limit() { return UINT64_MAX; }
-  // All that its further memory would have to come from. None if it takes none for a grant.
-  virtual std::vector<MemoryPool> pools() { return {}; }
-
-  // What it could take now, beside all that any program has.
-  uint64_t free_bytes() {
-    uint64_t least = UINT64_MAX;
-    for (const MemoryPool& pool : pools()) least = std::min(least, pool.free_bytes);
-    return least;
-  }
 };
 
 }  // namespace farfence::donor

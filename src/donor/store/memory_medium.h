@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
-#include <mutex>
-#include <set>
+#include <vector>
 
 #include "base/mapping.h"
 #include "donor/store/layout.h"
@@ -12,51 +10,53 @@ namespace farfence::donor {
 // A medium for tests and the simulator. Its memory stays mapped, so it is cheap to empty and use again.
 class MemoryMedium : public Medium {
  public:
-  explicit MemoryMedium(uint32_t capacity_extents)
-      : mapping_(Mapping::zeroed(layout::bytes_for(capacity_extents))) {}
+  explicit MemoryMedium(uint32_t slots) : mapping_(Mapping::zeroed(layout::bytes_for(slots))) {}
 
-  [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
-
-  bool set_aside(std::span<std::byte> range) override {
-    const std::lock_guard lock(mutex_);
-    if ((aside_.size() + (aside_.contains(range.data()) ? 0 : 1)) * range.size() > room) return false;
-    aside_.insert(range.data());
-    return true;
+  [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes().first(length_); }
+  [[nodiscard]] size_t most_bytes() const override { return mapping_.bytes().size(); }
+  size_t next_step() override { return sizeof(layout::Body); }
+  bool grow_to(size_t length) override {
+    if (length <= room) length_ = length;
+    return length <= room;
+  }
+  void shrink_to(size_t length) override {
+    std::ranges::fill(bytes().subspan(length), std::byte{});
+    length_ = length;
   }
 
-  [[nodiscard]] bool has_memory(std::span<std::byte> range) const override {
-    const std::lock_guard lock(mutex_);
-    return aside_.contains(range.data());
-  }
-
-  bool back(std::span<std::byte> range) override {
-    const std::lock_guard lock(mutex_);
-    for (size_t at = 0; at < range.size(); at += kPageBytes) {
-      if (backed_.size() * kPageBytes >= room && !backed_.contains(&range[at])) return false;
-      backed_.insert(backed_.end(), &range[at]);
+  // Those of its tables and labels that are not all zeros, and those that labels name.
+  [[nodiscard]] std::vector<std::byte*> used_pages() const {
+    std::vector<std::byte*> used;
+    const auto add = [&](std::span<std::byte> part) {
+      static constexpr std::array<std::byte, kPageBytes> kZeros{};
+      for (size_t at = 0; at < part.size(); at += kPageBytes) {
+        if (std::memcmp(&part[at], kZeros.data(), kPageBytes) != 0) used.push_back(&part[at]);
+      }
+    };
+    const layout::View view(*this);
+    add(layout::bytes_of(view.front()));
+    for (uint32_t slot = 0; slot < view.slots(); ++slot) {
+      if (slot % layout::kGroupSlots == 0)
+        add(bytes().subspan(layout::offset_of_record(slot), sizeof(layout::Group::copies)));
+      layout::Body& body = view.body(slot);
+      const size_t before = used.size();
+      add(layout::bytes_of(body.labels));
+      for (uint32_t offset = 0; used.size() != before && offset < kExtentPages; ++offset) {
+        if (body.labels[offset].version != 0) used.push_back(body.pages[offset].data());
+      }
     }
-    return true;
+    return used;
   }
 
-  void release(std::span<std::byte> range) override {
-    const std::lock_guard lock(mutex_);
-    const auto first = backed_.lower_bound(range.data());
-    const auto last = backed_.lower_bound(range.data() + range.size());
-    std::for_each(first, last, [](std::byte* page) { std::memset(page, 0, kPageBytes); });
-    backed_.erase(first, last);
-    aside_.erase(aside_.lower_bound(range.data()), aside_.lower_bound(range.data() + range.size()));
+  void wipe() const {
+    for (std::byte* page : used_pages()) std::memset(page, 0, kPageBytes);
   }
 
-  // The pages that hold anything, in order. Only for a store that is not in use by another thread.
-  [[nodiscard]] const std::set<std::byte*>& backed() const { return backed_; }
-
-  uint64_t room = UINT64_MAX;  // Lowering it takes away even what was set aside.
+  size_t room = SIZE_MAX;  // It does not grow past this.
 
  private:
   Mapping mapping_;
-  mutable std::mutex mutex_;
-  std::set<std::byte*> aside_;  // Where each such range starts. All are of one size.
-  std::set<std::byte*> backed_;
+  std::atomic<size_t> length_ = mapping_.bytes().size();
 };
 
 }  // namespace farfence::donor

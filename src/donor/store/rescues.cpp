@@ -11,35 +11,23 @@ wire::CopyId rescue_id(uint64_t salt, uint64_t ticket) {
   return wire::kFirstRescue | scramble(salt ^ ticket) % wire::kFirstRescue;
 }
 
-bool put_salt(Catalog& catalog, layout::OwnerRecord record, uint64_t salt) {
-  record.rescue_salt = salt;
-  return catalog.put_owner(record);
-}
-
 }  // namespace
 
 void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
-  revise_owner(host.id, [&](const std::optional<OwnerSummary>& known) -> Revision {
-    if (known) return tl::unexpected(wire::Status::ok);
-    return OwnerState{.name = host.name, .boot = host.boot, .home = host.home};
-  });
   const auto held = holdings_with(host.id, {&ticket, 1});
   if (!held.empty() && wire::is_rescue(held.back().copy)) return;
   wire::GrantItem item;
   {
     const std::lock_guard lock(catalog_mutex_);
     const auto* known = catalog_.find(host.id);
-    if (known == nullptr) return;
-    // The host has been upgraded since it last joined, so its pages no longer need a store of format 1.
-    if (layout::OwnerRecord record = known->record; has_format_1_ && record.home == 0 && host.home != 0) {
-      record.home = host.home;
+    layout::OwnerRecord record =
+        known != nullptr ? known->record
+                         : layout::OwnerRecord{.id = host.id, .name = host.name, .home = host.home};
+    if (record.rescue_salt == 0) {
+      record.rescue_salt = pool_.draw_salt() | 1;
       if (!catalog_.put_owner(record)) return;
     }
-    if (known->record.rescue_salt == 0 &&
-        !put_salt(catalog_, known->record, Dice(generation(), ++salts_drawn_).next() | 1)) {
-      return;
-    }
-    item.copy = rescue_id(known->record.rescue_salt, ticket);
+    item.copy = rescue_id(record.rescue_salt, ticket);
   }
   grant(host.id, {.ticket = ticket, .ceiling_millionths = wire::kFullCeiling}, {&item, 1});
 }
@@ -47,8 +35,10 @@ void Store::add_rescue(const wire::Absentee& host, uint64_t ticket) {
 void Store::note_rescues_listed(const CallerId& owner) {
   const std::lock_guard lock(catalog_mutex_);
   const auto* known = catalog_.find(owner);
-  if (known != nullptr && known->record.rescue_salt != 0)
-    FARFENCE_CHECK(put_salt(catalog_, known->record, 0));
+  if (known == nullptr || known->record.rescue_salt == 0) return;
+  layout::OwnerRecord record = known->record;
+  record.rescue_salt = 0;
+  FARFENCE_CHECK(catalog_.put_owner(record));
 }
 
 bool Store::free_unlisted_rescue(const CopyKey& key) {

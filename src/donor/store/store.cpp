@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "crypto/page_seal.h"
 
 namespace farfence::donor {
@@ -12,25 +14,19 @@ using wire::Status;
 
 namespace {
 
-Result<> back_tables(Medium& medium) {
-  const layout::View view(medium);
-  bool backed = medium.back(layout::bytes_of(view.front()));
-  for (layout::Group& group : view.groups()) backed = backed && medium.back(layout::bytes_of(group.copies));
-  if (!backed) return fail("its file system has no room for the store's tables");
-  return {};
-}
-
 // In turn, so that one is intact at every moment.
 void write_headers(layout::Front& front, const layout::Header& header) {
   for (layout::Header* place : {&front.spare_header, &front.header}) {
     place->draining = header.draining;
+    place->resized = header.resized;
+    place->spare = header.spare;
     layout::write_record(*place, header, layout::check_of(header));
   }
 }
 
 OwnerSummary summary_of(const Catalog::Owner& owner) {
   const layout::OwnerRecord& record = owner.record;
-  return {{record.name, record.boot, record.incarnation, record.home},
+  return {{record.name, static_cast<uint32_t>(record.incarnation), record.home},
           record.id,
           static_cast<uint32_t>(owner.copies.size())};
 }
@@ -52,37 +48,23 @@ size_t leading_run(std::span<const PageItem> items) {
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> Store::open(Medium& medium, const Options& options) {
-  FARFENCE_CHECK(medium.bytes().size() >= layout::bytes_for(options.capacity_extents));
-  FARFENCE_TRY(back_tables(medium));
-  layout::Front& front = layout::View(medium).front();
+std::unique_ptr<Store> Store::open(Medium& medium, const Options& options) {
+  const layout::View view(medium);
+  layout::Front& front = view.front();
   const std::optional<layout::Header> found = layout::intact_header(front);
   layout::Header header = found.value_or(layout::Header{
       .magic = layout::kMagic, .format_version = layout::kFormatVersion, .identity = options.identity});
+  FARFENCE_CHECK(header.format_version == layout::kFormatVersion);
   if (!found) {
-    if (std::ranges::any_of(layout::bytes_of(front), [](std::byte byte) { return byte != std::byte{}; }))
+    if (std::ranges::any_of(layout::bytes_of(front), [](std::byte byte) { return byte != std::byte{}; })) {
       spdlog::error("both of the store's headers are damaged, so it starts empty, under a new identity");
-    medium.release(medium.bytes());
-    FARFENCE_TRY(back_tables(medium));
-  } else {
-    FARFENCE_TRY(layout::check_format(header));
+      std::ranges::fill(layout::bytes_of(front), std::byte{});
+    }
+    for (uint32_t slot = 0; slot < view.slots(); ++slot) view.copy(slot).check = 0;
   }
+  if (header.resized >> 32 != options.capacity_extents) header.resized = 0;
   write_headers(front, header);
-  std::unique_ptr<Store> store(new Store(medium, options));
-  if (header.format_version == layout::kFormatVersion) return store;
-
-  // Only a donor of the earlier release can serve that release's programs, so it must be able to come back.
-  if (const auto owners = store->owners();
-      std::ranges::any_of(owners, &OwnerSummary::is_of_earlier_release)) {
-    spdlog::warn("the store has pages of an earlier release's hosts, so it keeps format version {}",
-                 header.format_version);
-    // That release lists rescues without noting it.
-    for (const OwnerSummary& owner : owners) store->note_rescues_listed(owner.id);
-    return store;
-  }
-  store.reset();
-  header.format_version = layout::kFormatVersion;
-  write_headers(front, header);
+  layout::write_record(front.claim, options.claim, layout::check_of(options.claim));
   return std::unique_ptr<Store>(new Store(medium, options));
 }
 
@@ -90,19 +72,15 @@ Store::Store(Medium& medium, const Options& options)
     : medium_(medium),
       front_(layout::View(medium).front()),
       identity_(front_.header.identity),
-      configured_capacity_(options.capacity_extents),
-      capacity_(options.capacity_extents),
+      configured_size_(options.capacity_extents),
+      size_(front_.header.resized == 0
+                ? configured_size_
+                : std::min(static_cast<uint32_t>(front_.header.resized), layout::View(medium).most_slots())),
+      slots_(layout::View(medium).slots()),
       draining_(front_.header.draining == layout::kDraining),
-      pool_(medium, front_.header, options.first_generation),
+      pool_(medium, options.first_generation),
       tables_(medium),
-      catalog_(medium, tables_, pool_) {
-  review_memory();
-}
-
-uint32_t Store::crowded_out_extents() const {
-  const uint32_t lendable = lendable_;
-  return lendable - std::min(lendable, capacity_extents());
-}
+      catalog_(medium, tables_, pool_) {}
 
 uint32_t Store::committed_extents() const {
   const std::shared_lock lock(catalog_mutex_);
@@ -111,48 +89,25 @@ uint32_t Store::committed_extents() const {
 
 void Store::set_draining(bool draining) {
   const std::lock_guard lock(granting_);
-  const std::lock_guard no_mending(catalog_mutex_);
-  for (layout::Header* header : {&front_.spare_header, &front_.header})
-    tables_.write(header->draining, draining ? layout::kDraining : 0);
+  write_in_headers(&layout::Header::draining, draining ? layout::kDraining : 0);
   draining_ = draining;
 }
 
-std::vector<Address> Store::peers() const {
-  const std::shared_lock lock(catalog_mutex_);
-  const layout::Peers peers = front_.peers;
-  if (peers.check != layout::check_of(peers)) return {};
-  std::vector<Address> addresses;
-  for (const auto [ip, port] : peers.addresses) {
-    if (port != 0) addresses.push_back({ip, port});
-  }
-  return addresses;
-}
-
-void Store::set_peers(std::span<const Address> addresses) {
-  layout::Peers record;
-  std::vector<Address> kept;
-  for (const Address address : addresses) {
-    if (!address.ip.is_v4() || kept.size() == record.addresses.size()) continue;
-    record.addresses[kept.size()] = {address.ip.v4(), address.port};
-    kept.push_back(address);
-  }
-  if (kept == peers()) return;
-  const std::lock_guard lock(catalog_mutex_);
-  tables_.write(front_.peers, record, layout::check_of(record));
+void Store::write_in_headers(uint64_t layout::Header::* word, uint64_t value) {
+  const std::lock_guard no_mending(catalog_mutex_);
+  for (layout::Header* header : {&front_.spare_header, &front_.header}) tables_.write(header->*word, value);
 }
 
 Status Store::revise_owner(const CallerId& id,
                            const std::function<Revision(const std::optional<OwnerSummary>&)>& decide) {
-  const std::lock_guard no_grants(granting_);
   const std::lock_guard lock(catalog_mutex_);
   const auto* known = catalog_.find(id);
   const Revision state = decide(known == nullptr ? std::nullopt : std::optional(summary_of(*known)));
   if (!state) return state.error();
   const layout::OwnerRecord record{.id = id,
                                    .name = state->name,
-                                   .boot = state->boot,
-                                   .incarnation = state->incarnation,
                                    .home = state->home,
+                                   .incarnation = state->incarnation,
                                    .rescue_salt = known == nullptr ? 0 : known->record.rescue_salt};
   return catalog_.put_owner(record) ? Status::ok : Status::no_room;
 }
@@ -170,58 +125,11 @@ std::vector<OwnerSummary> Store::owners() const {
   return summaries;
 }
 
-std::optional<uint64_t> Store::boot_of(const CallerId& owner) const {
-  const std::shared_lock lock(catalog_mutex_);
-  const auto* known = catalog_.find(owner);
-  return known == nullptr ? std::nullopt : std::optional(known->record.boot);
-}
-
 void Store::forget(const CallerId& owner) {
   const std::lock_guard lock(catalog_mutex_);
+  const uint32_t before = catalog_.copy_count();
   catalog_.remove_owner(owner);
-  pool_.note_loss();
-}
-
-std::vector<EndedBoot> Store::ended_boots() const {
-  const std::shared_lock lock(catalog_mutex_);
-  return catalog_.ended_boots();
-}
-
-uint32_t Store::free_ended_boot(const CallerId& owner, uint64_t boot) {
-  const std::lock_guard lock(catalog_mutex_);
-  return catalog_.remove_shelved(owner, boot);
-}
-
-uint32_t Store::extents_in(uint64_t bytes) const {
-  const uint64_t tables = layout::bytes_used(medium_.bytes().size(), 0);
-  return std::min<uint64_t>((std::max(bytes, tables) - tables) / sizeof(layout::Body), UINT32_MAX);
-}
-
-void Store::review_memory() {
-  const std::lock_guard lock(granting_);
-  const uint32_t committed = committed_extents();
-  lendable_ = std::min(configured_capacity_, extents_in(medium_.limit()));
-  pool_.review(committed);
-  const uint64_t within_reach = medium_.free_bytes() / sizeof(layout::Body) + pool_.bodies_with_memory();
-  obtainable_ = std::min<uint64_t>(lendable_, std::max<uint64_t>(committed, within_reach));
-  // A medium that was full may have room again.
-  if (capacity_ > obtainable_ ||
-      (capacity_ < obtainable_ && (committed >= obtainable_ || !pool_.provide(committed + 1).full))) {
-    capacity_ = obtainable_;
-  }
-  short_of_memory_ = pool_.falls_short_of(committed);
-}
-
-bool Store::stock_up(uint64_t free_bytes) {
-  const uint32_t capacity = lendable_;
-  // With none to spare, a neighbour may be waiting for the stock.
-  const bool ample = free_bytes / sizeof(layout::Body) + pool_.bodies_with_memory() > capacity;
-  return pool_.stock_up(ample && !draining_ ? std::min(capacity, 2 * committed_extents()) : 0);
-}
-
-size_t Store::count_new(const CallerId& owner, std::span<const wire::GrantItem> items) const {
-  const std::shared_lock lock(catalog_mutex_);
-  return std::ranges::count_if(items, [&](const auto& item) { return !catalog_.find({owner, item.copy}); });
+  if (catalog_.copy_count() != before) pool_.note_loss();
 }
 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
@@ -234,21 +142,9 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
   const bool open = !draining_ || std::ranges::all_of(items, &wire::GrantItem::clone_of);
-  const uint64_t allowed = open ? obtainable_ * ceiling / wire::kFullCeiling : 0;
-  const uint32_t committed = committed_extents();
-  const uint32_t wanted = std::clamp<uint64_t>(allowed, committed, committed + count_new(owner, items));
-  const BodyPool::Provision room = pool_.provide(wanted);
-  if (room.full) {
-    capacity_ = std::min(std::max(room.bodies, committed), obtainable_);
-  } else if (wanted > capacity_) {
-    capacity_ = obtainable_;  // The medium has room again.
-  }
-  const bool more_to_come = !room.full && room.bodies < wanted && wanted > committed;
-  for (wire::GrantItem& item : items) {
-    item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item,
-                            std::min<uint64_t>(allowed, room.bodies));
-    if (item.status == Status::no_room && more_to_come) item.status = Status::working;
-  }
+  const uint32_t allowed = open ? capacity_extents() * ceiling / wire::kFullCeiling : 0;
+  for (wire::GrantItem& item : items)
+    item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, allowed);
 }
 
 Status Store::grant_one(const CallerId& owner, uint64_t ticket, const wire::GrantItem& item, uint32_t limit) {
@@ -360,9 +256,8 @@ std::optional<Store::Clone> Store::first_clone(const CallerId& owner, std::span<
   return std::nullopt;
 }
 
-bool Store::separate(const CopyKey& key) {
-  const Binding binding = binding_of(key);
-  return !binding.shared || give_own_body(key, binding.body);
+void Store::separate(const CopyKey& key) {
+  if (const Binding binding = binding_of(key); binding.shared) give_own_body(key, binding.body);
 }
 
 Store::Binding Store::binding_of(const CopyKey& key) const {
@@ -378,7 +273,7 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
     const Binding binding = binding_of(key);
     if (!binding.exists) return Status::no_such_copy;
     if (!binding.body || binding.shared) {
-      if (!give_own_body(key, binding.body)) return Status::no_room;
+      give_own_body(key, binding.body);
       continue;
     }
     std::shared_lock no_cloning(binding.body->writers);
@@ -388,20 +283,15 @@ Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
       take_over_body(key, *binding.body);
       continue;
     }
-    if (!binding.body->back(items[0].offset, items.size())) {
-      no_cloning.unlock();
-      pool_.doubt(binding.body);
-      return Status::no_room;
-    }
     for (size_t i = 0; i < items.size(); ++i)
       binding.body->write(items[i].offset, items[i].version, pages[i]);
     return Status::ok;
   }
 }
 
-// Does nothing if another thread came first. False if the medium is full.
+// Does nothing if another thread came first, or still holds the last free body.
 // The old body may gain clones meanwhile: every grant would wait behind one that had to wait for the copying.
-bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
+void Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_body) {
   const auto is_bound_to_old = [&] {
     const auto* copy = catalog_.find(key);
     return copy != nullptr && copy->body == old_body;
@@ -410,15 +300,15 @@ bool Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
   if (old_body) {
     only_copier = std::unique_lock(old_body->parting);
     const std::lock_guard lock(catalog_mutex_);
-    if (!is_bound_to_old() || old_body->copies == 1) return true;
+    if (!is_bound_to_old() || old_body->copies == 1) return;
     ++old_body->copies;
   }
   const auto body = pool_.allocate(key.owner);
-  const bool filled = body && (!old_body || body->fill_from(*old_body));
+  if (!body) std::this_thread::yield();
+  if (body && old_body) body->fill_from(*old_body);
   const std::lock_guard lock(catalog_mutex_);
   if (old_body) --old_body->copies;
-  if (filled && is_bound_to_old()) catalog_.set_body(key, body);
-  return filled;
+  if (body && is_bound_to_old()) catalog_.set_body(key, body);
 }
 
 // For the last of its clones. Does nothing if another thread came first.
@@ -426,13 +316,14 @@ void Store::take_over_body(const CopyKey& key, Body& body) {
   const std::lock_guard no_writers(body.writers);
   if (!body.was_shared()) return;
   body.check_labels();
+  const uint64_t salt = pool_.draw_salt();
   {
     const std::lock_guard lock(catalog_mutex_);
     const auto* copy = catalog_.find(key);
     if (copy == nullptr || copy->body.get() != &body || body.copies != 1) return;
-    catalog_.name_next_tenancy(key);
+    catalog_.name_next_tenancy(key, salt);
   }
-  body.begin_tenancy();
+  body.begin_tenancy(salt);
 }
 
 std::optional<PageSet> Store::lacking(const CopyKey& key,
@@ -449,13 +340,13 @@ std::optional<PageSet> Store::lacking(const CopyKey& key,
   }
 }
 
-bool Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
+void Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
   const CopyKey key{owner, sync.copy};
   for (uint32_t offset = 0; offset < kExtentPages;) {
     {
       const std::shared_lock lock(catalog_mutex_);
       const auto* copy = catalog_.find(key);
-      if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return true;
+      if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return;
       const wire::Version held = copy->body->labelled_version(offset);
       const bool foreign = sync.is_foreign(offset, held);
       if (!foreign || copy->body->copies == 1) {
@@ -464,9 +355,8 @@ bool Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) 
         continue;
       }
     }
-    if (!separate(key)) return false;  // It may be a clone's page.
+    separate(key);  // It may be a clone's page.
   }
-  return true;
 }
 
 std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) const {

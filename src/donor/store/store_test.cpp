@@ -28,18 +28,18 @@ constexpr uint32_t kCapacity = 8;
 struct Rig {
   explicit Rig(Medium& on) : medium(on) {
     restart();
+    settle();
     join_host(*store, kHost, {.name = Name::from("host"), .home = 7}, 1);
   }
 
   void restart() {
     store.reset();
     ++starts;
-    store = Store::open(medium, {kCapacity, starts, starts << 32}).value();
+    store = Store::open(medium, {size, starts, starts << 32});
   }
 
   void settle() const {
-    for (int review = 0; review < 2; ++review) store->review_memory();
-    while (store->tend_memory()) continue;
+    for (int idle = 0; idle < 2;) idle = store->tend_memory() ? 0 : idle + 1;
   }
 
   Status grant(CopyId copy, CopyId clone_of = 0, uint32_t ceiling = wire::kFullCeiling) const {
@@ -64,6 +64,7 @@ struct Rig {
   }
 
   Medium& medium;
+  uint32_t size = kCapacity;
   uint64_t starts = 0;
   std::unique_ptr<Store> store;
 };
@@ -78,15 +79,15 @@ class StoreTest : public testing::Test {
 TEST(Store, ACloneIsGrantedWhileItsOriginalIsBeingCopied) {
   struct Interrupted : MemoryMedium {
     using MemoryMedium::MemoryMedium;
-    bool back(std::span<std::byte> range) override {
+    bool offer_core() override {
       if (meanwhile) std::exchange(meanwhile, {})();
-      return MemoryMedium::back(range);
+      return false;
     }
     std::function<void()> meanwhile;
   } medium(kCapacity);
   const Rig rig(medium);
   rig.grant(1);
-  rig.write(1, 0, 5);
+  for (uint16_t offset = 0; offset < 64; ++offset) rig.write(1, offset, 5);
   rig.grant(2, 1);
   medium.meanwhile = [&] { EXPECT_EQ(rig.grant(3, 1), Status::ok); };
   EXPECT_EQ(rig.write(2, 0, 6), Status::ok);
@@ -100,7 +101,7 @@ class TmpfsTest : public testing::Test {
 
   std::unique_ptr<TmpfsMedium> open(const std::string& name = "store") const {
     std::filesystem::create_directory(directory);
-    return TmpfsMedium::open(directory / name, layout::bytes_for(kCapacity)).value();
+    return TmpfsMedium::open(directory / name, {.length = layout::bytes_for(kCapacity)}).value();
   }
 
   // It has room for three copies.
@@ -141,43 +142,68 @@ TEST_F(StoreTest, GrantsStopAtTheCeilingAndWhileDraining) {
   EXPECT_EQ(rig.grant(99, 0, UINT32_MAX), Status::no_room);
 }
 
-TEST_F(StoreTest, AFullMediumRefusesGrantsAndWritesUntilItHasRoom) {
-  medium.room = medium.backed().size() * kPageBytes + sizeof(layout::Body);
+TEST_F(StoreTest, ItLendsWhatItHasTaken) {
+  ASSERT_TRUE(rig.store->resize(1));
+  rig.settle();
+  medium.room = layout::bytes_for(2);
+  ASSERT_TRUE(rig.store->resize(kCapacity));
+  EXPECT_TRUE(rig.store->taking_memory());
   EXPECT_EQ(rig.grant(1), Status::ok);
   EXPECT_EQ(rig.grant(2), Status::no_room);
-  EXPECT_EQ(rig.store->capacity_extents(), 1);
-  medium.room = 0;
-  EXPECT_EQ(rig.write(1, 0, 1), Status::no_room);
-  medium.room = UINT64_MAX;
-  rig.store->review_memory();
-  EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
-  EXPECT_EQ(rig.write(1, 0, 1), Status::ok);
-}
-
-TEST_F(StoreTest, ItsCapacityRisesBeforeItGrantsMore) {
-  medium.room = medium.backed().size() * kPageBytes + sizeof(layout::Body);
-  rig.grant(1);
-  EXPECT_EQ(rig.grant(2), Status::no_room);
-  medium.room = UINT64_MAX;
+  rig.settle();
+  EXPECT_FALSE(rig.store->taking_memory());
+  EXPECT_EQ(rig.store->capacity_extents(), 2);
   EXPECT_EQ(rig.grant(2), Status::ok);
+  EXPECT_EQ(rig.grant(3), Status::no_room);
+  medium.room = SIZE_MAX;
+  rig.settle();
   EXPECT_EQ(rig.store->capacity_extents(), kCapacity);
 }
 
-TEST_F(StoreTest, ItStocksUpForAForkOnlyWhileMemoryIsAmple) {
-  const auto bodies_with_memory = [&](uint64_t free_bytes) {
-    while (rig.store->stock_up(free_bytes)) continue;
-    rig.settle();
-    return std::ranges::count_if(view.groups()[0].bodies, [&](layout::Body& body) {
-      return medium.has_memory(layout::bytes_of(body));
-    });
-  };
-  for (const CopyId copy : {1, 2, 3}) rig.grant(copy);
-  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), 6);
-  EXPECT_EQ(bodies_with_memory(sizeof(layout::Body)), 3);
+TEST_F(StoreTest, ItShrinksOnceItsCopiesFitAndKeepsThem) {
+  for (CopyId copy = 1; copy < kCapacity; ++copy) {
+    rig.grant(copy);
+    rig.write(copy, 3, copy);
+  }
+  rig.grant(8, 7);
+  ASSERT_TRUE(rig.store->resize(3));
+  for (const CopyId copy : {1, 3, 4, 5}) rig.store->free({kHost, copy});
+  rig.settle();
+  EXPECT_EQ(std::tuple(rig.store->capacity_extents(), view.slots()), std::tuple(3, kCapacity));
+  EXPECT_EQ(rig.grant(9), Status::no_room);
+  rig.store->free({kHost, 2});
+  rig.settle();
+  rig.restart();
+  EXPECT_EQ(std::tuple(rig.store->size_extents(), view.slots()), std::tuple(3, 3));
+  EXPECT_EQ(std::tuple(rig.read(6, 3), rig.read(7, 3), rig.read(8, 3)), std::tuple(6, 7, 7));
+  rig.size = 5;  // A change of the configured size has the last word.
+  rig.restart();
+  rig.settle();
+  EXPECT_EQ(std::tuple(rig.store->capacity_extents(), rig.store->committed_extents()), std::tuple(5, 3));
+}
 
-  for (CopyId copy = 4; copy <= kCapacity / 2; ++copy) rig.grant(copy);
-  EXPECT_EQ(bodies_with_memory(kCapacity * sizeof(layout::Body)), kCapacity);
-  EXPECT_EQ(bodies_with_memory(0), kCapacity / 2) << "though it had its whole size";
+TEST_F(StoreTest, WritesRacingWithMovesAreKept) {
+  for (CopyId copy = 1; copy <= 40; ++copy) {
+    ASSERT_TRUE(rig.store->resize(kCapacity));
+    rig.settle();
+    for (const CopyId each : {CopyId{99}, copy}) {
+      rig.grant(each);
+      for (uint16_t offset = 0; offset < 128; ++offset) rig.write(each, offset, 1);
+    }
+    rig.store->free({kHost, 99});
+    {
+      const std::jthread writer([&](const std::stop_token& stop) {
+        for (Version version = 2; !stop.stop_requested(); ++version) {
+          EXPECT_EQ(rig.read(copy, version % 128), version < 130 ? 1 : version - 128);
+          EXPECT_EQ(rig.write(copy, version % 128, version), Status::ok);
+        }
+      });
+      ASSERT_TRUE(rig.store->resize(1));
+      while (view.slots() > 1) rig.store->tend_memory();
+    }
+    rig.store->free({kHost, copy});
+  }
+  EXPECT_EQ(rig.store->damaged_pages(), 0);
 }
 
 TEST_F(StoreTest, DamageThatNoAuditCanHaveMissedCallsForNoOther) {
@@ -196,10 +222,9 @@ TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
   rig.grant(1);
   rig.write(1, 0, 1);
   rig.write(1, 1, 2);
-  const size_t backed = medium.backed().size();
   EXPECT_EQ(rig.grant(2, 1), Status::ok);
   EXPECT_EQ(rig.grant(3, 9), Status::no_such_copy);
-  EXPECT_EQ(medium.backed().size(), backed);
+  EXPECT_EQ(view.copy(1).tenancy().body, view.copy(0).tenancy().body);
   rig.restart();
   rig.write(1, 0, 3);
   rig.write(2, 1, 4);
@@ -207,8 +232,7 @@ TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
             std::tuple(3, 2, 1, 4));
 }
 
-TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
-  const size_t empty = medium.backed().size();
+TEST_F(StoreTest, FreedCopiesLeaveNothingBehindAndTheStoreKeepsItsMemory) {
   for (CopyId copy = 1; copy < 200; ++copy) {
     ASSERT_EQ(rig.grant(copy), Status::ok);
     ASSERT_EQ(rig.write(copy, copy, copy), Status::ok);
@@ -216,7 +240,7 @@ TEST_F(StoreTest, FreedCopiesReturnTheirMemoryAndLeaveNothingBehind) {
     rig.store->free({kHost, copy});
   }
   rig.settle();
-  EXPECT_EQ(medium.backed().size(), empty);
+  EXPECT_EQ(view.slots(), kCapacity);
 }
 
 TEST_F(StoreTest, OlderIncarnationsStayOut) {
@@ -233,10 +257,10 @@ TEST_F(StoreTest, ASyncShowsUpAnotherCopysPagesAndLeavesThemToAClone) {
   for (uint16_t offset = 0; offset < 4; ++offset) rig.write(1, offset, 5 + offset);
   rig.grant(2, 1);
   wire::Sync sync{.copy = 1, .ticket = 9, .last_version = 7, .wanted = {5, 5, 0, 5}};
-  EXPECT_TRUE(rig.store->forget_foreign_pages(kHost, sync));
+  rig.store->forget_foreign_pages(kHost, sync);
   EXPECT_EQ(rig.read(1, 1), 6);  // That was for another extent.
   sync.ticket = 7;
-  EXPECT_TRUE(rig.store->forget_foreign_pages(kHost, sync));
+  rig.store->forget_foreign_pages(kHost, sync);
   EXPECT_EQ((std::array{rig.read(1, 0), rig.read(1, 1), rig.read(1, 2), rig.read(1, 3)}),
             (std::array<Version, 4>{5, 0, 7, 8}));
   EXPECT_EQ(rig.read(2, 1), 6);
@@ -277,9 +301,23 @@ TEST_F(StoreTest, AnOldRecordDoesNotClaimABodyThatWasUsedAgain) {
   rig.store->free({kHost, 1});
   rig.grant(2);
   rig.write(2, 0, 6);
-  ASSERT_EQ(std::exchange(view.copy(0), backup).body(), backup.body());
+  ASSERT_EQ(std::exchange(view.copy(0), backup).tenancy().body, backup.tenancy().body);
   rig.restart();
   EXPECT_EQ(rig.read(1, 0), 0);
+}
+
+TEST_F(StoreTest, NorDoesItHoweverOftenTheBodyHasChangedHands) {
+  rig.grant(1);
+  rig.write(1, 0, 5);
+  const layout::CopyRecord backup = view.copy(0);
+  for (CopyId copy = 2; copy < 600; ++copy) {
+    rig.store->free({kHost, 1});
+    rig.grant(copy);
+    rig.write(copy, 0, 6);
+    ASSERT_EQ(std::exchange(view.copy(0), backup).tenancy().body, backup.tenancy().body);
+    rig.restart();
+    ASSERT_EQ(rig.read(1, 0), 0) << copy;
+  }
 }
 
 TEST_F(StoreTest, PagesOutlastAnyNumberOfTenanciesAndAKillAsEachBegins) {
@@ -322,7 +360,7 @@ TEST_F(StoreTest, TheScrubFindsDamageThatNobodyReads) {
   EXPECT_EQ(rig.store->damaged_pages(), 2);
 }
 
-TEST_F(StoreTest, OnlyTheLossOfBothHeadersEmptiesItAndAnotherFormatIsRefused) {
+TEST_F(StoreTest, OnlyTheLossOfBothHeadersEmptiesIt) {
   rig.grant(1);
   layout::Header& header = view.front().header;
   layout::Header& spare = view.front().spare_header;
@@ -334,21 +372,18 @@ TEST_F(StoreTest, OnlyTheLossOfBothHeadersEmptiesItAndAnotherFormatIsRefused) {
   header.identity = spare.identity = 0;
   rig.restart();
   EXPECT_EQ(std::tuple(rig.store->identity(), rig.store->committed_extents()), std::tuple(rig.starts, 0));
-  header.format_version = 3;
-  header.check = layout::check_of(header);
-  EXPECT_NE(Store::open(medium, {kCapacity}).error().find("format version 3"), std::string::npos);
 }
 
 TEST_F(StoreTest, TheScrubWritesDamagedRecordsAgain) {
   rig.grant(1);
   rig.write(1, 0, 5);
   view.front() = {};
-  view.copy(9) = std::exchange(view.copy(0), {});
-  view.copy(9).check = layout::check_of(view.copy(9), 3);
+  view.copy(7) = std::exchange(view.copy(0), {});
+  view.copy(7).check = layout::check_of(view.copy(7), 0);
   rig.store->scrub_next();
   rig.restart();
   EXPECT_TRUE(rig.store->joined(kHost, 1));
-  EXPECT_EQ(std::tuple(rig.store->identity(), rig.read(1, 0), view.copy(9).check), std::tuple(1, 5, 0));
+  EXPECT_EQ(std::tuple(rig.store->identity(), rig.read(1, 0), view.copy(7).check), std::tuple(1, 5, 0));
 }
 
 TEST_F(StoreTest, APageThatWasPutBackIsDamageWhetherOlderOrNewer) {
@@ -397,7 +432,7 @@ TEST(Store, RandomDamageLosesPagesButNeverChangesOne) {
       rig.grant(copy);
       rig.write(copy, 0, copy);
     }
-    for (std::byte* page : medium.backed()) {
+    for (std::byte* page : medium.used_pages()) {
       if (dice.chance(0.2)) page[dice.below(512)] = static_cast<std::byte>(dice.next());
     }
     rig.restart();
@@ -436,9 +471,9 @@ TEST_F(StoreTest, WritesRacingWithClonesAreKept) {
 }
 
 TEST_F(TmpfsTest, RefusesOtherFileSystemsAndASecondDonor) {
-  EXPECT_NE(TmpfsMedium::open("/proc/store", kPageBytes).error().find("not on tmpfs"), std::string::npos);
+  EXPECT_NE(TmpfsMedium::open("/proc/store", {}).error().find("not on tmpfs"), std::string::npos);
   const auto first = open();
-  EXPECT_EQ(TmpfsMedium::open(directory / "store", kPageBytes).error(), "another donor is using it");
+  EXPECT_EQ(TmpfsMedium::open(directory / "store", {}).error(), "another donor is using it");
 }
 
 TEST_F(TmpfsTest, AStoreWithoutItsHeaderStartsEmpty) {
@@ -456,7 +491,7 @@ TEST_F(TmpfsTest, ATruncatedFileKeepsWhatIsLeft) {
       rig.write(copy, 0, copy);
     }
   }
-  std::filesystem::resize_file(directory / "store", sizeof(layout::Front) + sizeof(layout::Body) + 40'000);
+  std::filesystem::resize_file(directory / "store", layout::bytes_for(1) + 40'000);
   const auto medium = open();
   const Rig rig(*medium);
   EXPECT_EQ(std::tuple(rig.read(1, 0), rig.read(2, 0)), std::tuple(1, 0));
@@ -468,28 +503,11 @@ TEST_F(TmpfsTest, TruncationUnderARunningDonorOnlyLosesPages) {
   rig.grant(1);
   rig.write(1, 0, 1);
   const auto outlives_it = [&] {
-    medium->survive_truncation();
+    medium->survive_bus_errors();
     std::filesystem::resize_file(directory / "store", 0);
     return rig.read(1, 0) == 0 && rig.store->damaged_pages() == 1 && rig.write(1, 0, 2) == Status::ok;
   };
   EXPECT_EXIT(_exit(outlives_it() ? 0 : 1), testing::ExitedWithCode(0), "");
-}
-
-TEST_F(TmpfsTest, DonorsOnOneFileSystemDoNotPromiseTheSameRoom) {
-  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
-  const auto first_medium = open("first");
-  const auto second_medium = open("second");
-  const Rig first(*first_medium);
-  const Rig second(*second_medium);
-  EXPECT_EQ(first.grant(1), Status::ok);
-  EXPECT_EQ(first.grant(2), Status::ok);
-  EXPECT_EQ(second.grant(1), Status::ok);
-  EXPECT_EQ(second.grant(2), Status::no_room);
-  first.store->free({kHost, 2});
-  first.settle();
-  EXPECT_EQ(second.grant(2), Status::ok);
-
-  umount2(directory.c_str(), MNT_DETACH);
 }
 
 TEST_F(TmpfsTest, WhatWasGrantedCanBeWrittenOnAFullFileSystemEvenAfterARestart) {
@@ -514,57 +532,16 @@ TEST_F(TmpfsTest, WhatWasGrantedCanBeWrittenOnAFullFileSystemEvenAfterARestart) 
     for (uint16_t offset = 0; offset < kExtentPages; ++offset)
       ASSERT_EQ(rig.write(copy, offset, 2), Status::ok);
   }
-  rig.settle();
-  EXPECT_FALSE(rig.store->short_of_memory());
   umount2(directory.c_str(), MNT_DETACH);
-}
-
-TEST_F(TmpfsTest, ASparseStoreGetsItsMemoryOrSaysThatItIsShort) {
-  if (!mount_small()) GTEST_SKIP() << "needs permission to mount a small tmpfs of its own";
-  {
-    const auto sparse =
-        TmpfsMedium::open(directory / "store", layout::bytes_for(kCapacity), std::nullopt).value();
-    const Rig rig(*sparse);
-    for (const CopyId copy : {1, 2}) rig.grant(copy);
-    rig.write(1, 0, 1);
-  }
-  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
-  const auto medium = open();
-  const Rig rig(*medium);
-  for (int round = 0; round < 2; ++round) rig.settle();
-  EXPECT_TRUE(rig.store->short_of_memory());
-  std::filesystem::remove(directory / "stranger");
-  rig.settle();
-  std::ofstream(directory / "stranger") << std::string(16 << 20, 'x');
-  EXPECT_FALSE(rig.store->short_of_memory());
-  for (const CopyId copy : {1, 2}) EXPECT_EQ(rig.write(copy, 7, 2), Status::ok);
-  umount2(directory.c_str(), MNT_DETACH);
-}
-
-TEST(Store, ALargeGrantIsAnsweredAtOnceAndGivenAsItsMemoryComes) {
-  constexpr uint32_t kCopies = 100;
-  MemoryMedium medium(kCopies);
-  const auto store = Store::open(medium, {kCopies, 1, 1}).value();
-  join_host(*store, kHost, {}, 1);
-  std::vector<wire::GrantItem> items;
-  while (items.size() < kCopies) items.push_back({.copy = items.size() + 1});
-  const auto count = [&](Status status) {
-    store->grant(kHost, {.ticket = 7, .ceiling_millionths = wire::kFullCeiling}, items);
-    return std::ranges::count(items, status, &wire::GrantItem::status);
-  };
-  medium.room = 60 * sizeof(layout::Body);
-  EXPECT_EQ(count(Status::working), kCopies);
-  store->tend_memory();
-  EXPECT_EQ(count(Status::ok), 1);
-  while (store->tend_memory()) continue;
-  EXPECT_EQ(count(Status::ok), 60);
-  EXPECT_EQ(count(Status::no_room), 40);
 }
 
 // The child writes rising versions round the pages of a copy, and keeps moving that copy to a new body.
 TEST_F(TmpfsTest, AKillAtAnyMomentLosesOnlyThePageBeingOverwritten) {
   constexpr Version kPages = 16;
   const auto medium = open();
+  {
+    const Rig takes_its_memory(*medium);
+  }
   const auto progress = open("progress");
   auto& finished = *reinterpret_cast<std::atomic<Version>*>(progress->bytes().data());
   Dice dice(1);

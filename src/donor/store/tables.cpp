@@ -7,47 +7,53 @@ namespace farfence::donor {
 namespace {
 
 constexpr size_t kFrontPages = sizeof(layout::Front) / kPageBytes;
-constexpr size_t kPagesAtOnce = 32;  // At four steps a second, a round of 2 TiB takes about a minute.
+constexpr size_t kPagesOfGroup = sizeof(layout::Group::copies) / kPageBytes;
+constexpr size_t kPagesAtOnce = 64;  // At four steps a second, a round of 2 TiB takes about a minute.
 
-static_assert(sizeof(layout::Group::copies) == kPageBytes);
+size_t pages_for(uint32_t slots) { return kFrontPages + layout::groups_for(slots) * kPagesOfGroup; }
 
 }  // namespace
 
-Tables::Tables(Medium& medium)
-    : medium_(medium),
-      twins_(Mapping::zeroed((kFrontPages + layout::View(medium).groups().size()) * kPageBytes)) {
-  for (size_t page = 0; page < pages(); ++page) {
-    const auto place = page_in_medium(page);
-    std::byte* const twin = twin_at(place.data());
+Tables::Tables(const Medium& medium)
+    : start_(medium.bytes().data()),
+      twins_(Mapping::zeroed(pages_for(layout::View(medium).most_slots()) * kPageBytes)),
+      pages_(pages_for(layout::View(medium).slots())) {
+  for (size_t page = 0; page < pages_; ++page) {
+    const std::byte* const place = page_in_medium(page);
     // Empty pages then take no memory.
-    if (std::memcmp(twin, place.data(), kPageBytes) != 0) std::ranges::copy(place, twin);
+    static constexpr std::array<std::byte, kPageBytes> kZeros{};
+    if (std::memcmp(kZeros.data(), place, kPageBytes) != 0) std::memcpy(twin_at(place), place, kPageBytes);
   }
 }
 
+void Tables::set_slots(uint32_t slots) {
+  const size_t before = std::exchange(pages_, pages_for(slots));
+  if (pages_ < before) std::memset(&twins_.bytes()[pages_ * kPageBytes], 0, (before - pages_) * kPageBytes);
+}
+
 std::byte* Tables::twin_at(const std::byte* place) const {
-  const size_t offset = place - medium_.bytes().data();
+  const size_t offset = place - start_;
   const size_t groups_before = (offset - std::min(offset, sizeof(layout::Front))) / sizeof(layout::Group);
   return &twins_.bytes()[offset - groups_before * sizeof(layout::Group::bodies)];
 }
 
-std::span<std::byte> Tables::page_in_medium(size_t page) const {
-  if (page < kFrontPages) return medium_.bytes().subspan(page * kPageBytes, kPageBytes);
-  return layout::bytes_of(layout::View(medium_).groups()[page - kFrontPages].copies);
+std::byte* Tables::page_in_medium(size_t page) const {
+  const size_t groups_before = (page - std::min(page, kFrontPages)) / kPagesOfGroup;
+  return start_ + page * kPageBytes + groups_before * sizeof(layout::Group::bodies);
 }
 
 bool Tables::mend_next() {
-  const size_t end = std::min(next_page_ + kPagesAtOnce, pages());
-  return mend(std::exchange(next_page_, end % pages()), end);
+  const size_t end = std::min(next_page_ + kPagesAtOnce, pages_);
+  return mend(std::exchange(next_page_, end % pages_), end);
 }
 
 bool Tables::mend(size_t first_page, size_t end) {
   bool changed = false;
   for (size_t page = first_page; page < end; ++page) {
-    const auto place = page_in_medium(page);
-    const std::byte* const twin = twin_at(place.data());
-    if (std::memcmp(place.data(), twin, kPageBytes) == 0) continue;
+    std::byte* const place = page_in_medium(page);
+    if (std::memcmp(place, twin_at(place), kPageBytes) == 0) continue;
     changed = true;
-    if (medium_.back(place)) std::memcpy(place.data(), twin, kPageBytes);
+    std::memcpy(place, twin_at(place), kPageBytes);
   }
   return changed;
 }

@@ -11,7 +11,10 @@ namespace farfence::donor {
 class Tables {
  public:
   // Takes what is in the medium for right.
-  explicit Tables(Medium& medium);
+  explicit Tables(const Medium& medium);
+
+  // After the medium has grown, or before it shrinks.
+  void set_slots(uint32_t slots);
 
   // Each takes a place in the medium.
   template <typename Record>
@@ -24,8 +27,11 @@ class Tables {
     twin_of(word) = value;
   }
 
+  // As it was last written.
+  [[nodiscard]] const layout::CopyRecord& read(layout::CopyRecord& place) { return twin_of(place); }
+
   // Each writes again what has changed in the medium, and returns whether anything had.
-  bool mend_all() { return mend(0, pages()); }
+  bool mend_all() { return mend(0, pages_); }
   bool mend_next();
 
  private:
@@ -34,12 +40,12 @@ class Tables {
     return *reinterpret_cast<Part*>(twin_at(reinterpret_cast<std::byte*>(&place)));
   }
   [[nodiscard]] std::byte* twin_at(const std::byte* place) const;
-  [[nodiscard]] size_t pages() const { return twins_.bytes().size() / kPageBytes; }
-  [[nodiscard]] std::span<std::byte> page_in_medium(size_t page) const;
+  [[nodiscard]] std::byte* page_in_medium(size_t page) const;
   bool mend(size_t first_page, size_t end);
 
-  Medium& medium_;
+  std::byte* start_;
   Mapping twins_;  // The front, and then each group's records.
+  size_t pages_;
   size_t next_page_ = 0;
 };
 

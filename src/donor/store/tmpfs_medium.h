@@ -2,84 +2,98 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
-#include <optional>
 #include <stop_token>
 #include <vector>
 
 #include "base/fd.h"
 #include "base/mapping.h"
-#include "donor/store/medium.h"
-#include "donor/store/memory_budget.h"
+#include "donor/store/free_memory.h"
+#include "donor/store/layout.h"
 
 namespace farfence::donor {
 
-// A sparse file on tmpfs, mapped, kept from swap, and locked against other donors.
+// A file on tmpfs, mapped, kept from swap, and locked against other donors. It has no holes, and is in huge
+// pages where the kernel gives them.
 class TmpfsMedium : public Medium {
  public:
-  // Whether a store may be opened there: on tmpfs, and in place of no other file. Changes nothing.
-  static Result<> check(const std::filesystem::path& path);
-  // Also whether a store of that size would open: its format, room for its tables, and the memory lock.
-  static Result<> check_fit(const std::filesystem::path& path, size_t size);
-  // Creates the file, or grows it to `size`. A longer file is mapped whole. What is set aside stays within
-  // the budget. With none, for tests, memory is taken only as pages are written.
-  static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, size_t size,
-                                                   std::optional<MemoryBudget> budget = MemoryBudget({}));
+  struct Options {
+    size_t length = 0;      // That it is to have. It may grow to this, or to the machine's memory.
+    layout::Claim claim{};  // A store that is another donor's is refused.
+    std::vector<MemoryBound> bounds{};
+    bool unbacked = false;  // For tests: memory is taken only as pages are touched.
+  };
+
+  // Whether it would open: its place, format and claim, room for its tables, and the memory lock. Changes
+  // nothing.
+  static Result<> check(const std::filesystem::path& path, const Options& options);
+  // Creates the file, or migrates one of an earlier format.
+  static Result<std::unique_ptr<TmpfsMedium>> open(const std::filesystem::path& path, const Options& options);
 
   // Waits until the file has room for any overflow.
   ~TmpfsMedium() override;
 
-  [[nodiscard]] std::span<std::byte> bytes() const override { return mapping_.bytes(); }
-  bool set_aside(std::span<std::byte> range) override;
-  [[nodiscard]] bool has_memory(std::span<std::byte> range) const override;
-  bool back(std::span<std::byte> range) override;
-  void release(std::span<std::byte> range) override;
+  [[nodiscard]] std::span<std::byte> bytes() const override { return {start_, length_}; }
+  [[nodiscard]] size_t most_bytes() const override { return most_bytes_; }
+  size_t next_step() override;
+  bool grow_to(size_t length) override;
+  void shrink_to(size_t length) override;
   bool offer_core() override;
-  uint64_t limit() override;
-  std::vector<MemoryPool> pools() override;
 
-  // Lets this process outlive a truncation of the file, which then only loses pages. Takes over SIGBUS, so it
-  // is for one medium at a time.
-  void survive_truncation() const;
+  // For the thread that changes the length. Maps the next part of what an earlier process left in the file,
+  // which locks it in memory, and puts it in huge pages. Starts again if somebody has made holes.
+  // False if there was nothing to do.
+  bool map_next();
+  [[nodiscard]] size_t bytes_in_small_pages() const override {
+    return std::min<size_t>(small_bytes_, length_);
+  }
 
-  // The file has been deleted, or replaced, so its contents would end with this process.
-  [[nodiscard]] bool nameless() const;
+  // Lets this process outlive a truncation of the file, or a page that the hardware has poisoned. Either then
+  // only loses pages. Takes over SIGBUS, so it is for one medium at a time.
+  void survive_bus_errors() const;
+
+  // Otherwise the next start would not find its contents.
+  [[nodiscard]] bool is_at(const std::filesystem::path& path) const;
+  // Gives a file that was renamed its old name as well. False if it cannot.
+  [[nodiscard]] bool link_at(const std::filesystem::path& path) const;
   // A file to be its successor at `path`, which must name nothing, or an unused copy of the same store.
   [[nodiscard]] Result<Fd> make_successor(const std::filesystem::path& path) const;
-  // Moves all contents there, a piece at a time, so that it takes no more memory. Nobody may be using them.
-  // The medium is then that file, at a new address, even if it has been deleted in its turn.
+  // Moves what is in use there, a piece at a time, so that it takes no more memory. Nobody may be using it.
+  // The medium is then that file, even if it has been deleted in its turn.
   // A piece whose room another program takes meanwhile overflows: it is served from this process's memory.
   Result<> move_to(Fd successor);
   // True if there is overflow, and the file now has room for all of it.
   bool make_room_for_overflow();
-  // Writes what fits of the overflow to the file. Nobody may be using the contents, whose address changes.
+  // Writes what fits of the overflow to the file. Nobody may be using the contents.
   Result<> take_in_overflow();
 
-  // Maps what an earlier process left in the file, which locks it in memory and spares reads a fault.
-  void map_existing(const std::stop_token& stop);
-
  private:
-  TmpfsMedium(Fd file, Mapping mapping, std::optional<MemoryBudget> budget)
-      : file_(std::move(file)), mapping_(std::move(mapping)), budget_(std::move(budget)) {}
-
-  [[nodiscard]] off_t offset_of(std::span<std::byte> range) const { return range.data() - bytes().data(); }
-
-  [[nodiscard]] uint64_t bytes_missing(std::span<std::byte> range) const;
-  [[nodiscard]] uint64_t budget_left();
-  [[nodiscard]] uint64_t step_with(uint64_t left);
-  void write_overflow();
-
   struct Piece {
     off_t start = 0;
     off_t size = 0;
   };
 
+  TmpfsMedium(Fd file, const Options& options);
+
+  Result<> map();
+  [[nodiscard]] bool set_length(size_t length) const;
+  [[nodiscard]] bool has_holes() const;
+  [[nodiscard]] bool take(size_t first, size_t end);
+  [[nodiscard]] bool take_small_pages(size_t first, size_t end);
+  [[nodiscard]] bool collapse(size_t first, size_t end) const;
+  void collapse_each(size_t first, size_t end);
+  void write_overflow();
+
   Fd file_;
+  const Options options_;
+  std::atomic<size_t> length_;
+  const size_t most_bytes_;
+  Mapping addresses_;
+  std::byte* const start_;  // In those, aligned to a huge page.
+  size_t mapped_ = 0;
+  std::atomic<size_t> small_bytes_ = 0;
+
   Fd overflow_;  // Has each such piece where the file should.
   std::vector<Piece> overflowed_;
-  Mapping mapping_;
-  std::mutex budget_mutex_;
-  std::optional<MemoryBudget> budget_;
 };
 
 }  // namespace farfence::donor

@@ -1,63 +1,83 @@
 #include "donor/store/tmpfs_medium.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include "base/proc_files.h"
-#include "donor/store/layout.h"
-
-namespace {
-off_t longest_walk = 0;
-}  // namespace
-
-// Linux looks for a hole page by page, and keeps the file locked meanwhile.
-extern "C" off_t lseek(int fd, off_t offset, int whence) noexcept {
-  const off_t found = syscall(SYS_lseek, fd, offset, whence);
-  if (whence == SEEK_HOLE) longest_walk = std::max(longest_walk, found - offset);
-  return found;
-}
+#include "donor/store/store.h"
+#include "donor/store/store_file.h"
 
 namespace farfence::donor {
 namespace {
 
-uint64_t shared_bytes_mapped() { return 1024 * number_in("/proc/self/smaps_rollup", "Pss_Shmem:"); }
+constexpr uint32_t kSlots = 8;
+constexpr size_t kLength = layout::bytes_for(kSlots);
 
-TEST(TmpfsMedium, MapsWhatExistsInShortStepsAndFillsNoHole) {
+class MediumTest : public testing::Test {
+ protected:
+  ~MediumTest() override { std::filesystem::remove(path); }
+
+  void open(const layout::Claim& claim = {}) {
+    close();
+    medium = TmpfsMedium::open(path, {.length = kLength, .claim = claim}).value();
+    store = Store::open(*medium, {kSlots, 1, 1, claim});
+    for (int idle = 0; idle < 2;) idle = medium->map_next() || store->tend_memory() ? 0 : idle + 1;
+  }
+  void close() {
+    store.reset();
+    medium.reset();
+  }
+
+  [[nodiscard]] Fd file() const { return Fd(::open(path.c_str(), O_RDWR | O_CLOEXEC)); }
+  [[nodiscard]] size_t bytes_held() const { return stat_of(file()).st_blocks * S_BLKSIZE; }
+
   const std::filesystem::path path = fmt::format("/dev/shm/farfence-medium-test-{}", getpid());
-  constexpr size_t kWritten = 5 * kExtentBytes + kPageBytes;
-  const auto open = [&] { return TmpfsMedium::open(path, layout::bytes_for(1), {}).value(); };
-  auto medium = open();
-  for (const size_t start : {kPageBytes, kWritten + 2 * kPageBytes})
-    std::ranges::fill(medium->bytes().subspan(start, kWritten), std::byte{1});
-  medium.reset();
-  medium = open();
-  const uint64_t mapped_before = shared_bytes_mapped();
-  medium->map_existing({});
+  std::unique_ptr<TmpfsMedium> medium;
+  std::unique_ptr<Store> store;
+};
 
-  struct stat status{};
-  ASSERT_EQ(stat(path.c_str(), &status), 0);
-  std::filesystem::remove(path);
-  EXPECT_LE(longest_walk, kExtentBytes);
-  EXPECT_EQ(status.st_blocks * S_BLKSIZE, 2 * kWritten);
-  EXPECT_GE(shared_bytes_mapped() - mapped_before, 2 * kWritten);
+TEST_F(MediumTest, ItIsMappedInHugePagesOrSaysHowMuchIsNot) {
+  for (int start = 0; start < 2; ++start) {
+    open();
+    const uint64_t huge = 1024 * number_in("/proc/self/smaps_rollup", "ShmemPmdMapped:");
+    EXPECT_EQ(huge + medium->bytes_in_small_pages(), kLength / (2 << 20) * (2 << 20));
+    EXPECT_GE(bytes_held(), kLength);
+  }
 }
 
-TEST(TmpfsMedium, TheCheckRefusesAStoreOfALaterFormat) {
-  const std::filesystem::path path = fmt::format("/dev/shm/farfence-medium-test-{}", getpid());
-  const auto medium = TmpfsMedium::open(path, layout::bytes_for(1), {}).value();
-  const auto check_with = [&](uint64_t version) {
-    layout::Header& header = layout::View(*medium).front().header;
-    header = {.magic = layout::kMagic, .format_version = version};
-    header.check = layout::check_of(header);
-    return TmpfsMedium::check_fit(path, layout::bytes_for(1));
-  };
-  const Result<> current = check_with(layout::kFormatVersion);
-  const Result<> later = check_with(layout::kFormatVersion + 1);
-  std::filesystem::remove(path);
-  EXPECT_TRUE(current);
-  ASSERT_FALSE(later);
-  EXPECT_NE(later.error().find("format version"), std::string::npos);
+TEST_F(MediumTest, HolesAreFilledAgain) {
+  open();
+  punch(file(), layout::offset_of_body(1), 3 * kExtentBytes);
+  medium->map_next();
+  while (medium->map_next()) continue;
+  EXPECT_GE(bytes_held(), kLength);
+  close();
+  punch(file(), layout::offset_of_body(1), 3 * kExtentBytes);
+  medium = TmpfsMedium::open(path, {.length = kLength}).value();
+  EXPECT_GE(bytes_held(), medium->bytes().size());
+}
+
+TEST_F(MediumTest, AStoreOfALaterFormatIsRefused) {
+  open();
+  EXPECT_TRUE(TmpfsMedium::check(path, {.length = kLength}));
+  layout::Header& header = layout::View(*medium).front().header;
+  ++header.format_version;
+  header.check = layout::check_of(header);
+  close();
+  EXPECT_NE(TmpfsMedium::check(path, {.length = kLength}).error().find("format version"), std::string::npos);
+  EXPECT_NE(TmpfsMedium::open(path, {}).error().find("format version"), std::string::npos);
+}
+
+TEST_F(MediumTest, AStoreTakesANewKeyOrANewAddressButNotBothAtOnce) {
+  const auto claim = [](uint8_t key, uint32_t port) { return claim_of({key}, {1, port}, "rack9"); };
+  open(claim(1, 1));
+  close();
+  EXPECT_NE(TmpfsMedium::open(path, {.claim = claim(2, 2)}).error().find("store of rack9"),
+            std::string::npos);
+  open(claim(2, 1));
+  open(claim(2, 2));
+  EXPECT_TRUE(is_store_of(file(), {1, 2}));
+  EXPECT_FALSE(is_store_of(file(), {1, 1}));
 }
 
 }  // namespace

@@ -119,7 +119,6 @@ void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) 
   total.sourceless_extents += report.sourceless_extents;
   total.pages_in_doubt |= report.pages_in_doubt;
   total.reads_blocked |= report.reads_blocked;
-  if (report.donor_out_of_memory) total.donor_out_of_memory = report.donor_out_of_memory;
   total.lost_pages += report.lost_pages;
   if (report.single_copy_extents != 0) total.shortage = std::max(total.shortage, report.shortage);
   for (const auto& [donor, count] : report.sole_copies) total.sole_copies[donor] += count;
@@ -143,11 +142,6 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
         admin::kUnknownDonors);
   }
   if (report.reads_blocked) return "no donor that holds them can be reached, so reads of some pages wait";
-  if (report.donor_out_of_memory) {
-    return fmt::format(
-        "donor {} has a full tmpfs, or has reached its memory limit, so writes to some pages wait",
-        donors[*report.donor_out_of_memory].name);
-  }
   if (report.shortage == Refusal::none) return nullptr;
   return report.shortage == Refusal::capacity
              ? "no donor in another failure domain has room for a second copy, so writes to some pages wait"

@@ -20,19 +20,16 @@ enum class Health : uint8_t {
 enum class Ailment : uint8_t {
   none,
   slow,
-  lossy,  // It passes trials, but writes or grants do not reach it.
-  out_of_memory,
+  lossy,       // It passes trials, but writes or grants do not reach it.
   restarting,  // More often than its copies can be audited.
   mute,        // It answers nothing on its bulk port, so it counts as silent, and then as down.
 };
 
 constexpr std::string_view describe(Ailment ailment) {
   constexpr std::array kWords{
-      "sound",
-      "far slower than its peers: check its link and its processor",
+      "sound", "far slower than its peers: check its link and its processor",
       "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
       "member",
-      "out of memory: something else has filled its tmpfs, or its memory limit has fallen",
       "restarting again and again: read its log",
       "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
   return kWords[static_cast<size_t>(ailment)];
@@ -49,8 +46,8 @@ struct DonorView {
   bool draining = false;
   bool forged = false;  // In this generation it has served a page that fits its checksum, and does not open.
   uint32_t capacity_extents = 0;
-  uint32_t crowded_out_extents = 0;  // Further ones, whose memory other programs have.
-  uint32_t committed_extents = 0;    // As last heard, plus this host's own changes since.
+  uint32_t coming_extents = 0;     // Further ones, for which it is still taking memory.
+  uint32_t committed_extents = 0;  // As last heard, plus this host's own changes since.
 
   [[nodiscard]] bool up() const { return health == Health::up; }
   [[nodiscard]] bool ailing() const { return ailment != Ailment::none; }

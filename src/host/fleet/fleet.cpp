@@ -83,11 +83,6 @@ void Fleet::suspect(DonorIndex donor) {
   if (!signals_[donor].suspected.exchange(true)) options_.wake();
 }
 
-void Fleet::note_out_of_memory(DonorIndex donor, Instant now) {
-  const std::lock_guard lock(mutex_);
-  trials_.on_out_of_memory(donor, now);
-}
-
 void Fleet::note_forgery(DonorIndex donor) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(view_[donor].forged, true)) return;

@@ -80,8 +80,6 @@ class Fleet final : private Trials::Surroundings {
   }
   // It has answered a bulk read or write, so it is not mute.
   void note_work(DonorIndex donor) { trials_.note_work(donor); }
-  // It has refused a write to a copy that it had granted.
-  void note_out_of_memory(DonorIndex donor, Instant now);
   // It has served a forged page, so all this host's copies there are to be read back.
   void note_forgery(DonorIndex donor);
   [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }

@@ -75,7 +75,7 @@ Instant Fleet::watch(DonorIndex index, Instant now) {
     // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
     if (past_grace && donor.pulse.silent(now) && record_.donors[index].identity != 0) {
       view.capacity_extents = record_.donors[index].capacity_extents;
-      view.crowded_out_extents = 0;
+      view.coming_extents = 0;
     }
     update(index, view);
   }
@@ -149,7 +149,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
                  .draining = info->draining != 0,
                  .forged = view_[asked].forged && view_[asked].generation == header.stamp,
                  .capacity_extents = info->capacity_extents,
-                 .crowded_out_extents = info->crowded_out_extents,
+                 .coming_extents = info->coming_extents,
                  .committed_extents = view_[asked].committed_extents});
   view_[asked].committed_extents = info->committed_extents;
   signals_[asked].round_trip = donors_[asked].pulse.round_trip();

@@ -104,9 +104,9 @@ uint32_t largest_useful_size(const FleetView& fleet) {
   return best;
 }
 
-// A donor that has lost its memory to other programs would hold all the others down. It must do no more harm
-// than a dead one, so it counts as that if the fleet then admits more.
-FleetView without_crowded_donors(const FleetView& fleet) {
+// A donor that has only begun to take its memory would hold all the others down. It must do no more harm than
+// when it was dead, so it counts as that if the fleet then admits more.
+FleetView without_growing_donors(const FleetView& fleet) {
   constexpr size_t kDonorsTried = 4;
   const auto admitted = [](const FleetView& view) {
     return extents_admitted(cut_down_to(view, largest_useful_size(view)));
@@ -114,9 +114,9 @@ FleetView without_crowded_donors(const FleetView& fleet) {
   FleetView best = fleet;
   FleetView fewer = fleet;
   for (size_t tried = 0; tried < kDonorsTried; ++tried) {
-    const auto worst = std::ranges::max_element(fewer, {}, &DonorView::crowded_out_extents);
-    if (worst == fewer.end() || worst->crowded_out_extents == 0) break;
-    worst->capacity_extents += std::exchange(worst->crowded_out_extents, 0);
+    const auto worst = std::ranges::max_element(fewer, {}, &DonorView::coming_extents);
+    if (worst == fewer.end() || worst->coming_extents == 0) break;
+    worst->capacity_extents += std::exchange(worst->coming_extents, 0);
     worst->health = std::max(worst->health, Health::down);
     if (admitted(fewer) > admitted(best)) best = fewer;
   }
@@ -168,7 +168,7 @@ bool has_room(const DonorView& donor, Ceiling ceiling) {
 
 Ceiling ceiling_for(const FleetView& fleet, Claim claim) {
   if (claim == Claim::repair) return wire::kFullCeiling;
-  const FleetView useful = without_crowded_donors(fleet);
+  const FleetView useful = without_growing_donors(fleet);
   const uint32_t largest_size = largest_useful_size(useful);
   const FleetView counted = cut_down_to(useful, largest_size);
   const double part = level_within(counted, safe_fill(counted)) * (claim == Claim::batch ? kBatchShare : 1);
@@ -176,7 +176,7 @@ Ceiling ceiling_for(const FleetView& fleet, Claim claim) {
 }
 
 uint64_t extents_within_ceiling(const FleetView& fleet) {
-  const FleetView useful = without_crowded_donors(fleet);
+  const FleetView useful = without_growing_donors(fleet);
   const FleetView counted = cut_down_to(useful, largest_useful_size(useful));
   std::map<uint32_t, Domain> domains;
   double total = 0;
@@ -200,7 +200,7 @@ FleetView at_its_best(FleetView fleet) {
   for (DonorView& donor : fleet) {
     if (donor.health != Health::gone) donor.health = Health::up;
     donor.draining = false;
-    donor.capacity_extents += std::exchange(donor.crowded_out_extents, 0);
+    donor.capacity_extents += std::exchange(donor.coming_extents, 0);
   }
   return fleet;
 }
@@ -208,7 +208,7 @@ FleetView at_its_best(FleetView fleet) {
 bool has_room_for_partners(const FleetView& fleet) {
   std::map<uint32_t, Domain> domains;
   double total = 0;
-  for (const DonorView& donor : without_crowded_donors(fleet)) {
+  for (const DonorView& donor : without_growing_donors(fleet)) {
     if (donor.health == Health::gone || donor.capacity_extents == 0) continue;
     domains[donor.domain].add(donor);
     total += donor.capacity_extents;

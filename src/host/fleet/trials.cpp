@@ -54,12 +54,6 @@ void Trials::note_unanswered(DonorIndex donor, Sendings& sendings) {
   if (sendings.count >= kSendingsForLapse && sendings.overtaken_at < sendings.last) signals.belied = true;
 }
 
-void Trials::on_out_of_memory(DonorIndex donor, Instant now) {
-  if (view_[donor].ailment == Ailment::out_of_memory || !view_[donor].up()) return;
-  convict(donor, Ailment::out_of_memory, now);
-  fleet_.wake();
-}
-
 Instant Trials::tick(DonorIndex index, Instant now) {
   Donor& donor = donors_[index];
   const DonorView& view = view_[index];
@@ -170,8 +164,6 @@ std::optional<DonorIndex> Trials::choose_witness(DonorIndex accused) {
 void Trials::on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now) {
   note_work(from);
   if (view_[from].ailment == Ailment::mute) donors_[from].hurry_trial();  // However late it is.
-  if (header.status == wire::Status::no_room && donors_[from].trial)
-    return convict(from, Ailment::out_of_memory, now);
   for (Donor& donor : donors_) {
     if (!donor.trial) continue;
     for (Laps* laps : {&donor.trial->own, &donor.trial->of_witness}) {
@@ -264,9 +256,7 @@ void Trials::acquit(DonorIndex index, Instant now) {
 
 void Trials::convict(DonorIndex index, Ailment ailment, Instant now) {
   Donor& donor = donors_[index];
-  // Memory comes back as soon as copies leave, so that verdict must last long enough for status to show it.
-  const int doublings = ailment == Ailment::out_of_memory ? kMostDoublings : donor.convictions++;
-  donor.rest(now, kRestWhenAiling * (1 << std::min(doublings, kMostDoublings)));
+  donor.rest(now, kRestWhenAiling * (1 << std::min(donor.convictions++, kMostDoublings)));
   announce(index, ailment, now);
 }
 

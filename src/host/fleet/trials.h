@@ -47,7 +47,6 @@ class Trials {
   // Returns when to call again for that donor.
   Instant tick(DonorIndex index, Instant now);
   void on_answer(DonorIndex from, const wire::Header& header, size_t pages, Instant now);
-  void on_out_of_memory(DonorIndex donor, Instant now);
   // By its last heartbeat.
   void set_busy(DonorIndex donor, bool busy) { donors_[donor].busy = busy; }
 

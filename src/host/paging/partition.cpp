@@ -205,7 +205,7 @@ void Partition::take_answer(const Lane& lane, Instant now) {
   if (header.kind == wire::Kind::read) {
     read_back_.on_reply(lane, now);
   } else if (header.kind == wire::Kind::write) {
-    outbox_.on_reply(header, reader, now);
+    outbox_.on_reply(header, reader);
   } else if (header.kind == wire::Kind::grant) {
     context_.replicas.grants.on_reply(header, reader);
     if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(header, reader);
@@ -287,8 +287,7 @@ PartitionReport Partition::report() {
                                                    Wait{calls_.fork_waits_since(), "a fork"}}),
                          .shortage = repair_.shortage(),
                          .reads_blocked = loader_.blocked(),
-                         .pages_in_doubt = repair_.in_doubt(),
-                         .donor_out_of_memory = outbox_.donor_out_of_memory()};
+                         .pages_in_doubt = repair_.in_doubt()};
   report.committed_extents = map.totals().committed;
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;

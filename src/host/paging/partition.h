@@ -30,8 +30,7 @@ struct PartitionReport {
   Wait longest_wait;
   channel::Refusal shortage = channel::Refusal::none;  // Why repair or writes cannot go on.
   bool reads_blocked = false;
-  bool pages_in_doubt = false;  // They are on no donor within reach, and are not proved lost.
-  std::optional<DonorIndex> donor_out_of_memory;
+  bool pages_in_doubt = false;                 // They are on no donor within reach, and are not proved lost.
   std::map<DonorIndex, uint64_t> sole_copies;  // Extents short of copies that depend on this donor.
 };
 

@@ -91,7 +91,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
     if (answer.status == wire::Status::drain_unheard) fleet_.ask_for_news(found->second.donor);
-    if (answer.status == wire::Status::working || answer.status == wire::Status::drain_unheard) {
+    if (answer.status == wire::Status::drain_unheard) {
       found->second.sendings = {};
       found->second.put_off = true;
       continue;

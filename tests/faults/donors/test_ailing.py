@@ -1,14 +1,12 @@
 """Donors that answer heartbeats and do little else, and paths that carry only some packets."""
 
 import contextlib
-import sys
 import time
 
 import pytest
 
 from local_cluster import MiB, execute, wait_until
 from record import CLIENTS
-from stores.test_full_tmpfs import filled, move_to, tmpfs  # noqa: F401
 
 LONGEST_STALL = 1
 NAMED_WITHIN = 10
@@ -83,32 +81,6 @@ def test_a_donor_on_a_slow_link(rig, way):
     set_mtu(9000)
     rig.load(roles="rwsa")
     do_without_donor0(rig, slowed(f"ip {way} {rig.ip('donor0')}"), "slower")
-
-
-def test_a_donor_whose_tmpfs_is_filled(rig, tmpfs):  # noqa: F811
-    """Its copies are of memory that has yet to be written, and for which none is set aside, as after an upgrade."""
-    rig.configure("donor0", unbacked=True)
-    move_to(rig, "donor0", tmpfs, 540, "store")
-    program = ("import mmap, time\n"
-               "memory = mmap.mmap(-1, 256 << 20, flags=mmap.MAP_PRIVATE)\n"
-               "print(flush=True)\n"
-               "input()\n"
-               "def write(page):\n"
-               "    began = time.monotonic()\n"
-               "    memory[page] = 1\n"
-               "    return time.monotonic() - began\n"
-               "print(max(map(write, range(0, len(memory), 1 << 15))), flush=True)\n"
-               "assert set(memory[::1 << 15]) == {1}\n")
-    rig.load()
-    writer = rig.start([sys.executable, "-c", program], limit="4M")
-    writer.stdout.readline()
-    with filled(tmpfs):
-        print(file=writer.stdin, flush=True)
-        await_named(rig, "DONOR_AILING", "donor0", "tmpfs")
-        assert float(writer.stdout.readline()) < LONGEST_STALL
-        assert writer.wait() == 0
-    rig.wait_for(lambda status: status["health"] == "ok", NAMED_WITHIN)
-    verify_stalls(rig)
 
 
 @pytest.mark.parametrize("nodes", [["donor0"], None], ids=["one", "all"])

@@ -45,7 +45,7 @@ def test_a_backups_records_are_older_than_its_pages(make_rig, good_copy):
     assert next_line(program) == "ready"
     assert ask(program, "check") == "0 are wrong"
     with open(rig.store("donor0"), "r+b") as file:
-        records = os.pread(file.fileno(), store.PAGE, store.COPY_RECORDS)
+        records = os.pread(file.fileno(), store.RECORDS_BYTES, store.COPY_RECORDS)
         assert ask(program, "fork") == "written"
         rig.kill("donor0")
         os.pwrite(file.fileno(), records, store.COPY_RECORDS)

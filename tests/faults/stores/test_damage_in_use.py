@@ -9,6 +9,7 @@ import pytest
 
 import store
 from local_cluster import FARFENCE, execute, flags, wait_until
+from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
 
 
 @pytest.fixture
@@ -77,7 +78,7 @@ def test_pages_in_another_copys_place_do_not_count(pair):
     pair.clean_recorder()
     pair.kill("donor0")
     with open(pair.store("donor0"), "r+b") as file:
-        places = [store.place_of_body(check) for _, check in store.records(file)]
+        places = [store.place_of_body(body) for _, body in store.records(file)]
         places.sort(key=lambda place: int.from_bytes(os.pread(file.fileno(), 8, place), "little"))
         os.pwrite(file.fileno(), os.pread(file.fileno(), store.BODY_BYTES, places[-1]), places[0])
     pair.start_node("donor0")
@@ -109,6 +110,29 @@ def test_every_store_is_deleted_again_while_it_is_written_back(pair):
         path.unlink()
         wait_until(lambda: pair.logs()[donor].count("listens on") >= 2 and path.exists())
     pair.verify()
+
+
+@pytest.mark.parametrize("how", ["renamed", "mounted afresh", "mounted over"])
+def test_every_store_leaves_its_path_in_use(mount_tmpfs, pair, how):  # noqa: F811
+    mounts = [mount_tmpfs(140) for _ in pair.donors]
+    move_stores(pair, mounts)
+    pair.clean_recorder()
+    for donor, tmpfs in zip(pair.donors, mounts):
+        if how == "renamed":
+            (tmpfs / donor).rename(tmpfs / "elsewhere")
+            continue
+        if how == "mounted afresh":
+            execute(["umount", "--lazy", tmpfs])
+        execute(["mount", "-t", "tmpfs", "-o", "size=140M", "none", tmpfs])
+    wait_until(lambda: all((tmpfs / donor).exists() for donor, tmpfs in zip(pair.donors, mounts)),
+               what="the stores to be back at their paths")
+    pair.kill(*pair.donors, signal_number=signal.SIGTERM)
+    for donor in pair.donors:
+        pair.start_node(donor)
+    pair.verify()
+    assert [donor["state"] for donor in pair.status_of_all_donors()["donors"]] == ["up"] * 2
+    for tmpfs in mounts if how == "mounted over" else []:
+        execute(["umount", "--lazy", tmpfs])
 
 
 def test_a_donor_whose_store_cannot_be_written_back_is_drained(rig):

@@ -1,6 +1,7 @@
 """Another program fills the tmpfs that holds a donor's store, or a host's state."""
 
 import contextlib
+import mmap
 import os
 import signal
 import sys
@@ -42,7 +43,7 @@ def tmpfs(tmp_path):
 def move_to(rig, node, tmpfs, mib, option):
     execute(["mount", "-t", "tmpfs", "-o", f"size={mib}M", "none", tmpfs])
     rig.kill(node)
-    rig.configure(node, **{option: tmpfs / option})
+    rig.configure(node, **{option: tmpfs / option}, unbacked=False)
     rig.start_node(node)
     rig.await_health()
 
@@ -107,7 +108,7 @@ def test_a_state_dir_that_was_moved_needs_no_more_room_for_granted_memory(make_r
     assert writer.returncode == 0
 
 
-def test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs(make_rig, tmpfs):
+def test_a_sparse_copy_of_a_store_is_refused_on_a_full_tmpfs_and_is_whole_once_there_is_room(make_rig, tmpfs):
     rig = make_rig(donors=2, donor_mib=256)
     move_to(rig, "donor0", tmpfs, 400, "store")
     strider = rig.start([sys.executable, "-c", "import mmap; m = mmap.mmap(-1, 160 << 20, flags=mmap.MAP_PRIVATE); "
@@ -119,13 +120,14 @@ def test_a_sparse_copy_of_a_store_is_served_from_a_full_tmpfs(make_rig, tmpfs):
     rig.kill("donor0", signal_number=signal.SIGTERM)
     execute(["cp", "--sparse=always", tmpfs / "store", tmpfs / "copy"])
     (tmpfs / "copy").replace(tmpfs / "store")
-    (tmpfs / "spare").write_bytes(bytes(540 << 10))  # For its tables.
+    (tmpfs / "spare").write_bytes(bytes(1100 << 10))  # For its tables.
     with filled(tmpfs):
         (tmpfs / "spare").unlink()
-        rig.revive("donor0")
-        rig.restart("host0")  # So that no copy counts until it has been audited.
-        rig.await_health()
-        rig.kill("donor0", signal_number=signal.SIGTERM)
+        refusal = execute(rig.command_of("donor0"), check=False)
+        assert refusal.returncode != 0 and "no room" in refusal.stderr
+    rig.restart("donor1", empty=True)
+    rig.start_node("donor0")
+    rig.verify()
 
 
 def test_a_donor_ends_if_its_store_is_cut_short_and_another_file_takes_the_room(make_rig, tmpfs):
@@ -153,39 +155,32 @@ def test_a_store_that_was_cut_while_stopped_is_served_from_a_full_tmpfs(make_rig
     with filled(tmpfs):
         (tmpfs / "spare").unlink()
         rig.revive("donor0")
-        wait_until(lambda: rig.node("donor0").get("counters", {}).get("pages_damaged"), PATIENCE)
+        assert rig.node("donor0")["capacity_bytes"] < 64 * MiB
     rig.await_health()
     rig.verify()
 
 
-def test_a_size_whose_tables_do_not_fit_leaves_the_store_as_it_was(make_rig, tmpfs):
-    rig = make_rig(donors=2, donor_mib=64)
-    move_to(rig, "donor0", tmpfs, 70, "store")
-    rig.clean_recorder(size=8 * MiB)
-    rig.kill("donor0")
-    with filled(tmpfs):
-        for options in {"check_config": True}, {}:
-            refusal = execute(rig.command_of("donor0", size="2G", **options), check=False)
-            assert refusal.returncode != 0 and "no room" in refusal.stderr
-        rig.start_node("donor0")
-        rig.await_health()
-    rig.verify()
-
-
-def test_so_it_does_a_sparse_copy_whose_own_tables_only_just_fit(make_rig, tmpfs):
+def test_a_donor_whose_size_does_not_fit_lends_what_it_has_until_there_is_room(make_rig, tmpfs):
     rig = make_rig(donors=2, donor_mib=64)
     move_to(rig, "donor0", tmpfs, 140, "store")
     rig.clean_recorder(size=8 * MiB)
     rig.kill("donor0")
-    execute(["cp", "--sparse=always", tmpfs / "store", tmpfs / "copy"])
-    (tmpfs / "copy").rename(tmpfs / "store")
-    length = (tmpfs / "store").stat().st_size
-    (tmpfs / "room").write_bytes(bytes(540 << 10))
     with filled(tmpfs):
-        (tmpfs / "room").unlink()
-        refusal = execute(rig.command_of("donor0", size="4G"), check=False)
-        assert refusal.returncode != 0 and "no room" in refusal.stderr
-        assert (tmpfs / "store").stat().st_size == length
+        rig.configure("donor0", size="128M")
         rig.start_node("donor0")
-    rig.await_health()
+        rig.await_health()
+        assert rig.node("donor0")["capacity_bytes"] == 64 * MiB
+    wait_until(lambda: rig.node("donor0")["capacity_bytes"] == 128 * MiB)
+    rig.restart("donor1", empty=True)
     rig.verify()
+
+
+def test_a_reader_that_maps_a_store_takes_none_of_its_room(make_rig, tmpfs):
+    rig = make_rig(donors=2, donor_mib=128)
+    move_to(rig, "donor0", tmpfs, 131, "store")
+    rig.clean_recorder(size=8 * MiB)
+    held = (tmpfs / "store").stat().st_blocks
+    with open(tmpfs / "store", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
+        assert mapped.find(b"a signature that no page has") == -1
+    assert (tmpfs / "store").stat().st_blocks == held
+    assert rig.node("donor0")["capacity_bytes"] == 128 * MiB

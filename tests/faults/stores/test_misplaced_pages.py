@@ -6,8 +6,6 @@ import sys
 from operator import gt
 from pathlib import Path
 
-import pytest
-
 import store
 from local_cluster import wait_until
 from record import PATIENCE
@@ -29,7 +27,6 @@ for line in sys.stdin:
     print(sum(memory[page] != value for page, value in zip(pages, expected)), "are wrong", flush=True)
 """
 RIGHT = "0 are wrong"
-NO_BODY = 0xffffffff
 
 
 def writer(rig, host, *lines):
@@ -42,7 +39,7 @@ def writer(rig, host, *lines):
 
 def places_in_use(rig):
     with open(rig.store("donor0"), "rb") as file:
-        return {store.place_of_body(check) for _, check in store.records(file) if check & NO_BODY != NO_BODY}
+        return {store.place_of_body(body) for _, body in store.records(file) if body != store.NO_BODY}
 
 
 def add_later_host(rig):
@@ -52,12 +49,10 @@ def add_later_host(rig):
     return 1
 
 
-def bodies_of_an_ended_program(rig, host, salted=True):
-    """As a backup of donor0 has them. Without salt they stand for those whose tenancy matches by ill luck."""
+def bodies_of_an_ended_program(rig, host):
+    """As a backup of donor0 has them."""
     program = writer(rig, host, *["1 1"] * 6)
     backup = rig.copy_store("donor0")
-    if not salted:
-        store.unsalt_pages(backup)
     with open(backup, "rb") as file:
         bodies = {place: os.pread(file.fileno(), store.BODY_BYTES, place) for place in places_in_use(rig)}
     program.kill()
@@ -91,11 +86,12 @@ def check_donor0_alone(rig, program):
 
 def test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places(make_rig):
     rig = make_rig(donors=2, donor_mib=56)
-    bodies = bodies_of_an_ended_program(rig, add_later_host(rig), salted=False)
+    bodies = bodies_of_an_ended_program(rig, add_later_host(rig))
     program = writer(rig, 0, "2 16")
     rig.kill("donor0", signal_number=signal.SIGTERM)
     revive_donor0(rig)
     restore(rig, bodies)
+    store.resalt_pages(rig.store("donor0"))
     assert ask(program, "3 1") == RIGHT
     check_donor0_alone(rig, program)
 
@@ -103,12 +99,13 @@ def test_a_restarted_donor_stores_writes_where_a_backup_has_filled_empty_places(
 def test_a_donor_that_starts_on_pages_from_before_a_reboot_does_not_count_them(make_rig):
     """It was killed just after a backup overwrote its store."""
     rig = make_rig(donors=2, donor_mib=56)
-    bodies = bodies_of_an_ended_program(rig, 0, salted=False)
+    bodies = bodies_of_an_ended_program(rig, 0)
     rig.restart("host0", empty=True)
     rig.await_health()
     program = writer(rig, 0, "2 1")
     rig.kill("donor0")
     restore(rig, bodies)
+    store.resalt_pages(rig.store("donor0"))
     revive_donor0(rig)
     check_donor0_alone(rig, program)
 
@@ -129,7 +126,7 @@ def fork_after_a_backup_of_the_records(rig):
     assert next_line(program) == "ready"
     assert ask(program, "check") == RIGHT
     with open(rig.store("donor0"), "rb") as file:
-        records = {store.COPY_RECORDS: os.pread(file.fileno(), store.PAGE, store.COPY_RECORDS)}
+        records = {store.COPY_RECORDS: os.pread(file.fileno(), store.RECORDS_BYTES, store.COPY_RECORDS)}
     places = places_in_use(rig)
     assert ask(program, "fork") == "written"
     return program, records, places
@@ -159,7 +156,7 @@ def test_a_donor_starts_on_records_whose_bodies_another_program_has_since_used(m
 
 
 def restore_records_while_the_host_is_away(rig):
-    """Leaves donor0 stopped. Returns the program, the versions that donor0 had, and the tickets that now differ."""
+    """Leaves donor0 stopped. Returns the program, and the versions that donor0 had."""
     program, records, _ = fork_after_a_backup_of_the_records(rig)
     rig.kill("host0", "donor0")
     written = store.extents(rig.store("donor0"))
@@ -168,12 +165,12 @@ def restore_records_while_the_host_is_away(rig):
     spoilt = [ticket for ticket in right.keys() & restored.keys()
               if sum(map(gt, restored[ticket], right[ticket])) > 512]
     assert spoilt
-    return program, written, spoilt
+    return program, written
 
 
 def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_rig):
     rig = make_rig(donors=2, donor_mib=192)
-    program, written, _ = restore_records_while_the_host_is_away(rig)
+    program, written = restore_records_while_the_host_is_away(rig)
     rig.revive("donor0")
     rig.kill("donor0", signal_number=signal.SIGTERM)  # A second start must know as much as the first.
     rig.revive("donor0")
@@ -190,20 +187,3 @@ def test_donors_rescue_the_right_pages_beside_a_backup_of_a_store_in_use(make_ri
     rig.restart("donor1", empty=True)
     rig.start_node("host0")
     assert ask(program, "check") == RIGHT
-
-
-@pytest.mark.known_bug("matching-tenancy-is-rescued", shows="foreign pages were rescued")
-def test_so_they_do_if_a_tenancy_matches_by_ill_luck(make_rig):
-    """Pages without salt stand for that."""
-    rig = make_rig(donors=2, donor_mib=192)
-    _, _, spoilt = restore_records_while_the_host_is_away(rig)
-    right = store.extents(rig.store("donor1"))
-    store.unsalt_pages(rig.store("donor0"))
-    rig.revive("donor0")
-
-    def agreed_versions():
-        one, other = (store.extents(rig.store(donor)).get(spoilt[0]) for donor in rig.donors)
-        return one == other and one
-
-    are_right = wait_until(agreed_versions, PATIENCE) == right[spoilt[0]]  # pytest would take minutes to diff them.
-    assert are_right, "foreign pages were rescued"

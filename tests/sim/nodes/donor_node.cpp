@@ -18,8 +18,7 @@ donor::MemoryMedium& medium_of(NodeId node) {
 DonorNode::Running::Running(DonorNode& node)
     : store(donor::Store::open(node.medium_, {.capacity_extents = node.plan_.capacity_extents,
                                               .identity = node.stage_.dice.next(),
-                                              .first_generation = node.stage_.dice.next()})
-                .value()),
+                                              .first_generation = node.stage_.dice.next()})),
       donor({.name = Name::from(node.name_),
              .failure_domain = Name::from(std::to_string(node.plan_.domain)),
              .address = node.address(),
@@ -48,7 +47,6 @@ DonorNode::DonorNode(Stage& stage, const Plan& plan,
 
 void DonorNode::start() {
   if (running_) return;
-  medium_.room = UINT64_MAX;
   running_ = std::make_unique<Running>(*this);
 }
 
@@ -71,11 +69,6 @@ void DonorNode::forget_earlier_boots() {
   for (const donor::OwnerSummary& owner : running_->store->owners()) {
     if (is_earlier_boot(owner.id)) running_->donor.forget_host(owner.id, stage_.now());
   }
-}
-
-void DonorNode::hinder(Hindrance hindrance) {
-  hindrance_ = hindrance;
-  medium_.room = hindrance == Hindrance::memory_taken ? 0 : UINT64_MAX;
 }
 
 void DonorNode::arrive(const net::Request& request, Traffic traffic) {
@@ -118,13 +111,13 @@ void DonorNode::reply(const net::ReturnPath& path, Bytes head, Bytes payload) {
 }
 
 void DonorNode::wipe() {
-  medium_.release(medium_.bytes());
+  medium_.wipe();
   snapshot_.clear();
 }
 
 void DonorNode::corrupt_anything() {
   const double share = stage_.dice.chance(0.5) ? 0.02 : 0.3;
-  for (std::byte* page : medium_.backed()) {
+  for (std::byte* page : medium_.used_pages()) {
     if (!stage_.dice.chance(share)) continue;
     std::memset(page + stage_.dice.below(kPageBytes / 2), stage_.dice.chance(0.5) ? 0 : 0xa5,
                 stage_.dice.below(kPageBytes / 2));
@@ -139,7 +132,7 @@ void DonorNode::corrupt_pages() {
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (view_.copy(slot).check == 0 || body_of(view_.copy(slot)) == nullptr || stage_.dice.chance(0.5))
       continue;
-    layout::Body& body = view_.body(view_.copy(slot).body());
+    layout::Body& body = view_.body(view_.copy(slot).tenancy().body);
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
       if (body.labels[offset].version == 0 || !stage_.dice.chance(0.1)) continue;
       if (stage_.dice.chance(0.7)) {
@@ -155,7 +148,7 @@ void DonorNode::corrupt_pages() {
 void DonorNode::forge_pages() {
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (view_.copy(slot).check == 0 || body_of(view_.copy(slot)) == nullptr) continue;
-    layout::Body& body = view_.body(view_.copy(slot).body());
+    layout::Body& body = view_.body(view_.copy(slot).tenancy().body);
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
       layout::PageLabel& label = body.labels[offset];
       if (label.version == 0 || !stage_.dice.chance(0.3)) continue;
@@ -168,19 +161,18 @@ void DonorNode::forge_pages() {
 }
 
 void DonorNode::take_snapshot() {
-  snapshot_.resize(medium_.backed().size());
+  const std::vector<std::byte*> pages = medium_.used_pages();
+  snapshot_.resize(pages.size());
   auto saved = snapshot_.begin();
-  for (std::byte* page : medium_.backed()) {
+  for (std::byte* page : pages) {
     saved->first = page;
     std::memcpy(saved++->second.data(), page, kPageBytes);
   }
 }
 
 void DonorNode::roll_back() {
-  medium_.release(medium_.bytes());
+  medium_.wipe();
   for (const auto& [page, contents] : std::exchange(snapshot_, {})) {
-    medium_.room = UINT64_MAX;
-    FARFENCE_CHECK(medium_.back({page, kPageBytes}));
     std::memcpy(page, contents.data(), kPageBytes);
   }
 }
@@ -188,9 +180,8 @@ void DonorNode::roll_back() {
 template <typename Test>
 DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
   Records found;
-  for (const layout::CopyRecord& record : view_.groups().front().copies) {
-    if (test(record) && record.owner == stage_.network.caller_of(host) &&
-        record.check == layout::check_of(record, record.body(), record.tenancy())) {
+  for (const layout::CopyRecord& record : std::span(&view_.copy(0), kLargestCapacity)) {
+    if (test(record) && record.owner == stage_.network.caller_of(host) && layout::is_intact(record)) {
       found.push_back(&record);
     }
   }
@@ -206,12 +197,7 @@ DonorNode::Records DonorNode::find_ticket(NodeId host, uint64_t ticket) const {
 }
 
 const layout::Body* DonorNode::body_of(const layout::CopyRecord& copy) const {
-  return copy.body() < view_.slots() ? &view_.body(copy.body()) : nullptr;
-}
-
-uint64_t DonorNode::salt_of(const layout::CopyRecord& copy) const {
-  return layout::salt_of_body(layout::intact_header(view_.front())->identity, copy.body(), copy.owner) +
-         layout::salt_of_tenancy(copy.tenancy());
+  return copy.tenancy().body < view_.slots() ? &view_.body(copy.tenancy().body) : nullptr;
 }
 
 }  // namespace farfence::sim

@@ -43,8 +43,8 @@ class DonorNode final : private donor::Responder {
 
   // Faults that leave its heartbeats answered. The transport mends a path that drops large packets, so here
   // that stands for one that it cannot mend.
-  enum class Hindrance : uint8_t { none, bulk_port_closed, large_messages_lost, slow_link, memory_taken };
-  void hinder(Hindrance hindrance);
+  enum class Hindrance : uint8_t { none, bulk_port_closed, large_messages_lost, slow_link };
+  void hinder(Hindrance hindrance) { hindrance_ = hindrance; }
 
   // Damage. All but the last are for a donor that is down.
   void wipe();
@@ -60,7 +60,6 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] Records find_copy(NodeId host, wire::CopyId copy) const;
   [[nodiscard]] Records find_ticket(NodeId host, uint64_t ticket) const;
   [[nodiscard]] const donor::layout::Body* body_of(const donor::layout::CopyRecord& copy) const;
-  [[nodiscard]] uint64_t salt_of(const donor::layout::CopyRecord& copy) const;
 
  private:
   struct Running {

@@ -95,13 +95,6 @@ bool Outbox::stalled(Instant now) const {
   return !acknowledged_ && now - waiting_since_ >= kStalledAfter + 2 * round_trip_;
 }
 
-std::optional<DonorIndex> Outbox::donor_out_of_memory() const {
-  for (const auto& [page, slot] : slot_of_) {
-    if (slots_[slot].refused_by) return slots_[slot].refused_by;
-  }
-  return std::nullopt;
-}
-
 Copies Outbox::settle(uint32_t index) {
   const Slot& slot = slots_[index];
   const Extent extent = extent_of(slot.page);
@@ -276,7 +269,7 @@ void Outbox::finish(const Shipment& shipment) {
   }
 }
 
-void Outbox::on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
+void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
   if (!context_.hear(header, Direction::out)) return;
   const auto items = reader.take<wire::PageItem>(header.count);
   for (const wire::PageItem& item : items) {
@@ -293,9 +286,6 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader, Instant n
 
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
-    } else if (item.status == wire::Status::no_room) {
-      slot.refused_by = copy->donor();
-      context_.fleet.note_out_of_memory(copy->donor(), now);
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.

@@ -57,7 +57,7 @@ class Outbox {
   Shipment claim(const Lane& lane, Instant now);
   void send(const Shipment& shipment, Lane& lane) const;
   void finish(const Shipment& shipment);
-  void on_reply(const wire::Header& header, wire::Reader reader, Instant now);
+  void on_reply(const wire::Header& header, wire::Reader reader);
 
   // Pages that will free their frames soon, as far as can be told.
   [[nodiscard]] uint64_t expected(Instant now) const {
@@ -66,8 +66,6 @@ class Outbox {
   // Nothing has been acknowledged for a while, or nothing can be.
   [[nodiscard]] bool stalled(Instant now) const;
   [[nodiscard]] bool short_of_replicas() const { return !blocked_.empty(); }
-  // A donor that has no memory for a waiting page, though it had promised room.
-  [[nodiscard]] std::optional<DonorIndex> donor_out_of_memory() const;
 
  private:
   struct Acknowledgement {
@@ -79,7 +77,6 @@ class Outbox {
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
     bool shown = false;
-    std::optional<DonorIndex> refused_by;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;

@@ -40,12 +40,11 @@ class Store {
     return exists(key) && filling(key) == nullptr;
   }
 
-  [[nodiscard]] static bool has_format_1() { return false; }
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] uint64_t generation() const { return identity_; }
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
-  [[nodiscard]] static uint32_t crowded_out_extents() { return 0; }
-  [[nodiscard]] uint32_t configured_extents() const { return capacity_; }
+  [[nodiscard]] static uint32_t coming_extents() { return 0; }
+  [[nodiscard]] uint32_t size_extents() const { return capacity_; }
   [[nodiscard]] uint32_t committed_extents() const { return committed_; }
   [[nodiscard]] uint32_t count_copies(const CallerId& owner) const {
     return joined(owner, 0) ? owners_[node_of(owner)].copies : 0;
@@ -119,8 +118,7 @@ class Store {
   }
 
   // No operator, no upkeep and no absent host are modelled.
-  static bool forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) { return true; }
-  static std::optional<uint64_t> boot_of(const CallerId& /*owner*/) { return 0; }
+  static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
   static bool free_unlisted_rescue(const CopyKey& /*key*/) { return false; }
@@ -130,18 +128,10 @@ class Store {
     return {};
   }
   static std::array<wire::Version, kExtentPages> versions(const CopyKey& /*key*/) { return {}; }
-  static std::vector<Address> peers() { return {}; }
-  static void set_peers(std::span<const Address> /*addresses*/) {}
   static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
-  static std::vector<EndedBoot> ended_boots() { return {}; }
-  static uint32_t free_ended_boot(const CallerId& /*owner*/, uint64_t /*boot*/) { return 0; }
-  static void note_loss() {}
   static void scrub_next() {}
-  static bool tend_memory() { return false; }
-  static void review_memory() {}
-  static bool short_of_memory() { return false; }
 
  private:
   struct Owner {

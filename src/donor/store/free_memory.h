@@ -1,0 +1,22 @@
+// How much memory a store may take before the kernel would kill something.
+#pragma once
+
+#include <vector>
+
+#include "base/memory_limit.h"
+
+namespace farfence::donor {
+
+// The memory that a donor needs for a store of this size: page tables and its own come on top.
+uint64_t memory_for_store(uint64_t store_bytes);
+
+struct FreeMemory {
+  uint64_t bytes = UINT64_MAX;
+  // A cgroup has little left. Past its limit it kills, and other donors in it may have seen the same room.
+  bool scarce = false;
+};
+
+// Beside all that is in use now, by any program, and some slack.
+FreeMemory free_memory_within(const std::vector<MemoryBound>& bounds);
+
+}  // namespace farfence::donor

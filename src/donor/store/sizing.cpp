@@ -1,0 +1,93 @@
+// A store takes memory until it has its size. It gives some back only when its size is lowered.
+#include "base/units.h"
+#include "donor/store/store.h"
+
+namespace farfence::donor {
+
+Result<> Store::resize(uint32_t extents) {
+  const uint32_t most = layout::View(medium_).most_slots();
+  if (extents == 0 || extents > most)
+    return fail("its size can be from {} to {}", format_size(kExtentBytes), format_size(most * kExtentBytes));
+  const std::lock_guard lock(granting_);
+  write_in_headers(&layout::Header::resized, uint64_t{configured_size_} << 32 | extents);
+  size_ = extents;
+  out_of_memory_ = false;
+  return {};
+}
+
+bool Store::tend_memory() { return slots_ < size_ ? grow() : slots_ > size_ && shrink(); }
+
+bool Store::grow() {
+  const size_t step = std::max<size_t>(medium_.next_step() / sizeof(layout::Body), 1);
+  const uint32_t slots = std::min<size_t>(slots_ + step, std::max<uint32_t>(size_, slots_));
+  out_of_memory_ = !medium_.grow_to(layout::bytes_for(slots));
+  if (out_of_memory_) return false;
+  const std::lock_guard no_grants(granting_);
+  const std::lock_guard lock(catalog_mutex_);
+  tables_.set_slots(slots);
+  catalog_.record_slots().grow_to(slots);
+  pool_.grow_to(slots);
+  slots_ = slots;
+  return true;
+}
+
+// Once hosts have moved enough copies off, the rest move from the end to the free slots before it.
+bool Store::shrink() {
+  constexpr uint32_t kSlotsAtOnce = 256;
+  const uint32_t end = size_;
+  if (committed_extents() > end) return false;
+  if (!to_move_.empty()) {
+    const CopyKey key = to_move_.back();
+    to_move_.pop_back();
+    move_body_down(key, end);
+    const std::lock_guard lock(catalog_mutex_);
+    if (const auto* copy = catalog_.find(key); copy != nullptr && copy->slot >= end)
+      catalog_.move_record_down(key);
+    if (!to_move_.empty()) return true;
+  }
+
+  uint32_t left = 0;
+  bool shrunk = false;
+  {
+    const std::lock_guard no_grants(granting_);
+    const std::lock_guard lock(catalog_mutex_);
+    const uint32_t least =
+        std::clamp<uint32_t>(size_, slots_ - std::min<uint32_t>(slots_, kSlotsAtOnce), slots_);
+    left = pool_.shrink_towards(catalog_.record_slots().end_of_use(least));
+    catalog_.record_slots().shrink_to(left);
+    tables_.set_slots(left);
+    shrunk = slots_.exchange(left) != left;
+  }
+  if (shrunk) {
+    medium_.shrink_to(layout::bytes_for(left));
+    return true;
+  }
+
+  const std::shared_lock lock(catalog_mutex_);
+  for (const auto& [id, owner] : catalog_.owners()) {
+    for (const auto& [copy_id, copy] : owner.copies) {
+      if (copy.slot >= end || (copy.body && copy.body->slot() >= end)) to_move_.push_back({id, copy_id});
+    }
+  }
+  return false;
+}
+
+// Clones part as they move.
+void Store::move_body_down(const CopyKey& key, uint32_t end) {
+  const std::shared_ptr<Body> old_body = binding_of(key).body;
+  if (!old_body || old_body->slot() < end) return;
+  const std::scoped_lock left_alone(old_body->writers, old_body->parting);
+  const auto body = pool_.allocate(key.owner, end);
+  if (!body) return;
+  {
+    const std::lock_guard lock(catalog_mutex_);
+    ++old_body->copies;
+  }
+  body->fill_from(*old_body);
+  const std::lock_guard lock(catalog_mutex_);
+  --old_body->copies;
+  if (const auto* copy = catalog_.find(key); copy != nullptr && copy->body == old_body)
+    catalog_.set_body(key, body);
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,123 @@
+#include "donor/store/store_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <xxhash.h>
+
+#include <bit>
+
+#include "base/directories.h"
+#include "crypto/key_agreement.h"
+#include "donor/store/migration.h"
+#include "net/address.h"
+
+namespace farfence::donor {
+
+namespace {
+
+// Either sign is enough, so a store is known after its headers were damaged, or its end was cut off.
+bool is_a_store(const Fd& file) {
+  const size_t length = stat_of(file).st_size;
+  return length == layout::bytes_for(layout::slots_in(length)) || is_length_of_earlier_store(length) ||
+         layout::intact_header(*read_front(file));
+}
+
+std::optional<layout::Claim> claim_on(const Fd& file) {
+  const auto front = read_front(file);
+  const auto header = layout::intact_header(*front);
+  const bool has_one = header && header->format_version == layout::kFormatVersion;
+  return has_one && layout::is_intact(front->claim) ? std::optional(front->claim) : std::nullopt;
+}
+
+uint64_t hash_of(Address address) {
+  const std::string text = net::to_string(address);
+  return XXH3_64bits(text.data(), text.size());
+}
+
+}  // namespace
+
+struct stat stat_of(const Fd& file) {
+  struct stat status{};
+  FARFENCE_CHECK(fstat(file.get(), &status) == 0);
+  return status;
+}
+
+uint64_t free_bytes_beside(const Fd& file) {
+  struct statfs file_system{};
+  FARFENCE_CHECK(fstatfs(file.get(), &file_system) == 0);
+  return file_system.f_blocks == 0 ? UINT64_MAX : file_system.f_bavail * file_system.f_bsize;
+}
+
+void punch(const Fd& file, size_t start, size_t size) {
+  FARFENCE_CHECK(fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(start),
+                           static_cast<off_t>(size)) == 0);
+}
+
+std::unique_ptr<layout::Front> read_front(const Fd& file) {
+  auto front = std::make_unique<layout::Front>();
+  read_part(file, 0, *front);
+  return front;
+}
+
+size_t length_in_use(const Fd& file) {
+  const uint32_t slots = layout::slots_in(stat_of(file).st_size);
+  uint32_t end = 0;
+  decltype(layout::Group::copies) records;
+  for (uint32_t slot = 0; slot < slots; ++slot) {
+    if (slot % layout::kGroupSlots == 0) read_part(file, layout::offset_of_record(slot), records);
+    const layout::CopyRecord& record = records[slot % layout::kGroupSlots];
+    if (!layout::is_intact(record)) continue;
+    end = std::max(end, slot + 1);
+    if (record.tenancy().body < slots) end = std::max(end, record.tenancy().body + 1);
+  }
+  return layout::bytes_for(end);
+}
+
+Result<> check_place(const std::filesystem::path& path) {
+  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  FARFENCE_TRY(require_tmpfs(directory));
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) {
+    if (errno != ENOENT) return fail_errno("cannot reach {}", path.string());
+    FARFENCE_TRY(writable_directory_for(directory));
+    return {};
+  }
+  if (!S_ISREG(status.st_mode)) return fail("{} is not a regular file; choose another path", path.string());
+  const Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
+  if (!file) return fail_errno("cannot open {}", path.string());
+  if (status.st_size == 0 || is_a_store(file)) return {};
+  return fail("{} is not a donor's store, and is left as it is; choose another path, or remove the file",
+              path.string());
+}
+
+Result<Fd> open_locked(const std::filesystem::path& path) {
+  FARFENCE_TRY(check_place(path));
+  Fd file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file) return fail_errno("cannot open it");
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) return fail("another donor is using it");
+  if (fchmod(file.get(), 0600) != 0) return fail_errno("cannot make it private");
+  return file;
+}
+
+layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name) {
+  return {.fleet = std::bit_cast<std::array<uint64_t, 4>>(derive_key(cluster_key, "store's fleet", {}))[0],
+          .address = hash_of(address),
+          .name = Name::from(name)};
+}
+
+Result<> check_claim(const Fd& file, const layout::Claim& own) {
+  const auto claim = claim_on(file);
+  if (!claim || claim->fleet == own.fleet || claim->address == own.address) return {};
+  return fail(
+      "it is the store of {}, a donor with another cluster key and another address, and is left as it is; "
+      "choose another path, or remove the file. If that was this donor, change its key and its address one "
+      "at a time",
+      claim->name.view());
+}
+
+bool is_store_of(const Fd& file, Address address) {
+  const auto claim = claim_on(file);
+  return claim ? claim->address == hash_of(address) : layout::intact_header(*read_front(file)).has_value();
+}
+
+}  // namespace farfence::donor

@@ -1,0 +1,45 @@
+// What can be told of a store's file without serving from it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "crypto/page_seal.h"
+#include "donor/store/layout.h"
+
+namespace farfence::donor {
+
+struct stat stat_of(const Fd& file);
+// On its file system. UINT64_MAX if that has no limit.
+uint64_t free_bytes_beside(const Fd& file);
+void punch(const Fd& file, size_t start, size_t size);
+
+// What lies beyond the end of the file reads as zeros.
+template <typename T>
+void read_part(const Fd& file, size_t offset, T& part) {
+  const ssize_t size = pread(file.get(), &part, sizeof part, static_cast<off_t>(offset));
+  FARFENCE_CHECK(size >= 0 || errno == EIO);
+  std::ranges::fill(layout::bytes_of(part).subspan(std::max<ssize_t>(size, 0)), std::byte{});
+}
+std::unique_ptr<layout::Front> read_front(const Fd& file);
+
+// The length that it needs for its records, and for the bodies that they name.
+size_t length_in_use(const Fd& file);
+
+// Whether a store may be opened there: on tmpfs, and in place of no other kind of file. Changes nothing.
+Result<> check_place(const std::filesystem::path& path);
+// Creates it if it is missing, and locks it against other donors.
+Result<Fd> open_locked(const std::filesystem::path& path);
+
+layout::Claim claim_of(const Key& cluster_key, Address address, std::string_view name);
+// A store moves within its fleet, and stays with a donor whose fleet gets a new key. Otherwise it is
+// another's.
+Result<> check_claim(const Fd& file, const layout::Claim& own);
+// Whether it is a store, and no donor at another address has opened it last.
+bool is_store_of(const Fd& file, Address address);
+
+}  // namespace farfence::donor
