@@ -4,6 +4,7 @@
 #include "donor/donor.h"
 #include "donor/store/memory_medium.h"
 #include "donor/test_pages.h"
+#include "wire/test_releases.h"
 
 namespace farfence::donor {
 namespace {
@@ -122,7 +123,7 @@ class Session : Sender, Responder {
   }
 
   Bytes mangle(Bytes message) {
-    mangled_.assign(message.begin(), message.end());
+    mangled_ = wire::with_parts_resized(message, std::array{0, 0, 1, -1}[small()]);
     for (int changes = small(); changes > 0; --changes) {
       mangled_[small(255) % mangled_.size()] = static_cast<std::byte>(small(255));
     }

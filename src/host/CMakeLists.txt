@@ -42,7 +42,8 @@ add_library(farfence_pager STATIC
 target_link_libraries(farfence_pager PUBLIC
   farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
-farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp LIBRARIES farfence_pager)
+farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp state/recorded_address_test.cpp
+  LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)

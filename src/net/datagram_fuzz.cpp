@@ -9,6 +9,16 @@
 namespace farfence::net {
 namespace {
 
+// A node that has the key may be of any release, so a handshake may have any length.
+void examine_signed(Piece piece) {
+  static const auto key = random_value<Key>();
+  static SessionTable table(key, 1);
+  piece.envelope.tag = handshake_tag(key, piece.envelope, piece.bytes);
+  const HandshakeDatagram answer = table.answer(piece, 1, {});
+  FARFENCE_CHECK(answer.envelope.purpose != Purpose::welcome &&
+                 answer.bytes().size() <= kLeastEnvelopeBytes + piece.bytes.size());
+}
+
 void examine(std::span<std::byte> received) {
   static SessionTable table(random_value<Key>(), 1);
   static Peer peer({.cluster = random_value<Key>()});
@@ -18,12 +28,14 @@ void examine(std::span<std::byte> received) {
 
   while (std::optional<Piece> piece = take_piece(received)) {
     FARFENCE_CHECK(reinterpret_cast<uintptr_t>(piece->bytes.data()) % 8 == 0);
+    FARFENCE_CHECK(piece->added.empty() || piece->added.end() == piece->bytes.begin());
     const HandshakeDatagram answer = table.answer(*piece, 1, {});
     FARFENCE_CHECK(answer.envelope.purpose == Purpose::wrong_key &&
                    answer.bytes().size() == kLeastEnvelopeBytes);
     if (piece->envelope.version == kProtocolVersion && reassembly.add(*piece, whole)) {
       FARFENCE_CHECK(!session.verify(*piece, 1, {whole->data(), piece->envelope.message_bytes}));
     }
+    examine_signed(*piece);
     piece->envelope.token = peer.next_step().envelope.token;
     FARFENCE_CHECK(!peer.advance(*piece) && !peer.session());
   }

@@ -14,8 +14,8 @@
 namespace farfence::net {
 
 inline constexpr uint32_t kMaxDatagramBytes = 65507;
-inline constexpr uint32_t kNarrowDatagramBytes =
-    1232;  // Fits IPv6's least MTU, which tunnels leave room for.
+// Fits IPv6's least MTU, which tunnels leave room for.
+inline constexpr uint32_t kNarrowDatagramBytes = 1232;
 
 // Safe for any thread.
 struct Path {

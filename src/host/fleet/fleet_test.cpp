@@ -28,6 +28,7 @@ struct FakeDonor {
   bool firewalled = false;
   bool busy = false;
   bool draining = false;
+  bool lists_more = false;
   bool finishes_syncs = true;
   int syncs = 0;             // That it was asked for.
   int frees = 0;             // That had not expired.
@@ -73,6 +74,7 @@ class FleetTest : public testing::Test, Sender {
                                 .identity = to.port + 1,
                                 .capacity_extents = donor.capacity,
                                 .configured_extents = 48,
+                                .lists_more = donor.lists_more ? 1U : 0U,
                                 .committed_extents = donor.committed,
                                 .draining = donor.draining ? 1U : 0U,
                                 .busy = donor.busy ? 1U : 0U,
@@ -342,6 +344,18 @@ TEST_F(FleetTest, APageIsFoundLostEvenIfOneSyncCannotNameAllItsHolders) {
   for (const DonorIndex donor : {0, 1, 2}) fleet_.suspect(donor);
   ASSERT_TRUE(run_until([&] { return holders() == 5; }, 1s));
   ASSERT_FALSE(page_.lost);
+  EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
+}
+
+TEST_F(FleetTest, NoPageIsFoundLostUntilEveryListOfDonorsHasBeenReadToItsEnd) {
+  donors_[2].lists_more = true;
+  Commitment commitment = commit(1);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  run_for(1s);
+  replicas_.record.extents[0].written = true;
+  for (const Copy& copy : replicas_.map.copies(0)) replicas_.map.set_complete(0, copy.id(), false);
+  EXPECT_FALSE(run_until([&] { return page_.lost; }, 5s));
+  donors_[2].lists_more = false;
   EXPECT_TRUE(run_until([&] { return page_.lost; }, 5s));
 }
 

@@ -1,6 +1,7 @@
 #include "sim/engine/network.h"
 
 #include "sim/engine/violation.h"
+#include "wire/test_releases.h"
 
 namespace farfence::sim {
 
@@ -12,6 +13,7 @@ void Network::carry(Address from, Address to, bool is_reply, Bytes head, Bytes p
   message.reserve(head.size() + payload.size());
   message.insert(message.end(), head.begin(), head.end());
   message.insert(message.end(), payload.begin(), payload.end());
+  if (++messages_ % 5 == 0) message = wire::with_parts_resized(message, 1);  // As from a later release.
   if (tap) tap(from, to, is_reply, message);
 
   const auto post = [&](Message posted, bool straggles) {

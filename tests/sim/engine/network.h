@@ -64,6 +64,7 @@ class Network {
 
   Schedule& schedule_;
   Dice& dice_;
+  uint64_t messages_ = 0;
   std::map<Address, Listener> listeners_;
   std::map<NodeId, Address> moved_;
   std::multiset<NodeId> boots_;
