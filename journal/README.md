@@ -114,6 +114,9 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | Entry | Decision |
 |---|---|
 | [transport](transport.md) | UDP for everything, with sessions and an injected link |
+| [wire-growth](wire-growth.md) | A message gives the sizes of its parts, so releases can add to them |
+| [ipv6](ipv6.md) | A socket takes both families only once it needs to |
+| [key-rotation](key-rotation.md) | One cluster key in common is enough, and removing one ends its sessions |
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
 | [link-sharing](link-sharing.md) | The classes share the link by weight |
 | [credit](credit.md) | A donor gives each host a rate |
