@@ -2,8 +2,8 @@
 
 ## The problem
 
-A node read one key at its start, so a new key meant stopping the whole fleet. The key only signs handshakes and salts sessions' keys: nothing else in the source reads it, and pages have keys of their own.
-So a rotation concerns the transport alone.
+A node read one key at its start, so a new key meant stopping the whole fleet. The key only signs handshakes and salts sessions' keys: pages have keys of their own.
+So a rotation concerns the transport, and the list of members, which a node saves again under its new keys' names.
 
 | Question | Choice | Why not the other way |
 |---|---|---|
