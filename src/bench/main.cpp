@@ -168,8 +168,10 @@ class StoreCommand {
     app.add_option("server", store_.server, "memcached, redis-server or valkey-server, or a path to one")
         ->required();
     invocation_.add_options(app, 2s);
+    app.add_flag_callback(
+        "--mix", [this] { store_.choose_mix(); },
+        "Values in place of the graph, with Zipf 0.99 and 31% writes; 512 MiB by default");
     add_size(app, "--size", store_.bytes, "Of the data in the server, roughly", 16 * kMiB);
-    app.add_flag("--mix", store_.mix, "Values in place of the graph, with Zipf 0.99 and 31% writes");
     app.add_option("--local", store_.local_share, "The share of its memory that is reserved")
         ->check(CLI::Range(0.01, 2.0))
         ->capture_default_str();

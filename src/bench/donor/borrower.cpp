@@ -57,9 +57,8 @@ Borrower::Borrower(const Options& options)
     : options_(options),
       dice_(options.seed, options.index),
       popularity_(options.extents, kExtentExponent),
-      caller_(must(net::Caller::create({.cluster_keys = options.cluster_key,
-                                        .identity_key = random_value<Key>(),
-                                        .link = net::make_link(options.link)}))),
+      caller_(must(
+          net::Caller::create({options.cluster_key, random_value<Key>(), 0, net::make_link(options.link)}))),
       port_(must(caller_->open_port())) {}
 
 void Borrower::join() {

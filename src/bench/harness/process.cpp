@@ -18,7 +18,7 @@
 namespace farfence::bench {
 namespace {
 
-constexpr Duration kCommandPatience = 2min;
+constexpr Duration kCommandPatience = 10min;  // `up` waits for large donors to take their memory.
 
 Fd watch(pid_t pid) {
   Fd pidfd = open_pidfd(pid);

@@ -40,9 +40,10 @@ class Twins {
       add({"load", "time", Unit::seconds, to_seconds(far_.loading), "native", to_seconds(native_.loading),
            at_most(2), far_.loading_cores});
     }
+    limit_to(ample_bytes());
     await_rest();
     show_progress("warming up");
-    output_of(cluster_.command("set") + Command{kPartition, fmt::format("--limit={}", local_bytes_)});
+    limit_to(local_bytes_);
     for (Clients* clients : {&native_clients_, &far_clients_})
       clients->warm_up(kWarmUpQueriesForEachFrame * local_bytes_ / kPageBytes);
     if (wanted("most")) most();
@@ -70,8 +71,13 @@ class Twins {
     double loading_cores = 0;
   };
 
-  // For some seconds after it is loaded, memcached walks its newest items to demote them.
+  void limit_to(uint64_t bytes) const {
+    output_of(cluster_.command("set") + Command{kPartition, fmt::format("--limit={}", bytes)});
+  }
+
+  // After it is loaded, memcached walks its items to demote them, and to grow its hash table.
   void await_rest() const {
+    show_progress("waiting for the servers to rest");
     await("the servers to come to rest", [&] {
       const CpuUse use({native_.store->pid(), far_.store->pid()});
       pause_for(kRest);
@@ -208,14 +214,13 @@ class Twins {
     return std::max(static_cast<uint64_t>(options_.local_share * static_cast<double>(whole)), kMiB);
   }
 
+  [[nodiscard]] uint64_t ample_bytes() const { return std::max(2 * options_.bytes, 2 * local_bytes_); }
   // Loading misses at random, so a graph is given room for everything. The mix is timed without.
-  [[nodiscard]] uint64_t loading_bytes() const {
-    return options_.mix ? local_bytes_ : std::max(2 * options_.bytes, 2 * local_bytes_);
-  }
+  [[nodiscard]] uint64_t loading_bytes() const { return options_.mix ? local_bytes_ : ample_bytes(); }
 
   [[nodiscard]] ClusterOptions cluster_options() const {
     ClusterOptions cluster = setup_.cluster;
-    cluster.cache_bytes = loading_bytes() + (loading_bytes() / 16) + (4 * kCacheForEachScan);
+    cluster.cache_bytes = ample_bytes() + (4 * kCacheForEachScan);
     // A server maps more than it holds, and a snapshot's child commits as much again.
     const uint64_t server = options_.bytes + (options_.bytes / 2) + (256 * kMiB);
     const uint64_t beside = options_.scanner.empty() ? far_bytes_of(scans(2)) : kScannerBytes;

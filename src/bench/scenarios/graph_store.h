@@ -19,6 +19,12 @@ struct GraphStore {
   std::string
       scanner;  // A shell command, in place of the built-in scans. Its first output says that it scans.
   std::vector<std::string> phases{kGraphStorePhases.begin(), kGraphStorePhases.end()};
+
+  // Smaller, since it is loaded with only its share local.
+  void choose_mix() {
+    mix = true;
+    bytes = 512 * kMiB;
+  }
 };
 
 Results run_graph_store(const Setup& setup, const GraphStore& options);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -40,6 +41,7 @@ class Driver {
 
   Report run(Duration duration) {
     catch_interrupts();
+    mallopt(M_ARENA_MAX, 1);  // Or each thread would commit an extent as it ends.
     meter_.thread_count = options_.threads;
     Report report = measure(duration);
     if (options_.reread) {
