@@ -90,6 +90,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
 | [scatter](scatter.md) | Copies are scattered over all donors |
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
+| [named-losses](named-losses.md) | A damaged page or a forgotten host puts only its own copies in doubt |
 | [members](members.md) | Nodes keep the fleet's members on disk, and commands merge their lists |
 | [reading-back](reading-back.md) | The host reads a copy that rests on another's word before it frees a third |
 | [fresh-proof](fresh-proof.md), [leads-about-proof](leads-about-proof.md) | A free or a loss needs fresh proof |

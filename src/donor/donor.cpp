@@ -92,7 +92,8 @@ bool Donor::handle(const net::Request& request, Traffic traffic, Instant now, Re
     return false;
   }
   const double credit = (header->kind == Kind::read ? outbound_ : inbound_).share(Flow::paging);
-  Exchange exchange{request, *header, reader, traffic, now, responder, store_.generation(), credit};
+  Exchange exchange{request, *header, reader, traffic, now, responder, store_.generation(request.caller),
+                    credit};
   const Status status = serve(exchange);
   if (status == Status::malformed || status == Status::unknown_kind) ++malformed_requests_;
   if (status != Status::ok) exchange.send(exchange.begin_reply(0, status));
@@ -175,7 +176,8 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
                              .clock = exchange.now,
                              .uptime = progress_.listened_for(exchange.now),
                              .date = config_.date(),
-                             .ended_extents = ended_extents_};
+                             .ended_extents = ended_extents_,
+                             .losses = store_.losses(caller)};
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
                            .put_all<Address>(listing.addresses)
@@ -234,6 +236,7 @@ Status Donor::serve_read(Exchange& exchange) {
   if (read == nullptr || !asked || !exchange.at_end()) return Status::malformed;
   const CallerId& caller = exchange.request.caller;
   const bool is_pull = read->ticket != 0;
+  if (is_pull) exchange.generation = store_.generation(read->owner);
   if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
 
   PageItems items(asked->begin(), asked->end());
@@ -282,9 +285,10 @@ Status Donor::serve_trial(Exchange& exchange) {
 }
 
 void Donor::say_farewell(Responder& responder) const {
-  const wire::Header farewell{.kind = Kind::farewell, .stamp = store_.generation()};
-  for (const auto& [host, sighting] : sightings_.all())
+  for (const auto& [host, sighting] : sightings_.all()) {
+    const wire::Header farewell{.kind = Kind::farewell, .stamp = store_.generation(host)};
     responder.reply(sighting.path, wire::Writer().put(farewell).bytes(), {});
+  }
 }
 
 void Donor::on_reply(Address from, Bytes message, Instant now) {

@@ -289,12 +289,12 @@ TEST_F(DonorTest, OnlyAnOperatorFreesASilentHostsCopies) {
   fill(0, 1, 0, 0);
   run_for(1h);
   EXPECT_EQ(command(0, {{"command", "status"}})["hosts"][0]["seconds_since_heard"], 3600);
-  const uint64_t generation = nodes[0]->store->generation();
+  const uint64_t generation = nodes[0]->store->generation(caller);
   const auto identity = command(0, {{"command", "status"}})["hosts"][0]["identity"];
   EXPECT_EQ(command(0, {{"command", "forget"}, {"host", "host"}})["forgotten"], false);
   EXPECT_EQ(command(0, {{"command", "forget"}, {"host", identity}})["forgotten"], true);
   EXPECT_EQ(command(0, {{"command", "status"}})["committed_bytes"], 0);
-  EXPECT_NE(nodes[0]->store->generation(), generation);
+  EXPECT_NE(nodes[0]->store->generation(caller), generation);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ Rescuer::Rescuer(const Name& failure_domain, Address address, Store& store, cons
       directory_(directory),
       progress_(progress),
       syncer_(syncer),
-      surveyed_{.owner = {static_cast<uint8_t>(store.generation())}} {}
+      surveyed_{.owner = {static_cast<uint8_t>(store.generation({}))}} {}
 
 Instant Rescuer::tick(Instant now, Sender& sender) {
   if (now < due_) return due_;

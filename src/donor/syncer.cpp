@@ -60,7 +60,7 @@ void Syncer::Outcome::send(const net::ReturnPath& path, Responder& responder) co
 // The generation is read before the copy is looked at, so the result is at least as new as its stamp.
 Syncer::Outcome Syncer::outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
                                    const PageSet& denied) const {
-  Outcome outcome = working(id);
+  Outcome outcome = working(key.owner, id);
   const auto lacking = store_.lacking(key, sync.wanted);
   outcome.header.status = lacking ? Status::ok : Status::no_such_copy;
   if (!lacking) return outcome;
@@ -69,12 +69,12 @@ Syncer::Outcome Syncer::outcome_of(const CopyKey& key, uint64_t id, const wire::
   return outcome;
 }
 
-Syncer::Outcome Syncer::working(uint64_t id) const {
+Syncer::Outcome Syncer::working(const CallerId& owner, uint64_t id) const {
   return {{.kind = wire::Kind::sync,
            .status = Status::working,
            .credit_kib_per_s = to_kib(inbound_.share(Flow::paging)),
            .id = id,
-           .stamp = store_.generation()}};
+           .stamp = store_.generation(owner)}};
 }
 
 bool Syncer::on_request(const net::Request& request, const wire::Header& header, const wire::Sync& sync,
@@ -86,18 +86,18 @@ bool Syncer::on_request(const net::Request& request, const wire::Header& header,
                                         job->second->incarnation == header.stamp &&
                                         job->second->sync.rank == sync.rank) {
     job->second->path = request.path;
-    working(id).send(request.path, responder);
+    working(key.owner, id).send(request.path, responder);
     return false;
   }
   // An outcome from an earlier generation proves nothing to the host, so that sync is done again.
   if (const auto known = outcomes_.find(key); known != outcomes_.end() && known->second.header.id == id &&
                                               known->second.incarnation == header.stamp &&
-                                              known->second.header.stamp == store_.generation()) {
+                                              known->second.header.stamp == store_.generation(key.owner)) {
     known->second.send(request.path, responder);
     return false;
   }
   drop_job(key);
-  working(id).send(request.path, responder);
+  working(key.owner, id).send(request.path, responder);
   return add_job({.key = key, .id = id, .incarnation = header.stamp, .path = request.path, .sync = sync});
 }
 

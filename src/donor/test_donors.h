@@ -141,7 +141,7 @@ class DonorTest : public testing::Test {
   [[nodiscard]] wire::Sync sync_from(CopyId copy, std::vector<uint32_t> sources, uint16_t pages) const {
     wire::Sync sync{.copy = copy, .ticket = kTicket};
     for (size_t i = 0; i < sources.size(); ++i)
-      sync.sources[i] = {address_of(sources[i]), 1, nodes[sources[i]]->store->generation()};
+      sync.sources[i] = {address_of(sources[i]), 1, nodes[sources[i]]->store->generation(caller)};
     for (uint16_t offset = 0; offset < pages; ++offset) sync.wanted[offset] = offset + 1;
     return sync;
   }

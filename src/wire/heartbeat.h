@@ -4,6 +4,7 @@
 #include "base/dice.h"
 #include "base/text.h"
 #include "base/time.h"
+#include "wire/losses.h"
 #include "wire/transport.h"
 
 namespace farfence::wire {
@@ -52,6 +53,7 @@ struct DonorInfo {
   Duration uptime{};             // Its list of donors goes back no further.
   Duration date{};
   uint64_t ended_extents = 0;  // The part of what is committed that hosts' ended boots have.
+  Losses losses;               // Of the caller's copies.
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {

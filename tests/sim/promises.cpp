@@ -268,7 +268,8 @@ bool Promises::has_noticed_damage(const Daemon& daemon) const {
   return std::ranges::all_of(donors_, [&](const DonorNode& donor) {
     return !damaged[donor.plan().id] || std::ranges::none_of(reports, [&](const host::DonorReport& seen) {
       return seen.view.up() && seen.name == donor.name() &&
-             (donor.store() == nullptr || donor.store()->generation() != seen.view.generation);
+             (donor.store() == nullptr ||
+              donor.store()->generation(stage_.network.caller_of(daemon.host.id)) != seen.view.generation);
     });
   });
 }

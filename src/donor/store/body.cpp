@@ -11,11 +11,12 @@ namespace farfence::donor {
 using wire::SealedPage;
 using wire::Version;
 
-Body::Body(BodyPool& pool, const CallerId& owner, const layout::Tenancy& tenancy)
+Body::Body(BodyPool& pool, const CallerId& owner, uint64_t ticket, const layout::Tenancy& tenancy)
     : pool_(pool),
       data_(pool.view_.body(tenancy.body)),
       known_(pool.known_.as<Known>()[tenancy.body]),
       owner_(owner),
+      ticket_(ticket),
       slot_(tenancy.body),
       salt_(tenancy.salt),
       former_salt_(tenancy.former_salt) {}
@@ -76,7 +77,13 @@ Version Body::read_locked(uint32_t offset, SealedPage& page) {
   digest_is_stale_ = true;
   if (mark == kAbsent) return 0;              // Nobody counts on a page here.
   for (auto& word : known_.intact) word = 0;  // Damage seldom stops at one page.
-  pool_.note_damage(*this, mark != kUnseen);
+  ++pool_.damaged_pages_;
+  if (mark == kUnseen) return 0;  // Since the start, no audit has vouched for it.
+  if (mark == mark_of(found)) {
+    pool_.losses.note_copy(owner_, ticket_);
+  } else {
+    pool_.losses.note_everything();  // Somebody has written over the store, as with a backup.
+  }
   return 0;
 }
 
@@ -108,7 +115,7 @@ void Body::forget(uint32_t offset, Version version) {
   layout::store_in_order(data_.labels[offset].version, 0);
   known_.marks[offset] = kAbsent;
   digest_is_stale_ = true;
-  pool_.note_damage(*this, false);
+  ++pool_.damaged_pages_;
 }
 
 void Body::forget_replaced_pages() {
@@ -195,10 +202,10 @@ void Body::fill_from(Body& original) {
 }
 
 BodyPool::BodyPool(Medium& medium, uint64_t first_generation)
-    : medium_(medium),
+    : losses(first_generation),
+      medium_(medium),
       view_(medium),
       known_(Mapping::zeroed((view_.most_slots() + size_t{1}) * sizeof(Body::Known))),
-      generation_(first_generation),
       salts_(first_generation) {}
 
 std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const layout::CopyRecord* const> users) {
@@ -206,18 +213,20 @@ std::vector<std::shared_ptr<Body>> BodyPool::load(std::span<const layout::CopyRe
   bodies.reserve(users.size());
   for (const layout::CopyRecord* user : users) {
     free_.add(user == nullptr);
-    bodies.push_back(user == nullptr ? nullptr : std::make_shared<Body>(*this, user->owner, user->tenancy()));
+    bodies.push_back(user == nullptr
+                         ? nullptr
+                         : std::make_shared<Body>(*this, user->owner, user->ticket, user->tenancy()));
   }
   return bodies;
 }
 
-std::shared_ptr<Body> BodyPool::allocate(const CallerId& owner, uint32_t end) {
+std::shared_ptr<Body> BodyPool::allocate(const CallerId& owner, uint64_t ticket, uint32_t end) {
   const uint64_t salt = draw_salt();
   std::unique_lock lock(slots_mutex_);
   const auto slot = free_.first() < end ? free_.take() : std::nullopt;
   lock.unlock();
   if (!slot) return nullptr;
-  auto body = std::make_shared<Body>(*this, owner, layout::Tenancy{*slot, 0, salt, salt});
+  auto body = std::make_shared<Body>(*this, owner, ticket, layout::Tenancy{*slot, 0, salt, salt});
   body->clear();
   return body;
 }
@@ -237,13 +246,6 @@ uint32_t BodyPool::shrink_towards(uint32_t slots) {
   const uint32_t end = free_.end_of_use(slots);
   free_.shrink_to(end);
   return end;
-}
-
-// Were all copies audited again for each page that no audit has vouched for, the time to mend a store would
-// grow with the square of its size.
-void BodyPool::note_damage(const Body& /*body*/, bool was_counted_on) {
-  ++damaged_pages_;
-  if (was_counted_on) note_loss();
 }
 
 }  // namespace farfence::donor

@@ -11,6 +11,7 @@
 #include "base/mapping.h"
 #include "donor/store/free_slots.h"
 #include "donor/store/layout.h"
+#include "donor/store/loss_log.h"
 
 namespace farfence::donor {
 
@@ -19,13 +20,14 @@ class BodyPool;
 // Goes back to its pool when destroyed.
 class Body {
  public:
-  Body(BodyPool& pool, const CallerId& owner, const layout::Tenancy& tenancy);
+  Body(BodyPool& pool, const CallerId& owner, uint64_t ticket, const layout::Tenancy& tenancy);
   Body(const Body&) = delete;
   Body& operator=(const Body&) = delete;
   ~Body();
 
   [[nodiscard]] uint32_t slot() const { return slot_; }
   [[nodiscard]] const CallerId& owner() const { return owner_; }
+  [[nodiscard]] uint64_t ticket() const { return ticket_; }
   // Not while one begins.
   [[nodiscard]] layout::Tenancy tenancy() const { return {slot_, 0, salt_, former_salt_}; }
 
@@ -93,6 +95,7 @@ class Body {
   layout::Body& data_;
   Known& known_;
   const CallerId owner_;
+  const uint64_t ticket_;  // Of its first copy. Any other is a clone of that.
   const uint32_t slot_;
   std::atomic<uint64_t> salt_;
   std::atomic<uint64_t> former_salt_;
@@ -112,29 +115,23 @@ class BodyPool {
 
   // In a slot before `end`. There is a body for every copy, but another thread may for a moment hold one that
   // no copy has. So this may give null.
-  std::shared_ptr<Body> allocate(const CallerId& owner, uint32_t end = UINT32_MAX);
+  std::shared_ptr<Body> allocate(const CallerId& owner, uint64_t ticket, uint32_t end = UINT32_MAX);
   uint64_t draw_salt();
 
   void grow_to(uint32_t slots);
   // As far towards that as the bodies in use allow. Returns how many slots are left.
   uint32_t shrink_towards(uint32_t slots);
 
-  [[nodiscard]] uint64_t generation() const { return generation_; }
   [[nodiscard]] uint64_t damaged_pages() const { return damaged_pages_; }
-  // Call it once the pages are gone, so that whoever sees the new generation also sees the loss.
-  void note_loss() { ++generation_; }
+
+  LossLog losses;
 
  private:
   friend class Body;
 
-  // Every page that is found damaged comes here. `was_counted_on` unless it was never checked since the
-  // start.
-  void note_damage(const Body& body, bool was_counted_on);
-
   Medium& medium_;
   layout::View view_;
   Mapping known_;  // By slot.
-  std::atomic<uint64_t> generation_;
   std::atomic<uint64_t> damaged_pages_ = 0;
   std::array<std::mutex, 509> page_locks_;  // A prime, so that no stride of pages shares one.
 

@@ -77,7 +77,7 @@ void Store::move_body_down(const CopyKey& key, uint32_t end) {
   const std::shared_ptr<Body> old_body = binding_of(key).body;
   if (!old_body || old_body->slot() < end) return;
   const std::scoped_lock left_alone(old_body->writers, old_body->parting);
-  const auto body = pool_.allocate(key.owner, end);
+  const auto body = pool_.allocate(key.owner, old_body->ticket(), end);
   if (!body) return;
   {
     const std::lock_guard lock(catalog_mutex_);

@@ -129,7 +129,7 @@ void Store::forget(const CallerId& owner) {
   const std::lock_guard lock(catalog_mutex_);
   const uint32_t before = catalog_.copy_count();
   catalog_.remove_owner(owner);
-  if (catalog_.copy_count() != before) pool_.note_loss();
+  if (catalog_.copy_count() != before) pool_.losses.note_owner(owner);
 }
 
 void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wire::GrantItem> items) {
@@ -264,7 +264,10 @@ Store::Binding Store::binding_of(const CopyKey& key) const {
   const std::shared_lock lock(catalog_mutex_);
   const auto* copy = catalog_.find(key);
   if (copy == nullptr) return {};
-  return {.exists = true, .shared = copy->body && copy->body->copies > 1, .body = copy->body};
+  return {.exists = true,
+          .shared = copy->body && copy->body->copies > 1,
+          .ticket = copy->ticket,
+          .body = copy->body};
 }
 
 Status Store::write_run(const CopyKey& key, std::span<const PageItem> items,
@@ -303,7 +306,7 @@ void Store::give_own_body(const CopyKey& key, const std::shared_ptr<Body>& old_b
     if (!is_bound_to_old() || old_body->copies == 1) return;
     ++old_body->copies;
   }
-  const auto body = pool_.allocate(key.owner);
+  const auto body = pool_.allocate(key.owner, binding_of(key).ticket);
   if (!body) std::this_thread::yield();
   if (body && old_body) body->fill_from(*old_body);
   const std::lock_guard lock(catalog_mutex_);
@@ -371,17 +374,19 @@ void Store::scrub_next() {
   {
     const std::shared_lock lock(catalog_mutex_);
     scrubbed_ = catalog_.next_after(scrubbed_).value_or(CopyKey{});
-    if (tables_.mend_next()) pool_.note_loss();  // Whatever changed them may have changed pages too.
+    if (tables_.mend_next())
+      pool_.losses.note_everything();  // Whatever changed them may have changed pages too.
   }
   if (const auto body = binding_of(scrubbed_).body) {
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) body->verify(offset);
   }
-  if (const uint64_t now = generation(); std::exchange(mended_in_, now) != now) mend_tables();
+  if (const uint64_t now = pool_.losses.count(); std::exchange(losses_when_mended_, now) != now)
+    mend_tables();
 }
 
 void Store::prepare_to_close() {
   mend_tables();
-  if (generation() == opened_in_ && damaged_pages() == 0) return;
+  if (pool_.losses.count() == 0 && damaged_pages() == 0) return;
   const std::shared_lock lock(catalog_mutex_);
   for (const auto& owner : catalog_.owners()) {
     for (const auto& [id, copy] : owner.second.copies) {
@@ -392,7 +397,7 @@ void Store::prepare_to_close() {
 
 void Store::mend_tables() {
   const std::shared_lock lock(catalog_mutex_);
-  if (tables_.mend_all()) pool_.note_loss();
+  if (tables_.mend_all()) pool_.losses.note_everything();
 }
 
 }  // namespace farfence::donor

@@ -35,7 +35,8 @@ class Store {
   static std::unique_ptr<Store> open(Medium& medium, const Options& options);
 
   [[nodiscard]] uint64_t identity() const { return identity_; }
-  [[nodiscard]] uint64_t generation() const { return pool_.generation(); }
+  [[nodiscard]] uint64_t generation(const CallerId& owner) const { return pool_.losses.generation(owner); }
+  [[nodiscard]] wire::Losses losses(const CallerId& owner) const { return pool_.losses.losses(owner); }
   [[nodiscard]] uint64_t damaged_pages() const { return pool_.damaged_pages(); }
   // What it is to lend: as configured, or as an operator has since said.
   [[nodiscard]] uint32_t size_extents() const { return size_; }
@@ -115,6 +116,7 @@ class Store {
   struct Binding {
     bool exists = false;
     bool shared = false;
+    uint64_t ticket = 0;
     std::shared_ptr<Body> body;
   };
 
@@ -151,8 +153,7 @@ class Store {
   Catalog catalog_;
   std::vector<CopyKey> to_move_;  // For tend_memory: they lay beyond the end that it was to have.
   CopyKey scrubbed_;
-  const uint64_t opened_in_ = generation();
-  uint64_t mended_in_ = generation();  // The generation in which all tables were last checked.
+  uint64_t losses_when_mended_ = 0;  // When all tables were last checked.
 };
 
 }  // namespace farfence::donor

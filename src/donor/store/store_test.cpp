@@ -211,11 +211,11 @@ TEST_F(StoreTest, DamageThatNoAuditCanHaveMissedCallsForNoOther) {
   rig.write(1, 0, 1);
   view.body(0).pages[0][9] ^= std::byte{1};
   rig.restart();
-  const uint64_t generation = rig.store->generation();
+  const uint64_t generation = rig.store->generation(kHost);
   const std::array<Version, kExtentPages> wanted{1};
   EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(1));
   EXPECT_EQ(rig.store->damaged_pages(), 1);
-  EXPECT_EQ(rig.store->generation(), generation);
+  EXPECT_EQ(rig.store->generation(kHost), generation);
 }
 
 TEST_F(StoreTest, ClonesShareMemoryUntilWritten) {
@@ -341,10 +341,10 @@ TEST_F(StoreTest, ADamagedPageIsForgottenAndChangesTheGeneration) {
   for (uint16_t offset = 0; offset < 3; ++offset) rig.write(1, offset, 10);
   view.body(0).pages[0][5] ^= std::byte{1};
   view.body(0).labels[1].version = 0;
-  const uint64_t before = rig.store->generation();
+  const uint64_t before = rig.store->generation(kHost);
   view.body(0).labels[2].version = UINT64_MAX;
   EXPECT_EQ(rig.write(1, 2, 11), Status::ok);
-  EXPECT_NE(rig.store->generation(), before);
+  EXPECT_NE(rig.store->generation(kHost), before);
   const std::array<Version, kExtentPages> wanted{10, 10, 11};
   EXPECT_EQ(rig.store->lacking({kHost, 1}, wanted), PageSet(0b011));
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "wire/losses.h"
 #include "wire/transport.h"
 
 namespace farfence::host {
@@ -39,6 +40,7 @@ constexpr std::string_view describe(Ailment ailment) {
 struct DonorView {
   Address address;
   uint64_t generation = 0;
+  wire::Losses losses;
   uint32_t domain = 0;
   Health health = Health::silent;
   Ailment ailment = Ailment::none;

@@ -157,6 +157,7 @@ class Fleet final : private Trials::Surroundings {
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
   wire::Version next_version() { return ++record_.last_version; }
+  [[nodiscard]] uint64_t last_fork() const { return record_.last_fork; }
   uint64_t next_fork() { return ++record_.last_fork; }
 
  private:

@@ -142,6 +142,7 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
   remember_size(asked, *info);
   update(asked, {.address = view_[asked].address,
                  .generation = header.stamp,
+                 .losses = info->losses,
                  .domain = view_[asked].domain,
                  .health = trials_.silent_from(asked) <= now ? view_[asked].health : Health::up,
                  .ailment = view_[asked].ailment,

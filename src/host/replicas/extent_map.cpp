@@ -60,7 +60,7 @@ bool ExtentMap::refresh() {
       if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
       if (is.health == Health::gone || (!is.up() && !copy.granted)) {
         remove(extent, copy.id());
-      } else if (is.generation != was.generation) {
+      } else if (may_have_lost_pages(extent, was, is)) {
         set_complete(extent, copy.id(), false);
       } else if (is.health != was.health || is.ailment != was.ailment || is.late != was.late ||
                  is.draining != was.draining || is.domain != was.domain) {
@@ -74,6 +74,21 @@ bool ExtentMap::refresh() {
   }
   ++revision_;
   return true;
+}
+
+bool ExtentMap::may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const {
+  if (is.generation == was.generation) return false;
+  return !is.losses.explain(was.generation, is.generation) ||
+         std::ranges::any_of(is.losses.named, [&](const wire::Losses::Named& loss) {
+           return loss.generation > was.generation && may_share_pages(extent, loss.ticket);
+         });
+}
+
+// Whether the ticket is that of this extent, in this process or in any relative.
+bool ExtentMap::may_share_pages(Extent extent, uint64_t ticket) const {
+  const uint64_t eldest = first_ticket() - record_.fork * wire::kTicketsOfProcess;
+  const uint64_t beyond = ticket - wire::ticket_of(eldest, extent);
+  return beyond % wire::kTicketsOfProcess == 0 && beyond / wire::kTicketsOfProcess <= fleet_.last_fork();
 }
 
 bool ExtentMap::take_strays() {

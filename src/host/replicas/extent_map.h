@@ -167,6 +167,8 @@ class ExtentMap {
   [[nodiscard]] Copies copies_up(Extent extent) const;
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
+  [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
+  [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
   bool take_strays();
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);

@@ -129,13 +129,14 @@ void DonorNode::corrupt_anything() {
 }
 
 void DonorNode::corrupt_pages() {
+  const bool spares_labels = stage_.dice.chance(0.6);  // The donor can then name the copies.
   for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
     if (view_.copy(slot).check == 0 || body_of(view_.copy(slot)) == nullptr || stage_.dice.chance(0.5))
       continue;
     layout::Body& body = view_.body(view_.copy(slot).tenancy().body);
     for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
       if (body.labels[offset].version == 0 || !stage_.dice.chance(0.1)) continue;
-      if (stage_.dice.chance(0.7)) {
+      if (spares_labels || stage_.dice.chance(0.7)) {
         body.pages[offset][stage_.dice.below(kPageBytes)] ^= std::byte{1};
       } else {
         body.labels[offset].version = stage_.dice.chance(0.5) ? 0 : stage_.dice.next();

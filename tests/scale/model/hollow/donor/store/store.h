@@ -41,7 +41,8 @@ class Store {
   }
 
   [[nodiscard]] uint64_t identity() const { return identity_; }
-  [[nodiscard]] uint64_t generation() const { return identity_; }
+  [[nodiscard]] uint64_t generation(const CallerId& /*owner*/) const { return identity_; }
+  static wire::Losses losses(const CallerId& /*owner*/) { return {}; }
   [[nodiscard]] uint32_t capacity_extents() const { return capacity_; }
   [[nodiscard]] static uint32_t coming_extents() { return 0; }
   [[nodiscard]] uint32_t size_extents() const { return capacity_; }
