@@ -163,7 +163,7 @@ void Scan::on_answer(Request& request, Instant now) {
     const host::Copies targets = process_.map().write_targets(extent);
     const auto answered = [&](const Copy& copy) { return contains(request.answered, copy); };
     if (targets.empty() || !std::ranges::all_of(targets, answered)) return;
-    process_.map().note_write(extent, targets);
+    process_.map().note_write(first_page_of(extent), targets);
     if (process_.map().has_changed()) process_.wake();
     paging_.pages_written += request.pages.count;
     paging_.longest_write = std::max(paging_.longest_write, now - request.began);
