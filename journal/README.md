@@ -151,6 +151,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [benchmark-method](benchmark-method.md), [benchmark-details](benchmark-details.md) | How the benchmarks measure, and why |
 | [baseline](baseline.md), [figures-0.3](figures-0.3.md) | The figures of the first working version, and of 0.3.0 |
 | [program-costs](program-costs.md) | What real programs pay |
+| [baselines-0.5](baselines-0.5.md) | Benchmarks with the fleet's loads, and 0.5.0's figures in them |
 | [quota-figures](quota-figures.md) | The controller's figures |
 | [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
