@@ -61,6 +61,10 @@ With heartbeats alone it burnt 0.7-0.9% of a core. On an uncapped link it took f
 |--:|--:|--:|--:|
 | 4 GiB | 0.34-0.35 | 0.67-0.73 | 0.69-0.82 |
 
+### Not yet measured
+
+These have run only at small sizes, on a busy machine: `full-host` with `--large`, `--mtu` or `--hosts`, the repair beside scans, `stalls`, `failure --only restarts`, `donor --only restart` at 10 and 90 GiB, and memcached's mix.
+
 ## Timing 0.5.0 with these benchmarks
 
 The benchmarks drive a cluster through its commands, and only `src/bench/donor/borrower.cpp` knows the messages. So `src/bench`, as of the commit that added this entry, builds unchanged in 0.5.0's tree:
@@ -87,6 +91,6 @@ When that file stops compiling there, take it from that commit.
 ## What went wrong
 
 - **Memcached's mix did not finish in 150 s at 1.5 GiB.** The first guess was a hang. At 256 MiB its `stats` showed `hash_is_expanding` after the load had ended, while it missed about 20,000 times a second.
-  Growing its hash table walks and rewrites every item in random order, from one thread. That probably explains much of its slow loading too. The mix is now 512 MiB, and the store has room for everything while it comes to rest.
+  Growing its hash table walks and rewrites every item in random order, from one thread. That probably explains much of its slow loading too. The mix is now 512 MiB, and the store has room for everything while it comes to rest. That has finished at 128 MiB, and has not been tried at 512.
 - **Donors of just the right size refused memory as workloads ended.** The likely cause was that each ending thread made a malloc arena, which commits an extent, so workloads now have one arena.
   The messages pushed the first three runs with scans out of the kept output, and one of those had ended after 17 s, for a reason that was lost with it.
