@@ -26,14 +26,14 @@ BUGS = {
         Edit(OUTBOX, "if (missing.empty()) {", "if (missing.size() < targets.size()) { missing.clear();"),
     ],
     "the donor accepts an old version": [
-        Edit("src/donor/store/body.cpp", "label.version >= version &&", "label.version == version &&"),
+        Edit("src/donor/store/body.cpp", "held; label.version >= version)", "held; label.version == version)"),
     ],
     # Donors also refuse to send one, so that guard goes too.
     "the host accepts an old version": [
         Edit(
             "src/host/paging/fetching/loader.cpp",
-            "} else if (item.version != context_.table.version(item.tag)) {",
-            "} else if (context_.table.set_version(item.tag, item.version); false) {",
+            "} else if (item.version == context_.table.version(item.tag)) {",
+            "} else if (context_.table.set_version(item.tag, item.version); true) {",
         ),
         Edit("src/host/paging/fetching/loader.cpp", "{.copy = copy.id(),\n                     .version =",
              "{.copy = copy.id(), .version = true ? 1 :"),

@@ -45,6 +45,7 @@ Instant ReadBack::step(Lane& lane, Instant now) {
     next = std::min(next, std::max(job.due, turn_.earliest()));
     ++at;
   }
+  if (map.has_changed()) return now;  // For Repair, which has had its turn.
   return rests_.empty() ? next : std::min(next, rests_.front().first);
 }
 
