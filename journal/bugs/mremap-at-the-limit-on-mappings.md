@@ -7,13 +7,17 @@ So it had after a move of several local mappings with `MREMAP_DONTUNMAP`, under 
 
 **Cause.** A move takes several steps. Each may split a mapping, and the kernel refused a late one.
 
-**Fix.** A move first makes 12 spare mappings, by splitting pages of the library's own, and is refused if it cannot. A local move keeps them until its last step. One that leaves several mappings behind first tries their size.
+**Fix.** A move first makes 12 spare mappings, by splitting pages of the library's own, and is refused if it cannot. A local move that leaves several mappings behind first tries their size.
 
 Saving the destination would copy every range that a file is mapped over. Counting the lines of `/proc/self/maps` is slow, and needs `/proc`.
 
 **Cost.** Seven system calls for each move, and for each file that is mapped over far memory. Moving one page to and fro took 163-214 µs, against 107-190 before, in four runs each on a machine with a load of 54.
 A move is refused a few mappings sooner than in Linux.
 
-**Limit.** Other threads can use up the spare mappings in mid-call, by local mappings of their own. The destination is then unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
+Other threads could still use those mappings up in mid-call: beside one that mapped 16 shared pages, 7 runs of 7 were killed. So their calls through libc now wait while a move is under way.
+The move does not wait for calls that have begun, since one may be blocked on a file that this process serves. It asks for two more spare mappings for each, up to 64 calls.
+Our first version let them go on before the source was unmapped, and 2 runs of 3 were still killed there.
+
+**Limit.** Inline calls, `shmat` and the loader do not wait. If they use up the mappings, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
 
 **Tests.** `RefusedMremap.*`. Linux 6.12 was read, not run.

@@ -126,8 +126,8 @@ long MemoryCalls::map_far(const Span& span, int protection, int flags) {
 long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags) {
   if (to.outside()) return sys(SYS_mremap, from.address, from.bytes, to.bytes, flags, to.address);
   const Hold hold = arena_.hold_access(to.inside);
-  std::optional<SpareMappings> spare(std::in_place);
-  if (!spare->held()) return -ENOMEM;
+  const SpareMappings spare;
+  if (!SpareMappings::suffice()) return -ENOMEM;
   long resized = sys(SYS_mremap, from.address, from.bytes, to.bytes, flags & ~MREMAP_FIXED, to.address);
   if (resized == -EFAULT && (flags & MREMAP_DONTUNMAP) != 0) {
     // Several mappings, which only a fixed move can take. It adds their size to the process's.
@@ -137,7 +137,6 @@ long MemoryCalls::move_local_mapping(const Span& from, const Span& to, int flags
   }
   if (resized < 0) return resized;
   arena_.cede(to.inside);
-  spare.reset();
   const long result = sys(SYS_mremap, resized, to.bytes, to.bytes, flags, to.address);
   if (result >= 0) return result;
   if (static_cast<uintptr_t>(resized) != from.address)

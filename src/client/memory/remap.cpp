@@ -52,6 +52,7 @@ long MemoryCalls::mremap(uintptr_t address, size_t bytes, size_t new_bytes, int 
   if (!from_arena && (!fixed || to.outside()))
     return sys(SYS_mremap, address, bytes, new_bytes, flags, new_address);
 
+  const SpareMappings spare;
   const bool overlapping = fixed && address < to.end() && to.address < from.end();
   if (!from.valid || !to.valid || to.bytes == 0 || overlapping ||
       !flags_are_valid(flags, from.bytes != to.bytes)) {
@@ -121,7 +122,7 @@ long MemoryCalls::remap_far(const Span& from, const Span& to, int flags, Usage u
     destination = span_of(PageRange{room->first, count});
   }
 
-  if (!SpareMappings().held()) return -ENOMEM;
+  if (!SpareMappings::suffice()) return -ENOMEM;
   const bool has_contents =
       arena_.regions().any_of(from.inside, [](const Region& region) { return region.usage.backed; });
   const long result =

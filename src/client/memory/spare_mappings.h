@@ -1,32 +1,53 @@
+// Linux limits the number of a process's mappings, and refuses a move that comes near the limit. A call that
+// takes several steps must not meet that refusal halfway.
 #pragma once
 
+#include "client/os/mutex.h"
 #include "client/os/pages.h"
 
 namespace farfence::client {
 
-// Linux limits the number of a process's mappings, and refuses a move that comes near the limit. A call that
-// takes several steps must not meet that refusal halfway. So while this lives, it holds enough mappings for
-// any such call, by splitting some pages of the library's own.
-//
-// Used under the host link's mutex.
+// While it lives, other threads' calls on local memory wait, so that they cannot use up the mappings that are
+// left. Used under the host link's mutex.
 class SpareMappings {
  public:
-  SpareMappings() {
-    for (size_t page = 1; page < kPages && held_; page += 2)
-      held_ = sys(SYS_madvise, &pages_[bytes_of(page)], kPageBytes, MADV_RANDOM) == 0;
-  }
-  ~SpareMappings() { sys(SYS_madvise, pages_.data(), pages_.size(), MADV_NORMAL); }
+  SpareMappings() { ++keepers_; }
+  ~SpareMappings() { --keepers_; }
   SpareMappings(const SpareMappings&) = delete;
 
-  [[nodiscard]] bool held() const { return held_; }
+  // Whether there are enough for any move. It tries them, by splitting some pages of the library's own.
+  static bool suffice() {
+    const size_t pairs = kPairsForMove + std::min(local_calls_.load(), kMostLocalCalls);
+    bool split = true;
+    for (size_t pair = 0; pair < pairs && split; ++pair)
+      split = sys(SYS_madvise, &pages_[bytes_of((2 * pair) + 1)], kPageBytes, MADV_RANDOM) == 0;
+    sys(SYS_madvise, pages_.data(), pages_.size(), MADV_NORMAL);
+    return split;
+  }
+
+  // For a call that may add two mappings, and is made without that mutex since it may block for long. For the
+  // same reason a move does not wait for one that is under way, but leaves room for it.
+  static long call_beside(Mutex& mutex, long number, const Arguments& arguments) {
+    ++local_calls_;
+    if (keepers_ != 0) {
+      mutex.lock();
+      mutex.unlock();
+    }
+    const long result = own_system_call(number, arguments);
+    --local_calls_;
+    return result;
+  }
 
  private:
-  // Two each to split the source, the destination and a stop between them, and six that mremap leaves free.
-  static constexpr size_t kMappings = 12;
-  static constexpr size_t kPages = kMappings + 1;
+  // One each to split the source, the destination and a stop between them, and three that mremap leaves free.
+  static constexpr size_t kPairsForMove = 6;
+  // A fork, or a handler that jumps away, can leave the count too high.
+  static constexpr size_t kMostLocalCalls = 64;
+  static constexpr size_t kPages = (2 * (kPairsForMove + kMostLocalCalls)) + 1;
 
   alignas(kPageBytes) static inline constinit std::array<std::byte, bytes_of(kPages)> pages_{};
-  bool held_ = true;
+  static inline constinit std::atomic<size_t> keepers_ = 0;
+  static inline constinit std::atomic<size_t> local_calls_ = 0;
 };
 
 }  // namespace farfence::client

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "client/memory/spare_mappings.h"
 #include "client/preload/heaps.h"
 #include "client/preload/served_calls.h"
 #include "client/traps/go_runtime.h"
@@ -61,7 +62,7 @@ std::optional<long> place_specially(Attachment& attachment, const Arguments& arg
       !attachment.calls.would_place_far(protection, flags))
     return std::nullopt;
   if (is_for_code_nearby(address, bytes))
-    return sys_mmap(address, bytes, protection, flags, -1, arguments[5]);
+    return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, arguments);
   if (protection == PROT_NONE && bytes > kVastBytes) return reserve_past_arena(attachment, bytes);
   return std::nullopt;
 }

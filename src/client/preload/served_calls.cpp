@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "client/evictor/last_thread.h"
+#include "client/memory/spare_mappings.h"
 #include "client/preload/exec.h"
 #include "client/preload/fork.h"
 #include "client/preload/identity_calls.h"
@@ -64,7 +65,7 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
   const auto fd = static_cast<int>(fifth);
   if (!may_touch_arena(attachment.arena, address, bytes) &&
       !attachment.calls.would_place_far(protection, flags)) {
-    return sys_mmap(address, bytes, protection, flags, fd, offset);
+    return SpareMappings::call_beside(attachment.host.mutex, SYS_mmap, call.arguments);
   }
   const std::lock_guard lock(attachment.host.mutex);
   if ((flags & MAP_LOCKED) != 0 || has_foreign_pages(attachment.arena, address, bytes))
@@ -75,7 +76,7 @@ long handle_mmap(Attachment& attachment, const SystemCall& call) {
 long handle_range_call(Attachment& attachment, const SystemCall& call) {
   const auto [address, bytes, third, fourth, fifth, sixth] = call.arguments;
   if (!may_touch_arena(attachment.arena, address, bytes)) {
-    return sys(call.number, address, bytes, third, fourth);
+    return SpareMappings::call_beside(attachment.host.mutex, call.number, {address, bytes, third, fourth});
   }
   // Allocators repeat this on free blocks, and taking the mutex costs two system calls.
   if (call.number == SYS_madvise && third == MADV_DONTNEED &&

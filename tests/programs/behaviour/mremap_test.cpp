@@ -1,6 +1,9 @@
 #include <sys/resource.h>
 
+#include <atomic>
 #include <fstream>
+#include <mutex>
+#include <thread>
 
 #include "support/paged.h"
 
@@ -281,23 +284,29 @@ TEST(RefusedMremap, OfALocalRangeWithAGapKeepsBothRanges) {
   expect_paged(target, 2);
 }
 
-// Takes every mapping that the process may have, and gives them back one by one until the move succeeds.
-void expect_refusals_at_the_limit_to_change_nothing(Bytes source, Bytes target) {
+// Takes every mapping that the process may have. Unmapping one of its first pages gives one back.
+Bytes use_up_mappings(Bytes contents) {
   constexpr size_t kMostMappings = size_t{1} << 16;
-  fill(source, 1);
-  void* const file = mmap(nullptr, kMostMappings * kPage, PROT_NONE, MAP_PRIVATE, file_holding(source), 0);
-  ASSERT_NE(file, MAP_FAILED);
-  const auto spare = [&](size_t page) { return static_cast<char*>(file) + (page * kPage); };
+  void* const start = mmap(nullptr, kMostMappings * kPage, PROT_NONE, MAP_PRIVATE, file_holding(contents), 0);
+  must(reinterpret_cast<long>(start));
+  const Bytes file = bytes_at(start, kMostMappings * kPage);
   for (size_t page = 1; page < kMostMappings; page += 2) {
-    if (mprotect(spare(page), kPage, PROT_READ) != 0) break;
+    if (mprotect(pages(file, page).data(), kPage, PROT_READ) != 0) break;
   }
+  return file;
+}
+
+// Gives mappings back one by one until the move succeeds.
+void expect_refusals_at_the_limit_to_change_nothing(Bytes source, Bytes target) {
+  fill(source, 1);
+  const Bytes file = use_up_mappings(source);
   bool kept = true;
   for (size_t page = 0; kept && move_over(source, target) == MAP_FAILED; ++page) {
     kept = msync(target.data(), kPage, MS_ASYNC) == 0 && mismatch(target, 2).empty() &&
            mismatch(source, 1).empty();
-    must(munmap(spare(page), kPage));
+    unmap(pages(file, page));
   }
-  must(munmap(file, kMostMappings * kPage));
+  unmap(file);
   ASSERT_TRUE(kept) << "a refused move has changed its source or its destination";
   EXPECT_HOLDS(target, 1, source.data());
 }
@@ -314,6 +323,47 @@ TEST(RefusedMremap, OfFarPagesAtThatLimitKeepsTheDestination) {
   const Bytes block = map_filled(3 * kPage, 2);
   protect(block, PROT_READ);
   expect_refusals_at_the_limit_to_change_nothing(pages(map_filled(3 * kPage, 1), 1), pages(block, 1));
+}
+
+TEST(RefusedMremap, AtThatLimitBesideAThreadThatMapsKeepsTheDestination) {
+  if (!runs_far()) return;
+  constexpr size_t kMoves = 1000;
+  const Bytes local = map(3 * kPage, kReadWrite, MAP_32BIT);
+  const Bytes far = map(3 * kPage);
+  const Bytes block = map(3 * kPage);
+  const Bytes target = pages(block, 1);
+  std::mutex turn;
+  std::atomic<bool> racing = false;
+  const std::jthread rival([&](const std::stop_token& stop) {
+    for (std::array<void*, 32> taken{}; !stop.stop_requested(); std::this_thread::yield()) {
+      if (!racing) continue;
+      const std::lock_guard lock(turn);
+      if (!racing) continue;
+      for (void*& page : taken) page = mmap(nullptr, kPage, kReadWrite, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      for (void* page : taken) munmap(page, kPage);
+    }
+  });
+  const Bytes file = use_up_mappings(pages(far, 0));
+  unmap(pages(file, 0, 20));
+  bool kept = true;
+  for (size_t round = 0; kept && round < kMoves; ++round) {
+    const Bytes source = pages(round % 2 == 0 ? local : far, 1);
+    for (const Bytes whole : {local, far, block}) map_over(whole);
+    if (round % 4 == 3)
+      must(reinterpret_cast<long>(
+          mmap(far.data(), far.size(), kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0)));
+    fill(source, 1);
+    fill(block, 2);
+    protect(block, PROT_READ);
+    racing = true;
+    const bool moved = move_over(source, target) != MAP_FAILED;
+    racing = false;
+    const std::lock_guard lock(turn);
+    kept = msync(target.data(), kPage, MS_ASYNC) == 0 &&
+           (moved ? mismatch(target, 1, source.data()) : mismatch(target, 2) + mismatch(source, 1)).empty();
+  }
+  unmap(file);
+  EXPECT_TRUE(kept) << "a move has lost its source or its destination";
 }
 
 TEST(RefusedMremap, ThatWouldLeaveSeveralMappingsBehindKeepsTheDestination) {

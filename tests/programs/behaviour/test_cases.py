@@ -21,6 +21,7 @@ KNOWN_BUGS = {
     "FirstInlineHandler.WaitsForACallThatIsUnderWay": pytest.mark.known_bug(
         "inline-handler-runs-inside-a-call", shows="the handler ran inside a call", depends_on_timing=True),
     **dict.fromkeys(["RefusedMremap.AtTheLimitOnMappingsKeepsTheDestination",
+                     "RefusedMremap.AtThatLimitBesideAThreadThatMapsKeepsTheDestination",
                      "RefusedMremap.OfFarPagesAtThatLimitKeepsTheDestination"],
                     pytest.mark.skipif(MAX_MAP_COUNT > 65530, reason="the limit has been raised")),
 }
