@@ -22,4 +22,4 @@ POSIX gives the implementation the whole range of a signal stack for as long as 
 reaches other threads has `SA_ONSTACK`, for the same reason as ours. With no farfence and no handler, one thread's `setuid` changed 2,781 bytes of another's signal stack. A program that keeps data there, or shares
 the stack, is therefore already exposed on Linux. farfence writes nothing outside that range, and nothing once the stack is disabled.
 
-**Tests.** `test_awkward_traps.py`, and `SmallSignalStack.IsNotOverrunByInlineCalls`.
+**Tests.** `test_awkward_traps.py`, and `SmallSignalStack.IsNotOverrunByInlineCalls`. They hold that a disabled stack stays whole, and so do the pages on both sides of an enabled one. The case that kept data on an enabled stack was an expected failure, and never passed.

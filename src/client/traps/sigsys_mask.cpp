@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/traps/discarded_signals.h"
+#include "client/traps/thread_variable.h"
 
 namespace farfence::client {
 namespace {
@@ -18,7 +19,8 @@ constexpr size_t kKindsOfPlace = 4;
 constexpr bool masks_sigsys(size_t index) { return (index & kMasksSigsys) != 0; }
 
 // Only the program's threads come here.
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool seems_blocked = false;
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool own_block = false;
+bool& seems_blocked() { return of_this_thread(own_block); }
 
 // Each keeps its stand-in for good. So the kernel's action alone decides what runs, whoever changes or copies
 // it, and whenever.
@@ -36,10 +38,10 @@ uintptr_t stand_in_at(size_t index);
     return;
   const bool may_block_sigsys = !called_by_kernel || (static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] &
                                                       (kSigsysBit | signal_bit(signal))) != 0;
-  const bool was_blocked = seems_blocked;
-  if (called_by_kernel && masks_sigsys(index)) seems_blocked = true;
+  const bool was_blocked = seems_blocked();
+  if (called_by_kernel && masks_sigsys(index)) seems_blocked() = true;
   run_programs_handler(handlers[index], signal, info, context, may_block_sigsys);
-  if (seems_blocked != was_blocked) seems_blocked = was_blocked;
+  if (seems_blocked() != was_blocked) seems_blocked() = was_blocked;
 }
 
 // The kernel puts the context just above the return address. Another handler that calls this may pass none.
@@ -82,13 +84,13 @@ SignalAction as_for_program(SignalAction action) {
 
 }  // namespace
 
-bool sigsys_seems_blocked() { return seems_blocked; }
+bool sigsys_seems_blocked() { return seems_blocked(); }
 
 bool is_stand_in(uintptr_t handler) { return place_of(handler) != kMostHandlers; }
 
 void unblock_traps() {
   if ((change_signal_mask(SIG_BLOCK, 0) & kSigsysBit) == 0) return;
-  seems_blocked = true;
+  seems_blocked() = true;
   change_signal_mask(SIG_UNBLOCK, kSigsysBit);
 }
 
@@ -98,28 +100,28 @@ std::optional<long> handle_sigprocmask(const SystemCall& call) {
   auto* previous = reinterpret_cast<uint64_t*>(call.arguments[2]);
   // libc has read its own argument already.
   if (call.instruction == 0 && wanted != nullptr && !is_readable(wanted)) return std::nullopt;
-  const bool was_blocked = seems_blocked;
+  const bool was_blocked = seems_blocked();
   const bool named = wanted != nullptr && (*wanted & kSigsysBit) != 0;
   if (!was_blocked && !named) return std::nullopt;
 
   uint64_t signals = 0;
   if (wanted != nullptr) {
     signals = how == SIG_UNBLOCK ? *wanted : *wanted & ~kSigsysBit;
-    if (how == SIG_SETMASK || named) seems_blocked = named && how != SIG_UNBLOCK;
+    if (how == SIG_SETMASK || named) seems_blocked() = named && how != SIG_UNBLOCK;
   }
   const long result =
       sys(SYS_rt_sigprocmask, how, wanted != nullptr ? &signals : nullptr, previous, call.arguments[3]);
-  if (result < 0) seems_blocked = was_blocked;
+  if (result < 0) seems_blocked() = was_blocked;
   if (result == 0 && previous != nullptr && was_blocked) *previous |= kSigsysBit;
   return result;
 }
 
 [[gnu::noinline]] void run_programs_handler(uintptr_t handler, int signal, siginfo_t* info, void* context,
                                             bool may_block_sigsys) {
-  const bool was_blocked = seems_blocked;
+  const bool was_blocked = seems_blocked();
   if (may_block_sigsys) unblock_traps();
   reinterpret_cast<Handler>(handler)(signal, info, context);
-  if (seems_blocked != was_blocked) seems_blocked = was_blocked;
+  if (seems_blocked() != was_blocked) seems_blocked() = was_blocked;
 }
 
 std::optional<long> handle_other_sigaction(const SystemCall& call) {

@@ -13,6 +13,7 @@
 #include "client/traps/go_runtime.h"
 #include "client/traps/programs_filter.h"
 #include "client/traps/spare_stacks.h"
+#include "client/traps/thread_variable.h"
 
 // Unwinders know a signal's frame by these very instructions, if the byte before is in no function.
 asm(R"(
@@ -47,7 +48,7 @@ struct Masks {
 
 // The comparison also guards against masks that a child which shares this thread's variables has left.
 uint64_t mask_before_trap(uint64_t mask) {
-  const Masks masks = trap_masks;
+  const Masks masks = of_this_thread(trap_masks);
   return (mask | kUnblockable) == (masks.while_serving | kUnblockable) ? masks.programs : mask;
 }
 
@@ -59,7 +60,7 @@ long exchange_action(const SignalAction* action, SignalAction* previous = nullpt
 // stop the child for a tracer that is still waiting in vfork.
 bool put_off_tracing(uintptr_t caller) {
   if (is_in_libc(caller) || own_attachment->is_own_process()) return false;
-  traced_from_exec = sys(SYS_getpid);
+  of_this_thread(traced_from_exec) = sys(SYS_getpid);
   return true;
 }
 
@@ -85,10 +86,10 @@ void serve(int number, ucontext_t& context, uint64_t discarded) {
                   .stack = value(REG_RSP)};
   const Masks masks{.programs = mask_of(context),
                     .while_serving = mask_while_serving(number, context, discarded)};
-  trap_masks = masks;
+  of_this_thread(trap_masks) = masks;
   change_signal_mask(SIG_SETMASK, masks.while_serving);
   const std::optional<long> result = trap_handler(call);
-  trap_masks = {};
+  of_this_thread(trap_masks) = {};
   registers[REG_RAX] = result ? *result : own_system_call(number, call.arguments);
   registers[REG_RSP] = static_cast<greg_t>(call.stack);
 }
@@ -220,7 +221,8 @@ void prepare_for_programs_filter(const sock_fprog* filter) {
 }
 
 SigsysForExec::SigsysForExec() {
-  if (const long child = std::exchange(traced_from_exec, 0); child != 0 && child == sys(SYS_getpid)) {
+  if (const long child = std::exchange(of_this_thread(traced_from_exec), 0);
+      child != 0 && child == sys(SYS_getpid)) {
     if (const long result = sys(SYS_ptrace, PTRACE_TRACEME); result < 0)
       stop_program({"cannot have the new program traced: ", cause_of(result)});
   }
