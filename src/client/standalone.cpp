@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "client/attachment.h"
-#include "client/os/kernel_files.h"
+#include "client/memory/window.h"
 #include "client/traps/call_filter.h"
 
 namespace farfence::client {
@@ -29,19 +29,16 @@ MaybeFailure make_arena() {
   return below == -EEXIST ? std::nullopt : failure_if_negative("map the page below far memory", below);
 }
 
-// That of a copy of the library whose symbols are hidden from this one.
-bool has_an_evictor() {
+// That of a copy of the library whose symbols are hidden from this one. Any arena covers one of these places.
+bool has_another_arena() {
   if (!has_library_filter()) return false;
-  const long threads = open_in(AT_FDCWD, "/proc/self/task");
-  if (threads < 0) return false;
-  const bool found = any_entry(threads, [&](const char* thread) {
-    const long name = open_in(threads, Message({thread, "/comm"}).c_str());
-    const bool matches = Text(name).skip("farfence-evict");
-    sys(SYS_close, name);
-    return matches;
-  });
-  sys(SYS_close, threads);
-  return found;
+  for (uintptr_t place = kWindowAddress + kWindowMarginBytes; place < kWindowAddress + kWindowBytes;
+       place += kArenaBytes) {
+    const long trial = sys_mmap(place, kPageBytes, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE);
+    if (trial == -EEXIST) return true;
+    if (trial >= 0) sys(SYS_munmap, trial, kPageBytes);
+  }
+  return false;
 }
 
 MaybeFailure attach_by_this_copy(const Invitation& invitation) {
@@ -51,7 +48,7 @@ MaybeFailure attach_by_this_copy(const Invitation& invitation) {
                             "release, and keep the run's environment"})};
   }
   if (!farfence_process_6.has_arena) {
-    if (has_an_evictor()) {
+    if (has_another_arena()) {
       return Failure{FARFENCE_ERROR_INVALID,
                      Message({"another copy of libfarfence.a has attached this process, "
                               "and hides its symbols: link both with libfarfence.so"})};

@@ -1,5 +1,6 @@
 """Plugins that each link libfarfence.a, as extensions of Python or modules of a server may."""
 
+import os
 import sys
 
 import pytest
@@ -36,11 +37,12 @@ one, other = ctypes.CDLL("./one.so"), ctypes.CDLL("./other.so")
 
 @pytest.fixture
 def load(cluster, tmp_path):
-    def build_and_load(script, *flags):
+    def build_and_load(script, *flags, prefix=()):
         for name in "one.so", "other.so":
             execute(["gcc", "-shared", "-fPIC", f"-I{ROOT}/include", "-xc", "-", "-xnone", BUILD / "lib/libfarfence.a",
                      "-lstdc++", *flags, "-o", tmp_path / name], input=PLUGIN)
-        return execute([sys.executable, "-c", LOADER + script], cwd=tmp_path, env=cluster.env()).stdout.splitlines()
+        command = [*prefix, sys.executable, "-c", LOADER + script]
+        return execute(command, cwd=tmp_path, env=cluster.env()).stdout.splitlines()
 
     return build_and_load
 
@@ -59,6 +61,12 @@ os.waitpid(os.fork() or work(one) or os._exit(0), 0)
     assert "cannot reach" in refusal and rest == ["worked"] * 2
 
 
-def test_a_second_that_hides_its_symbols_is_told_why_it_is_refused(load):
-    first, second = load("work(one); work(other)", "-Wl,--exclude-libs,ALL")
+WITHOUT_PROC = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs none /proc; exec "$@"', "sh"]
+
+
+@pytest.mark.parametrize("prefix", [
+    (), pytest.param(WITHOUT_PROC, marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root"))],
+    ids=["with /proc", "without"])
+def test_a_second_that_hides_its_symbols_is_told_why_it_is_refused(load, prefix):
+    first, second = load("work(one); work(other)", "-Wl,--exclude-libs,ALL", prefix=prefix)
     assert first == "worked" and "another copy of libfarfence.a" in second
