@@ -26,3 +26,8 @@ On Debian's 6.18.9, under QEMU, it failed 5 runs of 5 without the guard, each wi
 A second run of 300 hosts lost no page, but only 7 of them had 6.18.44, so that says little.
 
 **Later.** Filters can forbid `mincore`, so the page is now [moved back](foreign-filters.md#without-mincore) instead.
+
+## A far page that is taken
+
+A test once held that a move stops at a far page that is really taken. Telling that from an uncounted arrival took `mincore`, which [a filter may forbid](bugs/filtered-mincore-loses-a-page.md), so the behaviour went with the call.
+No such page can be taken: `Mover` empties its destination under a hold, and the evictor moves a page back only to the place that it has just left, which the daemon leaves alone until the answer. For the staging area the test remains.

@@ -2,7 +2,7 @@
 
 **Found by:** a model, testing 0.4.0.
 
-**How it shows.** `mi_is_in_heap_region` says no, and `mold` prints warnings. Allocating and freeing are right.
+**How it shows.** `mi_is_in_heap_region` says no, and `mold` prints warnings. Allocating and `mi_free` are right, but `mi_cfree` skips a disowned block, and so leaks it.
 
 **Cause.** Version 2.0.9 keeps a map of its segments below 20 TiB only (`MI_MAX_ADDRESS` in `segment-cache.c`), and far memory lies above 100 TiB. It asks for a low address by a hint, which Linux need not follow.
 
@@ -15,4 +15,4 @@ Its header calls the function experimental. By their source, 2.1.2 also looks in
 | Follow the hint | The whole heap of every program on mimalloc would be local |
 | Replace the function | `mold` and others link mimalloc statically, and an answer by address would claim other allocators' far blocks |
 
-**Test.** `test_mimalloc_disowns_a_far_block_only_where_it_disowns_a_native_one_as_high`, in `tests/programs/behaviour/test_demanding.py`.
+**Test.** `test_mimalloc_disowns_a_far_block_only_where_it_disowns_a_native_one_as_high`, in `tests/programs/behaviour/test_demanding.py`. Natively it takes the low addresses away, and the same small block must then get the same answer as a far one.

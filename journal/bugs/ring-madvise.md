@@ -28,8 +28,8 @@ Only a program that breaks the library's first rule meets this, and the kernel g
 
 - A ring's worker makes no system call, so no filter sees the operation.
 - `madvise` refuses a discard or a guard only on a mapping that is locked, special or of huge pages, or sealed and read-only. Far memory can be none of those.
-- A guard that has been removed leaves an empty entry, just as an eviction does. So nothing shows it afterwards.
-- A ring can be restricted only before it is enabled. The program's rings may be older than the attachment.
+- A guard that has been removed leaves an empty entry, just as an eviction does. Only a marker in each absent page would show it, by `UFFD_FEATURE_WP_UNPOPULATED`. That costs a call at each eviction and fault, and leaves a race.
+- A ring can be restricted only before it is enabled. The program's rings may be older than the attachment. Recent source can restrict a whole task, but our kernel refused that, and it too would miss those rings.
 
 The two races could be narrowed, by reading reports into memory that outlasts the daemon and by counting them. We did not add that, since the guard would still pass, and a wrong count would kill a program that keeps the rules.
 
@@ -43,4 +43,4 @@ The two races could be narrowed, by reading reports into memory that outlasts th
 
 Under `farfence run --heap local` the operation fails with `EACCES`.
 
-**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. One that demanded an error in place of the kill went when this became a limit.
+**Tests.** `test_with_the_library_alone_a_discard_by_ring_gives_no_old_contents`. It demands the kill and its message. One that demanded an error went when this became a limit: it had never passed, and as an expected failure it held only that same kill.

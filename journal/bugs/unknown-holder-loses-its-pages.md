@@ -12,3 +12,4 @@
 A holder that only reads, such as a pipe after `vmsplice`, loses nothing. It misses a later change to the page, as it does in Linux once `fork` has made the program copy that page.
 
 **Tests.** `test_under_a_driver_that_farfence_does_not_know`, where a pipe stands for the driver and the kernel's note of it is imitated, and `KernelHeldPagesTest.*`.
+Its forerunner had no such note. That is the first limit above, so it would still fail. It was an expected failure that was also allowed to pass, and so held nothing.

@@ -58,15 +58,17 @@ def test_a_fork_into_a_new_namespace_outlasts_an_outage(cluster):
 
 @pytest.mark.skipif(find_library("mimalloc") != "libmimalloc.so.2", reason="needs mimalloc 2")
 def test_mimalloc_disowns_a_far_block_only_where_it_disowns_a_native_one_as_high(cluster):
-    """Before 2.1.7 it can overlook blocks at high addresses, where Linux itself puts its largest."""
-    def known_blocks(prefix, size):
+    """Before 2.1.7 it can overlook blocks at high addresses, where Linux puts them if it cannot follow the hint."""
+    def block(prefix, low_addresses_taken=False):
         return execute([*prefix, sys.executable, "-c", f"""
 import ctypes
+if {low_addresses_taken}:
+    ctypes.CDLL(None).mmap(ctypes.c_size_t(1 << 40), ctypes.c_size_t(40 << 40), 0, 0x104022, -1, ctypes.c_size_t(0))
 mimalloc = ctypes.CDLL("libmimalloc.so.2")
 mimalloc.mi_malloc.restype = ctypes.c_void_p
 mimalloc.mi_is_in_heap_region.restype = ctypes.c_bool
-block = mimalloc.mi_malloc(ctypes.c_size_t({size}))
-assert block > 100 << 40
-print(mimalloc.mi_is_in_heap_region(ctypes.c_void_p(block)))
-"""]).stdout == "True\n"
-    assert known_blocks(cluster.prefix(), 100) >= known_blocks([], 2 << 30)
+block = mimalloc.mi_malloc(100)
+print("high" if block > 100 << 40 else "low", mimalloc.mi_is_in_heap_region(ctypes.c_void_p(block)))
+"""]).stdout
+    assert block([]) == "low True\n"
+    assert block(cluster.prefix()) == block([], low_addresses_taken=True) in ("high True\n", "high False\n")
