@@ -27,23 +27,41 @@ Only the last was built. The others were judged by reading.
 - **A position-independent static program,** such as `ldconfig`, lies where libraries do. But under `ADDR_COMPAT_LAYOUT` Linux maps upwards from 42.7 TiB, where the usual layout
   puts nothing, even with an unlimited stack. So `exec` sets that flag, and the filter leaves 32 to 64 TiB alone. The flag is inherited, which covers the program's own children.
 - **A paged descendant** would inherit it too, and would have to guard that range, after which it could have no static child. So the preload clears the flag and execs the same program
-  again, before any constructor has run. If it cannot, it adds a filter for the range.
-- **Other static programs** lie at 4 MiB, and so do Debian's Python, Node, GCC and most Go. A paged program with code below 4 GiB searches it for the bytes of `syscall`, and adds a filter
-  for just those addresses. Python has 8, and Go 45. A probe tells whether an address is listed, so a program that starts itself again adds nothing, and `exec` refuses a static program that
+  again, before any constructor has run. If it cannot, it adds a filter for the range. So it does if the user chose the layout: ours comes with `SHORT_INODE`, which Linux ignores.
+- **Other static programs** lie at 4 MiB, and so do Debian's Python, Node, GCC and most Go. A paged program with code below 512 MiB searches it for the bytes of `syscall`, and adds a filter
+  for just those addresses, or for the whole range if there are over 200. Bytes are passed over if they lie inside another instruction, in a function whose bounds are recorded and that decodes to its end.
+  That leaves Python and GCC with none, and so with no filter. Node keeps some. A probe tells whether an address is listed, so a program that starts itself again adds nothing, and `exec` refuses a static program that
   has a call at a listed address.
 
 [An earlier design](sigsys.md) also guessed from addresses, and was [removed](library-contract.md). There a wrong guess gave a wrong answer. Here the rules on far addresses bind all code as before, a process
-checks its own code before it runs, and a static program that is taken for a paged one is refused or dies of `SIGSYS`. One gap is new: code that a paged program maps later in either range, and that
-forks or takes `SIGSYS` without libc. Guarding each such mapping would catch only compilers' output, which makes no such calls, and would cost Node all its static children.
+checks its own code before it runs, and a static program that is taken for a paged one is refused or dies of `SIGSYS`.
 
-At first such code could also make a ring, and a check by another model got an old byte back in two ways: from a library that was linked for a low address, and from a program that attached by the library below a static one that had cleared its environment.
+At first, code that a paged program mapped later in either range could make a ring, and a check by another model got an old byte back in two ways: from a library that was linked for a low address, and from a program that attached by the library below a static one that had cleared its environment.
 Now code that is not guarded gets no ring at all, which replaced the search for a static parent's, and nothing attaches by itself under a run's filter. The price is that static children have no io_uring.
 
 An unlimited stack would also move a program, and needs no `personality` call. But glibc then gives threads 2 MiB in place of 8. The container profile allows the call instead.
 
+## Code that is mapped later
+
+A library that was linked for a low address set a handler for `SIGSYS` inline. Its next inline discard went to that handler, and the old byte stayed.
+
+| Option | Verdict |
+|---|---|
+| Guard each new mapping with a filter | It fails for root: the evictor has confined itself, so the threads' filters can no longer be synchronised. It also costs `no_new_privs`, and the static children |
+| Trap the loader's `mmap` | The loader makes the same calls before there is a handler |
+| Hook the loader's `r_brk` | It comes after the place is chosen, and debuggers put a breakpoint there |
+| Refuse all such code | Compilers ask for `MAP_32BIT`, or for a place near the executable |
+| **Keep it out of those ranges** | Chosen |
+
+The low range shrank from 4 GiB to 512 MiB, so `MAP_32BIT` is always guarded. A hint in either range is moved up by the range's size, which keeps a low one within reach of the executable. The loader's `mmap` has a detour for that, like libc's.
+Only a fixed address is left. It gets a filter for the whole range, or else is refused.
+
+What remains is code that arrives by an inline call, `mremap` or `shmat`, and code that an executable writes into its own low image. Refusing the last would stop root's programs that patch themselves.
+To do harm, such code must also fork or take `SIGSYS` without libc. The manual states it.
+
 ## Cost
 
-Medians of 60 starts from a paged Python, in ms. The ranges are of two rounds, run in turn at a load of about 30. In a third the load rose between the two builds.
+These figures are from before the bytes were decoded, and the loader had a detour. Medians of 60 starts from a paged Python, in ms. The ranges are of two rounds, run in turn at a load of about 30. In a third the load rose between the two builds.
 
 | Program | 0.5.0 | Now |
 |---|--:|--:|
@@ -56,7 +74,16 @@ Medians of 60 starts from a paged Python, in ms. The ranges are of two rounds, r
 ## After `seteuid`
 
 The loader then ignores `LD_PRELOAD`, so the new program is treated like a static one. That is refused under `no_new_privs`, which the filter may have needed: Linux 6.12 then
-gives the new program the real ids, and root's lowered child would be root again. A static child's own `seteuid` and `exec` meet the same rule unseen, but it could have taken those ids back anyway.
+gives the new program the real ids, and root's lowered child would be root again. 
+A static child's own `seteuid` and `exec` meet the same rule unseen. 0.5.0 had no such child in a run, but had the same for every program that the library alone was in or had started. This was read in `security/commoncap.c`, and not run: our kernel keeps the ids.
+
+It is not refused, and gives nobody an id or capability that they lack natively:
+
+- The kernel sets the effective ids to the *real* ones, which the new program has natively too. Any process may do the same by `setuid(getuid())`, and `sh` does so as it starts.
+- `no_new_privs` limits the capabilities to those held before the `exec`.
+- A filter that forbids that call does not change this. Without `CAP_SYS_ADMIN` it needs `no_new_privs` natively too.
+
+What differs is that a program which would not have asked runs with the real ids. A filter cannot see ids at `exec`, so the only step that it could refuse is `seteuid`. That would break programs that never exec, and leave root those that ignore the error.
 
 ## Set-uid programs that change nothing
 

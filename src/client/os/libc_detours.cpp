@@ -122,6 +122,7 @@ static_assert(Site::kMostBytes + std::max(sizeof(AfterCallSite), sizeof(AfterSto
 constinit CallHandler installed_handler = nullptr;
 constinit StoreHandler installed_store_handler = nullptr;
 constinit Code detoured_code;
+constinit Code loaders_code;
 
 // Pages that a 32-bit jump from anywhere in `code` reaches.
 long map_thunks_near(std::span<uint8_t> code) {
@@ -137,9 +138,12 @@ long map_thunks_near(std::span<uint8_t> code) {
 }
 
 long protect_sites(const Sites& calls, const Sites& stores, int protection) {
-  const uint8_t* first =
-      std::min(calls.all().front().displaced.data(), stores.all().front().displaced.data());
-  const uint8_t* last = std::max(calls.all().back().displaced.data(), stores.all().back().displaced.data());
+  const uint8_t* first = calls.all().front().displaced.data();
+  const uint8_t* last = calls.all().back().displaced.data();
+  for (const Site& store : stores.all()) {
+    first = std::min<const uint8_t*>(first, store.displaced.data());
+    last = std::max<const uint8_t*>(last, store.displaced.data());
+  }
   const uintptr_t start = page_start(reinterpret_cast<uintptr_t>(first));
   return sys(SYS_mprotect, start, reinterpret_cast<uintptr_t>(last) + sizeof(Jump) - start, protection);
 }
@@ -175,13 +179,24 @@ void write_thunks(const Sites& calls, const Sites& stores, uint8_t* thunk) {
   }
 }
 
-void divert(const Sites& calls, const Sites& stores, const uint8_t* thunk) {
+MaybeFailure divert(Code code, const Sites& calls, const Sites& stores) {
+  const long pages = map_thunks_near(code);
+  if (pages < 0) return kernel_failure("map a page near the C library", pages);
+  auto* thunk = reinterpret_cast<uint8_t*>(pages);
+  write_thunks(calls, stores, thunk);
+  long result = sys(SYS_mprotect, pages, kThunksBytes, PROT_READ | PROT_EXEC);
+  if (result == 0) result = protect_sites(calls, stores, kReadWrite | PROT_EXEC);
+  if (result < 0)
+    return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
+
   for (const Sites* sites : {&calls, &stores}) {
     for (const Site& site : sites->all()) {
       *reinterpret_cast<Jump*>(site.displaced.data()) = jump_at(site.displaced.data(), thunk);
       thunk += kThunkBytes;
     }
   }
+  protect_sites(calls, stores, PROT_READ | PROT_EXEC);
+  return std::nullopt;
 }
 
 }  // namespace
@@ -238,36 +253,34 @@ bool is_in_libc(uintptr_t instruction) {
   return instruction - reinterpret_cast<uintptr_t>(detoured_code.data()) < detoured_code.size();
 }
 
+bool is_from_loader(const SystemCall& call) {
+  return call.instruction - reinterpret_cast<uintptr_t>(loaders_code.data()) < loaders_code.size();
+}
+
 MaybeFailure detour_libc(std::span<const int> numbers, CallHandler handler, StoreHandler after_pending) {
-  const Libc libc = Libc::loaded();
+  const LoadedCode libc = LoadedCode::of_libc();
+  const LoadedCode loader = LoadedCode::of_loader();
   Sites calls;
+  Sites loaders_calls;
   Sites stores;
   const auto is_found = [&](int number) {
     return std::ranges::count(calls.all(), number, &Site::number) != 0;
   };
   if (!find_calls(libc, numbers, calls) || !std::ranges::all_of(numbers, is_found) ||
-      !find_pending_stores(libc, stores) || stores.all().empty()) {
+      !find_pending_stores(libc, stores) || stores.all().empty() ||
+      !find_calls(loader, std::array{SYS_mmap}, loaders_calls) || loaders_calls.all().empty()) {
     return Failure{
         FARFENCE_ERROR_SYSTEM,
         Message({"this build of glibc ", gnu_get_libc_version(),
                  " is not supported: its memory system calls and robust mutexes cannot all be diverted"})};
   }
 
-  const long pages = map_thunks_near(libc.code);
-  if (pages < 0) return kernel_failure("map a page near the C library", pages);
-  auto* thunks = reinterpret_cast<uint8_t*>(pages);
-  write_thunks(calls, stores, thunks);
-  long result = sys(SYS_mprotect, pages, kThunksBytes, PROT_READ | PROT_EXEC);
-  if (result == 0) result = protect_sites(calls, stores, kReadWrite | PROT_EXEC);
-  if (result < 0)
-    return kernel_failure("change the C library's code (is MemoryDenyWriteExecute on?)", result);
-
   installed_handler = handler;
   installed_store_handler = after_pending;
   detoured_code = libc.code;
-  divert(calls, stores, thunks);
-  protect_sites(calls, stores, PROT_READ | PROT_EXEC);
-  return std::nullopt;
+  loaders_code = loader.code;
+  if (auto failure = divert(libc.code, calls, stores)) return failure;
+  return divert(loader.code, loaders_calls, {});
 }
 
 }  // namespace farfence::client

@@ -32,6 +32,8 @@ uintptr_t caller_of(const SystemCall& call);
 bool is_called_by_name(const SystemCall& call, std::span<const uint8_t> object);
 bool is_for_libc_itself(const SystemCall& call);
 bool is_in_libc(uintptr_t instruction);
+// Of the dynamic loader's calls, mmap is diverted.
+bool is_from_loader(const SystemCall& call);
 
 // Once for a process, while it has one thread. Fails, changing nothing, unless libc makes each of these
 // calls, and every place where it does can be diverted. The handler also sees futex calls for priority

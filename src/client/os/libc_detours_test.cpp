@@ -11,6 +11,7 @@ constexpr int kServedPriority = 12345;
 
 // Serves one argument of sched_get_priority_max, and lets the kernel answer the others.
 std::optional<long> handler(SystemCall& call) {
+  if (is_from_loader(call)) return std::nullopt;
   if (call.number != SYS_sched_get_priority_max) return -EPROTO;
   if (static_cast<int>(call.arguments[0]) != -7) return std::nullopt;
   return kServedPriority;

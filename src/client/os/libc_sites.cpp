@@ -216,6 +216,14 @@ struct UnwindingHeader {
   uint32_t count;
 };
 
+// The start of a function's entry in .eh_frame, in the usual encoding.
+struct [[gnu::packed]] UnwindingEntry {
+  uint32_t length;
+  uint32_t common_part;
+  int32_t start;  // From this field.
+  uint32_t bytes;
+};
+
 }  // namespace
 
 bool Sites::add(Site site) {
@@ -224,35 +232,59 @@ bool Sites::add(Site site) {
   return true;
 }
 
-Libc Libc::loaded() {
-  const auto look_in_library = [](dl_phdr_info* library, size_t, void* found) {
-    const auto landmark = reinterpret_cast<uintptr_t>(&gnu_get_libc_version);
-    Libc libc;
-    for (const ElfW(Phdr) & segment : std::span(library->dlpi_phdr, library->dlpi_phnum)) {
-      const uintptr_t start = library->dlpi_addr + segment.p_vaddr;
-      if (segment.p_type == PT_GNU_EH_FRAME) libc.origin = reinterpret_cast<uint8_t*>(start);
-      if (segment.p_type == PT_LOAD && landmark - start < segment.p_memsz)
-        libc.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
+LoadedCode LoadedCode::holding(uintptr_t address) {
+  struct Search {
+    uintptr_t address;
+    LoadedCode found;
+  } search{address, {}};
+  const auto look_in_object = [](dl_phdr_info* object, size_t, void* state) {
+    auto& [wanted, found] = *static_cast<Search*>(state);
+    found = {};
+    for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+      if (segment.p_type == PT_GNU_EH_FRAME) found.origin = reinterpret_cast<uint8_t*>(start);
+      if (segment.p_type == PT_LOAD && wanted - start < segment.p_memsz)
+        found.code = {reinterpret_cast<uint8_t*>(start), segment.p_memsz};
     }
-    const auto* header = reinterpret_cast<const UnwindingHeader*>(libc.origin);
-    if (libc.code.empty() || header == nullptr || header->encodings != UnwindingHeader::kUsualEncodings)
-      return 0;
-    libc.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
-    *static_cast<Libc*>(found) = libc;
+    if (found.code.empty()) return 0;
+    const auto* header = reinterpret_cast<const UnwindingHeader*>(found.origin);
+    if (header != nullptr && header->encodings == UnwindingHeader::kUsualEncodings)
+      found.functions = {reinterpret_cast<const Function*>(header + 1), header->count};
     return 1;
   };
-  Libc libc;
-  dl_iterate_phdr(look_in_library, &libc);
-  return libc;
+  dl_iterate_phdr(look_in_object, &search);
+  return search.found;
 }
 
-Code Libc::function_at(const uint8_t* address) const {
+LoadedCode LoadedCode::of_libc() { return holding(reinterpret_cast<uintptr_t>(&gnu_get_libc_version)); }
+LoadedCode LoadedCode::of_loader() { return holding(_r_debug.r_brk); }
+
+// Only a function whose bounds are recorded, and which decodes to its very end, is trusted to hold no data.
+bool LoadedCode::is_in_other_instruction(const uint8_t* address) const {
+  const auto next = std::ranges::upper_bound(functions, address - origin, {}, &Function::start);
+  if (next == functions.begin()) return false;
+  uint8_t* at = origin + std::prev(next)->start;
+  const uint8_t* record = origin + std::prev(next)->unwinding;
+  const auto& entry = *reinterpret_cast<const UnwindingEntry*>(record);
+  const uint8_t* end = at + entry.bytes;
+  if (record + offsetof(UnwindingEntry, start) + entry.start != at || address >= end || at < code.data() ||
+      end > std::to_address(without_margins(code).end()))
+    return false;
+  while (at < end) {
+    const std::optional<Instruction> instruction = decode(at);
+    if (!instruction || (instruction->is_system_call() && instruction->end == address + 2)) return false;
+    at = instruction->end;
+  }
+  return at == end;
+}
+
+Code LoadedCode::function_at(const uint8_t* address) const {
   const auto next = std::ranges::upper_bound(functions, address - origin, {}, &Function::start);
   return {next == functions.begin() ? code.data() : origin + std::prev(next)->start,
           next == functions.end() ? std::to_address(code.end()) : origin + next->start};
 }
 
-bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites) {
+bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sites) {
   Numbers wanted;
   for (const int number : numbers) wanted[number % wanted.size()] = true;
   Code function;
@@ -263,7 +295,7 @@ bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites) {
   });
 }
 
-bool find_pending_stores(const Libc& libc, Sites& sites) {
+bool find_pending_stores(const LoadedCode& libc, Sites& sites) {
   return for_each_pair(without_margins(libc.code), kPendingMutexOffset % 256, kPendingMutexOffset / 256,
                        [&](uint8_t* at) {
                          const Code store = store_with_offset_at(at);

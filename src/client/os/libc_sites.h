@@ -41,12 +41,17 @@ class Sites {
   size_t count_ = 0;
 };
 
-struct Libc {
-  // Empty if it has no table for unwinding, which tells where its functions start.
-  static Libc loaded();
+// One segment of a loaded object.
+struct LoadedCode {
+  // It has no functions if it has no table for unwinding, which tells where they start.
+  static LoadedCode holding(uintptr_t address);
+  static LoadedCode of_libc();
+  static LoadedCode of_loader();
 
   // The function that holds this address, with any padding after it.
   [[nodiscard]] Code function_at(const uint8_t* address) const;
+  // Whether this byte is known to be part of some other instruction than a `syscall`.
+  [[nodiscard]] bool is_in_other_instruction(const uint8_t* address) const;
 
   struct Function {
     int32_t start;  // From `origin`.
@@ -60,9 +65,9 @@ struct Libc {
 
 // Each site ends at a `syscall`. Futex calls for priority inheritance are always wanted. These return false
 // on failure, and add their sites in order.
-bool find_calls(const Libc& libc, std::span<const int> numbers, Sites& sites);
+bool find_calls(const LoadedCode& libc, std::span<const int> numbers, Sites& sites);
 
 // Each site is one store to the pending robust mutex.
-bool find_pending_stores(const Libc& libc, Sites& sites);
+bool find_pending_stores(const LoadedCode& libc, Sites& sites);
 
 }  // namespace farfence::client

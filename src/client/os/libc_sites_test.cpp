@@ -14,9 +14,9 @@ namespace {
 TEST(Instructions, AreThoseThatZydisFindsInAllOfLibc) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  const Libc libc = Libc::loaded();
+  const LoadedCode libc = LoadedCode::of_libc();
   size_t count = 0;
-  for (const Libc::Function& entry : libc.functions) {
+  for (const LoadedCode::Function& entry : libc.functions) {
     const Code function = libc.function_at(libc.origin + entry.start);
     ZydisDecodedInstruction expected;
     for (Code rest = function;

@@ -59,9 +59,11 @@ class SeccompProgram {
   }
 
   void add(int number, uint32_t action, std::initializer_list<Test> tests) {
-    size_t rest = 1;
-    for (const Test& test : tests) rest += length_of(test);
-    check(equals(offsetof(seccomp_data, nr), number), rest);
+    check(equals(offsetof(seccomp_data, nr), number), length_of(tests) + 1);
+    add_for_any_call(action, tests);
+  }
+  void add_for_any_call(uint32_t action, std::initializer_list<Test> tests) {
+    size_t rest = length_of(tests) + 1;
     for (const Test& test : tests) check(test, rest -= length_of(test));
     emit(BPF_STMT(BPF_RET | BPF_K, action));
   }
@@ -103,6 +105,11 @@ class SeccompProgram {
  private:
   static size_t length_of(const Test& test) {
     return test.mask == 0 ? 0 : (test.mask == ~0U ? 2 : 3) + (test.other_offset == 0 ? 0 : 3);
+  }
+  static size_t length_of(std::initializer_list<Test> tests) {
+    size_t length = 0;
+    for (const Test& test : tests) length += length_of(test);
+    return length;
   }
 
   void check(const Test& test, size_t skipped_on_failure) {

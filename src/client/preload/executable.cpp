@@ -85,10 +85,12 @@ bool ends_in_harmless_call(std::span<const uint8_t> code) {
 // Whether the filter would take one of its calls for that of a paged program that it descends from.
 bool has_guarded_site(const File& file, const Elf64_Ehdr& header, uint64_t file_bytes) {
   using Piece = std::array<uint8_t, 4096>;
-  if (header.e_type != ET_EXEC || count_own_filters() <= 1) return false;
+  if (header.e_type != ET_EXEC) return false;
+  const bool has_further_filters = count_own_filters() > 1;
   for (unsigned i = 0; i < header.e_phnum; ++i) {
     const Elf64_Phdr segment = file.read_segment(header, i);
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    if (!has_further_filters && segment.p_vaddr + segment.p_filesz < kLowCodeEnd) continue;
     const uint64_t bytes = std::min(segment.p_filesz, file_bytes);
     for (uint64_t offset = 0; offset < bytes; offset += sizeof(Piece) - 1) {
       auto piece = file.read<Piece>(segment.p_offset + offset);
@@ -129,15 +131,16 @@ Prospect examine_elf(const char* path, const File& file, const struct stat& stat
     if (segment.p_type == PT_INTERP) interpreter = segment;
     if (segment.p_type == PT_DYNAMIC) dynamic = segment;
   }
+  // If a sandbox hides them, the worst is a program that is not paged, and that a trap may kill.
   const long capabilities = sys(SYS_getxattr, path, "security.capability", nullptr, 0);
-  if (capabilities < 0 && capabilities != -ENODATA && capabilities != -EOPNOTSUPP)
-    return unexamined(path, capabilities);
   if (const char* privilege = privilege_of(status, capabilities > 0, interpreter.p_type == PT_NULL))
     return refused(privilege);
   if (interpreter.p_type == PT_NULL) {
     if (is_same_file(path, kGlibcLoader)) return {};
     if (has_guarded_site(file, header, status.st_size))
-      return refused("is statically linked, with a system call at the same address as a paged ancestor's");
+      return refused(
+          "is statically linked, with a system call above 512 MiB or at the same address as a paged "
+          "ancestor's");
     return unpaged(Prospect::Kind::local, path, {"is statically linked"});
   }
   auto loader = file.read<FirstBytes>(interpreter.p_offset);

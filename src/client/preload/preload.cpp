@@ -40,9 +40,9 @@ bool grows_thread_heap(const Arena& arena, const SystemCall& call) {
   return arena.holds(last_byte) && call.arguments[2] == kReadWrite && is_for_libc_itself(call);
 }
 
-std::optional<long> handle_preloaded_call(SystemCall& call) {
-  if (own_attachment == nullptr) return std::nullopt;
-  Attachment& attachment = *own_attachment;
+std::optional<long> serve(Attachment& attachment, SystemCall& call) {
+  if (!admit_new_code(call)) return -EPERM;
+  if (is_from_loader(call)) return std::nullopt;
   if (!heap_is_far) return handle_system_call(attachment, call);
 
   if (call.number == SYS_mmap) return place_mapping(attachment, call);
@@ -55,6 +55,16 @@ std::optional<long> handle_preloaded_call(SystemCall& call) {
   if (call.number == SYS_madvise && zeroed_purges.serve(attachment, call)) return 0;
   if (call.number == SYS_rt_sigaction) notice_go_without_cgo(call);
   return handle_system_call(attachment, call);
+}
+
+std::optional<long> handle_preloaded_call(SystemCall& call) {
+  if (own_attachment == nullptr) return std::nullopt;
+  const uintptr_t place = guarded_place_for(call);
+  if (place == call.arguments[0]) return serve(*own_attachment, call);
+  SystemCall moved = call;  // The caller's registers must stay as they are.
+  moved.arguments[0] = place;
+  const std::optional<long> result = serve(*own_attachment, moved);
+  return result ? result : own_system_call(moved.number, moved.arguments);
 }
 
 [[noreturn]] void give_up(std::string_view reason) {

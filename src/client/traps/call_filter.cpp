@@ -21,6 +21,9 @@ constexpr uint32_t kCallersUpperHalf = kCaller + 4;
 
 constexpr uint32_t upper(uint64_t value) { return value >> 32; }
 constexpr uint32_t kLegacyLayoutBits = upper(~(kLegacyLayoutBytes - 1));
+constexpr Test kFromFirst4GiB = equals(kCallersUpperHalf, 0);
+constexpr Test kFromLowCode = at_most(kCaller, kLowCodeEnd - 1);  // If that holds too.
+constexpr Test kFromLegacyLayout = equals(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits);
 constexpr Test in_window(int argument) {
   return equals(upper_half(argument), upper(kWindowAddress), upper(~(kWindowBytes - 1)));
 }
@@ -126,9 +129,8 @@ void allow_all_but_process_calls(SeccompProgram& filter) {
 // error.
 void refuse_rings_to_unguarded_code(SeccompProgram& filter) {
   for (const int number : {SYS_io_uring_setup, SYS_pidfd_getfd}) {
-    for (const Test unguarded : {equals(kCallersUpperHalf, 0),
-                                 equals(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits)})
-      filter.add(number, failing_with(ENOSYS), {unguarded, unmarked()});
+    filter.add(number, failing_with(ENOSYS), {kFromFirst4GiB, kFromLowCode, unmarked()});
+    filter.add(number, failing_with(ENOSYS), {kFromLegacyLayout, unmarked()});
   }
 }
 
@@ -187,8 +189,8 @@ MaybeFailure filter_run() {
   filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
   refuse_rings_to_unguarded_code(filter);
   allow_all_but_process_calls(filter);
-  filter.allow_unless(differs(kCallersUpperHalf, 0));
-  filter.allow_unless(differs(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits));
+  filter.add_for_any_call(SECCOMP_RET_ALLOW, {kFromFirst4GiB, kFromLowCode});
+  filter.add_for_any_call(SECCOMP_RET_ALLOW, {kFromLegacyLayout});
   guard_process_calls(filter);
   return install_for_process(filter);
 }
@@ -198,18 +200,30 @@ MaybeFailure guard_sites(std::span<const uint32_t> sites) {
   answer_count(filter);
   filter.add_for_values(SYS_madvise, failing_with(kProbesAnswer), asks(Probe::site), lower_half(0), sites);
   allow_all_but_process_calls(filter);
-  filter.allow_unless(equals(kCallersUpperHalf, 0));
+  filter.allow_unless(kFromFirst4GiB);
   filter.allow_unless_among(kCaller, sites);
   guard_process_calls(filter);
   return install_for_process(filter);
 }
 
+MaybeFailure guard_all_low_code() {
+  if (is_site_guarded(0)) return std::nullopt;
+  SeccompProgram filter(SECCOMP_RET_ALLOW);
+  answer_count(filter);
+  answer(filter, Probe::site);
+  allow_all_but_process_calls(filter);
+  filter.allow_unless(kFromFirst4GiB);
+  guard_process_calls(filter);
+  return install_for_process(filter);
+}
+
 MaybeFailure guard_legacy_layout() {
+  if (is_legacy_layout_guarded()) return std::nullopt;
   SeccompProgram filter(SECCOMP_RET_ALLOW);
   answer_count(filter);
   answer(filter, Probe::legacy_layout);
   allow_all_but_process_calls(filter);
-  filter.allow_unless(equals(kCallersUpperHalf, upper(kLegacyLayoutAddress), kLegacyLayoutBits));
+  filter.allow_unless(kFromLegacyLayout);
   guard_process_calls(filter);
   return install_for_process(filter);
 }

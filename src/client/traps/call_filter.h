@@ -6,7 +6,7 @@
 // those on fork, exec, rings and SIGSYS would. So these bind only guarded code, which is known by its
 // address:
 //
-//   below 4 GiB         Executables that are not position-independent. Only listed call sites are guarded.
+//   below 512 MiB       Executables that are not position-independent. Guarded by call site, or whole.
 //   the legacy layout   Where Linux maps files under ADDR_COMPAT_LAYOUT. Guarded only once a process asks.
 //   all the rest        Always guarded.
 //
@@ -27,7 +27,7 @@ namespace farfence::client {
 // In si_errno, to tell this filter's SIGSYS from that of a filter of the program's own.
 inline constexpr int kTrapTag = 0xfa12;
 
-inline constexpr uintptr_t kLowCodeEnd = uintptr_t{1} << 32;
+inline constexpr uintptr_t kLowCodeEnd = uintptr_t{512} << 20;
 inline constexpr uintptr_t kLegacyLayoutAddress = uintptr_t{0x20} << 40;
 inline constexpr uintptr_t kLegacyLayoutBytes = uintptr_t{0x20} << 40;
 inline constexpr size_t kMostSitesInFilter = 200;
@@ -41,6 +41,8 @@ inline constexpr auto kProcessCalls = std::to_array<uint32_t>(
 MaybeFailure filter_run();
 // Each of these adds a filter to that one. A site is the address just after a `syscall` instruction.
 MaybeFailure guard_sites(std::span<const uint32_t> sites);
+// These do nothing if it has theirs.
+MaybeFailure guard_all_low_code();
 MaybeFailure guard_legacy_layout();
 
 // For a program that attaches by itself. It traps nothing: the calls that a run would serve fail.

@@ -1,6 +1,7 @@
 """A run's filter leaves a static child alone, and still guards all the code of a paged program."""
 
 import errno
+import os
 import sys
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from test_cases import QUOTA, assert_passed, list_cases, run_cases
 from test_go import build
 
 PROGRAMS = BUILD / "tests/programs"
-PERSONALITY = 135
+PERSONALITY, GETXATTR, SECCOMP = 135, 191, 317
+LOW, LEGACY = "0x10000000", "0x300000000000"  # Where code is not guarded from the start.
 STARTER = Path(__file__).parent / "starter.c"
 COMPILERS = {"glibc": ["gcc", "-static"], "glibc-pie": ["gcc", "-static-pie"], "musl": ["musl-gcc", "-static"]}
 
@@ -126,7 +128,7 @@ def test_one_with_a_call_where_its_parent_has_one_is_refused(cluster, tmp_path):
 __attribute__((section(".calls"))) void call(void) { __asm__("syscall"); }
 int main(int argc, char** argv) { return argc > 1 && execv(argv[1], argv + 1); }"""
     for name, linking, at in ("parent", "-no-pie", 1), ("same", "-static", 1), ("other", "-static", 2):
-        placing = f"-Wl,--section-start=.calls={at << 28:#x}"
+        placing = f"-Wl,--section-start=.calls={at << 27:#x}"
         execute(["gcc", linking, placing, "-xc", "-", "-o", tmp_path / name], input=source)
     cluster.run([tmp_path / "parent", tmp_path / "other"])
     result = cluster.run([tmp_path / "parent", "/usr/bin/env", tmp_path / "same"], check=False)
@@ -135,8 +137,62 @@ int main(int argc, char** argv) { return argc > 1 && execv(argv[1], argv + 1); }
 
 @pytest.mark.parametrize("program", [
     [PROGRAMS / "low_behaviour"],
-    ["setarch", "-L", "/lib64/ld-linux-x86-64.so.2", PROGRAMS / "behaviour"]], ids=["below 4 GiB", "legacy layout"])
+    ["setarch", "-L", "/lib64/ld-linux-x86-64.so.2", PROGRAMS / "behaviour"]], ids=["below 512 MiB", "legacy layout"])
 def test_a_paged_programs_inline_calls_are_served_wherever_its_code_is(cluster, program, tmp_path):
     *wrapper, program = program
     for case in list_cases("InlineCall.Forks/evicted:OwnSigsysHandler.*:UnusualFork.*:EveryKindOfRing.*"):
         assert_passed(run_cases(case, tmp_path, cluster.prefix(limit=QUOTA) + wrapper, program, QUOTA_BYTES=str(QUOTA)))
+
+
+@pytest.fixture(scope="module")
+def late_code(tmp_path_factory):
+    """Returns a command."""
+    directory, source = tmp_path_factory.mktemp("late"), Path(__file__).parent / "late_code.c"
+    execute(["gcc", "-O1", source, "-o", directory / "late_code"])
+    for address in LOW, LEGACY:
+        execute(["gcc", "-O1", "-shared", "-fPIC", f"-Wl,-Ttext-segment={address}", source, "-o", directory / address])
+    return lambda way, address: [directory / "late_code", way, address, directory / address]
+
+
+@pytest.mark.parametrize("heap", ["far", "local"])
+@pytest.mark.parametrize("address", [LOW, LEGACY])
+@pytest.mark.parametrize("way", ["dlopen", "hint", "protected later", "32-bit"])
+def test_code_that_is_mapped_later_cannot_take_sigsys_unseen(cluster, late_code, way, address, heap):
+    assert execute(late_code(way, address)).stdout == "result 0, byte 0, ring yes\n"
+    assert cluster.run(late_code(way, address), heap=heap).stdout == "result 0, byte 0, ring yes\n"
+
+
+@pytest.mark.parametrize("address", [LOW, LEGACY])
+@pytest.mark.parametrize("way", ["fixed", "fixed, and protected later"])
+def test_code_at_a_fixed_address_is_guarded_or_else_refused(cluster, late_code, way, address):
+    """A filter cannot be added beside the confined thread of root's process."""
+    assert cluster.run(late_code(way, address), heap="local").stdout == "result 0, byte 0, ring yes\n"
+    refused = cluster.run([*faking(SECCOMP, error=errno.EPERM), *late_code(way, address)], heap="local", check=False)
+    assert (refused.returncode, refused.stdout) == (errno.EPERM, "") and "refusing code" in refused.stderr
+    far = cluster.run(late_code(way, address), check=False)
+    assert far.stdout == ("" if os.geteuid() == 0 else "result 0, byte 0, ring yes\n")
+
+
+def low_program(directory, source, *options):
+    execute(["gcc", "-no-pie", *options, "-xc", "-", "-o", directory / "low"], input=source)
+    return directory / "low"
+
+
+def test_a_low_program_that_makes_no_call_of_its_own_needs_no_filter(cluster, tmp_path):
+    source = 'int main() { __asm__("mov $0x050f, %%eax" ::: "eax"); } __asm__(".fill 64, 1, 0x90");'
+    for command in [low_program(tmp_path, source)], [sys.executable, "-c", ""]:
+        cluster.run([*faking(SECCOMP, error=errno.EPERM), *command], heap="local")
+
+
+def test_one_with_very_many_possible_calls_runs_and_is_guarded(cluster, tmp_path):
+    source = (Path(__file__).parent / "late_code.c").read_text()
+    program = low_program(tmp_path, '__asm__(".text; .fill 12000, 2, 0x050f");\n' + source, "-O1")
+    assert_as_natively(cluster, [program, "in place"])
+
+
+def test_programs_start_where_capabilities_may_not_be_read(cluster):
+    assert_as_natively(cluster, [*faking(GETXATTR, error=errno.EPERM), "/bin/echo", "ran"])
+
+
+def test_a_layout_that_the_user_chose_stays(cluster):
+    assert_as_natively(cluster, ["setarch", "-L", "sh", "-c", "cat /proc/self/personality | cat"])
