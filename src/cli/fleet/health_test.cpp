@@ -195,5 +195,15 @@ TEST_F(Health, ADonorWithASoleCopyOrNoRoomElsewhereMustStay) {
   EXPECT_FALSE(objections_to_draining(survey, survey.donors[1]).empty());
 }
 
+TEST_F(Health, ABootHasEndedOnlyByTheWordOfTheDonorThatHeardItLast) {
+  for (const int seconds : {30, 0}) {
+    Survey later = survey;
+    later.hosts.clear();
+    (*later.donors[1].status)["hosts"][0].update({{"ended", true}, {"seconds_since_heard", seconds}});
+    account_for_owners(later);
+    EXPECT_EQ(later.ended_boots.size(), seconds == 0 ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace farfence::cli

@@ -69,15 +69,11 @@ void account_for_owners(Survey& survey) {
   for (Node& host : hosts) {
     if (host.status) known.insert(host.identity = host.status->at("identity"));
   }
-  const std::vector<const Json*> owners = owners_latest_first(survey);
-  std::set<std::string> ended;
-  for (const Json* owner : owners) {
-    if (owner->value("ended", false)) ended.insert(owner->value("identity", ""));
-  }
-  for (const Json* owner : owners) {
+  // The latest word counts. A donor that is cut off may take a boot for ended that others have heard since.
+  for (const Json* owner : owners_latest_first(survey)) {
     const std::string identity = owner->at("identity");
     if (!known.insert(identity).second) continue;
-    if (ended.contains(identity)) {
+    if (owner->value("ended", false)) {
       const Node boot{.name = fmt::format("{}@{}", owner->value("name", ""), identity),
                       .status = fail("its machine has restarted"),
                       .identity = identity,
