@@ -54,7 +54,7 @@ The kernel's mark takes the first column to zero. `NoDonorGivesACloneTheCopiesOf
 **Costs.** Reading `/proc/locks` waits for a grace period of the kernel's. On a loaded machine, from the kill until a daemon with one program served again, the medians of three alternating rounds of ten were 57 to 67 ms, against 29 to 45 ms for 0.5.0.
 A change of address after a crash waits up to 10 s. After an orderly stop it does not.
 
-**Limits.** A backup that starts while the daemon is away is a restore, and ends the programs that it lacks. A clone of a running machine displaces the first daemon on donors that have not heard it for 10 s, and is not told from it at the same address.
+**Limits.** A backup that starts while the daemon is away is a restore, and ends the programs that it lacks. If it cannot see them, as from a container, it is refused, or begins another boot if it has no program of its own. At first it went on as the same boot then, and a model that had not written this saw it free a living program's copies. A clone of a running machine displaces the first daemon on donors that have not heard it for 10 s, and is not told from it at the same address.
 Other machines were simulated, by bind mounts over their ids.
 
 ## Shutting down

@@ -153,9 +153,11 @@ std::string_view why_out_of_sight(const LastStart& last, const Site& here) {
   return {};
 }
 
+uint64_t new_boot_id() { return random_value<uint64_t>() | 1; }
+
 Succession begin_boot(const Places& places, const Key& key, const Site& here,
                       const std::optional<LastStart>& last) {
-  Succession first{.boot = {.id = random_value<uint64_t>() | 1,
+  Succession first{.boot = {.id = new_boot_id(),
                             .founder = public_key_of(key),
                             .salt = last ? last->salt : Key{},
                             .version_origin = new_version_origin()}};
@@ -192,6 +194,10 @@ Result<Succession> plan_succession(const Places& places, const Key& key,
         "its programs and remove it",
         places.state_dir.string());
   }
+
+  // It may be a backup, whose boot has had programs since that cannot be seen from here. Their copies would
+  // be freed as strays. With nothing to take over, another boot serves as well.
+  if (state && !state->has_records && !sees_into(state->boot.pid_namespace)) boot.id = new_boot_id();
 
   const Key host_key = host_key_of(key, boot);
   boot.incarnation = next_incarnation(boot);

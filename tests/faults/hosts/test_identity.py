@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 import uuid
 from pathlib import Path
 
@@ -10,7 +11,8 @@ import pytest
 
 from local_cluster import MiB, execute, wait_until
 from rig import Rig
-from runs import start_host
+from runs import ask, start_host
+from stores.test_misplaced_pages import RIGHT, writer
 
 MACHINE_ID, KERNEL_BOOT = "/etc/machine-id", "/proc/sys/kernel/random/boot_id"
 PRODUCT_UUID = "/sys/class/dmi/id/product_uuid"
@@ -150,6 +152,25 @@ def test_a_hosts_backup_is_refused_in_another(rig, place, has_a_program):
     rig.start_under(apart + (rig.with_new(KERNEL_BOOT) if place == "machine" else []), twin)
     assert "remove that directory" in rig.refusal(twin)
     rig.verify()
+
+
+def test_an_idle_hosts_backup_in_a_container_frees_nothing_while_the_daemon_is_away(rig):
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    disk, state = rig.image_of("host0"), shutil.copytree(rig.state("host0"), rig.memory / "backup")
+    assert start_host(rig) is None
+    rig.await_health()
+    program = writer(rig, 0, "1 1")
+    twin = rig.add_host(cache="16M")
+    rig.kill(twin)
+    rig.kill("host0", signal_number=signal.SIGTERM)
+    rig.configure(twin, identity_dir=disk, state_dir=state, listen=rig.address("host0"))
+    rig.start_under(["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
+                     'mount -t tmpfs none "$0" && exec "$@"', rig.state("host0")], twin)
+    wait_until(lambda: f"listens on {rig.address('host0')}" in rig.logs()[twin])
+    time.sleep(3)  # It looks for strays as soon as donors answer.
+    rig.kill(twin)
+    wait_until(lambda: start_host(rig) is None)
+    assert ask(program, "check") == RIGHT
 
 
 def test_an_operators_file_is_no_program_of_another_pid_namespace(rig):
