@@ -51,13 +51,13 @@ Result<int> key(const Invocation& call) {
   if (steps > 1) return stop(kExitUsage, "give only one of --add, --prefer and --remove");
   auto fleet = Fleet::open(settings);
   FARFENCE_TRY(fleet);
-  auto keys = read_cluster_keys(fleet->key_file());
+  const auto keys = read_cluster_keys(fleet->key_file()).and_then([&](const Keys& present) -> Result<Keys> {
+    if (steps == 0) return present;
+    if (settings.flag("add")) return with_new_key(present);
+    return rearranged(present, settings, *fleet);
+  });
   FARFENCE_TRY(keys);
-  if (steps == 1) {
-    keys = settings.flag("add") ? with_new_key(*keys) : rearranged(*keys, settings, *fleet);
-    FARFENCE_TRY(keys);
-    FARFENCE_TRY(rewrite_key_file(fleet->key_file(), *keys));
-  }
+  if (steps == 1) FARFENCE_TRY(rewrite_key_file(fleet->key_file(), *keys));
   for (const Key& one : *keys)
     say(fmt::format("{} {}", fingerprint_of(one), one == keys->front() ? "preferred" : "accepted"));
   return 0;
