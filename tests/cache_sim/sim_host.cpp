@@ -13,44 +13,77 @@ using bench::Program;
 
 constexpr Duration kSlice = 2ms;
 
-// A program's threads advance as one, each touch taking a thread's share of the time.
+// One process of a program. Its threads advance as one, each touch taking a thread's share of the time.
+struct Actor {
+  SimProcess process;
+  bench::Pattern pattern;
+  Instant clock;
+  Instant next_request;
+  uint64_t touches = 0;
+};
+
 class SimProgram {
  public:
   SimProgram(const Program& program, std::unique_ptr<host::CacheRun> run, Instant now)
       : program_(program),
         run_(std::move(run)),
-        process_(*run_, program.pages, now),
-        pattern_(make_pattern(program, 0)),
-        think_time_(program.shape == bench::Shape::idle ? 0 : std::llround(1e9 / program.rate)),
-        clock_(now) {}
-
-  void run_until(Instant end) {
-    process_.tend(clock_);
-    for (; filled_ < program_.pages && clock_ < end; filled_at_ = clock_)
-      clock_ += process_.touch(filled_++, clock_);
-    if (program_.shape == bench::Shape::idle) clock_ = std::max(clock_, end);
-    for (; clock_ < end; ++touches_) {
-      clock_ += think_time_ + process_.touch(pattern_(clock_ - filled_at_), clock_) / program_.threads;
-    }
+        think_time_(program.shape == bench::Shape::idle ? 0 : std::llround(1e9 / program.rate)) {
+    actors_.emplace_back(SimProcess(*run_, program.pages + program.buffer_pages, now),
+                         make_pattern(program, 0), now);
   }
 
+  void run_until(Instant end) {
+    if (stopped_) return;
+    for (Actor& actor : actors_) actor.process.tend(actor.clock);
+    Actor& first = actors_.front();
+    for (; filled_ < program_.pages && first.clock < end; filled_at_ = first.clock)
+      first.clock += first.process.touch(filled_++, first.clock);
+    while (is_filled() && actors_.size() <= program_.workers)
+      actors_.emplace_back(first.process.fork(*run_, first.clock), make_pattern(program_, actors_.size()),
+                           first.clock);
+    if (program_.shape == bench::Shape::idle || program_.workers > 0)
+      first.clock = std::max(first.clock, end);
+    for (Actor& actor : actors_) play(actor, end);
+  }
+
+  void stop() { stopped_ = true; }
   [[nodiscard]] bool is_filled() const { return filled_ == program_.pages; }
   [[nodiscard]] const std::string& name() const { return program_.name; }
-  [[nodiscard]] const host::CacheRun& run() const { return *run_; }
+  [[nodiscard]] host::CacheRun& run() const { return *run_; }
   [[nodiscard]] bench::Progress progress() const {
-    return {touches_, process_.fetched(), process_.account().target()};
+    bench::Progress sum;
+    for (const Actor& actor : actors_) {
+      sum.touches += actor.touches;
+      sum.fetched += actor.process.fetched();
+      sum.quota += actor.process.account().target();
+    }
+    return sum;
   }
 
  private:
+  void play(Actor& actor, Instant end) const {
+    for (; actor.clock < end; ++actor.touches) {
+      if (program_.buffer_pages > 0 && actor.clock >= actor.next_request) serve_request(actor);
+      const Page page = actor.pattern(actor.clock - filled_at_);
+      actor.clock += think_time_ + actor.process.touch(page, actor.clock) / program_.threads;
+    }
+  }
+
+  void serve_request(Actor& actor) const {
+    const PageRange buffer{program_.pages, program_.buffer_pages};
+    for (Page page = buffer.first; page < buffer.end(); ++page)
+      actor.clock += actor.process.touch(page, actor.clock);
+    actor.process.discard(buffer);
+    actor.next_request = actor.clock + bench::kRequestInterval;
+  }
+
   Program program_;
   std::unique_ptr<host::CacheRun> run_;
-  SimProcess process_;
-  bench::Pattern pattern_;
+  std::list<Actor> actors_;
   Duration think_time_;
-  Instant clock_;
   Instant filled_at_;
   Page filled_ = 0;
-  uint64_t touches_ = 0;
+  bool stopped_ = false;
 };
 
 class SimHost final : public bench::Testbed {
@@ -79,6 +112,10 @@ class SimHost final : public bench::Testbed {
       for (SimProgram& program : programs_) program.run_until(now_);
       if (now_ >= next_tick_) next_tick_ = cache_->tick(now_);
     }
+  }
+
+  void stop(const std::string& name) override {
+    std::ranges::find(programs_, name, &SimProgram::name)->stop();
   }
 
   [[nodiscard]] std::vector<bench::Progress> progress() const override {

@@ -12,11 +12,39 @@ constexpr Duration kStreamedPageTime = 1500ns;
 }  // namespace
 
 SimProcess::SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited)
-    : membership_(run.join(0, inherited, *record_, [] {}, now)), states_(pages), touched_(pages) {
-  membership_.policy->set_stored_test(
-      [this](Page page) { return page < states_.size() && states_[page] == State::remote; });
-  std::fill_n(touched_.begin(), inherited, true);
-  for (Page page = 0; page < inherited; ++page) load(page, host::Arrival::fresh);
+    : SimProcess(run, first_resident(pages, inherited), now) {}
+
+SimProcess::SimProcess(host::CacheRun& run, const std::vector<State>& inherited, Instant now)
+    : membership_(run.join(
+          0, std::ranges::count(inherited, State::resident), *record_, [] {}, now)),
+      states_(inherited),
+      touched_(inherited.size()) {
+  membership_.policy->set_stored_test([states = std::span(states_)](Page page) {
+    return page < states.size() && states[page] == State::remote;
+  });
+  for (Page page = 0; page < states_.size(); ++page) {
+    touched_[page] = states_[page] != State::fresh;
+    if (is_resident(page)) load(page, host::Arrival::fresh);
+  }
+}
+
+std::vector<SimProcess::State> SimProcess::first_resident(uint32_t pages, uint32_t resident) {
+  std::vector<State> states(pages);
+  std::fill_n(states.begin(), resident, State::resident);
+  return states;
+}
+
+SimProcess SimProcess::fork(host::CacheRun& run, Instant now) const { return {run, states_, now}; }
+
+void SimProcess::discard(PageRange pages) {
+  for (Page page = pages.first; page < pages.end(); ++page) {
+    if (is_resident(page)) {
+      membership_.policy->forget(page);
+      usage_.mapped = --usage_.held;
+    }
+    states_[page] = State::fresh;
+    touched_[page] = false;
+  }
 }
 
 Duration SimProcess::touch(Page page, Instant now) {

@@ -14,9 +14,12 @@ namespace farfence::cache_sim {
 class SimProcess {
  public:
   SimProcess(host::CacheRun& run, uint32_t pages, Instant now, uint32_t inherited = 0);
+  [[nodiscard]] SimProcess fork(host::CacheRun& run, Instant now) const;
 
   // Returns the time that the touch waited.
   Duration touch(Page page, Instant now);
+  // As munmap does.
+  void discard(PageRange pages);
   // What the pager does when it is woken or a tick has passed. A stopped process does none of it.
   void tend(Instant now);
 
@@ -31,6 +34,9 @@ class SimProcess {
  private:
   enum class State : uint8_t { fresh, resident, remote };
 
+  SimProcess(host::CacheRun& run, const std::vector<State>& inherited, Instant now);
+
+  static std::vector<State> first_resident(uint32_t pages, uint32_t resident);
   Duration fault(Page page, Instant now);
   void load(Page page, host::Arrival arrival);
   void evict(Page page);

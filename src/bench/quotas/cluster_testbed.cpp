@@ -1,5 +1,6 @@
 #include "bench/quotas/cluster_testbed.h"
 
+#include <csignal>
 #include <list>
 
 #include "base/mapping.h"
@@ -38,6 +39,8 @@ class Player {
         process_(command_for(cluster, program), file_.get(), kScoreboardFd) {}
 
   [[nodiscard]] const Scoreboard& board() const { return *board_.as<Scoreboard>(); }
+  [[nodiscard]] const std::string& name() const { return name_; }
+  void stop() const { must(kill(process_.pid(), SIGSTOP), "stop a program"); }
   void check() {
     if (const auto ending = process_.wait(0s)) give_up("{} ended: {}", name_, *ending);
   }
@@ -65,6 +68,8 @@ class ClusterTestbed final : public Testbed {
     pause_for(duration);
     check();
   }
+
+  void stop(const std::string& name) override { std::ranges::find(players_, name, &Player::name)->stop(); }
 
   [[nodiscard]] std::vector<Progress> progress() const override {
     std::vector<Progress> all;

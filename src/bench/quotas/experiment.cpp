@@ -7,7 +7,8 @@ namespace {
 
 uint64_t far_bytes_of(const std::vector<Program>& programs) {
   uint64_t total = 0;
-  for (const Program& program : programs) total += (program.pages * kPageBytes) + kProgramBytes;
+  for (const Program& program : programs)
+    total += (1 + program.workers) * ((program.pages + program.buffer_pages) * kPageBytes + kProgramBytes);
   return total;
 }
 
@@ -61,6 +62,11 @@ const std::vector<QuotaCase>& quota_cases() {
   static const std::vector<QuotaCase> cases = {
       {"scans", "Graph services start while scans hold the cache", graphs_beside_scans},
       {"hog", "Graph services beside a 16-thread random reader", graphs_beside_hog},
+      {"shapes", "Services that fit, as people write them, beside jobs that gain little",
+       services_of_common_shapes},
+      {"shuffled", "Such services and jobs, of shapes and sizes that the seed draws",
+       services_of_shuffled_shapes},
+      {"gainers", "Jobs that do gain from frames, beside a service", jobs_that_gain},
       {"twins", "Two loops that each need three quarters of the cache", twin_loops},
       {"steady", "48 mixed processes under steady load", steady_crowd},
       {"swinging", "48 processes whose working sets swing every few seconds", swinging_crowd},

@@ -48,6 +48,9 @@ const std::vector<QuotaCase>& quota_cases();
 
 Findings graphs_beside_scans(const Experiment& experiment);
 Findings graphs_beside_hog(const Experiment& experiment);
+Findings services_of_common_shapes(const Experiment& experiment);
+Findings services_of_shuffled_shapes(const Experiment& experiment);
+Findings jobs_that_gain(const Experiment& experiment);
 Findings twin_loops(const Experiment& experiment);
 Findings steady_crowd(const Experiment& experiment);
 Findings swinging_crowd(const Experiment& experiment);

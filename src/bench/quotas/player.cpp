@@ -2,11 +2,15 @@
 
 #include <farfence.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
+#include <utility>
 
 #include "base/mapping.h"
+#include "bench/quotas/testbed.h"
 #include "bench/workloads/checked_pages.h"
 
 namespace farfence::bench {
@@ -22,7 +26,7 @@ class PatternReader final : public CheckedPages {
       : CheckedPages(program.pages * kPageBytes, program.seed),
         program_(program),
         batch_(std::ceil(kThinkTime.count() * program.rate / program.threads)) {
-    for (uint32_t thread = 0; thread < program.threads; ++thread)
+    for (uint32_t thread = 0; thread < program.threads * (1 + program.workers); ++thread)
       patterns_.push_back(make_pattern(program, thread));
   }
 
@@ -46,6 +50,23 @@ class PatternReader final : public CheckedPages {
   Instant start_ = clock_now();
 };
 
+[[noreturn]] void serve_requests(uint32_t buffer_pages) {
+  for (;; std::this_thread::sleep_for(kRequestInterval))
+    std::ranges::fill(Mapping::zeroed(buffer_pages * kPageBytes).bytes(), std::byte{1});
+}
+
+// Returns the caller's number among the workers, from 1, or 0 in their parent.
+uint32_t fork_workers(uint32_t count) {
+  for (uint32_t worker = 1; worker <= count; ++worker) {
+    const pid_t child = fork();
+    if (child < 0) give_up("cannot fork a worker");
+    if (child > 0) continue;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    return worker;
+  }
+  return 0;
+}
+
 }  // namespace
 
 void play(const std::string& program_as_json) {
@@ -56,16 +77,25 @@ void play(const std::string& program_as_json) {
   const MappedArray<Meter> meter(1, Place::local);
 
   PatternReader reader(program);
-  for (uint32_t thread = 0; thread < program.threads && program.shape != Shape::idle; ++thread) {
-    std::thread([&, thread] {
-      for (Worker worker(meter[0], thread, program.seed);;) reader.query(worker);
-    }).detach();
+  const uint32_t process = fork_workers(program.workers);
+  if (program.shape != Shape::idle && (process > 0 || program.workers == 0)) {
+    for (uint32_t thread = 0; thread < program.threads; ++thread) {
+      std::thread([&, index = process * program.threads + thread] {
+        for (Worker worker(meter[0], index, program.seed);;) reader.query(worker);
+      }).detach();
+    }
+    if (program.buffer_pages > 0) std::thread(serve_requests, program.buffer_pages).detach();
   }
   farfence_statistics statistics{};
-  while (meter[0].wrong_reads == 0 && farfence_get_statistics(&statistics) == FARFENCE_OK) {
-    board.touches = reader.touches();  // With the misses, so that both are of one instant.
-    board.fetched = statistics.pages_read;
-    board.quota_frames = statistics.quota_bytes / kPageBytes;
+  Progress scored;
+  while (meter[0].wrong_reads == 0 && waitpid(-1, nullptr, WNOHANG) <= 0 &&
+         farfence_get_statistics(&statistics) == FARFENCE_OK) {
+    // The touches with the misses, so that both are of one instant.
+    const Progress before =
+        std::exchange(scored, {reader.touches(), statistics.pages_read, statistics.quota_bytes / kPageBytes});
+    board.touches += scored.touches - before.touches;
+    board.fetched += scored.fetched - before.fetched;
+    board.quota_frames += scored.quota - before.quota;
     board.filled = true;
     std::this_thread::sleep_for(kScoreInterval);
   }

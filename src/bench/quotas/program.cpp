@@ -37,6 +37,8 @@ class Toucher {
         return step % pages;
       case Shape::zipf_and_scan:
         return step % 4 == 0 ? program_.hot + step / 4 % (pages - program_.hot) : zipf(program_.hot);
+      case Shape::columns:
+        return step % program_.columns * rows() + step / program_.columns % rows();
       case Shape::uniform:
       case Shape::idle:
         break;
@@ -45,6 +47,8 @@ class Toucher {
   }
 
  private:
+  [[nodiscard]] uint32_t rows() const { return program_.pages / program_.columns; }
+
   [[nodiscard]] bool has_swung(Duration time) const {
     return program_.period > 0 && static_cast<uint64_t>(to_seconds(time) / program_.period) % 2 == 1;
   }

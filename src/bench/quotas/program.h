@@ -20,6 +20,7 @@ enum class Shape : uint8_t {
   loop,           // The same scattered order again and again.
   scan,           // In order, again and again.
   zipf_and_scan,  // Zipf over the first `hot` pages; every fourth touch scans the rest.
+  columns,        // A table stored by column, swept row after row.
   idle,
 };
 
@@ -35,6 +36,9 @@ struct Program {
   double exponent = 0.99;
   uint32_t threads = 1;
   double writes = 0;  // The share of touches. Only for one thread.
+  uint32_t columns = 1;
+  uint32_t workers = 0;       // Forked once it is filled. They do the touching, and it waits.
+  uint32_t buffer_pages = 0;  // Mapped, filled and unmapped for each request.
   uint64_t seed = 0;
 
   uint64_t reserve_frames = 0;
@@ -42,7 +46,9 @@ struct Program {
   bool latency = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, shape, pages, rate, hot, other_hot, period, exponent, threads,
-                                   writes, seed)
+                                   writes, columns, workers, buffer_pages, seed)
+
+inline constexpr Duration kRequestInterval = 20ms;
 
 // The next page that one thread touches, given the time since the program was filled.
 using Pattern = std::function<Page(Duration)>;

@@ -7,7 +7,7 @@
 
 namespace farfence::bench {
 
-// One program's counts since it started.
+// One program's counts since it started, over all its processes.
 struct Progress {
   uint64_t touches = 0;
   uint64_t fetched = 0;  // Pages read from donors, on demand or ahead.
@@ -22,6 +22,8 @@ class Testbed {
   // Returns when they have all filled their memory.
   virtual void start(const std::vector<Program>& programs) = 0;
   virtual void run_for(Duration duration) = 0;
+  // As by SIGSTOP, for a program with no workers.
+  virtual void stop(const std::string& name) = 0;
   // In the order of starting.
   [[nodiscard]] virtual std::vector<Progress> progress() const = 0;
   // As from `farfence explain`.
