@@ -5,7 +5,7 @@ These are the rules and constants of 0.4.0 that are too fine for [the manual](..
 ## Frames and reservations
 
 - A run's processes divide its unreserved frames by need. A new child is left alone for 100 ms in case it calls `exec`. After that it
-  competes with its parent for about twice the pages that it has faulted in itself, until the parent goes. [Its other pages](debts.md) cost no neighbour.
+  competes with its parent for about twice the pages that it has faulted in itself, until the parent goes. A service's child also keeps the frames that it has, unless it is idle. [Its other pages](debts.md) cost no neighbour.
 - A reservation's frames come from whichever neighbours can give them. While it waits, a neighbour with over 8 MiB to give loses whole blocks of 512 KiB, and one of the
   batch class that is over its quota gets one miss a millisecond.
 - The other processes of a run never get a frame that the owner has yet to use, but each keeps its working minimum whatever the limit.
@@ -17,13 +17,13 @@ These are the rules and constants of 0.4.0 that are too fine for [the manual](..
 ## The controller
 
 - Misses are turned into a slowdown at the host's mean time for a miss, with scans left out.
-- A run's *floor* is every frame of its fair share that is worth, at the rate for a whole share, 2% of its speed and 15% of its misses.
+- A run's *floor* is every frame of its fair share that is worth, at the rate for a whole share, 2% of its speed and 15% of its misses. While a service uses more than its share, [a job needs 100%](benefit.md).
 - Curves are smoothed over ten epochs. The gain that a move needs doubles for each run whose direction it reverses. The moves of a run's first 60 epochs may be undone freely.
 - A process counts as scanning for the pages that came in streams, or in stretches of 160 KiB or more. An idle process's curve is zero.
 
 While the cache is full and a process holds more than its reservation, probes come at 0.2% of its touch rate, or 1% of its miss rate if that is more, and at least 4 a second.
 Otherwise they add 1% to its misses, so a program that fits pays nothing. To find out whether a process that fits is a scan, 2 MiB that it wrote in order is evicted once.
-Once 24 of those pages have missed, the rest are fetched unasked. That is repeated only after it has filled more, and at most once a minute.
+Once 24 of those pages have missed, the rest are fetched unasked. That is repeated only after it has filled more, and at most once a minute. A service with no reservation is spared it.
 
 ## Replacement and read-ahead
 
@@ -47,4 +47,4 @@ The policy keeps two bytes for each page touched, 4 to 12 more for each resident
 ## Measuring the controller
 
 `farfence bench quotas CASE...` runs real processes on a cluster of its own, and `build/tests/cache-sim` runs the same cases in simulation. The cases are
-`scans`, `hog`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.
+`scans`, `hog`, `shapes`, `shuffled`, `gainers`, `twins`, `steady`, `swinging`, `splits`, `curves` and `replacement`. [quota-figures.md](quota-figures.md) has figures from 0.1.0.

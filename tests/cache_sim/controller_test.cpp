@@ -27,6 +27,12 @@ TEST(Controller, DoesNotChaseSwings) { expect_met(swinging_crowd(kSmall)); }
 TEST(Gauge, PredictsRunsAtOtherQuotas) { expect_met(curve_errors(kSmall)); }
 TEST(Replacement, KeepsUpWithLru) { expect_met(replacement_against_lru(kSmall)); }
 
+// A cache of 128 MiB, on which a scan's window and a buffer count for much.
+const bench::Experiment kTiny{
+    .make_testbed = make_sim_host, .host = {32768}, .seed = 1, .pace = 0.5, .settling = 20s, .duration = 40s};
+
+TEST(Controller, KeepsThePagesOfServicesOfShuffledShapes) { expect_met(services_of_shuffled_shapes(kTiny)); }
+
 TEST(Controller, OscillatesWithoutDamping) {
   bench::Experiment undamped = kSmall;
   undamped.host.damping = false;
@@ -70,6 +76,21 @@ TEST(Controller, SparesAServiceFromAScansFirstPass) {
 }
 TEST(Controller, KeepsAHogFromAServiceThatFits) {
   EXPECT_GT(share_left(program(Shape::uniform, 0.75), program(Shape::uniform, 8), 30s), 0.74);
+}
+
+Program service(Shape shape, double share) {
+  Program service = program(shape, share);
+  service.latency = true;
+  return service;
+}
+
+TEST(Controller, GivesAJobThatGainsItsShareOfAServicesFrames) {
+  Program slow = program(Shape::uniform, 0.4);
+  slow.rate = 20'000;
+  EXPECT_LT(share_left(service(Shape::uniform, 2), slow, 30s), 0.62);
+}
+TEST(Controller, TakesAnIdleServicesFrames) {
+  EXPECT_LT(share_left(service(Shape::idle, 0.75), program(Shape::zipf, 4), 40s), 0.03);
 }
 
 }  // namespace

@@ -75,10 +75,15 @@ void Account::update_member() {
   if (inherited_ > 0 && total_admitted_ == 0) return;  // Its partition is still entering those pages.
   member_.scanning = gauge_.behaviour() == Behaviour::scanning;
   // Pinned pages are queued again for each try at evicting them, which shows no use.
-  member_.valued =
-      std::min(gauge_.valued_pages(), member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
-  if (member_.is_copy()) member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
+  member_.valued = std::min(gauge_.valued_pages() + gauge_.passing_frames(),
+                            member_.pins == 0 ? kUnlimited : minus_or_zero(held(), member_.pins));
+  if (!member_.is_copy()) return;
+  member_.earned = kWorkingMinimum + 2 * minus_or_zero(total_admitted_, inherited_);
+  // A worker that always hits faults nothing in.
+  if (is_serving()) member_.earned = std::max(member_.earned, member_.allowance);
 }
+
+uint64_t Account::pages_in_use() const { return is_serving() ? std::min(member_.valued, member_.earned) : 0; }
 
 Account::Stalls Account::take_stalls() {
   const Stalls before = std::exchange(taken_, {total_misses_, total_stall_});

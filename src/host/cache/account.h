@@ -50,6 +50,9 @@ class Account final : public FrameAccount {
   // Tells the ledger what has been measured. Needs its lock.
   void update_member();
 
+  // None unless it is a service's, and awake. Needs the ledger's lock.
+  [[nodiscard]] uint64_t pages_in_use() const;
+
   struct Stalls {
     uint64_t misses = 0;
     Duration time{};
@@ -60,6 +63,10 @@ class Account final : public FrameAccount {
   [[nodiscard]] Gauge& gauge() { return gauge_; }
 
  private:
+  [[nodiscard]] bool is_serving() const {
+    return member_.run->latency() && gauge_.behaviour() != Behaviour::idle;
+  }
+
   LockedLedger& books_;
   Member& member_;
   uint64_t seed_;

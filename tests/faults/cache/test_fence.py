@@ -265,7 +265,6 @@ def test_nor_do_its_pinned_pages_go_before_those_of_a_service_that_has_just_star
     assert_keeps(graph.mib, 13, seconds=1.5)
 
 
-@pytest.mark.known_bug("service-with-request-buffers-loses-its-share", shows="it kept only", depends_on_timing=True)
 def test_a_job_takes_nothing_from_a_service_that_maps_a_buffer_for_each_request(make_rig):
     rig = make_rig(cache="128M")
     graph = service(rig, 20)

@@ -14,6 +14,8 @@ constexpr uint64_t kUnitsPerShare = 32;
 // Within its fair share, a run is sure of the frames that are worth this much, at the rate for a whole share.
 constexpr double kFloorSpeedUp = 0.02;
 constexpr double kFloorMissesSaved = 0.15;
+// While a service uses more than its fair share, the shares of batch runs are made of its pages.
+constexpr double kMissesSavedAtAServicesCost = 1;
 constexpr double kFloorHysteresis = 1.5;
 constexpr double kLeastGainPerShare = 0.001;
 // A new run's curve is rough, so its first moves may be undone freely.
@@ -39,12 +41,12 @@ Tenant* lowest(std::span<Tenant* const> tenants, Qualifies&& qualifies, Score&& 
 }
 
 // The least quota above which no frame of the fair share is worth `strictness` times the usual amount.
-uint64_t floor_for(const Tenant& tenant, double strictness, uint64_t unit) {
+uint64_t floor_for(const Tenant& tenant, double misses_saved, double strictness, uint64_t unit) {
   uint64_t floor = tenant.fair_share;
   for (; floor > tenant.least; floor -= std::min(unit, floor - tenant.least)) {
     const double stall = tenant.stall.at(as_size(floor));
     const double saved = tenant.stall.at(as_size(minus_or_zero(floor, unit))) - stall;
-    const double needed = std::max(kFloorSpeedUp * (1 + stall), kFloorMissesSaved * stall);
+    const double needed = std::max(kFloorSpeedUp * (1 + stall), misses_saved * stall);
     if (saved * as_size(tenant.fair_share) / as_size(unit) > strictness * needed) break;
   }
   return floor;
@@ -100,11 +102,16 @@ void Controller::update_floors() {
   std::vector<FrameClaim> claims;
   for (const Tenant* tenant : tenants_) claims.push_back({tenant->least, tenant->limit});
   const std::vector<uint64_t> shares = split_evenly(frames_, claims);
-  for (size_t i = 0; i < tenants_.size(); ++i) {
-    Tenant& tenant = *tenants_[i];
-    tenant.fair_share = shares[i];
-    tenant.floor = std::clamp(tenant.floor, floor_for(tenant, kFloorHysteresis, unit_),
-                              floor_for(tenant, 1 / kFloorHysteresis, unit_));
+  for (size_t i = 0; i < tenants_.size(); ++i) tenants_[i]->fair_share = shares[i];
+  const bool service_would_pay =
+      std::ranges::any_of(tenants_, [](const Tenant* t) { return t->in_use > t->fair_share; });
+  for (Tenant* tenant : tenants_) {
+    const bool must_prove = service_would_pay && !tenant->latency;
+    const double saved = must_prove ? kMissesSavedAtAServicesCost : kFloorMissesSaved;
+    tenant->floor = std::clamp(tenant->floor, floor_for(*tenant, saved, kFloorHysteresis, unit_),
+                               floor_for(*tenant, saved, 1 / kFloorHysteresis, unit_));
+    // Far above its size, a curve is a guess. So it gets a step at a time, and is measured again at each.
+    if (must_prove) tenant->floor = std::min(tenant->floor, std::max(tenant->least, tenant->usable));
   }
 }
 

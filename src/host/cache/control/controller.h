@@ -31,6 +31,7 @@ struct Tenant {
   uint64_t least = 0;  // Its reservation, or a read-ahead window.
   uint64_t limit = 0;
   uint64_t usable = 0;    // More than this it could not fill soon.
+  uint64_t in_use = 0;    // For a service: what it needs for the pages that probes have not shown to be idle.
   bool scanning = false;  // And with next to no pages that it reuses.
   bool latency = false;
   Curve measured;  // Stall time for each unit of running time.

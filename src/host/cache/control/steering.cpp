@@ -64,7 +64,8 @@ bool Steering::tick(Instant now) {
   now_ = now;
   if (books_.ledger.fenced()) {
     for (const SteeredRun& steered : runs_) {
-      for (Account* account : steered.accounts) account->gauge().classify(now);
+      const uint64_t on_trust = steered.is_trusted ? steered.tenant.fair_share : 0;
+      for (Account* account : steered.accounts) account->gauge().classify(now, on_trust);
     }
     if (now - epoch_start_ >= controller_.epoch()) end_epoch(now);
   }
@@ -113,17 +114,20 @@ double Steering::measure(SteeredRun& steered, Instant now) {
   std::vector<std::pair<Curve, double>> processes;
   double pages = 0;
   double stall = 0;
+  double in_passing = 0;
   for (Account* account : steered.accounts) {
     Gauge& gauge = account->gauge();
     processes.emplace_back(gauge.read(now, kEpochsRemembered * controller_.epoch()),
                            gauge.valued_pages() + 1);
     pages += processes.back().second;
+    in_passing += static_cast<double>(gauge.passing_frames());
     stall += gauge.miss_rate() * seconds_per_miss_;
   }
   const double unstalled = std::max(1 - stall, kLeastRunningPerStall * stall);
   steered.unstalled = std::lerp(steered.unstalled, unstalled, 0.1);
   steered.tenant.measured = Curve::tabulate(controller_.sizes(), [&](double frames) {
-    const double mapped = frames - static_cast<double>(eviction_slack(static_cast<uint64_t>(frames)));
+    const double mapped =
+        frames - in_passing - static_cast<double>(eviction_slack(static_cast<uint64_t>(frames)));
     double misses = 0;
     for (const auto& [curve, own_pages] : processes) misses += curve.at(mapped * own_pages / pages);
     return misses * seconds_per_miss_ / unstalled;
@@ -147,8 +151,12 @@ uint64_t Steering::read_terms() {
     steered.tenant.least = std::max(with_slack(run.reservation), std::min({window, demand, run.limit()}));
     steered.tenant.limit = run.limit();
     steered.tenant.usable = std::min(demand, with_room_to_grow(valued, window));
+    uint64_t in_use = 0;
+    for (const Account* account : steered.accounts) in_use += account->pages_in_use();
+    steered.tenant.in_use = in_use == 0 ? 0 : std::min(demand, with_room_to_grow(in_use, window));
     steered.tenant.scanning = behaviour_of(steered) == Behaviour::scanning && valued + pins < 2 * window;
     steered.tenant.latency = run.latency();
+    steered.is_trusted = run.is_unreserved_service();
   }
   uint64_t frames = books_.ledger.frames();
   for (const RunEntry& run : books_.ledger.runs()) frames -= run.open ? 0 : with_slack(run.reservation);

@@ -14,7 +14,8 @@ struct SteeredRun {
   RunEntry* run;
   std::vector<Account*> accounts;
   Tenant tenant;
-  double unstalled = 1;  // The part of its time that it ran, smoothed.
+  double unstalled = 1;     // The part of its time that it ran, smoothed.
+  bool is_trusted = false;  // With its fair share, as another service is with its reservation.
   RecentMisses recent;
 };
 

@@ -11,6 +11,7 @@ constexpr uint64_t kRecentPages = 2048;  // How much traffic decides whether a p
 constexpr uint64_t kTrialPages = 512;
 constexpr uint64_t kScannedPerStart = 64;  // Finding a scan's streams costs some misses that no quota saves.
 constexpr Duration kFillMemory = 500ms;
+constexpr Duration kPassingMemory = 2s;
 constexpr Duration kTrialInterval = 1min;
 constexpr Duration kIdleTime = 10s;
 constexpr uint64_t kIdleProbes = 32;
@@ -55,7 +56,8 @@ void Gauge::stop_watching(Page page, Instant now) {
   probes_.end(page, probe_clock(now), false);
 }
 
-void Gauge::classify(Instant now) {
+void Gauge::classify(Instant now, uint64_t on_trust) {
+  is_trusted_ = on_trust > 0;
   const Traffic before = std::exchange(total_, {misses_, scanned_, filled_});
   if (total_.filled > before.filled) filling_until_ = now + kFillMemory;
   if (total_ != before) last_traffic_ = now;
@@ -73,15 +75,23 @@ void Gauge::classify(Instant now) {
     behaviour_ = Behaviour::scanning;
     valued_spent_ = 0;
   } else if (now < filling_until_) {
-    // It may be a scan's first pass, so its new pages count for nothing yet.
+    // It may be a scan's first pass, so its new pages count only on trust.
     behaviour_ = Behaviour::filling;
-    valued_spent_ = std::min<uint64_t>(valued_spent_, spent_);
+    valued_spent_ = std::min<uint64_t>(std::max(valued_spent_, on_trust), spent_);
   } else {
     behaviour_ = idle ? Behaviour::idle : Behaviour::reusing;
     valued_spent_ = spent_;
   }
   values_spent_ = valued_spent_ > 0;
   valued_pages_ = reusable_ + valued_spent_;
+
+  const uint64_t pages = reusable_ + spent_;
+  const uint64_t passing = std::max(need_.exchange(0), pages) - pages;
+  if (passing >= passing_frames_ || now >= passing_until_) {
+    passing_frames_ = passing;
+    passing_until_ = now + kPassingMemory;
+  }
+  passing_frames_ = behaviour_ == Behaviour::scanning ? 0 : std::min(passing_frames_, on_trust);
 }
 
 bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
@@ -94,7 +104,7 @@ bool Gauge::schedule_probes(Duration elapsed, bool frames_contested) {
                       kMostProbesPerSecond);
     if (!std::exchange(ever_contested_, true)) probe_credit_ += kFirstProbes;
     const bool untried = last_trial_ <= filling_until_ && last_read_ > last_trial_ + kTrialInterval;
-    if (untried && behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages) {
+    if (untried && !is_trusted_ && behaviour_ == Behaviour::reusing && valued_spent_ >= 2 * kTrialPages) {
       trial_pages_due_ = kTrialPages;
       last_trial_ = last_read_;
       affordable = std::max(affordable - kMissesPerTrial, 0.0);

@@ -27,6 +27,9 @@ class Gauge {
   void count_miss() { add(misses_, 1); }
   void count_streamed(uint64_t pages, bool fresh) { add(fresh ? filled_ : scanned_, pages); }
   void set_sizes(uint64_t reusable, uint64_t spent);
+  void note_need(uint64_t frames) {
+    if (frames > need_.load(std::memory_order_relaxed)) need_.store(frames, std::memory_order_relaxed);
+  }
   [[nodiscard]] bool values_spent_pages() const { return values_spent_.load(std::memory_order_relaxed); }
   bool take_probe() { return take(probes_due_); }
   // A trial evicts one run of spent pages. If they come back in order, the process is a scan that fits.
@@ -40,7 +43,8 @@ class Gauge {
   // ---- By the controller.
 
   // Cheap enough for every tick.
-  void classify(Instant now);
+  // Up to `on_trust` frames count as used for whatever a process that is no scan does with them.
+  void classify(Instant now, uint64_t on_trust);
   // True if it has made probes due. A process whose frames nobody else wants gets few, or none.
   bool schedule_probes(Duration elapsed, bool frames_contested);
   // Misses a second by resident pages. Evidence fades over about `memory`.
@@ -49,6 +53,8 @@ class Gauge {
   [[nodiscard]] Behaviour behaviour() const { return behaviour_; }
   // The resident pages that may be used again, as opposed to those that a scan has left behind.
   [[nodiscard]] uint64_t valued_pages() const { return valued_pages_; }
+  // What it has lately needed beyond its pages: for read-ahead, and for memory that it soon freed.
+  [[nodiscard]] uint64_t passing_frames() const { return passing_frames_; }
   [[nodiscard]] double miss_rate() const { return miss_rate_; }
 
  private:
@@ -72,6 +78,7 @@ class Gauge {
   Counter filled_;
   Counter reusable_;
   Counter spent_;
+  Counter need_;  // The most since the last tick.
   Counter probes_due_;
   Counter trial_pages_due_;
   std::atomic<bool> values_spent_;
@@ -92,12 +99,15 @@ class Gauge {
   Behaviour behaviour_ = Behaviour::reusing;
   uint64_t valued_spent_ = 0;
   uint64_t valued_pages_ = 0;
+  uint64_t passing_frames_ = 0;
+  Instant passing_until_;
   Instant last_read_;
   Traffic at_last_read_;
   double pages_at_last_read_ = 1;
   double miss_rate_ = 0;
   double touch_rate_ = 0;  // A lower bound.
   double probe_credit_ = 0;
+  bool is_trusted_ = false;  // It gets no trial: only probes may show that its pages are not used.
   bool ever_contested_ = false;
   Instant last_trial_ = Instant::min();
 };

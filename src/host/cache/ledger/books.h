@@ -154,6 +154,7 @@ struct RunEntry {
     return stated_class == channel::Class::unstated ? promised() > 0
                                                     : stated_class == channel::Class::latency;
   }
+  [[nodiscard]] bool is_unreserved_service() const { return latency() && promised() == 0; }
   [[nodiscard]] bool gathering() const { return granted < reservation; }
   [[nodiscard]] bool is_hold() const { return !open && standing == 0; }
   [[nodiscard]] bool may_use_escrow(const Member& member) const {

@@ -38,6 +38,9 @@ void PartitionPolicy::on_absent(Page page, Absence absence, bool write, Instant 
     drop_behind(*stream, absence);
     streams_.extend(*stream, budget, ahead);
     runs_.note_streamed(page, ahead, now);
+    uint64_t need = replacement_.resident() + headroom();
+    for (const PageRange& range : ahead.ranges) need += range.count;
+    gauge_.note_need(need);
   } else if (absence == Absence::fresh && now >= frames_scarce_until_) {
     ahead.ranges.push_back(block_to_fill(page));
     ahead.for_write = write;
