@@ -31,6 +31,7 @@ TEST(Replacement, KeepsUpWithLru) { expect_met(replacement_against_lru(kSmall));
 const bench::Experiment kTiny{
     .make_testbed = make_sim_host, .host = {32768}, .seed = 1, .pace = 0.5, .settling = 20s, .duration = 40s};
 
+TEST(Controller, KeepsThePagesOfServicesOfCommonShapes) { expect_met(services_of_common_shapes(kTiny)); }
 TEST(Controller, KeepsThePagesOfServicesOfShuffledShapes) { expect_met(services_of_shuffled_shapes(kTiny)); }
 
 TEST(Controller, OscillatesWithoutDamping) {

@@ -157,6 +157,26 @@ TEST_F(LedgerTest, ServiceMakesUpForAStoppedJobOnlyIfThatIsNotDisplaced) {
   EXPECT_EQ(newcomer->reservation_in_hand(), true);
 }
 
+TEST_F(LedgerTest, StoppedJobIsDisplacedOnlyForAServiceAndIfTheHostHasTheMemory) {
+  const auto newcomers_pages = [&](channel::Class run_class, uint64_t spare) {
+    restart({});
+    Reader& hog = start(open(spec("sleeper")), 2 * kFrames);
+    run_for(3s);
+    hog.stopped = true;
+    channel::RunSpec unreserved = spec("newcomer");
+    unreserved.run_class = run_class;
+    const Reader& newcomer = start(open(unreserved), 4000);
+    for (int step = 0; step < 50; ++step) {
+      run_for(100ms);
+      cache_->displace_stopped_jobs([&] { return spare; });
+    }
+    return newcomer.process.held();
+  };
+  EXPECT_GT(newcomers_pages(channel::Class::latency, kFrames), 3900);
+  EXPECT_LT(newcomers_pages(channel::Class::latency, 0), 1000);
+  EXPECT_LT(newcomers_pages(channel::Class::batch, kFrames), 1000);
+}
+
 TEST_F(LedgerTest, ReservationsWaitInLineForANeighbourThatIsOnlySlow) {
   Reader& slow = start(open(spec("slow")), 2 * kFrames);
   run_for(2s);

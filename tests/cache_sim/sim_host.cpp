@@ -110,7 +110,9 @@ class SimHost final : public bench::Testbed {
     for (const Instant end = now_ + duration; now_ < end;) {
       now_ = std::min(end, now_ + kSlice);
       for (SimProgram& program : programs_) program.run_until(now_);
-      if (now_ >= next_tick_) next_tick_ = cache_->tick(now_);
+      if (now_ < next_tick_) continue;
+      cache_->displace_stopped_jobs([] { return host::kUnlimited; });
+      next_tick_ = cache_->tick(now_);
     }
   }
 

@@ -179,6 +179,15 @@ class HostCache final : public Cache {
     return found;
   }
 
+  void displace_stopped_jobs(const std::function<uint64_t()>& spare) override {
+    std::unique_lock lock(parts_.books.mutex);
+    if (!parts_.books.ledger.stopped_job_holds_up_a_service()) return;
+    lock.unlock();
+    const uint64_t frames = spare();
+    lock.lock();
+    parts_.books.ledger.displace_stopped_jobs(frames);
+  }
+
   Instant tick(Instant now) override {
     const std::scoped_lock lock(parts_.steering_mutex);
     return now + (parts_.steering.tick(now) ? kBusyTick : kQuietTick);

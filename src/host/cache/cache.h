@@ -131,6 +131,9 @@ class Cache {
   // Every process has been taken over, so the frames that are free now are nobody's.
   virtual void finish_restoring() = 0;
   [[nodiscard]] virtual std::vector<Shortfall> shortfalls() = 0;
+  // If a service is short of its quota, what stopped batch runs fail to give up becomes their debt. As with
+  // `displace_neighbours`, the host must have the memory. `spare` is asked only then.
+  virtual void displace_stopped_jobs(const std::function<uint64_t()>& spare) = 0;
   // Runs the controller, and returns when to call again.
   virtual Instant tick(Instant now) = 0;
   // No quota changes during `read`. Faults may wait for it, so it must take no lock.

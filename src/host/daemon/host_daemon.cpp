@@ -131,6 +131,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
       });
   const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
     runs.tend();
+    cache.displace_stopped_jobs(spare_host_frames);
     return cache.tick(clock_now());
   });
   auto recorded = recorded_runs(options.state_dir);

@@ -15,6 +15,7 @@ constexpr Duration kPinMemory = 10s;
 constexpr Duration kPatienceWhileGathering = 25ms;
 constexpr Duration kPatience = 500ms;
 constexpr Duration kServicesYieldAfter = 1s;  // Without a frame, though stalled members might be displaced.
+constexpr Duration kJobsYieldAfter = 1s;      // In which a job has given up none of the frames that it owes.
 constexpr Duration kGatheringTimeout = 2s;    // Without a single frame given up.
 constexpr Duration kHoldsYieldAfter = 250ms;  // In which no neighbour has given a new reservation a frame.
 constexpr Duration kLongestTick = 250ms;
@@ -48,6 +49,12 @@ uint64_t displaceable(const Member& member) {
       member.run->fair_share * member.allowance / std::max<uint64_t>(member.run->allowance, 1);
   const uint64_t due = std::max({share, with_slack(member.reserved), kWorkingMinimum});
   return minus_or_zero(member.allowance, std::min(member.target, due));
+}
+
+// Pinned pages have a bound of their own, in the overdraft.
+bool is_stopped_job(const Member& member, Instant now) {
+  return !member.run->latency() && member.pins == 0 && member.stalled &&
+         now - member.last_complied > kJobsYieldAfter;
 }
 
 void raise_demand(Member& member, Instant now) {
@@ -131,13 +138,36 @@ void Ledger::give_back(Member& member, uint64_t frames) {
   hand_out_free_frames();
 }
 
-// All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.
 void Ledger::displace_neighbours(RunEntry& run, uint64_t spare) {
-  if (!run.gathering() || now_ - run.last_gathered < kPatience) return;
+  if (run.gathering() && now_ - run.last_gathered >= kPatience) displace(spare, &Member::stalled);
+}
+
+bool Ledger::stopped_job_holds_up_a_service() const {
+  const auto is_short = [](const RunEntry& run) {
+    return run.is_unreserved_service() && run.allowance < run.quota &&
+           std::ranges::any_of(
+               run.members,
+               [](const Member& member) { return !member.stalled && member.demand > member.target; });
+  };
+  const auto is_in_the_way = [&](const RunEntry& run) {
+    return std::ranges::any_of(run.members, [&](const Member& member) {
+      return is_stopped_job(member, now_) && displaceable(member) > 0;
+    });
+  };
+  return std::ranges::any_of(runs_, is_short) && std::ranges::any_of(runs_, is_in_the_way);
+}
+
+void Ledger::displace_stopped_jobs(uint64_t spare) {
+  displace(spare, [&](const Member& member) { return is_stopped_job(member, now_); });
+}
+
+// All of a stalled member's excess goes, since running ones would otherwise have to make up for the rest.
+void Ledger::displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen) {
   std::vector<std::pair<Member*, uint64_t>> holders;
   uint64_t wanted = unfilled();
   for (RunEntry& other : runs_) {
     for (Member& member : other.members) {
+      if (!is_chosen(member)) continue;
       holders.emplace_back(&member, displaceable(member));
       wanted += holders.back().second;
     }

@@ -27,6 +27,8 @@ class Ledger {
   RunEntry& reopen(const channel::RunSpec& spec, const Applicant& applicant, Instant now);
   Result<> change(RunEntry& run, const channel::RunSpec& spec, Instant now);
   void displace_neighbours(RunEntry& run, uint64_t spare);
+  [[nodiscard]] bool stopped_job_holds_up_a_service() const;
+  void displace_stopped_jobs(uint64_t spare);
   void close(RunEntry& run);
   void take_standing(RunEntry& run);
   void give_up_standing(RunEntry& run);
@@ -84,6 +86,7 @@ class Ledger {
   void end_grace(Member& member);
   // Sets frames aside for its debt, until its allowance is `most`.
   void cover_debt(Member& member, uint64_t most);
+  void displace(uint64_t spare, const std::function<bool(const Member&)>& is_chosen);
   void choose_heir(const Member& leaver);
   void watch(Member& member, Duration patience, Instant now);
   void give_up_gathering(RunEntry& run);

@@ -96,8 +96,10 @@ uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservat
   for (const MemoryBound& bound : limited_cgroups(membership_of(unfilled.pid))) {
     if (taken[bound.path] + unfilled.frames > frames_left_under(bound)) return 0;
   }
-  return frames_left_under({MemoryBound::Kind::machine, "/proc/meminfo"});
+  return spare_host_frames();
 }
+
+uint64_t spare_host_frames() { return frames_left_under({MemoryBound::Kind::machine, "/proc/meminfo"}); }
 
 void MemoryCgroups::take_in(const Tenant& tenant) {
   const std::lock_guard lock(mutex_);

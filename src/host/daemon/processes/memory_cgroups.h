@@ -75,6 +75,8 @@ Result<> check_fits_cgroups(PlacedReservation reservation, std::span<const Place
 // How many more frames the machine could fill now. None if one of the reservation's cgroups could not take it
 // and the others that are there. Here each has only the frames that it has yet to fill.
 uint64_t spare_frames(PlacedReservation unfilled, std::span<const PlacedReservation> others);
+// The same, whatever the cgroups.
+uint64_t spare_host_frames();
 
 // A reservation that was granted elsewhere, or under a higher limit, may not fit. Those whose runs hold most
 // stand, and the others count for nothing here.
