@@ -21,6 +21,24 @@ Because of that, `up` has donors of 1 GiB by default, and the tests' large donor
 
 A cgroup refuses a huge page without killing, but kills for a small one. So within a GiB of a cgroup's limit a donor still takes 64 KiB at a time, looks before each step, and collapses afterwards.
 
+## A restart
+
+From the signal until the successor serves, by `tests/scale/full_donor.py`, on an idle 32-vCPU AMD guest. For 0.5.0 the same script wrote a store of format 2. Each figure is one run.
+
+| Full store | 0.5.0, stopped | killed | Now, stopped | killed |
+|---|--:|--:|--:|--:|
+| 10 GiB | 1.01 s | 0.99 s | 0.048 s | 0.035 s |
+| 21 GiB | 1.98 s | 2.01 s | 0.043 s | 0.040 s |
+
+90 GiB and the repeats were not measured. Filling the first such store outlasted the run's limit, and the memory that it left behind spoiled the later runs. Cold memory took 1.5-2.7 s a GiB there.
+
+The records of 2 TiB without their pages took 0.5-1.3 s in six restarts, on a machine under heavy load. Leaving 2 TiB of mapped huge pages would add about 0.9 s, by extrapolation.
+
+## Resizing
+
+A smaller size makes the donor overfull, so hosts' balancing moves copies off, and no new message is needed. Once they fit, the donor moves the bodies and records beyond its new end to free slots, and cuts the file.
+The size is kept in the header together with the configured one that it replaced. So a restart does not undo it, and an edited setting still wins.
+
 ## What else changed
 
 - **No spare bodies.** There were 16, for threads that still held a freed one. They cost nothing while sparse, but would now cost 64 MiB. Such a wait is brief, so a writer yields and tries again.

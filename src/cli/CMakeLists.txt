@@ -34,6 +34,7 @@ add_executable(farfence_cli
   commands/key.cpp
   commands/maintenance.cpp
   commands/metrics.cpp
+  commands/resize.cpp
   commands/run.cpp
   commands/start_checks.cpp
   commands/status.cpp

@@ -22,6 +22,7 @@ std::vector<Command> all_commands() {
           explain_command(),
           set_command(),
           drain_command(),
+          resize_command(),
           ok_to_stop_command(),
           forget_command(),
           free_ended_boots_command(),

@@ -70,6 +70,12 @@ Json drain(const Donor& donor, const Json& request) {
   return {{"state", donor.store().draining() ? "draining" : "up"}};
 }
 
+Json resize(const Donor& donor, const Json& request) {
+  const uint64_t extents = request.at("bytes").get<uint64_t>() / kExtentBytes;
+  const Result<> done = donor.store().resize(std::min<uint64_t>(extents, UINT32_MAX));
+  return done ? Json{{"size_bytes", extents * kExtentBytes}} : admin::error(done.error());
+}
+
 // A host is given by its identity and a donor by its address, since a successor may have taken the name.
 // An operator tells every donor, so one that does not know the node has nothing to complain of.
 Json forget(Donor& donor, const Json& request, Instant now) {
@@ -93,6 +99,7 @@ Json run_command(Donor& donor, const Json& request, Instant now) {
   const auto command = request.at("command").get<std::string>();
   if (command == "status") return status(donor, now);
   if (command == "drain") return drain(donor, request);
+  if (command == "resize") return resize(donor, request);
   if (command == "forget") return forget(donor, request, now);
   return admin::error(fmt::format("a donor has no command '{}'", command));
 }

@@ -169,7 +169,8 @@ class Verdict:
                   if sample["health"] == "ok" and (sample["lost_bytes"] or sample["single_copy_bytes"])]
         self._require(not hidden, "status", f"it said ok at {hidden[:3]}, with pages lost or short of a copy")
         overfull = {donor["name"] for sample in samples for donor in sample["donors"]
-                    if donor["state"] != "down" and donor["committed_bytes"] > donor["capacity_bytes"]}
+                    if donor["state"] != "down"  # Only while it shrinks has it set aside more than its capacity.
+                    and donor["committed_bytes"] > max(donor["capacity_bytes"], donor.get("set_aside_bytes", 0))}
         self._require(not overfull, "admission", f"{overfull} granted more than their capacity")
 
         self._note_most("longest_single_copy_seconds",

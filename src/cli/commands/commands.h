@@ -48,6 +48,7 @@ Command top_command();
 Command explain_command();
 Command set_command();
 Command drain_command();
+Command resize_command();
 Command ok_to_stop_command();
 Command forget_command();
 Command free_ended_boots_command();
