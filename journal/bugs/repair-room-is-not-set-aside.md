@@ -8,4 +8,6 @@ Found by a model, as what was left of [counting room that was not there](status-
 
 **Fix.** A donor [takes its whole size](../owned-memory.md), and lends only what it has taken. That was not enough by itself: hosts counted a donor that was short of memory as dead, and so kept no room back for another death. Now they do that only while it is still taking memory.
 
-**Test.** Both cases of `test_the_room_for_repair_is_safe_from` in `tests/faults/stores/test_competing_for_memory.py`.
+The test then still failed once. A donor that had got no memory at all was left out of the sums, like one whose size is unknown, so the other two were filled as a fleet of two. Now it counts as a donor with no room.
+
+**Test.** `test_a_donor_that_got_no_memory_does_not_pass_for_one_that_was_never_there`, and both cases of `test_the_room_for_repair_is_safe_from` in `tests/faults/stores/test_competing_for_memory.py`.

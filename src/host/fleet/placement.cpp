@@ -30,7 +30,9 @@ double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining)
   std::map<uint32_t, Domain> by_id;
   double total = 0;
   for (const DonorView& donor : fleet) {
-    if (donor.health > worst || (donor.draining && !with_draining) || donor.capacity_extents == 0) continue;
+    if (donor.health > worst || (donor.draining && !with_draining)) continue;
+    // One that answers, but got no memory, is only the smallest of small donors.
+    if (donor.capacity_extents == 0 && !donor.up()) continue;
     by_id[donor.domain].add(donor);
     total += donor.capacity_extents;
   }
@@ -42,7 +44,7 @@ double absorbable_fill(const FleetView& fleet, Health worst, bool with_draining)
   // Of three donors, the two survivors must each hold every extent.
   const auto is_one_donor = [](const Domain& domain) { return domain.total == domain.largest; };
   if (domains.size() == 3 && std::ranges::all_of(domains, is_one_donor)) {
-    return domains[2].total / std::min(total / 2, total - domains[0].total);
+    return domains[2].total == 0 ? 0 : domains[2].total / std::min(total / 2, total - domains[0].total);
   }
   // At worst the surviving copies all lie in the widest other domain, whose room is then of no use. If that
   // leaves only the dead donor, no room helps.

@@ -1,8 +1,11 @@
 """Donors compete for memory with each other, and with other programs."""
 
+import contextlib
+import os
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -10,7 +13,7 @@ from cgroups import MemoryCgroup, made_or_skipped
 from local_cluster import MiB, execute, wait_until
 from record import PATIENCE
 from runs import next_line
-from repair.test_room_for_repair import HOARDER, await_down, await_repair, move_stores, take_all
+from repair.test_room_for_repair import HOARDER, await_down, await_repair, measure_room, move_stores, take_all
 from repair.test_room_for_repair import mount_tmpfs  # noqa: F401
 
 ASKER = """
@@ -22,6 +25,7 @@ for _ in range(2):
     except OSError:
         time.sleep(1)
 """
+SYS_FALLOCATE = 285
 # Takes every block that comes free, and says when it first finds none.
 GRABBER = """
 import os, sys
@@ -87,21 +91,58 @@ def inside(cgroup):
     return ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup.path / "cgroup.procs"]
 
 
-def test_donors_that_fill_a_shared_cgroup_together_are_not_killed(cgroup, mount_tmpfs, make_rig):  # noqa: F811
-    """Their tmpfs holds them back until all have started."""
-    rig = make_rig(donors=24, donor_mib=4)
-    tmpfs = mount_tmpfs(200)
+def raise_sizes(rig, cgroup, tmpfs):
+    """The donors start again in the cgroup. Their tmpfs holds them back until it is enlarged."""
     for donor in rig.donors:
         rig.wrap(donor, inside(cgroup))
-    move_stores(rig, [tmpfs] * 24)
+    move_stores(rig, [tmpfs] * len(rig.donors))
     rig.kill(*rig.donors)
     for donor in rig.donors:
         rig.configure(donor, size="256M")
         rig.revive(donor)
+
+
+def test_donors_that_fill_a_shared_cgroup_together_are_not_killed(cgroup, mount_tmpfs, make_rig):  # noqa: F811
+    rig, tmpfs = make_rig(donors=24, donor_mib=4), mount_tmpfs(200)
+    raise_sizes(rig, cgroup, tmpfs)
     execute(["mount", "-o", "remount,size=8G", tmpfs])
     wait_until(lambda: cgroup.used_mib() > 950, PATIENCE)
     assert rig.run([sys.executable, "-c", ASKER], limit="4M").stdout == ""
     assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
+
+
+def test_donors_that_stall_while_their_cgroup_fills_are_not_killed(cgroup, mount_tmpfs, make_rig):  # noqa: F811
+    """Each has seen a GiB free. A file stands in for other donors that take it meanwhile."""
+    def of_threads(donor, name):
+        for thread in Path(f"/proc/{rig.pid(donor)}/task").iterdir():
+            with contextlib.suppress(OSError):  # It may have ended.
+                yield (thread / name).read_text()
+
+    def is_taking_memory(donor):
+        return any(call.startswith(f"{SYS_FALLOCATE} ") for call in of_threads(donor, "syscall"))
+
+    cgroup.limit(1800)
+    rig, tmpfs = make_rig(donors=24, donor_mib=4), mount_tmpfs(200)
+    raise_sizes(rig, cgroup, tmpfs)
+    tracers = [rig.spawn(["strace", "-qq", "-f", "-o", os.devnull, "-e", "inject=fallocate:delay_enter=600s",
+                          "-p", rig.pid(donor)]) for donor in rig.donors]
+    try:
+        wait_until(lambda: not any("TracerPid:\t0" in "".join(of_threads(donor, "status")) for donor in rig.donors),
+                   PATIENCE)
+        execute(["mount", "-o", "remount,size=8G", tmpfs])
+        wait_until(lambda: sum(map(is_taking_memory, rig.donors)) >= 22, PATIENCE)
+        execute([*inside(cgroup), "fallocate", "--length", f"{1780 - cgroup.used_mib()}M", rig.memory / "other"])
+    finally:  # A donor that is still traced could not be reaped.
+        for tracer in tracers:
+            tracer.kill()
+    assert rig.run([sys.executable, "-c", ASKER], limit="4M").stdout == ""
+    assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
+
+
+def hoard(rig):
+    """A program takes memory until it is refused, which may be before it has started."""
+    assert next_line(rig.start([sys.executable, "-c", HOARDER])) in ("refused", "ended with status 1")
+    wait_until(lambda: "the donors have no room" in rig.logs()["host0"], what="a refusal")
 
 
 def crowded(tmpfs, free_mib):
@@ -125,9 +166,27 @@ def test_the_room_for_repair_is_safe_from(mount_tmpfs, make_rig, rival):  # noqa
     rig = make_rig(donors=3, donor_mib=128)
     mounts = [mount_tmpfs(140)] * 3 if rival == "another donor" else [crowded(mount_tmpfs(140), 64) for _ in rig.donors]
     move_stores(rig, mounts)
-    assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
+    hoard(rig)
     for tmpfs in mounts if rival == "a later file" else []:
         crowded(tmpfs, 0)
     rig.kill("donor0")
     await_down(rig, "donor0")
     await_repair(rig)
+
+
+@pytest.mark.known_bug("one-full-tmpfs-stops-allocations", shows="less than beside a dead one")
+def test_a_donor_whose_tmpfs_is_nearly_full_costs_no_more_room_than_a_dead_one(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=96)
+    move_stores(rig, [crowded(mount_tmpfs(110), 10)])
+    beside_a_full_one = measure_room(rig, "first")
+    rig.kill("donor0")
+    await_down(rig, "donor0")
+    take_all(rig, "second")
+    assert beside_a_full_one >= rig.node("host0")["committed_bytes"], "less than beside a dead one"
+
+
+def test_a_donor_that_got_no_memory_does_not_pass_for_one_that_was_never_there(mount_tmpfs, make_rig):  # noqa: F811
+    rig = make_rig(donors=3, donor_mib=64)
+    move_stores(rig, [mount_tmpfs(70), mount_tmpfs(70), mount_tmpfs(2)])
+    hoard(rig)
+    assert rig.node("host0")["committed_bytes"] == 0, "memory was granted that a death would leave single"
