@@ -134,6 +134,11 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
     cache.displace_stopped_jobs(spare_host_frames);
     return cache.tick(clock_now());
   });
+  Bell trimmer_bell;
+  const auto trimmer = keep_ticking("trimmer", trimmer_bell, -1, [&] {
+    for (const auto& process : processes.list()) process->trim_record();
+    return clock_now() + 2s;
+  });
   auto recorded = recorded_runs(options.state_dir);
   FARFENCE_TRY(recorded);
   // A process may fork as soon as it is taken over, and its child must find the socket.

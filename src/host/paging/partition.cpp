@@ -102,6 +102,11 @@ std::optional<Inheritance> Partition::on_fork() {
   return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
 }
 
+void Partition::trim_record() {
+  const Lock lock(mutex_);
+  if (!calls_.in_progress()) context_.replicas.unback_unused();
+}
+
 void Partition::kill(std::string_view reason, Instant now) {
   const Lock lock(mutex_);
   context_.kill_notice.give(reason, now);

@@ -60,6 +60,8 @@ class Partition final : private StoredPages {
   // These four take no lock. The first two say when to call serve and maintain again.
   [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
   [[nodiscard]] Instant upkeep_due() const { return upkeep_due_.load(std::memory_order_relaxed); }
+  // Gives back the room in `state-dir` that another program has made its record take.
+  void trim_record();
   [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
   [[nodiscard]] bool scans_beside_a_service() const { return scanning_.load(std::memory_order_relaxed); }
 

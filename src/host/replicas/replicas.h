@@ -27,6 +27,11 @@ struct Replicas {
     }
   }
 
+  // A reader that maps the file fills its holes. Only while no extent is about to be opened.
+  void unback_unused() const {
+    if (has_filled_holes(file.get(), map.open_extents().size())) unback_closed(0, kArenaExtents);
+  }
+
   Mapping mapping;
   Fd file;  // The record's.
   PartitionRecord& record;

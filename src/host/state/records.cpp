@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "base/mapping.h"
 
@@ -25,6 +26,13 @@ bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
     if (end - first >= kManyExtents) madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
   }
   return true;
+}
+
+bool has_filled_holes(int file, size_t extents) {
+  const size_t needed =
+      offsetof(PartitionRecord, versions) + (extents * kExtentPages * sizeof(wire::Version));
+  struct stat status{};
+  return fstat(file, &status) == 0 && static_cast<size_t>(status.st_blocks) * S_BLKSIZE > needed;
 }
 
 void unback_extents(int file, Extent first, Extent end) {

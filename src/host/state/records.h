@@ -129,5 +129,7 @@ struct PartitionRecord {
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
 // For extents whose versions are all zero. `file` is the record's.
 void unback_extents(int file, Extent first, Extent end);
+// Whether the file has memory for more versions than those of so many extents.
+bool has_filled_holes(int file, size_t extents);
 
 }  // namespace farfence::host

@@ -71,6 +71,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   [[nodiscard]] int pid() const { return pid_; }
   [[nodiscard]] const Origin& origin() const { return origin_; }
   [[nodiscard]] PartitionReport report() { return partition_->report(); }
+  void trim_record() { partition_->trim_record(); }
   [[nodiscard]] const FrameAccount& frames() const { return *membership_.frames; }
   LastFaults::ByThread take_last_faults() { return last_faults_.take(); }
 
