@@ -19,7 +19,7 @@ One GiB on a 32-vCPU guest, one run each, with other work running:
 A collapse fills holes with zeros, so the last way copies nothing, and needs no mount option. *Cold* is memory that the guest had returned to its hypervisor, which any way pays for.
 Because of that, `up` has donors of 1 GiB by default, and the tests' large donors are `unbacked`.
 
-A cgroup refuses a huge page without killing, but kills for a small one. So within a GiB of a cgroup's limit a donor still takes 64 KiB at a time, looks before each step, and collapses afterwards.
+A cgroup refuses a huge page without killing, but kills for a small one. So under any cgroup's limit a donor still takes 64 KiB at a time, looks before each step, and collapses afterwards. Doing that only within a GiB of the limit was tried, and donors that stalled after their look were killed.
 
 ## A restart
 
@@ -44,4 +44,4 @@ The size is kept in the header together with the configured one that it replaced
 - **No spare bodies.** There were 16, for threads that still held a freed one. They cost nothing while sparse, but would now cost 64 MiB. Such a wait is brief, so a writer yields and tries again.
 - **A sparse copy on a full tmpfs no longer starts.** Serving it took a check before every write and a map of holes. It is refused, with the room that it needs.
 - **A wrong guess:** that owning the memory would by itself protect the room for repair. Hosts counted a donor that was short of its size as dead, if that admitted more, and the test still failed. Now only one that is still taking memory counts so.
-  The cost is that a donor stuck with little holds a small fleet down, as one configured that small does. Drain it.
+  The cost is that a donor stuck with little holds a small fleet down, as one configured that small does. Drain it, stop it and forget it.

@@ -31,8 +31,7 @@ bool StoreWatch::must_move() {
       if (std::exchange(gave_up_, true)) return false;
       spdlog::error("the store {} has left its path, and cannot be written back: {}; draining this donor",
                     path_.string(), successor.error());
-      began_drain_ = !store_.draining();
-      store_.set_draining(true);
+      store_.set_stranded(true);
       return false;
     }
     spdlog::warn("the store {} was deleted, replaced or unmounted while in use; writing it back",
@@ -40,7 +39,7 @@ bool StoreWatch::must_move() {
     successor_ = std::move(*successor);
   }
   gave_up_ = false;
-  if (std::exchange(began_drain_, false)) store_.set_draining(false);
+  store_.set_stranded(false);
   return static_cast<bool>(successor_);
 }
 

@@ -27,7 +27,6 @@ class StoreWatch {
   Fd halt_;
   Fd successor_;
   bool gave_up_ = false;
-  bool began_drain_ = false;
   std::jthread thread_;
 };
 

@@ -21,7 +21,7 @@ from pathlib import Path
 sys.path[:0] = [str(Path(__file__).parents[1] / folder) for folder in ("system", "faults")]
 
 import store  # noqa: E402
-from local_cluster import FARFENCE, GiB, farfence, flags, wait_until  # noqa: E402
+from local_cluster import FARFENCE, farfence, flags, wait_until  # noqa: E402
 
 xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 xxh3.argtypes, xxh3.restype = (ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64), ctypes.c_uint64

@@ -12,8 +12,8 @@ uint64_t memory_for_store(uint64_t store_bytes);
 
 struct FreeMemory {
   uint64_t bytes = UINT64_MAX;
-  // A cgroup has little left. Past its limit it kills, and other donors in it may have seen the same room.
-  bool scarce = false;
+  // Past a cgroup's limit something is killed, and other donors in it may have seen the same room.
+  bool in_cgroup = false;
 };
 
 // Beside all that is in use now, by any program, and some slack.

@@ -243,8 +243,10 @@ std::filesystem::path migration_draft_of(const std::filesystem::path& path) {
   return path.string() + ".migrating";
 }
 
-Result<> check_format(const Fd& file) {
+Result<> check_migration(const Fd& file) {
   const auto header = layout::intact_header(*read_front(file));
+  if (header && is_earlier(header->format_version))
+    return check_room(file, make_plan(file, header->identity));
   if (!header || header->format_version == layout::kFormatVersion ||
       is_earlier(header->format_version % earlier::kBeingMigrated)) {
     return {};
@@ -256,17 +258,14 @@ Result<> check_format(const Fd& file) {
 }
 
 Result<Fd> migrate(const std::filesystem::path& path, Fd file) {
-  FARFENCE_TRY(check_format(file));
+  FARFENCE_TRY(check_migration(file));
   const auto header = layout::intact_header(*read_front(file));
   if (!header || header->format_version == layout::kFormatVersion) return file;
 
   const Plan plan = make_plan(file, header->identity);
   const std::filesystem::path draft_path = migration_draft_of(path);
   const bool is_first_try = is_earlier(header->format_version);
-  if (is_first_try) {
-    FARFENCE_TRY(check_room(file, plan));
-    unlink(draft_path.c_str());
-  }
+  if (is_first_try) unlink(draft_path.c_str());
   spdlog::info("migrating {} of pages from store format {} to {}",
                format_size(plan.moves.size() * kExtentBytes),
                header->format_version % earlier::kBeingMigrated, layout::kFormatVersion);

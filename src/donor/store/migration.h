@@ -10,8 +10,8 @@ namespace farfence::donor {
 
 bool is_length_of_earlier_store(size_t length);
 
-// Whether this program can read the store, as it is or by migrating it.
-Result<> check_format(const Fd& file);
+// Whether this program can read the store, as it is or by migrating it, and has the room for that.
+Result<> check_migration(const Fd& file);
 
 // Takes the locked file at `path`, and returns the one that is there afterwards. After a failure or a kill,
 // the next call goes on from where it was. The pages move a body at a time, so they are never there twice.

@@ -136,12 +136,12 @@ void Store::grant(const CallerId& owner, const wire::Grant& grant, std::span<wir
   const std::lock_guard lock(granting_);
   const uint64_t ceiling = std::min(grant.ceiling_millionths, wire::kFullCeiling);
   // A host that has not heard of the drain has kept no room for the copies that it will move.
-  if (draining_ && grant.knows_of_drain == 0) {
+  if (draining() && grant.knows_of_drain == 0) {
     for (wire::GrantItem& item : items) item.status = Status::drain_unheard;
     return;
   }
   // A clone can lie only beside its original, and leaves a draining donor as that does.
-  const bool open = !draining_ || std::ranges::all_of(items, &wire::GrantItem::clone_of);
+  const bool open = !draining() || std::ranges::all_of(items, &wire::GrantItem::clone_of);
   const uint32_t allowed = open ? capacity_extents() * ceiling / wire::kFullCeiling : 0;
   for (wire::GrantItem& item : items)
     item.status = grant_one(owner, wire::ticket_of(grant.ticket, item.tag), item, allowed);

@@ -52,8 +52,10 @@ class Store {
   [[nodiscard]] bool taking_memory() const { return coming_extents() != 0; }
   [[nodiscard]] size_t bytes_in_small_pages() const { return medium_.bytes_in_small_pages(); }
   [[nodiscard]] uint32_t committed_extents() const;
-  [[nodiscard]] bool draining() const { return draining_; }
+  [[nodiscard]] bool draining() const { return draining_ || stranded_; }
   void set_draining(bool draining);
+  // It drains while no later start could find it. Unlike an operator's drain, that is not recorded.
+  void set_stranded(bool stranded) { stranded_ = stranded; }
 
   // Writes an owner's record, unless `decide` gives a refusal. That is shown what is known, which cannot
   // change meanwhile, and may call nothing here.
@@ -144,6 +146,7 @@ class Store {
   std::atomic<uint32_t> slots_;  // Changes under granting_.
   std::atomic<bool> out_of_memory_ = false;
   std::atomic<bool> draining_;
+  std::atomic<bool> stranded_ = false;
   BodyPool pool_;
 
   // Lock order: granting_, Body::writers or Body::parting, catalog_mutex_, a page's lock.

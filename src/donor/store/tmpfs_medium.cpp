@@ -91,7 +91,7 @@ Result<> TmpfsMedium::check(const std::filesystem::path& path, const Options& op
   FARFENCE_TRY(check_place(path));
   uint64_t held = 0;
   if (const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)}) {
-    FARFENCE_TRY(check_format(file));
+    FARFENCE_TRY(check_migration(file));
     FARFENCE_TRY(check_claim(file, options.claim));
     held = stat_of(file).st_blocks * S_BLKSIZE;
   }
@@ -227,7 +227,7 @@ void TmpfsMedium::collapse_each(size_t first, size_t end) {
 
 bool TmpfsMedium::take(size_t first, size_t end) {
   const size_t huge_end = round_down(end, kHugePageBytes);
-  bool ready = !free_memory_within(options_.bounds).scarce;
+  bool ready = !free_memory_within(options_.bounds).in_cgroup;
   for (size_t at = round_down(first, kHugePageBytes); ready && at < huge_end; at += kHugePageBytes)
     ready = back_memory({start_ + at, 1});
   if (ready && collapse(first, end)) return take_small_pages(huge_end, end);
@@ -237,10 +237,11 @@ bool TmpfsMedium::take(size_t first, size_t end) {
 }
 
 bool TmpfsMedium::take_small_pages(size_t first, size_t end) {
-  constexpr size_t kStepWhileScarce = 64 << 10;  // The steps of all a cgroup's donors fit in its slack.
+  // The steps of all its donors fit in its slack, however long each has stalled since its look.
+  constexpr size_t kStepInCgroup = 64 << 10;
   while (first < end) {
     const FreeMemory free = free_memory_within(options_.bounds);
-    const size_t step = std::min(end - first, free.scarce ? kStepWhileScarce : kHugePageBytes);
+    const size_t step = std::min(end - first, free.in_cgroup ? kStepInCgroup : kHugePageBytes);
     if (free.bytes == 0 ||
         fallocate(file_.get(), 0, static_cast<off_t>(first), static_cast<off_t>(step)) != 0)
       return false;

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -135,7 +136,8 @@ def test_donors_that_stall_while_their_cgroup_fills_are_not_killed(cgroup, mount
     finally:  # A donor that is still traced could not be reaped.
         for tracer in tracers:
             tracer.kill()
-    assert rig.run([sys.executable, "-c", ASKER], limit="4M").stdout == ""
+    rig.wait_for(lambda status: all(donor.get("taking_memory") is False for donor in status["donors"]))
+    time.sleep(1)  # Each looks again four times.
     assert not [donor for donor in rig.donors if rig.daemon(donor).poll() is not None], "donors were killed"
 
 

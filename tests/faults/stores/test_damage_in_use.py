@@ -144,3 +144,14 @@ def test_a_donor_whose_store_cannot_be_written_back_is_drained(rig):
     assert "another store has taken its place" in rig.logs()["donor0"]
     rig.kill("donor0", "donor1")
     rig.verify()
+
+
+def test_that_drain_does_not_outlast_the_donors_process(pair):
+    path, hidden = pair.store("donor0"), pair.memory / "hidden"
+    os.link(path, hidden)
+    pair.copy_store("donor1").replace(path)
+    pair.wait_for(lambda status: pair.entry(status, "donor0")["state"] == "draining")
+    pair.kill("donor0")
+    hidden.replace(path)
+    pair.revive("donor0")
+    assert pair.node("donor0")["state"] == "up"
