@@ -207,6 +207,13 @@ FleetView at_its_best(FleetView fleet) {
   return fleet;
 }
 
+bool may_fit_later(const FleetView& fleet, size_t extents) {
+  const auto grows = [](const DonorView& donor) {
+    return donor.up() && !donor.draining && donor.coming_extents != 0;
+  };
+  return std::ranges::any_of(fleet, grows) && extents <= extents_within_ceiling(at_its_best(fleet));
+}
+
 bool has_room_for_partners(const FleetView& fleet) {
   std::map<uint32_t, Domain> domains;
   double total = 0;

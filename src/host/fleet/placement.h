@@ -33,6 +33,9 @@ Ceiling ceiling_for(const FleetView& fleet, Claim claim);
 [[nodiscard]] uint64_t extents_within_ceiling(const FleetView& fleet);
 // With every donor that may yet return up, staying, and in possession of its memory.
 [[nodiscard]] FleetView at_its_best(FleetView fleet);
+// Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
+// no more stops saying that it takes any.
+[[nodiscard]] bool may_fit_later(const FleetView& fleet, size_t extents);
 [[nodiscard]] uint32_t extents_allowed(const DonorView& donor, Ceiling ceiling);
 [[nodiscard]] bool has_room(const DonorView& donor, Ceiling ceiling);
 

@@ -31,10 +31,14 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     if (moving_.empty()) enter(Stage::freeing, now);
     return std::nullopt;
   }
-  if (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient) return std::nullopt;
+  if (now < asked_at_ || (!fleet_.hear_afresh(asked_at_, awaited_, now) && patient)) return std::nullopt;
   if (stage_ == Stage::freeing) return Refusal::none;
   if (plan()) {
     enter(Stage::moving, now);
+    return std::nullopt;
+  }
+  if (may_fit_later(fleet_.view(), map_.open_extents().size())) {
+    enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     return std::nullopt;
   }
   const bool all_accounted_for =

@@ -21,6 +21,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
   if (std::exchange(drains_known_, drains_known) < drains_known) abandon();
 
   note_comings_and_goings(now);
+  if (refused_at_ > now) return std::nullopt;
   const bool patient = now - patient_since_.value_or(now) < kPatience && !standstill_.too_long();
   if (refused_at_ && !informed_) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
@@ -28,6 +29,13 @@ std::optional<Refusal> Commitment::step(Instant now) {
   }
   if (const Refusal refusal = place_missing(now); refusal != Refusal::none) {
     abandon();
+    if (refusal == Refusal::capacity && may_fit_later(map_.view(), extents_.size())) {
+      refused_at_ = now + kRestWhileDonorsGrow;
+      informed_ = false;
+      patient_since_ = now;
+      standstill_.end();
+      return std::nullopt;
+    }
     const bool all_accounted_for = std::ranges::count(map_.view(), Health::silent, &DonorView::health) == 0;
     if (informed_ && (all_accounted_for || !patient)) return refusal;
     informed_ = false;

@@ -20,6 +20,7 @@ class Commitment {
 
   // A little over the fleet's grace period: a donor that is restarting refuses nobody.
   static constexpr Duration kPatience = 4s;
+  static constexpr Duration kRestWhileDonorsGrow = 100ms;
 
  private:
   void note_comings_and_goings(Instant now);

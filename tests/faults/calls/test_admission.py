@@ -1,8 +1,11 @@
 """Memory is granted only where it can be kept, and a refusal names its cause."""
 
+import sys
+
 import pytest
 
 from local_cluster import GiB, MiB
+from runs import ask, next_line
 
 
 def grab(rig, **terms):
@@ -138,3 +141,16 @@ def test_limits_of_a_run_and_of_a_process(make_rig):
         recorder = grab(rig, commit_limit=limit)
         assert (recorder.refusals(), recorder.granted_bytes()) == (["limit"], granted)
     rig.verify(refusals=True)
+
+
+@pytest.mark.parametrize("held_mib, call", [(0, "mmap.mmap(-1, 500 << 20, mmap.MAP_PRIVATE)"),
+                                            (200, "os.fork() or os._exit(0)")], ids=["mmap", "fork"])
+def test_a_call_waits_for_the_memory_that_donors_are_taking(make_rig, held_mib, call):
+    rig = make_rig(donors=2, donor_mib=32 + held_mib * 5 // 4)
+    script = f"import mmap, os; held = mmap.mmap(-1, {held_mib * MiB + 1}, mmap.MAP_PRIVATE); print('ready'); input()"
+    program = rig.start([sys.executable, "-uc", f"{script}; {call}; print('granted')"])
+    assert next_line(program) == "ready"
+    for donor in rig.donors:
+        rig.configure(donor, size="640M")
+    rig.restart(*rig.donors)
+    assert ask(program, "go") == "granted"
