@@ -17,7 +17,7 @@ a snapshot.
 Only the last was built: each of the others gives a wrong or dead child in some case, so no timing could have saved it. The
 protocol is in `src/client/fork.h`. A test forks without pause while the daemon is killed five times.
 
-A repeated fork leaves one trace: another thread may get [a `SIGCHLD`](bugs/phantom-sigchld.md) for a child that has already been reaped.
+A repeated fork left [a trace](bugs/phantom-sigchld.md), so a fork is now [resumed](resumed-forks.md) instead.
 
 ## The evictor is not a pthread
 

@@ -9,6 +9,6 @@ That child had been the namespace's init, after whose death Linux refuses every 
 
 **Cost.** A program that attaches meanwhile waits for the takeover, where the library used to answer that no daemon was there.
 
-**What is left.** A daemon that dies in the middle of such a fork still makes it fail, as [any child that cannot adopt its snapshot](phantom-sigchld.md) must end. That was not staged.
+A daemon that died in the middle of such a fork made it fail too, until forks were [resumed](../resumed-forks.md).
 
 **Test.** `test_a_fork_into_a_new_namespace_outlasts_an_outage`.

@@ -8,6 +8,10 @@
 //   refused_exec  Hello alone. The run could not start a program, which its operator should know.
 //   then, after attach or adopt:
 //              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
+//   inherit    For a child whose parent has made a snapshot after the fork. It then goes on to adopt.
+//              Hello -> Answer + [/dev/userfaultfd]
+//              Ready + [a new userfaultfd] -> Answer + [the one to use, a file of the dirty PageRanges]
+//              Ready, once it has registered its arena and dropped all other pages -> Answer
 //
 // After attach the process registers its arena itself, for missing and write-protect faults.
 // The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
@@ -52,7 +56,7 @@ struct RunSpec {
   }
 };
 
-enum class Purpose : uint32_t { open_run = 1, attach, adopt, refused_exec };
+enum class Purpose : uint32_t { open_run = 1, attach, adopt, refused_exec, inherit };
 
 struct Hello {
   uint32_t version = kProtocolVersion;

@@ -78,6 +78,7 @@ enum class Call : uint32_t {
   fork_look,
   fork_look_again,  // Is refused as fork_begin would be, had that been waiting since the first look.
   unpoison,         // A discard that also clears poison which the process has put there itself.
+  fork_confirm,     // The answer's value is the ticket, if orders have been stopped ever since fork_begin.
 };
 
 enum class Refusal : uint32_t {
@@ -135,11 +136,13 @@ struct Holds {
 
   [[nodiscard]] bool stop(Page page, bool write) const {
     const auto has_page = [&](const std::atomic<PageRange>& slot) { return slot.load().contains(page); };
-    return std::ranges::any_of(all_access, has_page) || (write && std::ranges::any_of(writes, has_page));
+    return std::ranges::any_of(all_access, has_page) ||
+           (write && (forking || std::ranges::any_of(writes, has_page)));
   }
 
   alignas(64) Slots all_access;
   Slots writes;
+  std::atomic<bool> forking;  // Holds all writes, and all orders too.
   alignas(64) std::atomic<bool> awaited;
 };
 

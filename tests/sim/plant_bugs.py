@@ -75,6 +75,12 @@ BUGS = {
     "the daemon serves a write that the process holds": [
         Edit("src/host/paging/fetching/faults.cpp", "if (leave_to_process(fault)) return true;", ""),
     ],
+    "a parent's pages become dirty before its child has adopted them": [
+        Edit("src/channel/channel.h", "(forking || ", "(false || "),
+    ],
+    "a parent's dirty pages leave before its child has adopted them": [
+        Edit("src/host/paging/calls/calls.cpp", "|| context_.channel.holds.forking;", ";"),
+    ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
     ],

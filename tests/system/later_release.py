@@ -53,7 +53,7 @@ class Source:
 
     def begin_with(self, folder, function, code):
         prefix = "" if folder == "client" else f'#include "{Path(__file__).with_suffix(".h")}"\n'
-        self.replace(folder, rf"^\w[^\n;(]* {function}\([^;{{]*{{", lambda match: match[0] + code, prefix)
+        self.replace(folder, rf"^[\w\[][^\n;(]* {function}\([^;{{]*{{", lambda match: match[0] + code, prefix)
 
     def append(self, path, code):
         with open(self.path / path, "a") as file:

@@ -156,7 +156,8 @@ MaybeFailure Evictor::join_daemon() {
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
 
-  if (auto failure = socket.await_answer()) return failure;
+  // A daemon that has died since it enrolled the process has left it to the next.
+  if (auto failure = socket.await_answer(); failure && channel_->members.evictor_inode == 0) return failure;
   if (auto failure = remover_.register_staging(second_userfaultfd)) return failure;
   if (own_filters != 0) return std::nullopt;
   if (auto failure = filter_library()) return failure;

@@ -312,16 +312,8 @@ void Arena::set_flag(PageRange pages, bool Usage::* flag, bool value) {
 long Arena::set_inherited(bool inherited) {
   const int advice = inherited ? MADV_DOFORK : MADV_DONTFORK;
   long result = 0;
-  Page first = 0;
-  const auto advise_up_to = [&](Page end) {
-    result = std::min(result, on_pages(SYS_madvise, {first, end - first}, advice));
-  };
-  regions_.for_each(kWholeArena, [&](const Region& region) {
-    if (!region.usage.is_foreign()) return;
-    advise_up_to(region.pages.first);
-    first = region.pages.end();
-  });
-  advise_up_to(kArenaPages);
+  for_each_own_range(
+      [&](PageRange pages) { result = std::min(result, on_pages(SYS_madvise, pages, advice)); });
   return result;
 }
 

@@ -41,6 +41,16 @@ class Arena {
   [[nodiscard]] std::optional<PageRange> pages_at(uintptr_t address, size_t bytes) const;
 
   [[nodiscard]] const RegionMap& regions() const { return regions_; }
+  // What lies between the foreign regions. A range may be empty.
+  void for_each_own_range(const auto& visit) const {
+    Page first = 0;
+    regions_.for_each({0, kArenaPages}, [&](const Region& region) {
+      if (!region.usage.is_foreign()) return;
+      visit(PageRange{first, region.pages.first - first});
+      first = region.pages.end();
+    });
+    visit(PageRange{first, kArenaPages - first});
+  }
   // Makes a system call whose first two arguments are these pages. It changes no books.
   template <typename... Args>
   long on_pages(long number, PageRange pages, Args... args) const {

@@ -16,10 +16,15 @@ class Hold {
 
   ~Hold() {
     slot_ = PageRange{};
-    std::atomic<bool>& awaited = evictor_.channel().holds.awaited;
+    wake_waiters(evictor_);
+  }
+
+  // After any hold has ended.
+  static void wake_waiters(Evictor& evictor) {
+    std::atomic<bool>& awaited = evictor.channel().holds.awaited;
     if (!awaited || !awaited.exchange(false)) return;
-    uffdio_range arena{evictor_.arena_address(), kArenaBytes};
-    evictor_.control(UFFDIO_WAKE, arena);
+    uffdio_range arena{evictor.arena_address(), kArenaBytes};
+    evictor.control(UFFDIO_WAKE, arena);
   }
 
   // In place of the pages that it held so far.

@@ -2,43 +2,71 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <mutex>
 #include <new>
 
+#include "client/os/kernel_files.h"
+#include "client/os/pages.h"
+#include "client/preload/inheritance.h"
+#include "client/traps/spare_stacks.h"
+
 namespace farfence::client {
 namespace {
 
 // Shared between parent and child.
 struct Birth {
-  enum State : uint32_t { under_way, adopted, failed };
+  enum State : uint32_t { under_way, needs_snapshot, adopted, hopeless };
 
   Word state = under_way;
-  bool door_closed = false;  // A daemon that is starting or stopping serves calls, but admits nobody.
-  Message reason = Message({"the child died before it had joined the host daemon"});
+  uint64_t ticket = 0;
+  Message trouble;  // The child's latest.
 };
+
+constexpr int kAttemptsWithOneDaemon = 4;
 
 void close_far_memory(Arena& arena) {
   if (const long result = arena.set_inherited(false); result < 0)
     stop_program({"cannot keep far memory from children: ", cause_of(result)});
 }
 
-void adopt_or_exit(Attachment& attachment, uint64_t ticket, Birth& birth) {
-  attachment.invitation.hello.purpose = channel::Purpose::adopt;
-  attachment.invitation.hello.ticket = ticket;
-  if (const MaybeFailure failure =
-          attachment.host.evictor.start(attachment.invitation, attachment.arena.address_of(0))) {
-    birth.reason = failure->reason;
-    birth.door_closed = failure->error == FARFENCE_ERROR_UNREACHABLE &&
-                        sys(SYS_access, attachment.invitation.socket.sun_path, F_OK) == 0;
-    publish(birth.state, Birth::failed);
-    sys(SYS_exit_group, EXIT_FAILURE);
+// ---- The child.
+
+// The first process of a new PID namespace has a parent only in /proc.
+void await_snapshot(Birth& birth, long parent) {
+  const auto parent_in_proc = [] { return own_status_number("\nPPid:"); };
+  const long present = sys(SYS_getppid);
+  const auto first_seen = present == 0 ? parent_in_proc() : std::nullopt;
+  publish(birth.state, Birth::needs_snapshot);
+  while (birth.state == Birth::needs_snapshot) {
+    if (sleep_while(birth.state, Birth::needs_snapshot, &kPatience)) continue;
+    if (present == 0 ? parent_in_proc() != first_seen : sys(SYS_getppid) != parent)
+      birth.state = Birth::hopeless;
+  }
+}
+
+void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
+  Invitation& invitation = attachment.invitation;
+  invitation.hello.purpose = channel::Purpose::adopt;
+  for (bool first = true;; first = false) {
+    invitation.hello.ticket = birth.ticket;
+    MaybeFailure failure = first ? std::nullopt : inherit_again(attachment.arena, invitation);
+    if (!failure) failure = attachment.host.evictor.start(invitation, attachment.arena.address_of(0));
+    if (!failure) break;
+    birth.trouble = failure->reason;
+    await_snapshot(birth, parent);
+    if (birth.state != Birth::hopeless) continue;
+    sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+    __builtin_trap();  // The first process of a PID namespace is spared its own signals.
   }
   publish(birth.state, Birth::adopted);
   attachment.arena.settle_in_child();
 }
+
+// ---- The parent.
 
 bool has_ended(long child) {
   siginfo_t status{};
@@ -46,90 +74,128 @@ bool has_ended(long child) {
          status.si_pid != 0;
 }
 
-void await_adoption(HostLink& host, long child, const Birth& birth) {
+// Returns whether the child needs another snapshot.
+bool await_attempt(HostLink& host, long child, const Birth& birth) {
   while (birth.state == Birth::under_way) {
     if (sleep_while(birth.state, Birth::under_way, &kPatience)) continue;
-    if (has_ended(child)) return;
+    if (has_ended(child)) return false;
     host.mutex.admit_unhandled_signals();
   }
+  return birth.state == Birth::needs_snapshot;
 }
 
-// The kernel may have merged a real child's signal with this one's, so a child with news gets another.
-void reap_unseen(long child) {
-  while (sys(SYS_wait4, child, nullptr, __WALL, nullptr) == -EINTR) {
+void await_adoption(HostLink& host, long child, Birth& birth) {
+  const channel::Channel& channel = host.evictor.channel();
+  uint64_t daemon = channel.daemon_incarnation;
+  int attempts = 1;
+  const auto renew_snapshot = [&] {
+    constexpr int kMostWaitsForRoom = 100;  // The last snapshot's is about to be freed.
+    farfence_error error = host.call(channel::Call::fork_begin);
+    for (int waits = 0; error == FARFENCE_ERROR_CAPACITY && waits < kMostWaitsForRoom; ++waits) {
+      sys(SYS_nanosleep, &kPatience, nullptr);
+      error = host.call(channel::Call::fork_begin);
+    }
+    const uint64_t present = channel.daemon_incarnation;
+    attempts = std::exchange(daemon, present) == present ? attempts + 1 : 1;
+    return error == FARFENCE_OK && attempts <= kAttemptsWithOneDaemon;
+  };
+  while (await_attempt(host, child, birth)) {
+    const bool renewed = renew_snapshot();
+    birth.ticket = channel.mailbox.value;
+    publish(birth.state, renewed ? Birth::under_way : Birth::hopeless);
   }
-  constexpr uint64_t kSigchld = signal_bit(SIGCHLD);
-  constexpr timespec kNoWait{};
-  siginfo_t pending{};
-  if (sys(SYS_rt_sigtimedwait, &kSigchld, &pending, &kNoWait, sizeof kSigchld) != SIGCHLD) return;
-  if (pending.si_pid == child) {
-    SignalAction action;
-    sys(SYS_rt_sigaction, SIGCHLD, nullptr, &action, sizeof action.mask);
-    const int news = (action.flags & SA_NOCLDSTOP) != 0 ? WEXITED : WEXITED | WSTOPPED | WCONTINUED;
-    if (sys(SYS_waitid, P_ALL, 0, &pending, news | WNOHANG | WNOWAIT, nullptr) < 0 || pending.si_pid == 0)
-      return;
-  }
-  // This goes to the whole process, but only a thread that names itself may keep the signal's origin.
-  sys(SYS_rt_sigqueueinfo, sys(SYS_gettid), SIGCHLD, &pending);
 }
 
-// No other error proves that a child could not reach it.
-bool is_out_of_reach(const char* socket, Birth& birth) {
+// What would doom a child, as far as the parent can know. No other error proves that the socket is hidden.
+std::optional<Message> why_not_fork(const char* socket) {
+  constexpr rlim_t kEvictorsDescriptors = 6;
+  if (rlimit files{};
+      sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &files) == 0 && files.rlim_cur < kEvictorsDescriptors)
+    return Message({"a child needs 6 descriptors, and RLIMIT_NOFILE allows fewer"});
   struct stat unused{};
   const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
-  if (result != -ENOENT && result != -ENOTDIR && result != -EACCES) return false;
-  birth.reason = Message({"cannot reach the host daemon at ", socket, ": ", cause_of(result)});
-  return true;
+  if (result != -ENOENT && result != -ENOTDIR && result != -EACCES) return std::nullopt;
+  return Message({"cannot reach the host daemon at ", socket, ": ", cause_of(result)});
 }
 
-// Returns nothing if no child has adopted the snapshot. The program never learns the pid of one that failed.
-std::optional<long> fork_once(Attachment& attachment, const Arguments& arguments, Birth& birth) {
+// Makes dirty whatever this thread, or the kernel for it, may touch under the hold or in an unserved child.
+void dirty_own_words(const Arena& arena, const Arguments& arguments) {
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local char among_own_variables = 0;
+  const auto dirty = [&](uintptr_t first, uintptr_t end) {
+    for (uintptr_t page = page_start(first); page < end && arena.holds(page); page += kPageBytes)
+      sys(SYS_madvise, page, kPageBytes, MADV_POPULATE_WRITE);
+  };
+  const auto dirty_around = [&](const void* address) {
+    constexpr uintptr_t kReach = 3 << 10;  // Beyond libc's struct pthread, and its rseq area.
+    dirty(reinterpret_cast<uintptr_t>(address) - kReach, reinterpret_cast<uintptr_t>(address));
+    dirty(reinterpret_cast<uintptr_t>(address), reinterpret_cast<uintptr_t>(address) + kReach);
+  };
+  dirty_around(__builtin_thread_pointer());
+  dirty_around(&errno);
+  dirty_around(&among_own_variables);
+  if ((arguments[0] & (CLONE_PARENT_SETTID | CLONE_PIDFD)) != 0)
+    dirty(arguments[2], arguments[2] + sizeof(int));
+  if ((arguments[0] & CLONE_CHILD_SETTID) != 0) dirty(arguments[3], arguments[3] + sizeof(int));
+}
+
+void end_fork(HostLink& host) {
+  host.evictor.channel().holds.forking = false;
+  Hold::wake_waiters(host.evictor);
+  host.call(channel::Call::fork_end);
+}
+
+// Steps 1 and 2. Returns the ticket.
+std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& arguments) {
   HostLink& host = attachment.host;
-  if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return -ENOMEM;
-  const uint64_t ticket = host.evictor.channel().mailbox.value;
-  if (is_out_of_reach(attachment.invitation.socket.sun_path, birth)) {
-    host.call(channel::Call::fork_end);
+  channel::Channel& channel = host.evictor.channel();
+  for (;; end_fork(host)) {
+    if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return std::nullopt;
+    const uint64_t ticket = channel.mailbox.value;
+    // A daemon that starts removes the socket for a moment, but has then lost the snapshot too.
+    const std::optional<Message> obstacle = why_not_fork(attachment.invitation.socket.sun_path);
+    dirty_own_words(attachment.arena, arguments);
+    channel.holds.forking = true;
+    if (host.call(channel::Call::fork_confirm) != FARFENCE_OK || channel.mailbox.value != ticket) continue;
+    if (!obstacle) return ticket;
+    end_fork(host);
+    complain({"cannot fork: ", obstacle->view()});
     return std::nullopt;
   }
+}
 
+// On a local stack, and so with its own copy of the arguments.
+[[gnu::noinline]] long fork_once(Attachment& attachment, Arguments arguments, Birth& birth) {
+  const std::optional<uint64_t> ticket = freeze(attachment, arguments);
+  if (!ticket) return -ENOMEM;
+  birth.ticket = *ticket;
+  const long parent = sys(SYS_getpid);
   const long opened = attachment.arena.set_inherited(true);
   const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);
   close_far_memory(attachment.arena);
   if (child == 0) {
-    adopt_or_exit(attachment, ticket, birth);
+    adopt_or_end(attachment, birth, parent);
     return 0;
   }
-  if (child > 0) await_adoption(host, child, birth);
-  host.call(channel::Call::fork_end);
-  if (child < 0 || birth.state == Birth::adopted) return child;
-  reap_unseen(child);
-  if ((arguments[0] & CLONE_PIDFD) != 0) sys(SYS_close, *reinterpret_cast<const int*>(arguments[2]));
-  return std::nullopt;
-}
-
-long fork_persistently(Attachment& attachment, const Arguments& arguments, Birth& birth) {
-  constexpr int kAttemptsWithOneDaemon = 4;  // It calls off a fork that takes too long.
-  for (int failures = 0; failures < kAttemptsWithOneDaemon;) {
-    const uint64_t incarnation = attachment.host.evictor.channel().daemon_incarnation;
-    if (const std::optional<long> child = fork_once(attachment, arguments, *new (&birth) Birth))
-      return *child;
-    if (birth.door_closed) {
-      sys(SYS_nanosleep, &kPatience, nullptr);
-      attachment.host.mutex.admit_unhandled_signals();
-      continue;
-    }
-    failures = attachment.host.evictor.channel().daemon_incarnation == incarnation ? failures + 1 : 0;
-  }
-  complain({"cannot fork: ", birth.reason.view()});
-  return -ENOMEM;
+  if (child > 0) await_adoption(attachment.host, child, birth);
+  end_fork(attachment.host);
+  if (birth.state != Birth::adopted && !birth.trouble.view().empty())
+    complain({"a child of fork is killed: ", birth.trouble.view()});
+  return child;
 }
 
 long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
+  alignas(16) static std::array<std::byte, 64 << 10> local_stack;  // Under the mutex.
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   if (shared < 0) return shared;
   std::atomic<uint32_t>& edges = attachment.host.evictor.channel().mailbox.fork_edges;
   ++edges;
-  const long child = fork_persistently(attachment, arguments, *reinterpret_cast<Birth*>(shared));
+  long child = 0;
+  auto work = [&] { child = fork_once(attachment, arguments, *new (reinterpret_cast<void*>(shared)) Birth); };
+  if (attachment.arena.holds(reinterpret_cast<uintptr_t>(__builtin_frame_address(0)))) {
+    run_on_stack(local_stack.end(), work);
+  } else {
+    work();
+  }
   if (child != 0) ++edges;
   sys(SYS_munmap, shared, sizeof(Birth));
   return child;

@@ -2,17 +2,22 @@
 //
 // 0. fork_look, until no repair is awaited. Meanwhile nothing is held that other threads need.
 // 1. fork_begin: the daemon stops orders and commits a snapshot, or refuses, and fork fails with ENOMEM.
-// 2. The real fork, the only time at which children inherit the arena. The kernel hands the child's
+// 2. The parent holds all writes and orders, which every later daemon honours. fork_confirm says that the
+//    snapshot still stands, or else the fork begins again.
+// 3. The real fork, the only time at which children inherit the arena. The kernel hands the child's
 //    userfaultfd to the daemon alone, which serves the child's faults from its first instruction.
-// 3. The child starts its evictor, which adopts the snapshot and so gets that descriptor. The parent waits.
-// 4. fork_end.
+// 4. The child starts its evictor, which adopts the snapshot and so gets that descriptor. The parent waits.
+// 5. The parent ends its hold, and calls fork_end.
 //
-// If the daemon dies between 2 and 3 the descriptor closes, and the child's absent pages read as zeros. All
-// this happens inside the system call as libc sees it, so such a child has run none of the program's code: it
-// exits, and the parent forks again once a daemon is back. Other threads can notice that exit, so no child is
-// made that is known to be doomed, and a daemon that is asked to stop first lets such forks end.
+// If the daemon dies in 3 or 4, or calls the fork off, the snapshot is gone. But under the hold no page of
+// the parent's becomes dirty, and no dirty one leaves. So the child has all the dirty pages as they were at
+// the fork, and the others have not changed since. The parent asks for another snapshot, and the child takes
+// the others from that: see inheritance.h. All this happens inside the system call as libc sees it, so the
+// child has run none of the program's code.
 //
-// A fork that is not served could fall in another's step 2, so the filter traps or refuses every one.
+// The real fork is never repeated. A child that cannot be served is killed, and fork returns its pid.
+//
+// A fork that is not served could fall in another's step 3, so the filter traps or refuses every one.
 #pragma once
 
 #include "client/attachment.h"

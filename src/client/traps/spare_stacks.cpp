@@ -8,6 +8,7 @@
 
 asm(R"(
   .text
+  .globl farfence_call_on_stack
   .hidden farfence_call_on_stack
   .type farfence_call_on_stack, @function
 farfence_call_on_stack:
@@ -25,8 +26,6 @@ farfence_call_on_stack:
   .cfi_endproc
   .size farfence_call_on_stack, . - farfence_call_on_stack
 )");
-
-extern "C" void farfence_call_on_stack(void* argument, void (*function)(void*), void* top);
 
 namespace farfence::client {
 namespace {

@@ -6,9 +6,16 @@
 
 #include <cstddef>
 
+extern "C" void farfence_call_on_stack(void* argument, void (*function)(void*), void* top);
+
 namespace farfence::client {
 
 inline constexpr size_t kSignalStackBytes = 1 << 20;
+
+template <typename Work>
+void run_on_stack(void* top, Work& work) {
+  farfence_call_on_stack(&work, [](void* erased) { (*static_cast<Work*>(erased))(); }, top);
+}
 
 // With a guard page at its bottom. Returns the address, or a negative errno.
 long map_signal_stack();

@@ -160,8 +160,8 @@ void Partition::maintain(Lane& lane, Instant now) {
   deliver(zeros, lock, now);
 }
 
-// A process can be stopped between its go-ahead and the fork. The fork is called off if that starves other
-// threads, or if the clones need attention, which nothing gives them. The process then tries again.
+// A process can be stopped between its go-ahead and the fork. The snapshot is called off if that would
+// feed starving threads, or if the clones need attention, which nothing gives them. The process asks again.
 Instant Partition::review_fork(Instant now) {
   constexpr Duration kLongestFreeze = 1s;
   constexpr Duration kLongestHoldOnDrain = 5s;  // The kernel itself may take a second over a large fork.
@@ -169,8 +169,8 @@ Instant Partition::review_fork(Instant now) {
   Snapshot& snapshot = *calls_.snapshot();
   if (now < snapshot.frozen_at() + kLongestFreeze) return snapshot.frozen_at() + kLongestFreeze;
   const Instant drain_due = snapshot.frozen_at() + kLongestHoldOnDrain;
-  if (faults_.starved_since() < now - kLongestFreeze || !snapshot.clones_are_safe() ||
-      (now >= drain_due && snapshot.clones_hold_up_a_drain())) {
+  const bool starves = faults_.starved_since() < now - kLongestFreeze && !context_.channel.holds.forking;
+  if (starves || !snapshot.clones_are_safe() || (now >= drain_due && snapshot.clones_hold_up_a_drain())) {
     calls_.abandon_fork();
   }
   return now < drain_due ? drain_due : kNever;
@@ -318,6 +318,7 @@ void Partition::lose(Page page, wire::Version version) {
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
     const bool held = context_.channel.holds.stop(page, /*write=*/true);
+    if (context_.channel.holds.forking) calls_.refuse_further_snapshots();
     if (held || context_.frozen() || is_in_call(state) || !context_.space.unprotect({page, 1})) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;

@@ -63,6 +63,18 @@ def test_donors_are_rebooted_in_turn(make_rig, who):
     assert next_step(parent) == "right"
 
 
+@pytest.mark.parametrize("who", ["parent", "child"])
+def test_the_host_daemon_is_killed(make_rig, who):
+    """The fleet has room for only one snapshot at a time."""
+    rig = make_rig(donors=3)
+    parent = start_parent(rig, 160)
+    with stopped_in_fork(rig, parent, who):
+        rig.restart("host0")
+    assert parent.stdout.readline() == "forked\n"
+    assert rig.logs()["host0"].count("resuming a fork") == 1
+    assert next_step(parent) == "right"
+
+
 def test_a_drain_ends(make_rig):
     rig = make_rig(donors=4)
     parent = start_parent(rig, 64)

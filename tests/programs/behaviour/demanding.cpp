@@ -130,33 +130,96 @@ void fork_into_new_namespace() {
   conclude(fork_and_reap() > 0, "fork failed");
 }
 
-// Until its input ends. Another thread reaps, as in a supervisor.
-void count_children_beside_a_reaper() {
+// Writes to its pages in a fixed order, and keeps the count in local memory.
+class Scribe {
+ public:
+  static constexpr uint64_t kPages = 4096;
+
+  [[noreturn]] void write_for_ever() {
+    for (uint64_t step = 1;; ++step) {
+      *word_of(step) = step;
+      done_ = step;
+      std::ignore = *word_of(step + (kPages / 2));  // So that some pages are clean.
+    }
+  }
+
+  // In a child. Looks at the pages that were written last, that were to come next, and at some others.
+  [[nodiscard]] bool shows_one_instant() const {
+    const uint64_t done = done_;
+    for (uint64_t age = 0; age < kPages; age += age < 24 || age >= kPages - 48 ? 1 : 97) {
+      const uint64_t found = *word_of(done - age);
+      const bool was_being_written = age == kPages - 1 && found == done + 1;
+      if (found != (age < done ? done - age : 0) && !was_being_written) return false;
+    }
+    return true;
+  }
+
+ private:
+  [[nodiscard]] volatile uint64_t* word_of(uint64_t step) const {
+    return reinterpret_cast<uint64_t*>(&pages_[step * 1237 % kPages * kPage]);
+  }
+
+  Bytes pages_ = map(kPages * kPage);
+  std::atomic<uint64_t> done_ = 0;
+};
+
+// Until its input ends. One thread writes, and another reaps, as in a supervisor.
+void* count_children_beside_a_reaper(void* /*unused*/) {
+  static Scribe scribe;
   static std::atomic<size_t> reaped = 0;
+  std::thread([] { scribe.write_for_ever(); }).detach();
   std::thread([] {
     for (int status = 0;; std::this_thread::sleep_for(100us)) {
       if (wait(&status) < 0) continue;
-      if (status != 0) conclude(false, "wait names a child that fork never gave");
+      if (WIFEXITED(status) && WEXITSTATUS(status) == 2) conclude(false, "a child has wrong memory");
+      if (status != 0) conclude(false, "wait names a child that was killed, or that fork never gave");
       ++reaped;
     }
   }).detach();
   must(write(STDOUT_FILENO, "\n", 1));
   size_t forked = 0;
   for (const farfence::Fd input(STDIN_FILENO); !input.readable(); ++forked) {
-    if (must(fork()) == 0) _exit(0);
+    while (forked > reaped + 1) std::this_thread::sleep_for(100us);
+    if (must(fork()) == 0) _exit(scribe.shows_one_instant() ? 0 : 2);
   }
   conclude(comes_true([&] { return reaped == forked; }, 30s), "not every child was reaped");
 }
 
-// From now on each child is made, has too few descriptors to join the daemon, and is reaped.
+// The thread's own variables are far too.
+void count_children_from_a_far_stack() {
+  const Bytes stack = map(kMiB);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstack(&attributes, stack.data(), stack.size());
+  pthread_t thread{};
+  pthread_create(&thread, &attributes, count_children_beside_a_reaper, nullptr);
+  pthread_join(thread, nullptr);
+}
+
+// No parent could foresee that its child's evictor will be refused this call.
+void fork_a_child_that_cannot_be_served() {
+  farfence::client::SeccompProgram filter(SECCOMP_RET_ALLOW);
+  filter.add(SYS_close_range, farfence::client::failing_with(EPERM), {});
+  must(filter.install(SECCOMP_RET_ALLOW, 0));
+  const pid_t child = fork();
+  if (must(child) == 0) _exit(0);
+  int status = 0;
+  if (wait(&status) != child || wait(nullptr) >= 0)
+    conclude(false, "wait names a child that fork never gave");
+  conclude(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL, "the child was not killed");
+}
+
+// From now on a child would have too few descriptors to join the daemon.
 void starve_children() {
   constexpr rlimit kTooFew{5, 5};
   must(setrlimit(RLIMIT_NOFILE, &kTooFew));
 }
 
-void fail_to_fork_beside_a_listener() {
+void hide_the_daemon() { must(chroot("/proc/self/fdinfo")); }
+
+void fail_to_fork_beside_a_listener(void (*hinder)()) {
   signal(SIGCHLD, [](int) { conclude(false, "SIGCHLD names a child that fork never gave"); });
-  must(chroot("/proc/self/fdinfo"));  // Hides the daemon.
+  hinder();
   std::thread([] {
     for (int attempt = 0; attempt < 20; ++attempt) fork_and_reap();
   }).join();
@@ -190,7 +253,6 @@ void fail_to_fork() {
   std::thread([&] {
     if (named_after_failure() != child) conclude(false, "a pending SIGCHLD was swallowed");
   }).join();
-  if (named_after_failure() != child) conclude(false, "a SIGCHLD that may have been merged was swallowed");
   must(waitpid(child, nullptr, 0));
   conclude(named_after_failure() == 0, "SIGCHLD names a child that fork never gave");
 }
@@ -246,18 +308,22 @@ void die_with_own_robust_list() {
 
 int main(int /*argc*/, char** argv) {
   using namespace behaviour;
-  const std::map<std::string, void (*)()> programs{{"fork", fork_beside_faults},
-                                                   {"replace", map_over_local_memory_beside_faults},
-                                                   {"copy", copy_between_pages},
-                                                   {"children", count_children},
-                                                   {"inline", map_inline},
-                                                   {"filter", allocate_under_own_filter},
-                                                   {"signal", signal_every_thread},
-                                                   {"robust", die_with_own_robust_list},
-                                                   {"namespace", fork_into_new_namespace},
-                                                   {"unforked", fail_to_fork},
-                                                   {"pidfd", fail_to_fork_with_a_pidfd},
-                                                   {"reaper", count_children_beside_a_reaper},
-                                                   {"overheard", fail_to_fork_beside_a_listener}};
+  const std::map<std::string, void (*)()> programs{
+      {"fork", fork_beside_faults},
+      {"replace", map_over_local_memory_beside_faults},
+      {"copy", copy_between_pages},
+      {"children", count_children},
+      {"inline", map_inline},
+      {"filter", allocate_under_own_filter},
+      {"signal", signal_every_thread},
+      {"robust", die_with_own_robust_list},
+      {"namespace", fork_into_new_namespace},
+      {"unforked", fail_to_fork},
+      {"pidfd", fail_to_fork_with_a_pidfd},
+      {"reaper", [] { count_children_beside_a_reaper(nullptr); }},
+      {"far-reaper", count_children_from_a_far_stack},
+      {"unserved", fork_a_child_that_cannot_be_served},
+      {"starved", [] { fail_to_fork_beside_a_listener(starve_children); }},
+      {"overheard", [] { fail_to_fork_beside_a_listener(hide_the_daemon); }}};
   programs.at(argv[1])();
 }

@@ -1,5 +1,6 @@
 """Correct programs that ask more of a pager than most."""
 
+import random
 import signal
 import subprocess
 import sys
@@ -20,6 +21,7 @@ known_bug = pytest.mark.known_bug
     ("unforked", "16M"),
     ("pidfd", "16M"),
     ("overheard", "16M"),
+    ("starved", "16M"),
     ("copy", "256K"),
     pytest.param("inline", "16M", marks=known_bug("inline-mmap-silently-local", shows="is not far")),
     ("filter", "16M"),
@@ -32,7 +34,6 @@ def test_it_runs_as_in_linux(cluster, program, limit):
 
 @pytest.mark.parametrize("program, stop", [("children", signal.SIGKILL), ("reaper", signal.SIGTERM)])
 def test_a_restart_brings_no_signal_from_an_unknown_child(cluster, program, stop):
-    """Only a daemon that is asked to stop can keep one from the program's other threads too."""
     forker = cluster.spawn([*cluster.prefix(), DEMANDING, program], stderr=subprocess.PIPE)
     forker.stdout.readline()
     for _ in range(20):
@@ -42,6 +43,23 @@ def test_a_restart_brings_no_signal_from_an_unknown_child(cluster, program, stop
             cluster.up()
     _, complaint = forker.communicate(timeout=60)
     assert forker.returncode == 0, complaint
+
+
+@pytest.mark.parametrize("program", ["reaper", "far-reaper"])
+def test_forks_go_on_where_a_killed_daemon_left_them(cluster, program):
+    """Every child sees one instant of a thread's writes, and no other child is ever seen."""
+    forker = cluster.spawn([*cluster.prefix(limit="4M"), DEMANDING, program], stderr=subprocess.PIPE)
+    forker.stdout.readline()
+    dice = random.Random(1)
+    while forker.poll() is None and cluster.logs()["host0"].count("resuming a fork") < 10:
+        time.sleep(dice.uniform(0, 0.1))
+        cluster.restart("host0")
+    _, complaint = forker.communicate(timeout=60)
+    assert (forker.returncode, complaint) == (0, "")
+
+
+def test_a_child_that_cannot_be_served_is_returned_and_killed(cluster):
+    assert "a child of fork is killed: cannot give" in cluster.run([DEMANDING, "unserved"]).stderr
 
 
 def test_a_fork_into_a_new_namespace_outlasts_an_outage(cluster):

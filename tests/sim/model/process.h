@@ -44,6 +44,8 @@ struct Process {
   const host::PartitionRecord* record = nullptr;
   const host::ExtentMap* map = nullptr;  // Null while there is no daemon.
   std::unique_ptr<Process> unreported_child;
+  std::unique_ptr<Process> early_child;  // Its snapshot has gone, so it waits for a later one.
+  bool early_child_knocks = false;
   Instant stopped_until{};
   bool has_exited = false;
   bool has_relatives = false;  // Its run has had other processes.

@@ -83,6 +83,9 @@ class Program {
   void freeze(PageRange pages);
   void begin_fork(Instant stop_until = {});
   void fork();
+  void renew_snapshot();
+  void end_fork(std::function<void(channel::Refusal)> done = {});
+  void wake_held_threads();
   void set_writable(PageRange pages, bool writable);
 
   Process& process_;
@@ -93,6 +96,7 @@ class Program {
   std::optional<Drop> drop_;
   Actor dropper_;
   bool forking_ = false;
+  bool awaits_child_ = false;
   Instant fork_at_ = kNever;
   uint32_t forks_ = 0;
   double write_share_;

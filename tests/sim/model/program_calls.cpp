@@ -54,9 +54,9 @@ Instant Program::take_answer() {
   } else if (stage_.now() >= fork_at_) {
     fork_at_ = kNever;
     fork();
-  } else if (process_.memory.forking && !process_.unreported_child) {
-    forking_ = process_.memory.forking = false;
-    ask(Kind::fork_end, {});
+  } else if (awaits_child_ && !process_.unreported_child && !process_.early_child_knocks) {
+    awaits_child_ = process_.memory.forking = false;
+    process_.early_child ? renew_snapshot() : end_fork();
   }
   return fork_at_;
 }
@@ -159,10 +159,7 @@ void Program::freeze(PageRange pages) {
               "latest write: page {} of {} can be written while it is held and copied", page, process_.name);
     }
     holds.writes[0] = PageRange{};
-    if (holds.awaited.exchange(false)) {
-      stage_.note(process_.name, "has held a write");
-      process_.memory.wake({0, kPages});
-    }
+    wake_held_threads();
     choose_call();
   });
 }
@@ -185,11 +182,42 @@ void Program::begin_fork(Instant stop_until) {
       return stage_.note(process_.name, refusal == Refusal::capacity ? "is refused a fork for lack of room"
                                                                      : "is refused a fork");
     forking_ = true;
-    if (stop_until > stage_.now()) stage_.note(process_.name, "is stopped inside fork");
-    process_.stopped_until = std::max(process_.stopped_until, stop_until);
-    fork_at_ = std::max(stage_.now(), stop_until) + stage_.draw(5us, 20ms);
+    channel::Channel& channel = process_.channel();
+    channel.holds.forking = true;
+    ask(Kind::fork_confirm, {}, [this, stop_until, &channel, ticket = channel.mailbox.value](Refusal) {
+      if (channel.mailbox.value != ticket)
+        return end_fork([this, stop_until](Refusal) { begin_fork(stop_until); });
+      if (stop_until > stage_.now()) stage_.note(process_.name, "is stopped inside fork");
+      process_.stopped_until = std::max(process_.stopped_until, stop_until);
+      fork_at_ = std::max(stage_.now(), stop_until) + stage_.draw(5us, 20ms);
+    });
     give_work(20);
   });
+}
+
+void Program::renew_snapshot() {
+  ask(Kind::fork_begin, {}, [this](Refusal refusal) {
+    if (refusal != Refusal::none) {
+      stage_.note(process_.name, "loses a child that cannot be served");
+      process_.early_child.reset();
+      return end_fork();
+    }
+    awaits_child_ = process_.early_child_knocks = true;
+    process_.bells.on_fault();
+  });
+  give_work(20);
+}
+
+void Program::end_fork(std::function<void(Refusal)> done) {
+  forking_ = process_.channel().holds.forking = false;
+  wake_held_threads();
+  ask(Kind::fork_end, {}, std::move(done));
+}
+
+void Program::wake_held_threads() {
+  if (!process_.channel().holds.awaited.exchange(false)) return;
+  stage_.note(process_.name, "has held a write");
+  process_.memory.wake({0, kPages});
 }
 
 void Program::fork() {
@@ -207,7 +235,7 @@ void Program::fork() {
     process_.is_owner = process_.memory.mapped() >= process_.run->reserve_bytes / kPageBytes / 2;
   process_.has_relatives = child->has_relatives = true;
   process_.unreported_child = std::move(child);
-  process_.memory.forking = true;
+  awaits_child_ = process_.memory.forking = true;
   process_.bells.on_fault();
 }
 

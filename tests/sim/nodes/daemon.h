@@ -92,6 +92,7 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
  private:
   void leave_pools();
   void report_fork();
+  void bequeath();
 
   bool read_faults(std::vector<host::Fault>& faults, bool signalled, Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override { return process_.channel().hints.claimed; }

@@ -50,6 +50,7 @@ bool Service::read_faults(std::vector<host::Fault>& faults, bool signalled, Inst
   if (!signalled) return false;
   faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
+  if (process_.early_child_knocks) bequeath();
   // A nudge is seen first, and knows less. The report itself follows if the thread does fall asleep.
   for (size_t index = faults.size(); index-- != 0;) {
     const host::Fault& fault = faults[index];
@@ -67,8 +68,30 @@ void Service::report_fork() {
   auto child = std::move(process_.unreported_child);
   process_.program->wake_caller();
   auto inheritance = partition_->on_fork();
-  daemon_.stage.note(process_.name, inheritance ? "forks" : "forks under a new daemon, in vain");
-  if (inheritance) daemon_.adopt(std::move(child), std::move(*inheritance));
+  // A real daemon can also die between this report and the child's handshake, which are one step here.
+  if (inheritance && daemon_.stage.dice.chance(0.3)) {
+    inheritance->record.replicas->release_all();
+    inheritance.reset();
+  }
+  daemon_.stage.note(process_.name, inheritance ? "forks" : "forks without a snapshot");
+  if (inheritance) return daemon_.adopt(std::move(child), std::move(*inheritance));
+  process_.early_child = std::move(child);
+}
+
+void Service::bequeath() {
+  process_.early_child_knocks = false;
+  process_.program->wake_caller();
+  auto inheritance = partition_->on_fork();
+  if (!inheritance) return;
+  inheritance->leave_out_clean_pages();
+  auto child = std::move(process_.early_child);
+  for (Page page = 0; page < kPages; ++page) {
+    const auto has_page = [&](const host::ResidentRun& run) { return run.pages.contains(page); };
+    if (std::ranges::none_of(inheritance->resident, has_page)) child->memory.unmap(page);
+  }
+  child->beyond_saving |= process_.beyond_saving;
+  daemon_.stage.note(child->name, "inherits a later snapshot");
+  daemon_.adopt(std::move(child), std::move(*inheritance));
 }
 
 Service::Installed Service::install(PageRange pages, const std::byte* contents, bool writable) {

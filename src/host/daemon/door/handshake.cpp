@@ -1,6 +1,7 @@
 #include "host/daemon/door/handshake.h"
 
 #include <absl/strings/ascii.h>
+#include <sys/mman.h>
 
 #include "base/release.h"
 
@@ -16,6 +17,16 @@ tl::unexpected<Refused> invalid(const std::string& reason) { return tl::unexpect
 
 tl::unexpected<Refused> unknown(const std::string& reason) {
   return tl::unexpected(Refused{Refusal::unknown, reason});
+}
+
+Result<Fd> file_of(std::span<const ResidentRun> runs) {
+  std::vector<PageRange> ranges(runs.size());
+  std::ranges::transform(runs, ranges.begin(), &ResidentRun::pages);
+  const auto bytes = std::as_bytes(std::span(ranges));
+  Fd file(memfd_create("farfence-dirty-pages", MFD_CLOEXEC));
+  if (!file || write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
+    return fail_errno("cannot list a child's pages");
+  return file;
 }
 
 void note_library(channel::Ends& ends, const channel::Hello& hello) {
@@ -55,6 +66,8 @@ Handshake::Outcome Handshake::proceed(std::monostate /*before_greeting*/) {
       return admit(hello);
     case channel::Purpose::adopt:
       return adopt(hello);
+    case channel::Purpose::inherit:
+      return inherit(hello.ticket);
     case channel::Purpose::refused_exec:
       note_refused_exec(hello);
       return {};
@@ -90,6 +103,36 @@ Handshake::Outcome Handshake::adopt(const channel::Hello& hello) {
   note_library(origin.link.channel().ends, hello);
   connection_.answer({}, {origin.arena->fd(), origin.link.memory.get(), origin.link.doorbell.get()});
   greeted_ = std::move(child);
+  return {};
+}
+
+Handshake::Outcome Handshake::inherit(uint64_t ticket) {
+  auto heir = host_.processes.find_heir(ticket);
+  if (!heir) return invalid("this daemon has no such snapshot");
+  connection_.answer({}, {device_});
+  greeted_ = Inheritor{std::move(heir)};
+  return {};
+}
+
+Handshake::Outcome Handshake::proceed(Inheritor inheritor) {
+  channel::Ready ready;
+  std::vector<Fd> offered;
+  if (!connection_.receive(ready, offered) || offered.size() != (inheritor.has_arena ? 0 : 1))
+    return invalid("the handshake broke off");
+  if (inheritor.has_arena) {
+    host_.processes.welcome(*inheritor.heir);
+    return {};
+  }
+  Nursery::Birth& birth = inheritor.heir->birth;
+  if (!birth.arena) {
+    FARFENCE_TRY(check_userfaultfd(offered[0].get()).map_error(blame_client));
+    FARFENCE_TRY(Userfault::enable(offered[0].get(), /*report_removals=*/false).map_error(blame_host));
+    birth.arena = std::make_shared<Userfault>(std::move(offered[0]), inheritor.heir->arena_address);
+  }
+  const auto dirty_pages = file_of(birth.inheritance.resident).map_error(blame_host);
+  FARFENCE_TRY(dirty_pages);
+  connection_.answer({}, {birth.arena->fd(), dirty_pages->get()});
+  greeted_ = Inheritor{std::move(inheritor.heir), /*has_arena=*/true};
   return {};
 }
 

@@ -39,6 +39,10 @@ class Handshake {
     ClientLink link;
   };
   using Child = std::shared_ptr<ServedProcess>;
+  struct Inheritor {
+    std::unique_ptr<Processes::Heir> heir;
+    bool has_arena = false;
+  };
   struct Readiness {
     channel::Ready ready;
     Fd userfaultfd;
@@ -48,6 +52,8 @@ class Handshake {
   Outcome proceed(std::monostate before_greeting);
   Outcome proceed(Newcomer newcomer);
   Outcome proceed(const Child& child);
+  Outcome proceed(Inheritor inheritor);
+  Outcome inherit(uint64_t ticket);
   Outcome admit(const channel::Hello& hello);
   Outcome adopt(const channel::Hello& hello);
   void note_refused_exec(const channel::Hello& hello);
@@ -57,7 +63,7 @@ class Handshake {
   Connection connection_;
   Parts host_;
   int device_;
-  std::variant<std::monostate, Newcomer, Child> greeted_;
+  std::variant<std::monostate, Newcomer, Child, Inheritor> greeted_;
   std::optional<WaitWatch::Handshake> watched_;  // Unless the caller is a fork's child.
 };
 

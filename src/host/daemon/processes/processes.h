@@ -31,6 +31,19 @@ class Processes final : private Nursery {
                                                    uint64_t arena_address, int pid);
   // Waits a little for the parent's daemon thread to report the fork. Null if there is no such child.
   std::shared_ptr<ServedProcess> claim_child(uint64_t ticket);
+  // A child that was forked before its parent's present snapshot. Its copies are released unless it is born.
+  struct Heir {
+    Heir(Birth its_birth, uint64_t address) : birth(std::move(its_birth)), arena_address(address) {}
+    Heir(const Heir&) = delete;
+    ~Heir();
+
+    Birth birth;
+    uint64_t arena_address;
+  };
+  // Null if no snapshot has that ticket.
+  std::unique_ptr<Heir> find_heir(uint64_t ticket) const;
+  // Once it has an arena, with only the inheritance's pages in it. It can then be claimed.
+  void welcome(Heir& heir) { on_birth(std::move(heir.birth)); }
   // From here on the partition outlives the daemon, and ends with the evictor.
   Result<> enrol(const std::shared_ptr<ServedProcess>& process, int pid, Task evictor,
                  const channel::Ready& ready);
@@ -42,7 +55,7 @@ class Processes final : private Nursery {
   // Starts children and ends partitions, until `meanwhile` returns.
   void tend(const std::function<void()>& meanwhile);
   // Before the daemon ends, and while it still tends. Lets no further fork begin, and gives those under way a
-  // second to return. A child that it left half made would have to end, which its parent can notice.
+  // second to return. A child that it left half made would need a second snapshot.
   void finish_forks();
   // Whether some process may have ended whose frames and run are still held.
   [[nodiscard]] bool has_ends_to_tend() const override;

@@ -36,9 +36,28 @@ void Processes::stop_expecting_child(uint64_t ticket) {
 void Processes::on_birth(Birth birth) {
   const uint64_t ticket = birth.inheritance.record.ticket;
   const Run* const run = birth.run.get();
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (!children_.contains(ticket)) {  // The fork has ended.
+    lock.unlock();
+    unserved_.add(std::move(birth.arena));
+    return birth.inheritance.record.replicas->release_all();
+  }
   Child& child = children_[ticket] = {.birth = std::move(birth), .run = run, .tender = &tender_of(*run)};
   child.tender->add(run, [this, ticket] { tend_birth(ticket); });
+}
+
+Processes::Heir::~Heir() {
+  if (birth.inheritance.record.replicas) birth.inheritance.record.replicas->release_all();
+}
+
+std::unique_ptr<Processes::Heir> Processes::find_heir(uint64_t ticket) const {
+  for (const auto& parent : list()) {
+    auto birth = parent->bequeath(ticket);
+    if (!birth) continue;
+    spdlog::info("resuming a fork of process {}", parent->pid());
+    return std::make_unique<Heir>(std::move(*birth), parent->origin().arena->address_of(0));
+  }
+  return nullptr;
 }
 
 void Processes::tend_birth(uint64_t ticket) {

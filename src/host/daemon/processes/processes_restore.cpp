@@ -129,8 +129,10 @@ Result<> Processes::take_over(Survivor survivor) {
   // The process can write to its channel, so this must cost no other process anything.
   const bool stale =
       *retaken && (*retaken)->link.channel().version_changes > replicas->record.version_changes;
-  if (!*retaken || stale) {
-    if (!evictor.is_ending()) {
+  // Its evictor is about to give up on the last daemon's answer, and the process may then attach afresh.
+  const bool half_enrolled = *retaken && (*retaken)->link.channel().members.evictor_inode == 0;
+  if (!*retaken || stale || half_enrolled) {
+    if (!evictor.is_ending() && !half_enrolled) {
       spdlog::warn("giving up process {}: {}", client.pid,
                    stale ? "its page table has been overwritten by an old copy"
                          : "it has closed or replaced its evictor's descriptors");

@@ -58,6 +58,7 @@ ServedProcess::~ServedProcess() {
   partition_.reset();
   host_.threads.stop_listening(origin_.arena->fd());
   host_.threads.stop_listening(origin_.link.doorbell.get());
+  give_up_early_child();
   if (!ended_) return;
   // With no extent, zeros are right. That spares a process that failed to attach, and may try again.
   if (!origin_.replicas->map.open_extents().empty()) host_.unserved.add(origin_.arena, pid_);
@@ -76,7 +77,9 @@ uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::forma
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();
   pooled_.set_forking(child.has_value());
-  if (child) origin_.arena->expect_fork(child->ticket);
+  if (!child) return child;
+  expected_child_ = child->ticket;
+  origin_.arena->expect_fork(child->ticket);
   return child;
 }
 
@@ -86,15 +89,37 @@ void ServedProcess::stop_expecting_child(uint64_t ticket) {
   host_.nursery.stop_expecting_child(ticket);
 }
 
-// If the library made a child that is not served, it forks again.
 void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
   auto inheritance = ticket != 0 ? partition_->on_fork() : std::nullopt;
   if (inheritance && inheritance->record.ticket == ticket) {
     return host_.nursery.on_birth(
         {.inheritance = std::move(*inheritance), .arena = std::move(child), .run = origin_.run});
   }
-  host_.unserved.add(std::move(child));
   if (inheritance) inheritance->record.replicas->release_all();
+  if (!origin_.link.channel().holds.forking) return host_.unserved.add(std::move(child));
+  give_up_early_child();
+  exchange_early_child(std::move(child));
+}
+
+std::shared_ptr<Userfault> ServedProcess::exchange_early_child(std::shared_ptr<Userfault> child) {
+  const std::lock_guard lock(early_child_mutex_);
+  return std::exchange(early_child_, std::move(child));
+}
+
+void ServedProcess::give_up_early_child() {
+  if (auto child = exchange_early_child(nullptr)) host_.unserved.add(std::move(child));
+}
+
+std::optional<Nursery::Birth> ServedProcess::bequeath(uint64_t ticket) {
+  auto inheritance = ticket == expected_child_ ? partition_->on_fork() : std::nullopt;
+  if (!inheritance) return std::nullopt;
+  if (inheritance->record.ticket != ticket) {
+    inheritance->record.replicas->release_all();
+    return std::nullopt;
+  }
+  inheritance->leave_out_clean_pages();
+  return Nursery::Birth{
+      .inheritance = std::move(*inheritance), .arena = exchange_early_child(nullptr), .run = origin_.run};
 }
 
 bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
@@ -115,6 +140,7 @@ bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Inst
 
 void ServedProcess::maintain(Instant now) {
   if (pid_ != 0) nudges_.maintain(pid_, now);
+  if (!origin_.link.channel().holds.forking) give_up_early_child();
 }
 
 uint64_t ServedProcess::hint_mark() const { return origin_.link.channel().hints.claimed + nudges_.mark(); }

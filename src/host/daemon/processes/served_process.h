@@ -61,6 +61,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
   // Once, when the process has shown its evictor.
   void set_process(int pid, Fd pidfd);
+  // For a child that was forked before the snapshot with this ticket, which then has only the dirty pages as
+  // resident. It has no arena unless this daemon read the report of that fork.
+  std::optional<Nursery::Birth> bequeath(uint64_t ticket);
   void mark_ended() { ended_ = true; }
   void on_fleet_change() { wake_for_upkeep(); }
   // The report of a fork cannot be read while the daemon is out of descriptors, and is signalled only once.
@@ -78,6 +81,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
  private:
   ServedProcess(HostServices& host, Origin origin);
   void on_fork(std::shared_ptr<Userfault> child, uint64_t ticket);
+
+  std::shared_ptr<Userfault> exchange_early_child(std::shared_ptr<Userfault> child);
+  void give_up_early_child();
 
   bool read_faults(std::vector<Fault>& faults, bool signalled, Instant now) override;
   void maintain(Instant now) override;
@@ -102,6 +108,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::atomic<int> pid_ = 0;
   Fd pidfd_;  // Set before pid_.
   std::atomic<bool> ended_;
+  std::atomic<uint64_t> expected_child_ = 0;
+  std::mutex early_child_mutex_;
+  std::shared_ptr<Userfault> early_child_;  // Was forked while there was no snapshot.
   Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
   LastFaults last_faults_;
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};

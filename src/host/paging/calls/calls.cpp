@@ -33,7 +33,7 @@ void Calls::accept() {
   const uint32_t asked = mailbox.asked.load(std::memory_order_acquire);
   if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
   call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
-  if (context_.frozen()) snapshot_.reset();
+  if (context_.frozen() && call_->kind != Kind::fork_confirm) snapshot_.reset();
   const bool discards =
       call_->kind == Kind::discard || call_->kind == Kind::unpoison || call_->kind == Kind::release;
   if (discards && call_->pages.within_arena()) context_.discarding = call_->pages;
@@ -63,7 +63,7 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
 
 bool Calls::holds_orders() const {
   return context_.discarding.count != 0 || (call_ && call_->kind == Kind::flush && outbox_.has_room()) ||
-         host::holds_orders(context_.fork);
+         host::holds_orders(context_.fork) || context_.channel.holds.forking;
 }
 
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
@@ -93,7 +93,11 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       return look_before_fork(call, now);
     case Kind::fork_begin:
       return begin_fork(call, outgoing, now);
+    case Kind::fork_confirm:
+      if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
+      return Refusal::none;
     case Kind::fork_end:
+      fork_holds_up_repair_ = false;
       snapshot_.reset();
       return Refusal::none;
   }
@@ -236,7 +240,11 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
     snapshot_.reset();
     return std::nullopt;
   }
-  if (!call.begun &&
+  if (fork_holds_up_repair_ && context_.channel.holds.forking) {
+    snapshot_.reset();
+    return Refusal::replicas;
+  }
+  if (!call.begun && !context_.channel.holds.forking &&
       !context_.frames.may_fork(context_.surroundings.page_faults() + context_.usage.total_admitted))
     return std::nullopt;
   if (!std::exchange(call.begun, true)) {

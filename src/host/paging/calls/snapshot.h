@@ -19,6 +19,10 @@ struct UnwrittenPage {
 struct Inheritance {
   // Before the partition starts, which finds the pages there as it would after a restart.
   void fill_outbox(channel::Channel& channel) const;
+  // For a child that was forked before the snapshot. Its parent may have fetched other pages since.
+  void leave_out_clean_pages() {
+    std::erase_if(resident, [](const ResidentRun& run) { return !run.dirty; });
+  }
 
   ChildRecord record;
   std::vector<ResidentRun> resident;

@@ -286,7 +286,8 @@ bool Faults::find_frame(bool write, Instant now) {
   if ((write && writes_must_wait()) || !eviction_.admits_fault(now)) return false;
   if (context_.free_frames() == 0) context_.frames.ask(kOverdraftStep);
   if (context_.free_frames() != 0) return true;
-  const bool forking = context_.frozen() || (context_.fork == ForkStage::cloning && !write);
+  const bool frozen = context_.frozen() || context_.channel.holds.forking;
+  const bool forking = frozen || (context_.fork == ForkStage::cloning && !write);
   if (forking && context_.table.held() < context_.frames.allowance() + kForkOverdraft) return true;
   const bool starved_long = starved_since_ < now - kLongStarvation;
   // A read does not wait for write-backs that are getting no answer, or for a process that stands still: the
@@ -298,7 +299,7 @@ bool Faults::find_frame(bool write, Instant now) {
                         context_.table.stuck() != 0;
   // Only what waiting does not cure may overfill the cache. Until then, a service may have the free frames.
   const bool incurable = for_good || starved_long;
-  if (!context_.frozen() && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
+  if (!frozen && (stuck || behind_pins) && (incurable || context_.run.latency_class) &&
       !(write && eviction_.short_of_replicas())) {
     const Overdraft reach = incurable ? Overdraft::beyond_cache : Overdraft::within_cache;
     if (context_.frames.overdraw(kOverdraftStep, for_good ? Overdraft::for_pins : reach)) {
