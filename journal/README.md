@@ -145,6 +145,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
 | [strict-again](strict-again.md), [second-reading](second-reading.md) | Tests that had been loosened, and what that hid |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md) | Independent checks of the promises |
+| [check-0.6-programs](check-0.6-programs.md) | An independent check of the fixes inside programs |
 
 ## Measurements
 

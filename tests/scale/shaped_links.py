@@ -69,7 +69,8 @@ class ShapedFleet(Cluster):
 
     def start_node(self, node, link):
         if node in self.donors:
-            role, own = "donor", flags(size="2G", store=self.memory / node, failure_domain=node)
+            role, own = "donor", flags(size="2G", store=self.memory / node, failure_domain=node,
+                                       identity_dir=self.dir / f"{node}.identity")
         else:
             role, own = "host", flags(cache="128M", socket=self.socket(self.hosts.index(node)),
                                       state_dir=self.memory / node, identity_dir=self.dir / node)

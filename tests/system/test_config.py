@@ -27,7 +27,7 @@ def tmp_path(tmp_path):
 
 
 PLACES = {"host": ["--key-file=key", "--state-dir=memory/state", "--identity-dir=identity", "--socket=socket"],
-          "donor": ["--key-file=key", "--store=memory/store"]}
+          "donor": ["--key-file=key", "--store=memory/store", "--identity-dir=identity"]}
 
 
 def check(tmp_path, text, *words):
@@ -135,7 +135,8 @@ class Fleet:
         name = f"{role}-{index}"
         own = {"host": ["--listen", f"{self.ip}:{7410 + index}", "--socket", f"{name}.sock",
                         "--state-dir", f"{name}.state", "--identity-dir", f"{name}.identity"],
-               "donor": ["--listen", f"{self.ip}:{7400 + index}", "--store", name, "--failure-domain", name]}
+               "donor": ["--listen", f"{self.ip}:{7400 + index}", "--store", name, "--failure-domain", name,
+                         "--identity-dir", f"{name}.identity"]}
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:  # As systemd waits for a unit.
             manager.bind(f"{self.dir}/{name}.notify")
             manager.settimeout(30)

@@ -30,7 +30,8 @@ def await_finding(rig):
 
 def test_no_file_takes_the_place_of_a_closed_log(pair):
     path = pair.memory / "lone.store"
-    options = flags(config="/dev/null", key_file=pair.dir / "key", listen="127.0.9.1:7400", size="16M", store=path)
+    options = flags(config="/dev/null", key_file=pair.dir / "key", listen="127.0.9.1:7400", size="16M", store=path,
+                    identity_dir=pair.dir / "third.identity")
     donor = pair.spawn(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", FARFENCE, "donor", *options])
     wait_until(path.exists)
     assert [os.path.realpath(f"/proc/{donor.pid}/fd/{number}") for number in range(3)] == ["/dev/null"] * 3
