@@ -47,6 +47,12 @@ def own_network():
 
 
 @pytest.fixture
+def owned_memory(monkeypatch):
+    """Donors of the default size take their memory too, as real ones do."""
+    monkeypatch.setattr(Rig, "UNBACKED_FROM_MIB", 1024)
+
+
+@pytest.fixture
 def make_rig(own_network, make_cluster):
     """Starts a fleet, given the options of Rig.up, and ends it with the test."""
     return lambda **options: make_cluster(Rig, **options)

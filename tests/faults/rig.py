@@ -21,6 +21,7 @@ class Rig(Cluster):
     """Must be made in a network namespace of its own, since its addresses are fixed and it filters packets."""
 
     TESTS_UNBACKED = False
+    UNBACKED_FROM_MIB = 512  # In tests. See `owned_memory` in conftest.py.
     OWN_SESSIONS = STARVED  # See conftest.py.
 
     def __init__(self, **options):
@@ -122,7 +123,7 @@ class Rig(Cluster):
         self.donors.append(name)
         self._options[name] = {"size": f"{mib}M", "store": self.store(name), "failure_domain": domain or name,
                                "identity_dir": self.dir / f"{name}.identity",
-                               "unbacked": self._unbacked or (in_a_test() and mib >= 512)}
+                               "unbacked": self._unbacked or (in_a_test() and mib >= self.UNBACKED_FROM_MIB)}
         self.start_node(name)
         return name
 

@@ -8,6 +8,8 @@ import pytest
 
 from local_cluster import MiB
 
+pytestmark = pytest.mark.usefixtures("owned_memory")
+
 
 def hinder(rig, dice):
     """Makes a fault that destroys nothing, and returns what ends it."""

@@ -7,6 +7,8 @@ import pytest
 
 from local_cluster import MiB, wait_until
 
+pytestmark = pytest.mark.usefixtures("owned_memory")
+
 
 def test_donors_die_one_after_another(rig):
     rig.load(roles="rwsa")

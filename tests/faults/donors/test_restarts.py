@@ -12,6 +12,8 @@ import pytest
 import store
 from local_cluster import wait_until
 
+pytestmark = pytest.mark.usefixtures("owned_memory")
+
 
 @pytest.fixture
 def pair(make_rig):
