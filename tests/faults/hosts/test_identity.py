@@ -374,23 +374,28 @@ def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
     rig.verify()
 
 
-@pytest.mark.parametrize("steps, problem", [("move reboot", "ENDED_BOOTS"), ("reboot move", "HOST_DOWN")])
+@pytest.mark.parametrize("steps, problem", [("move reboot", "ENDED_BOOTS"), ("reboot move", "HOST_DOWN"),
+                                            ("move reboot reboot move reboot", "ENDED_BOOTS")])
 def test_a_donor_misses_a_hosts_moves_and_reboots(rig, steps, problem):
     doomed, identity = rig.recorder(size=64 * MiB), rig.await_up("host0")
+    assert rig.node("donor2")["committed_bytes"] > 0
     rig.kill("donor2")
-    for step in steps.split():
+    for number, step in enumerate(steps.split()):
         if step == "move":
-            rig.move(f"{rig.ip('host0')}:7401")
+            listen = f"{rig.ip('host0')}:{7401 + number}"
+            rig.move(listen)
         else:
             rig.kill("host0")
             doomed.kill()
             shutil.rmtree(rig.state("host0"))
             assert start_host(rig) is None
     rig.start_node("donor2")
-    wait_until(lambda: ":7401" in str(rig.node("donor2").get("hosts")), what="donor2 to let host0 in")
+    wait_until(lambda: listen in str(rig.node("donor2").get("hosts")), what="donor2 to let host0 in")
     assert f"host0@{identity}" in rig.problem(problem)
     rig.recorder()
     assert "refuses this host" not in rig.logs()["host0"]
+    rig.cli("forget", "--force", f"host0@{identity}")
+    rig.verify()
 
 
 def test_a_clone_at_the_address_that_a_host_has_left_frees_nothing(rig):
