@@ -83,7 +83,9 @@ void leave_donors(const Processes& processes, Fleet& fleet) {
   wait_until(1ms, [&, soon = asked + 100ms] {
     const bool idle = processes.list().empty();
     if (clock_now() >= (idle ? last_moment : soon)) return true;
-    if (!fleet.hear_afresh(asked, Health::up, clock_now())) return false;
+    // Just after a start all donors count as silent, though they may have heard this daemon.
+    if (!fleet.hear_afresh(asked, clock_now() < soon ? Health::silent : Health::up, clock_now()))
+      return false;
     asked = clock_now();
     return !fleet.has_copies_to_free(idle);
   });

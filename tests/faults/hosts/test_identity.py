@@ -351,6 +351,16 @@ def test_after_a_crash_donors_wait_before_they_take_a_daemon_at_another_address(
     rig.verify()
 
 
+def test_they_do_not_after_an_orderly_stop_that_comes_before_their_first_answer(own_network, make_cluster):
+    rig = make_cluster(Machines, donors=2, latency="2ms")
+    for number in range(8):
+        rig.restart("host0", empty=True)
+        while rig.logs()["host0"].count("listens on") < 2 * number + 2:  # Without a pause, since the answers are quick.
+            rig.pid("host0")
+        rig.move(f"{rig.ip('host0')}:{7401 + number}")
+        assert "refuses this host" not in rig.logs()["host0"]
+
+
 @pytest.mark.parametrize("steps", [["reboot", "move"], ["move", "reboot"]], ids=" ".join)
 def test_running_donors_miss_a_hosts_move_or_reboot(rig, steps):
     """They have heard the first daemon a moment ago, and never the second, so the third passes for another host."""
