@@ -165,10 +165,13 @@ def test_room_that_other_files_have_does_not_count_for_repair(mount_tmpfs, make_
 
 @pytest.mark.parametrize("rival", ["another donor", "a later file"])
 def test_the_room_for_repair_is_safe_from(mount_tmpfs, make_rig, rival):  # noqa: F811
-    rig = make_rig(donors=3, donor_mib=128)
+    rig = make_rig(donors=3, donor_mib=32)  # If one got nothing, nothing would be granted, or need repair.
     mounts = [mount_tmpfs(140)] * 3 if rival == "another donor" else [crowded(mount_tmpfs(140), 64) for _ in rig.donors]
     move_stores(rig, mounts)
-    hoard(rig)
+    for donor in rig.donors:
+        rig.configure(donor, size="128M")
+    move_stores(rig, mounts)
+    assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"
     for tmpfs in mounts if rival == "a later file" else []:
         crowded(tmpfs, 0)
     rig.kill("donor0")
