@@ -17,8 +17,25 @@ unless they say otherwise. None of these runs read a wrong value. The host's cor
 | That, as a donor dies | 182-195 | 188-201 | 1.7-2.5 | 1.8-3.0 | 84-95 thousand | 8.7-8.9 | 6.4-6.7 | 10.4-11.7 |
 | Four DuckDB joins | 82-87 | 83-88 | 0.90-0.93 | 0.93-0.96 | 1.5-2.5 joins a second; 0.27-0.28 GiB/s fetched | 8.6-9.0 | 5.3-5.5 | |
 | A flood | 258-279 | 270-295 | 3.6-3.8 | 3.7-4.0 | 23-24 thousand misses a second | 6.2-6.4 | 4.4 | |
+| `--large`: nothing | 73-77 | 76-79 | 1.1-1.4 | 1.4-1.6 | | 3.2-3.8 | 8.0 | |
+| `--large`: two scans | 103-125 | 111-131 | 1.9-2.7 | 2.2-3.7 | 0.92-1.05 GiB/s fetched | 8.2-8.6 | 7.9 | |
+| That, as the host daemon restarts | 131-147 | 170-178 | 237-306 | 323-386 | 0.72-0.74 | 8.7-9.2 | 7.7 | 5.2-5.6 |
+| That, as a donor then dies | 127-130 | 145-150 | 3.6-4.3 | 5.4-7.0 | 0.65-0.81 | 8.3-8.7 | 7.9 | 13.8-22.8 |
 
+With `--large`, the restart held the slowest query for 340-407 ms. Hits then fell from 96.7% to 95.8%, and had not recovered when the donor died. A run took 113-190 s.
 Beside the flood, with a full cache, a restart of the host daemon held the slowest query for 432-487 ms, and every page had two copies after 1.0 s.
+
+These rows have `--size 64M --job-size 256M --duration 2s`, which takes 16-29 s. In each, twelve scans run beside 36 services.
+
+| Setting | Access p99 alone, µs | Beside scans | Query p99, ms | Worst second | Fetched, GiB/s | Hosts' cores | Donors' |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Loopback | 61-70 | 79-87 | 0.87-1.13 | 0.88-1.13 | 1.45-1.51 | 8.1-8.7 | 6.8 |
+| That, as a donor dies; two copies in 6.5-7.7 s | | 86-89 | 1.2-1.5 | 1.6-2.6 | 1.41-1.47 | 8.4-8.6 | 6.7-7.1 |
+| Frames of 9,000 bytes | 60-64 | 77-89 | 0.86-1.08 | 0.90-1.08 | 1.37-1.48 | 7.9-8.5 | 7.1-7.2 |
+| Frames of 1,500 | 61-73 | 79-89 | 0.96-1.11 | 0.99-1.33 | 1.27-1.38 | 7.8-8.5 | 7.4-7.6 |
+| Four hosts on three donors | 58-67 | 99-102 | 2.6-2.8 | 2.6-2.8 | 2.82-2.99 | 16.4-17.0 | 7.6-7.7 |
+
+No frame was dropped. On this guest, what frames add to the p99 is lost in the spread between runs.
 
 ### One process with many threads
 
@@ -63,7 +80,7 @@ With heartbeats alone it burnt 0.7-0.9% of a core. On an uncapped link it took f
 
 ### Not yet measured
 
-These have run only at small sizes, on a busy machine: `full-host` with `--large`, `--mtu` or `--hosts`, the repair beside scans, `stalls`, `failure --only restarts`, `donor --only restart` at 10 and 90 GiB, and memcached's mix.
+These have run only at small sizes, on a busy machine: `stalls`, `failure --only restarts`, `donor --only restart` at 10 and 90 GiB, and memcached's mix. `full-host --until-repaired` beside scans has no kept figures at its default size.
 
 ## Timing 0.5.0 with these benchmarks
 
