@@ -57,7 +57,10 @@ The low range shrank from 4 GiB to 512 MiB, so `MAP_32BIT` is always guarded. A 
 Only a fixed address is left. It gets a filter for the whole range, or else is refused.
 
 What remains is code that arrives by an inline call, `mremap` or `shmat`, and code that an executable writes into its own low image. Refusing the last would stop root's programs that patch themselves.
-To do harm, such code must also fork or take `SIGSYS` without libc. The manual states it.
+Such code could still take `SIGSYS` inline, and a second reader called that an open bug. No list of routes is complete, since a write to `/proc/self/mem` is one. So the filter now lets no unguarded code change that signal's action, however it got there.
+
+The price falls on static children, which cannot catch `SIGSYS`. Go aborts if that `sigaction` fails, so the call does nothing and succeeds, unless it asks for the old action. That answer is untrue, but its worst effect is that a `SIGSYS` ends the program.
+The other choice was an old byte with no sign. With this rule, the guard on late code only keeps inline forks and execs from there working, and could go if that is not worth its size.
 
 ## Cost
 

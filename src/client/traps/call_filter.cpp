@@ -125,13 +125,16 @@ void allow_all_but_process_calls(SeccompProgram& filter) {
   filter.allow_unless_among(offsetof(seccomp_data, nr), kProcessCalls);
 }
 
-// A paged program can load such code, or inherit its descriptors. A further filter's trap outranks this
-// error.
-void refuse_rings_to_unguarded_code(SeccompProgram& filter) {
-  for (const int number : {SYS_io_uring_setup, SYS_pidfd_getfd}) {
-    filter.add(number, failing_with(ENOSYS), {kFromFirst4GiB, kFromLowCode, unmarked()});
-    filter.add(number, failing_with(ENOSYS), {kFromLegacyLayout, unmarked()});
-  }
+// A paged program can come by such code, or inherit its descriptors. A further filter's trap outranks these
+// errors.
+void restrict_unguarded_code(SeccompProgram& filter, Test from, Test and_from = {}) {
+  for (const int number : {SYS_io_uring_setup, SYS_pidfd_getfd})
+    filter.add(number, failing_with(ENOSYS), {from, and_from, unmarked()});
+  // Go's runtime aborts on an error here, but does not ask for the old action.
+  const Test of_sigsys = equals(lower_half(0), SIGSYS);
+  filter.add(SYS_rt_sigaction, failing_with(0),
+             {of_sigsys, is_not_null(1), is_null(2), from, and_from, unmarked()});
+  filter.add(SYS_rt_sigaction, failing_with(EINVAL), {of_sigsys, is_not_null(1), from, and_from, unmarked()});
 }
 
 void guard_process_calls(SeccompProgram& filter) {
@@ -187,7 +190,8 @@ MaybeFailure filter_run() {
   answer(filter, Probe::run);
   guard_window(filter, kTrap);
   filter.add(SYS_brk, kTrap, {in_window(0), unmarked()});
-  refuse_rings_to_unguarded_code(filter);
+  restrict_unguarded_code(filter, kFromFirst4GiB, kFromLowCode);
+  restrict_unguarded_code(filter, kFromLegacyLayout);
   allow_all_but_process_calls(filter);
   filter.add_for_any_call(SECCOMP_RET_ALLOW, {kFromFirst4GiB, kFromLowCode});
   filter.add_for_any_call(SECCOMP_RET_ALLOW, {kFromLegacyLayout});

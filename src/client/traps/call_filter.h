@@ -11,7 +11,8 @@
 //   all the rest        Always guarded.
 //
 // code_layout.h sees to it that a paged program's code is all guarded, and a static program's is not.
-// Code that is not guarded can get no ring, since one would discard far pages unseen.
+// Code that is not guarded can get no ring, and cannot change the action of SIGSYS. Either would let far
+// pages be discarded unseen.
 //
 // The filter outlives upgrades too, so it is a format. Every later library must serve its traps, and keep the
 // window, the mark, the tag, the probes and these addresses. New rules go in a further filter, with a new

@@ -1,6 +1,6 @@
 // Maps code after its start. That code sets a handler for SIGSYS, discards a page and asks for a ring, all by
 // inline calls. It is also built as the library that it loads.
-//   late_code WAY ADDRESS LIBRARY
+//   late_code WAY ADDRESS LIBRARY_OR_DESTINATION
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -30,6 +30,8 @@ static Call* place(const char* way, char** argv) {
   if (code == MAP_FAILED) exit(errno);
   memcpy(code, (void*)inline_call, 16);
   if (later && mprotect(code, 4096, PROT_READ | PROT_EXEC) != 0) exit(errno);
+  if (strcmp(way, "moved") == 0)
+    code = mremap(code, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, (void*)strtoul(argv[3], NULL, 0));
   return (Call*)code;
 }
 

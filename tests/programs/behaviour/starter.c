@@ -19,11 +19,12 @@ static void await(pid_t child) {
   check(waitpid(child, &status, 0) == child && status == 0, "the child");
 }
 
-static void on_sigsys(int number) { printf("caught %d\n", number); }
+static void on_signal(int number) { printf("caught %d\n", number); }
 
 int main(int argc, char** argv) {
   setbuf(stdout, NULL);
-  check(signal(SIGSYS, on_sigsys) != SIG_ERR && raise(SIGSYS) == 0, "SIGSYS");
+  check(signal(SIGUSR1, on_signal) != SIG_ERR && raise(SIGUSR1) == 0, "SIGUSR1");
+  check(sigaction(SIGSYS, &(struct sigaction){.sa_handler = SIG_DFL}, NULL) == 0, "SIGSYS");
   sigset_t all, before;
   sigfillset(&all);
   sigprocmask(SIG_BLOCK, &all, &before);

@@ -54,7 +54,7 @@ def test_one_starts_children_of_its_own(cluster, starters, parent, kind):
 
 @pytest.mark.parametrize("parent", ["shell", "large"])
 def test_so_does_one_in_go(cluster, parent, tmp_path):
-    assert_as_natively(cluster, [*PARENTS[parent], build("plain.go", "exe", tmp_path, CGO_ENABLED="0")])
+    assert_as_natively(cluster, [*PARENTS[parent], build("plain.go", "exe", tmp_path, CGO_ENABLED="0"), "USR1"])
 
 
 def test_python_finds_a_library_with_ldconfig(cluster):
