@@ -25,5 +25,5 @@ Donors kept up to 120 addresses in their stores, but a reboot is just when a sto
 
 ## What stays a guess
 
-A seed cannot know a host that joined while it was away. So a zero still needs answers from two failure domains, or from a donor that has listened for 10 s.
-If that seed comes back cut off, beside one idle host that it does know, the total can still be 0. Status then also shows the other donors as down, and `ok-to-stop` says no. A seed that has lost its disk as well is no different from a new fleet.
+A seed cannot know a host that joined while it was away. So a zero still needs answers from two failure domains, or from every known donor, of which one has listened for 10 s.
+At first one such donor sufficed. A second reader saw that a seed which came back cut off, beside one idle host that it did know, then still gave a total of 0. A seed that has lost its disk as well is no different from a new fleet.

@@ -33,12 +33,14 @@ uint64_t unverified_bytes(const Survey& survey) {
 // Zero is a claim, which needs witnesses.
 Json null_if_unproven(uint64_t bytes, bool proven) { return bytes > 0 || proven ? Json(bytes) : Json(); }
 
-// Seeds that have just started do not know a host that joined while they were away.
+// Seeds that have just started do not know a host that joined while they were away. Nor do they
+// learn of it while they are cut off.
 bool know_every_host(std::vector<Node> donors) {
-  std::erase_if(donors, [](const Node& donor) { return !donor.status; });
-  return failure_domains_of(donors) >= 2 || std::ranges::any_of(donors, [](const Node& donor) {
-           return donor.status->value("uptime_seconds", 0.0) >= to_seconds(wire::kHostAwayAfter);
-         });
+  const bool all_answer = std::erase_if(donors, [](const Node& donor) { return !donor.status; }) == 0;
+  const auto has_listened = [](const Node& donor) {
+    return donor.status->value("uptime_seconds", 0.0) >= to_seconds(wire::kHostAwayAfter);
+  };
+  return failure_domains_of(donors) >= 2 || (all_answer && std::ranges::any_of(donors, has_listened));
 }
 
 Json totals_of(const Survey& survey) {
