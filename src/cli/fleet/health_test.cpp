@@ -144,6 +144,12 @@ TEST_F(Health, AHostThatRebootedWithTheSeedVouchesForNoOther) {
   }
 }
 
+TEST_F(Health, NorDoesASeedThatIsCutOffFromTheOtherDonors) {
+  donor(0)["uptime_seconds"] = 11;
+  survey.donors[1].status = survey.donors[2].status = fail("no answer");
+  EXPECT_TRUE(report_on(survey).at("single_copy_bytes").is_null());
+}
+
 TEST_F(Health, ARefusalIsAProblemForAMinute) {
   host()["recent_refusals"] = {{{"name", "scan"}, {"reason", "no room"}, {"seconds_ago", 59.0}}};
   EXPECT_EQ(verdict(), "warn REFUSED");

@@ -72,7 +72,8 @@ def test_its_dynamic_child_is_paged_and_may_have_static_children_again(cluster, 
 
 
 def static_program(directory, body):
-    source = f"#include <errno.h>\n#include <unistd.h>\nint main(int argc, char** argv) {{ {body} }}"
+    headers = "#include <errno.h>\n#include <signal.h>\n#include <unistd.h>\n"
+    source = f"{headers}int main(int argc, char** argv) {{ {body} }}"
     execute(["gcc", "-static", "-xc", "-", "-o", directory / "static"], input=source)
     return directory / "static"
 
@@ -89,6 +90,14 @@ def test_code_that_is_not_guarded_gets_no_ring(cluster, tmp_path, call):
     asking = static_program(tmp_path, f"return syscall({call}) < 0 ? errno : 0;")
     execute([asking])
     assert cluster.run(["env", asking], check=False).returncode == errno.ENOSYS
+
+
+def test_code_that_is_not_guarded_cannot_take_the_traps(cluster, tmp_path):
+    taking = static_program(tmp_path, "return signal(SIGSYS, SIG_IGN) == SIG_ERR ? errno : 0;")
+    assert cluster.run(["env", taking], check=False).returncode == errno.EINVAL
+    execute(["gcc", Path(__file__).with_name("late_code.c"), "-o", tmp_path / "late"])
+    for address in LOW, LEGACY:
+        assert cluster.run([tmp_path / "late", "moved", "0", address]).stdout == "result 0, byte 0, ring no\n"
 
 
 def test_its_child_with_a_cleared_environment_is_not_paged_by_the_library_alone(cluster, tmp_path):
