@@ -36,3 +36,16 @@ The rest of its objects come from the ordinary build. That is sound only because
 Six faults were planted together, and each was caught: a record cut short, an announcement that outlived its daemon, no check of needs, terms dropped at `exec`, an unknown action taken for a move, and an unknown purpose called invalid.
 
 The digests of headers that guarded the formats could not tell an addition from a break. The test now reads offsets, sizes and values from the compiler's debugging information, so the product has no list to keep. It cannot see a change of meaning, or of the order of a message's parts.
+
+## From 0.5.0
+
+[The manual's steps](../docs/upgrading.md#from-050) were run against `f988798`, with store format 3, on one busy machine. Seven donors and two hosts moved, with the same cluster key and addresses. Each host had two recording programs that forked, and one of them also started programs.
+
+Three donors were drained and moved, then a host, a fourth donor, the other host, and the last three donors with no drain. Each fleet's status was OK meanwhile, and showed only its own nodes. Each new host daemon refused the old state, with the cause, until that was removed.
+
+| Fleet | Reads | Writes | Forks | Wrong reads |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 313,802 | 335,622 | 265 | 0 |
+| 0.6.0 | 396,726 | 427,725 | 404 | 0 |
+
+The nodes were started directly, so the packages, the systemd units and the manual's loop over `ssh` were not part of it. Nor was the way back. The old nodes kept their `seeds` until they left.
