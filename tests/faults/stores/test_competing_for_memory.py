@@ -167,12 +167,6 @@ def test_room_that_other_files_have_does_not_count_for_repair(mount_tmpfs, make_
 def test_the_room_for_repair_is_safe_from(mount_tmpfs, make_rig, rival):  # noqa: F811
     rig = make_rig(donors=3, donor_mib=32)  # If one got nothing, nothing would be granted, or need repair.
     mounts = [mount_tmpfs(140)] * 3 if rival == "another donor" else [crowded(mount_tmpfs(140), 64) for _ in rig.donors]
-    if rival == "another donor":  # One that found no room for its tables would refuse to start.
-        for donor in rig.donors:
-            rig.configure(donor, size="4M")
-        move_stores(rig, mounts)
-        for donor in rig.donors:
-            rig.configure(donor, size="128M")
     move_stores(rig, mounts)
     for donor in rig.donors:
         rig.configure(donor, size="128M")
