@@ -65,8 +65,9 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     // A repair may be waiting for a place on a donor that has none, so there any move is worth it.
     const double gap =
         donor.fill() >= 1 ? 0 : std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
-    const auto ceiling =
-        static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
+    Ceiling ceiling = static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
+    // One that is shrinking must lose its excess, even if that takes another above the mean.
+    if (donor.fill() > 1 && !has_room(*pool.emptiest, ceiling)) ceiling = ceiling_for(fleet, Claim::latency);
     if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
 
     const double share = kGain * (1 - mean / donor.fill()) * static_cast<double>(own_copies[index]);

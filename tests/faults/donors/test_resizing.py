@@ -1,6 +1,6 @@
 """An operator changes what a running donor lends."""
 
-from local_cluster import MiB
+from local_cluster import MiB, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
 
 
@@ -34,4 +34,12 @@ def test_a_donor_keeps_the_room_for_repair_and_says_when_it_cannot_grow(mount_tm
     short = rig.cli("resize", "donor0", "128M", check=False)
     assert short.returncode == 1 and "lends 108 MiB for now" in short.stderr
     assert "donor0 lends 108 MiB of its 128 MiB" in rig.cli("doctor", "--socket", rig.socket(), check=False).stdout
+    rig.verify()
+
+
+def test_a_donor_shrinks_though_no_other_is_below_the_mean(make_rig):
+    rig = make_rig(donors=5, donor_mib=256)
+    rig.clean_recorder(size=64 * MiB)
+    rig.cli("resize", "donor0", "4M", "--no-wait")
+    wait_until(lambda: rig.node("donor0")["committed_bytes"] <= 4 * MiB)
     rig.verify()
