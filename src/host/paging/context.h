@@ -79,6 +79,8 @@ struct Context : PartitionParts {
   const PageSealer sealer;
   FrameUsage usage;
   MissTimes miss_times;
+  // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
+  bool sole_copy_under_fork = false;
   uint64_t write_protect_faults = 0;
   // A process's counters go on from where an earlier daemon left them.
   const uint64_t earlier_misses = channel.statistics.misses;

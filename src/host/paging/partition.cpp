@@ -318,7 +318,7 @@ void Partition::lose(Page page, wire::Version version) {
   if (is_mapped(state)) {  // The one copy left is here, so it is written back like any change.
     // The next daemon goes by the kernel's protection. If that cannot be lifted now, repair comes back.
     const bool held = context_.channel.holds.stop(page, /*write=*/true);
-    if (context_.channel.holds.forking) calls_.refuse_further_snapshots();
+    if (context_.channel.holds.forking) context_.sole_copy_under_fork = true;
     if (held || context_.frozen() || is_in_call(state) || !context_.space.unprotect({page, 1})) return;
     table.set_state(page, state == PageState::clean ? PageState::dirty : PageState::stuck_dirty);
     return;

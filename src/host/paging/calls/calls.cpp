@@ -97,7 +97,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
       return Refusal::none;
     case Kind::fork_end:
-      fork_holds_up_repair_ = false;
+      context_.sole_copy_under_fork = false;
       snapshot_.reset();
       return Refusal::none;
   }
@@ -240,7 +240,7 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
     snapshot_.reset();
     return std::nullopt;
   }
-  if (fork_holds_up_repair_ && context_.channel.holds.forking) {
+  if (context_.sole_copy_under_fork && context_.channel.holds.forking) {
     snapshot_.reset();
     return Refusal::replicas;
   }

@@ -24,8 +24,6 @@ class Calls {
   [[nodiscard]] bool holds_orders() const;
   [[nodiscard]] Snapshot* snapshot() { return snapshot_ ? &*snapshot_ : nullptr; }
   void abandon_fork() { snapshot_.reset(); }
-  // Until the present fork ends. Repair waits for its hold, so it must not wait for repair.
-  void refuse_further_snapshots() { fork_holds_up_repair_ = true; }
   // For repair, between one look and the next.
   [[nodiscard]] Instant fork_waits_since() const { return fork_waits_since_; }
   [[nodiscard]] bool in_progress() const { return call_.has_value(); }
@@ -74,7 +72,6 @@ class Calls {
   Instant fork_waits_since_ = kNever;
   Instant looked_at_{};
   std::optional<Snapshot> snapshot_;
-  bool fork_holds_up_repair_ = false;
   uint64_t charged_ = 0;  // Extents that count against the run.
 };
 

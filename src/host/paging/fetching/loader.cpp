@@ -286,6 +286,7 @@ void Loader::finish(const Delivery& delivery, Instant now) {
     // Repair may have given the page up while it was on its way.
     const bool only_copy = context_.table.version(item.page) == kLostVersion;
     if (only_copy) context_.table.set_version(item.page, item.version);
+    if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
     const Arrival unasked = item.version != 0 ? Arrival::ahead : Arrival::fresh;
     context_.admit(item.page, item.writable || only_copy || item.fate == Fate::was_present,
                    load && !load.mapped().speculative ? Arrival::demanded : unasked);
