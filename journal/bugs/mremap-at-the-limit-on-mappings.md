@@ -19,5 +19,16 @@ The move does not wait for calls that have begun, since one may be blocked on a 
 Our first version let them go on before the source was unmapped, and 2 runs of 3 were still killed there.
 
 **Limit.** Inline calls, `shmat` and the loader do not wait. If they use up the mappings, the destination is unmapped, as Linux 6.12 leaves it after most late failures of `mremap`, or the program is stopped with a message.
+A fix would have to keep mappings for the move, make it one call, or hold those threads.
+
+| Way | Why not |
+|---|---|
+| Keep mappings for it | Linux has one count for the process. A spare one must be given back before the step that needs it, and another thread can take it in between |
+| Make it one call | An absent page is known by its address, so a far move must change the table and the mappings in separate steps |
+| Trap inline calls on local memory | The filter outlives `exec`. Every loader makes such calls before any handler is set, and would die |
+| Stop the other threads | Their `poll` or `nanosleep` would fail with `EINTR`, in every program that moves memory |
+| Refuse the move beside other threads, or further from the limit | The first refuses every threaded `realloc`. No margin is enough, since a thread can map any number meanwhile |
+
+The loader's `mmap` could be made to wait, but its `mprotect`, which also splits mappings, is an inline call like any other.
 
 **Tests.** `RefusedMremap.*`. Linux 6.12 was read, not run.
