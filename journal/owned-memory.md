@@ -23,16 +23,21 @@ A cgroup refuses a huge page without killing, but kills for a small one. So unde
 
 ## A restart
 
-From the signal until the successor serves, by `tests/scale/full_donor.py`, on an idle 32-vCPU AMD guest. For 0.5.0 the same script wrote a store of format 2. Each figure is one run.
+Seconds from the signal until the successor serves, by `tests/scale/full_donor.py 10 21`, on an otherwise idle guest with 32 AMD EPYC vCPUs and Linux 6.18.
+0.5.0 (`f988798`) and format 3 (`8565bc4`) ran alternately, three times each, with no warm-up. Cells are the median and the range of all three runs.
 
-| Full store | 0.5.0, stopped | killed | Now, stopped | killed |
+| Full store | 0.5.0, stopped | killed | Format 3, stopped | killed |
 |---|--:|--:|--:|--:|
-| 10 GiB | 1.01 s | 0.99 s | 0.048 s | 0.035 s |
-| 21 GiB | 1.98 s | 2.01 s | 0.043 s | 0.040 s |
+| 10 GiB | 1.03 (0.97-1.18) | 1.00 (0.95-1.17) | 0.056 (0.036-0.062) | 0.045 (0.027-0.052) |
+| 21 GiB | 1.92 (1.84-2.26) | 1.95 (1.87-2.38) | 0.058 (0.045-0.063) | 0.038 (0.030-0.053) |
+| 2 TiB of records without their pages (`2048 --unbacked`) | | | 0.95 (0.76-1.13) | 0.65 (0.65-0.83) |
 
-90 GiB and the repeats were not measured. Filling the first such store outlasted the run's limit, and the memory that it left behind spoiled the later runs. Cold memory took 1.5-2.7 s a GiB there.
+0.5.0 was timed by the same script's `measure`, with `FARFENCE_BUILD` naming its build, and a `fill` that wrote records of format 2 and every body whole, since that store is sparse.
+Both donors had mapped all their bodies before each signal, and no host was connected. 0.5.0 spent 87-96% of its time in stopping.
 
-The records of 2 TiB without their pages took 0.5-1.3 s in six restarts, on a machine under heavy load. Leaving 2 TiB of mapped huge pages would add about 0.9 s, by extrapolation.
+On a machine under heavy load, the records of 2 TiB took 0.5-1.3 s in six restarts. Leaving 2 TiB of mapped huge pages would add about 0.9 s, by extrapolation.
+
+90 GiB was not measured: filling such a store outlasted a run's limit, as cold memory took 1.5-2.7 s a GiB there.
 
 ## Resizing
 
