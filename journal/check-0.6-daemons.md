@@ -73,7 +73,7 @@ A donor then died, and the new daemons had to bring every page back to two copie
 | 0.5.0 | 1 GiB on a tmpfs 2% larger, with 11 MiB free, and about 220 copies, 60 clones and 55 rescues | 44-50 | Whole, on `ba29222` and `8565bc4` |
 | 0.5.0 | 128, 256 and 512 MiB | 0-29 | Whole, on `ba29222` |
 | `de3d16e`, format 1 | 512 MiB on a tmpfs 2% larger, with about 110 copies, 28 clones and 28 rescues | 30-36 | Whole, on `ba29222` and `8565bc4` |
-| `f85139e`, format 1 | 512 MiB on a tmpfs 2% larger, with about 52 copies and 27 clones | 15-22 | Whole, on `ba29222` |
+| `f85139e`, format 1 | 512 MiB on a tmpfs 2% larger, with about 52 copies and 27 clones | 15-25 | Whole, on `ba29222` |
 
 The last row's repair failed twice by the script's own mistakes. It paired copies by ticket, which the migration changes on purpose there, and it killed a second donor before the first loss was repaired.
 Releases of format 1 refused a half-migrated store. A full store of 128 MiB lacks the 6 MiB that a migration needs, so it was refused unchanged, and 0.5.0 served from it again.
