@@ -67,7 +67,8 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
         donor.fill() >= 1 ? 0 : std::max(kGapOfMean * mean, kGapExtents / donor.capacity_extents);
     Ceiling ceiling = static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
     // One that is shrinking must lose its excess, even if that takes another above the mean.
-    if (donor.fill() > 1 && !has_room(*pool.emptiest, ceiling)) ceiling = ceiling_for(fleet, Claim::latency);
+    if (donor.fill() > 1)
+      ceiling = std::ranges::max(ceiling, ceiling_for(fleet, Claim::latency), {}, &Ceiling::millionths);
     if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
 
     const double share = kGain * (1 - mean / donor.fill()) * static_cast<double>(own_copies[index]);

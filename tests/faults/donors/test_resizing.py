@@ -1,5 +1,7 @@
 """An operator changes what a running donor lends."""
 
+import pytest
+
 from local_cluster import MiB, wait_until
 from repair.test_room_for_repair import mount_tmpfs, move_stores  # noqa: F401
 
@@ -37,8 +39,9 @@ def test_a_donor_keeps_the_room_for_repair_and_says_when_it_cannot_grow(mount_tm
     rig.verify()
 
 
-def test_a_donor_shrinks_though_no_other_is_below_the_mean(make_rig):
-    rig = make_rig(donors=5, donor_mib=256)
+@pytest.mark.parametrize("largest_mib", [256, 1024])
+def test_a_donor_shrinks_though_its_copies_take_others_above_the_mean(make_rig, largest_mib):
+    rig = make_rig(donors=5, donor_mib=[256] * 4 + [largest_mib])
     rig.clean_recorder(size=64 * MiB)
     rig.cli("resize", "donor0", "4M", "--no-wait")
     wait_until(lambda: rig.node("donor0")["committed_bytes"] <= 4 * MiB)
