@@ -12,7 +12,7 @@ One host with a 256 MiB cache and three donors of 2 GiB were started by hand on 
 shared. Neither the package nor systemd was used. The old daemons were 0.3.0 with later benchmarks added, and the new ones were commit 66f8f50.
 Redis ran with `--limit 64M`, and `DEBUG POPULATE 300000 key 1000` made it commit 356 MiB. Each case ran once.
 
-Status does not count stored pages. So a script read each store by [its documented layout](../docs/store-format.md#layout-version-1), counted
+Status does not count stored pages. So a script read each store by [its documented layout](../docs/store-format.md#earlier-formats), counted
 the labels with a version, and hashed those labels, their pages and the copy records with SHA-256.
 
 ## Full stores under new donors

@@ -74,7 +74,7 @@ Results run_stalls(Setup setup, uint64_t bytes) {
   const uint64_t reader_bytes = std::min(bytes, 512 * kMiB);
   const uint64_t reserve_bytes = reader_bytes / 4;
   make_room_for(setup.cluster, 2 * reserve_bytes);
-  if (bytes >= kGiB) setup.cluster.donors = 8;  // More donors keep less room back.
+  if (bytes >= kGiB) setup.cluster.donors = 8;                           // More donors keep less room back.
   setup.cluster.fit_donors(2 * (bytes + reader_bytes + kProgramBytes));  // The child commits as much again.
   const DividedCluster cluster(setup.cluster);
   show_progress(fmt::format("filling {}, forking and unmapping", format_size(bytes)));
