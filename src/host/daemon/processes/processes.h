@@ -20,10 +20,10 @@ class Processes final : private Nursery {
   Processes(const StateDir& state, Runs& runs, Fleet& fleet, LinkScheduler& link, PoolThreads& threads);
   ~Processes() override;
 
-  // Takes over the runs and processes that the last daemon served, and tells of each process as soon as it
+  // Takes over the runs and processes that the last daemon served, and tells of each process just before it
   // runs again. It fails only for what would keep it from serving any.
   Result<> restore(std::vector<RecordedRun> recorded,
-                   const std::function<void(int pid, const std::shared_ptr<Run>&)>& on_taken_over);
+                   const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
   // Keeps a run that outlasts exec open for as long as the process lives.
   Result<> hold_run(int pid, std::shared_ptr<Run> run);

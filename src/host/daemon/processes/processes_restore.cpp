@@ -37,7 +37,7 @@ bool fill_holes(const RecordFile& stored) {
 }  // namespace
 
 Result<> Processes::restore(std::vector<RecordedRun> recorded,
-                            const std::function<void(int, const std::shared_ptr<Run>&)>& on_taken_over) {
+                            const std::function<void(int, const std::shared_ptr<Run>&)>& before_taking_over) {
   auto survivors = find_survivors();
   FARFENCE_TRY(survivors);
   skip_numbers_in_doubt(state_.host());
@@ -52,10 +52,9 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
   });
   for (Survivor& survivor : *survivors) {
     const int pid = survivor.partition().client.pid;
-    const std::shared_ptr<Run> run = survivor.run;
+    before_taking_over(pid, survivor.run);  // Once it is served, it would take what its cgroup cannot hold.
     if (const Result<> taken = take_over(std::move(survivor)); !taken)
       return fail("cannot take over process {}: {}", pid, taken.error());
-    on_taken_over(pid, run);
   }
   restoring_ = false;
   const auto serves = [this](uint64_t evictor_inode) {
