@@ -22,8 +22,8 @@ constexpr Duration kMaxWait = 1s;
 // A port repeats its handshake step on a send, but no sooner than the first; without sends, after the second.
 constexpr Duration kLeastStepGap = 2ms;
 constexpr Duration kStepRetry = 50ms;
-// A restarted listener has a new bulk socket, so bulk requests get no refusal. After this much silence the
-// urgent socket is asked instead.
+// Of a restarted listener's sockets, only the one at its address is where it was, so requests to the others
+// get no refusal. After this much silence that one is asked.
 constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
@@ -41,7 +41,7 @@ struct Route {
   Address listener;
   Peer& peer;
   std::shared_ptr<CallerSession> session;
-  std::array<LaneCounters, 2> lanes;  // By Traffic.
+  ByTraffic<LaneCounters> lanes;
   uint64_t step_token = 0;
   Instant step_sent_at{};
   std::deque<WaitingRequest> waiting;
@@ -191,13 +191,13 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   Outbound next_message(Route& route, Traffic traffic, Address to, Purpose purpose, Bytes head,
                         Bytes payload) const {
-    const uint64_t counter = ++route.lanes[static_cast<size_t>(traffic)].sent;
+    const uint64_t counter = ++route.lanes[traffic].sent;
     return {to, purpose, lane_of(seat_.index, traffic), counter, socket_.address().port, head, payload};
   }
 
   void send_now(Route& route, Traffic traffic, Bytes head, Bytes payload) {
-    const Address to{route.listener.ip,
-                     traffic == Traffic::bulk ? route.session->bulk_port : route.listener.port};
+    const uint32_t own_port = route.session->ports[traffic];
+    const Address to{route.listener.ip, own_port != 0 ? own_port : route.listener.port};
     std::atomic<bool>& narrow = route.session->path.narrow;
     const bool probing =
         (route.missed.on_request() || narrow) && route.session->probes.take_turn(clock_now());
@@ -206,6 +206,10 @@ class UdpCallerPort final : public CallerPort, Gate {
     Outbound message = next_message(route, traffic, to, purpose, head, payload);
     if (traffic == Traffic::bulk) stamp(message, route);
     transmit(socket_, link_, *route.session, message);
+    if (to != route.listener && route.probe_at == kNever) {
+      route.probe_at = clock_now() + kProbeAfter;
+      chase_at_ = std::min(chase_at_, route.probe_at);
+    }
     if (probing) probe_path(route);
     caller_.note_path(*route.session);
   }
@@ -217,8 +221,6 @@ class UdpCallerPort final : public CallerPort, Gate {
         wire_bytes(request.head.size() + request.payload.size(), route.session->path.usable_bytes());
     request.stamp_ns = stamp_of(now);
     request.echo = caller_.gauge().on_request_sent(route.session->transits, bytes, now);
-    route.probe_at = std::min(route.probe_at, now + kProbeAfter);
-    chase_at_ = std::min(chase_at_, route.probe_at);
   }
 
   void measure(const Delivery& reply) {
@@ -233,7 +235,7 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   void probe_path(Route& route) {
     transmit(socket_, nullptr, *route.session,
-             next_message(route, Traffic::urgent, route.listener, Purpose::path_probe, {},
+             next_message(route, Traffic::control, route.listener, Purpose::path_probe, {},
                           padding_for(route.session->path)));
   }
 
@@ -302,7 +304,7 @@ class UdpCallerPort final : public CallerPort, Gate {
 
   std::optional<Delivery> admit(const Piece& last, Bytes message, Address /*from*/) override {
     const Envelope& envelope = last.envelope;
-    ReplayWindow& window = screened_->lanes[static_cast<size_t>(traffic_of(envelope.lane))].received;
+    ReplayWindow& window = screened_->lanes[traffic_of(envelope.lane)].received;
     if (!screened_->session->verify(last, socket_.address().port, message) ||
         !window.admit(envelope.counter)) {
       return std::nullopt;

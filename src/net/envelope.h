@@ -66,12 +66,12 @@ inline uint32_t stamp_of(Instant instant) {
 }
 
 // A lane is one caller port's traffic of one class, with counters of its own in each direction.
-inline constexpr uint32_t kMaxPortsPerCaller = 16384;
+inline constexpr uint32_t kMaxPortsPerCaller = 8192;
 constexpr uint16_t lane_of(uint32_t port_index, Traffic traffic) {
-  return static_cast<uint16_t>(2 * port_index + static_cast<uint32_t>(traffic));
+  return static_cast<uint16_t>(kTrafficClasses * port_index + static_cast<uint32_t>(traffic));
 }
-constexpr uint32_t port_index_of(uint16_t lane) { return lane / 2U; }
-constexpr Traffic traffic_of(uint16_t lane) { return static_cast<Traffic>(lane % 2); }
+constexpr uint32_t port_index_of(uint16_t lane) { return lane / kTrafficClasses; }
+constexpr Traffic traffic_of(uint16_t lane) { return static_cast<Traffic>(lane % kTrafficClasses); }
 
 // One datagram, taken apart.
 struct Piece {

@@ -9,6 +9,9 @@
 
 namespace farfence::net {
 
+// The UDP port at which a listener takes each class. Zero is that of its address, where handshakes go.
+using ListenersPorts = ByTraffic<uint16_t>;
+
 // Each step repeats the last and fills in more, so no answer is larger than what it answers.
 struct Handshake {
   // As much of it as both ends know. A member that a later release adds beyond that is not sent, and is zero.
@@ -20,7 +23,7 @@ struct Handshake {
   // challenge
   Key listener{};
   wire::Announcement listeners_announcement;
-  uint64_t bulk_port = 0;
+  ListenersPorts ports{};
   int64_t issued_ns = 0;  // By the listener's clock.
   Tag cookie{};           // Lets the listener know its own challenge again, and where it sent it.
   // proof, welcome

@@ -17,6 +17,14 @@ struct Entrance {
   Reassembly reassembly{kMaxPartialRequests};
 };
 
+Traffic entrance_of(Traffic traffic) { return traffic == Traffic::bulk ? Traffic::bulk : Traffic::urgent; }
+
+ListenersPorts ports_with(const UdpSocket& bulk) {
+  ListenersPorts ports{};
+  ports[Traffic::bulk] = bulk.address().port;
+  return ports;
+}
+
 bool is_from_a_caller(Purpose purpose) {
   return purpose == Purpose::request || purpose == Purpose::narrow_request || purpose == Purpose::path_probe;
 }
@@ -80,7 +88,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
     } else if (is_from_a_caller(envelope.purpose) || envelope.purpose == Purpose::probe) {
       screened_ = find(envelope.token);
       if (screened_ != nullptr && screened_->ip == from.ip) {
-        return envelope.purpose != Purpose::probe && traffic_of(envelope.lane) == entrance_.traffic;
+        return envelope.purpose != Purpose::probe &&
+               entrance_of(traffic_of(envelope.lane)) == entrance_.traffic;
       }
       if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
     } else if (envelope.purpose == Purpose::rehearsal) {
@@ -138,15 +147,15 @@ class UdpListener final : public Listener {
   UdpListener(const Options& options, UdpSocket urgent, UdpSocket bulk)
       : urgent_{std::move(urgent), Traffic::urgent},
         bulk_{std::move(bulk), Traffic::bulk},
-        table_(options.cluster_keys, bulk_.socket.address().port),
+        table_(options.cluster_keys, ports_with(bulk_.socket)),
         link_(options.link),
         gauge_(options.gauge) {}
 
   [[nodiscard]] Address address() const override { return urgent_.socket.address(); }
 
   std::unique_ptr<ListenerPort> open_port(Traffic traffic) override {
-    return std::make_unique<UdpListenerPort>(traffic == Traffic::urgent ? urgent_ : bulk_, table_,
-                                             link_.get(), *gauge_);
+    return std::make_unique<UdpListenerPort>(traffic == Traffic::bulk ? bulk_ : urgent_, table_, link_.get(),
+                                             *gauge_);
   }
 
  private:

@@ -23,11 +23,11 @@ struct CallerSession : Session {
   CallerSession(const Handshake& challenge, const SessionSecrets& secrets, HeldKey made_under)
       : Session(challenge.session, secrets.from_caller, secrets.from_listener, std::move(made_under),
                 challenge.listeners_announcement),
-        bulk_port(static_cast<uint16_t>(challenge.bulk_port)) {}
+        ports(challenge.ports) {}
 
   [[nodiscard]] bool is_over() const { return lost.load(std::memory_order_acquire) || key_is_removed(); }
 
-  uint32_t bulk_port;
+  const ListenersPorts ports;
   std::atomic<bool> lost = false;           // By the listener.
   std::atomic<Instant> bulk_answered_at{};  // To any port.
   PathProbes probes;

@@ -272,7 +272,7 @@ class CallerSecurity : public testing::Test {
   }
 
   RawSocket raw_;
-  SessionTable table_{kTestClusterKey, address().port};
+  SessionTable table_{kTestClusterKey, {}};
   TestCaller client_;
   std::vector<HandshakeDatagram> answers_;
   std::shared_ptr<ListenerSession> session_;

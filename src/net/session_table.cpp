@@ -25,10 +25,8 @@ uint64_t ListenerSession::next_reply_counter(uint16_t lane) {
   return ++lanes.at(lane).sent;
 }
 
-SessionTable::SessionTable(ClusterKeys cluster_keys, uint32_t bulk_port)
-    : cluster_keys_(std::move(cluster_keys)),
-      public_key_(public_key_of(private_key_)),
-      bulk_port_(bulk_port) {}
+SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports)
+    : cluster_keys_(std::move(cluster_keys)), public_key_(public_key_of(private_key_)), ports_(ports) {}
 
 HandshakeDatagram SessionTable::answer(const Piece& piece, Ip from_ip, Instant now) {
   const uint64_t token = piece.envelope.token;
@@ -55,7 +53,7 @@ HandshakeDatagram SessionTable::on_hello(const HeldKey& key, uint64_t token, con
   challenge.session = still_good ? hello.session : random_value<uint64_t>() | 1;
   challenge.listener = public_key_;
   challenge.listeners_announcement = wire::Announcement::own();
-  challenge.bulk_port = bulk_port_;
+  challenge.ports = ports_;
   challenge.issued_ns = Duration(now.time_since_epoch()).count();
   challenge.cookie = still_good ? Tag{} : cookie_for(token, challenge, ip);
   return sign_handshake(key->key, Purpose::challenge, token, challenge);

@@ -44,9 +44,9 @@ class ListenerSession : public Session {
     LaneCounters& at(uint16_t lane);
   };
 
-  Lanes& lanes_of(uint16_t lane) { return lanes_[static_cast<size_t>(traffic_of(lane))]; }
+  Lanes& lanes_of(uint16_t lane) { return lanes_[traffic_of(lane)]; }
 
-  std::array<Lanes, 2> lanes_;
+  ByTraffic<Lanes> lanes_;
   std::atomic<bool> used_ = true;
 };
 
@@ -59,7 +59,7 @@ class SessionTable {
   static constexpr Duration kIdleLife = 30s;
   static_assert(kIdleLife > kChallengeLife);
 
-  SessionTable(ClusterKeys cluster_keys, uint32_t bulk_port);
+  SessionTable(ClusterKeys cluster_keys, ListenersPorts ports);
 
   // Answers a hello or a proof. The answer is no longer than the question.
   HandshakeDatagram answer(const Piece& piece, Ip from_ip, Instant now);
@@ -81,7 +81,7 @@ class SessionTable {
   const Key private_key_ = random_value<Key>();
   const Key public_key_;
   const Key cookie_key_ = random_value<Key>();
-  const uint32_t bulk_port_;
+  const ListenersPorts ports_;
 
   std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;

@@ -44,7 +44,7 @@ class Sessions : public testing::Test {
     connect(newcomer);
   }
 
-  SessionTable table_{kTestClusterKey, 1};
+  SessionTable table_{kTestClusterKey, {}};
   Instant now_{1h};
 };
 

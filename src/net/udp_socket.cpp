@@ -134,9 +134,9 @@ void UdpSocket::reopen(bool dual) {
 Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : address_.ip, address_.port}; }
 
 void UdpSocket::set_class(Traffic traffic) {
-  if (std::exchange(class_, traffic) == traffic) return;
+  if (goes_first(std::exchange(class_, traffic)) == goes_first(traffic)) return;
   FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_PRIORITY,
-                            traffic == Traffic::urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
+                            goes_first(traffic) ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
 }
 
 void UdpSocket::note_arrivals() {

@@ -19,8 +19,26 @@ using Bytes = std::span<const std::byte>;
 // A caller's public key. The transport has proved that the caller holds its private half.
 using CallerId = std::array<uint8_t, 32>;
 
-// A listener has a socket and threads for each, so that urgent requests never queue behind bulk ones.
-enum class Traffic : uint8_t { urgent, bulk };
+// A listener may have sockets and threads for each class, so that none queues behind another.
+enum class Traffic : uint8_t {
+  urgent,   // A read that a service's thread waits for.
+  bulk,     // Read-ahead, write-back, repair, and their bookkeeping.
+  batch,    // A read that a batch run's thread waits for.
+  control,  // Heartbeats and commands.
+};
+inline constexpr size_t kTrafficClasses = 4;
+
+// One for each class.
+template <typename T>
+struct ByTraffic : std::array<T, kTrafficClasses> {
+  constexpr T& operator[](Traffic traffic) { return this->data()[static_cast<size_t>(traffic)]; }
+  constexpr const T& operator[](Traffic traffic) const { return this->data()[static_cast<size_t>(traffic)]; }
+};
+
+// Whether it may pass the other classes, on a network that lets it.
+constexpr bool goes_first(Traffic traffic) {
+  return traffic == Traffic::urgent || traffic == Traffic::control;
+}
 
 inline constexpr size_t kMaxMessageBytes = 62 * 1024;
 
