@@ -192,17 +192,17 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
   }
 }
 
-Pool::Numbers PoolThreads::Signals::take_signals() {
+Pool::Signals PoolThreads::Signals::take_signals() {
   std::array<epoll_event, 16> events;  // NOLINT(cppcoreguidelines-pro-type-member-init): the call fills it.
-  Pool::Numbers numbers;
+  Pool::Signals signals;
   const int count = epoll_wait(epoll.get(), events.data(), events.size(), 0);
   for (const epoll_event& event : std::span(events).first(std::max(count, 0)))
-    numbers.push_back(uint32_t{event.data.u32});
-  return numbers;
+    signals.push_back({static_cast<uint32_t>(event.data.u64), Stripes{1} << (event.data.u64 >> 32)});
+  return signals;
 }
 
-void PoolThreads::listen(const Pool& pool, int fd, uint32_t number) {
-  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u32 = number}};
+void PoolThreads::listen(const Pool& pool, int fd, uint32_t number, unsigned stripe) {
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = uint64_t{stripe} << 32 | number}};
   if (epoll_ctl(signals_of(pool).epoll.get(), EPOLL_CTL_ADD, fd, &event) != 0)
     spdlog::error("a process will wait, since its descriptor cannot be watched: {}", strerror(errno));
 }

@@ -23,7 +23,7 @@ class PoolThreads {
   [[nodiscard]] Pools& pools() { return pools_; }
 
   // Each time that `fd` becomes readable, it signals the process of this number.
-  void listen(const Pool& pool, int fd, uint32_t number);
+  void listen(const Pool& pool, int fd, uint32_t number, unsigned stripe = 0);
   void stop_listening(int fd);
   // Returns once no worker is in the partition, or ever will be.
   static void withdraw(PooledPartition& partition);
@@ -34,7 +34,7 @@ class PoolThreads {
   struct Signals final : Pool::System {
     explicit Signals(Bell& bell) : standby(bell) {}
     Instant now() override { return clock_now(); }
-    Pool::Numbers take_signals() override;
+    Pool::Signals take_signals() override;
     void on_short_handed() override { standby.ring(); }
 
     Bell& standby;

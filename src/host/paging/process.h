@@ -19,6 +19,7 @@ struct Fault {
   bool hinted = false;      // No thread sleeps on it.
   bool nudged = false;  // A thread spins for it. Only `page` and `write` are known, and `write` is a guess.
   int thread = 0;       // That sleeps on it, as its own process knows it.
+  uint64_t instruction = 0;  // The address of the one that faulted. Only a nudge tells it.
 
   bool operator==(const Fault& other) const {
     return page == other.page && write == other.write && protection == other.protection &&

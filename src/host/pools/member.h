@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "host/paging/lane.h"
+#include "host/pools/stripes.h"
 #include "host/pools/turn_queue.h"
 
 namespace farfence::host {
@@ -21,9 +22,9 @@ class PoolMember : public TurnQueue::Place {
   friend class Pool;
   friend class WatchList;
 
-  // These two may block for as long as the process likes. `signalled` says that a descriptor of the process
-  // has become readable.
-  virtual void take_turn(Lane& lane, bool signalled, Instant now) = 0;
+  // These two may block for as long as the process likes. The `signalled` descriptors have become
+  // readable.
+  virtual void take_turn(Lane& lane, Stripes signalled, Instant now) = 0;
   virtual void take_reply(Lane& lane, Instant now) = 0;
 
   // The rest never block.
@@ -42,7 +43,7 @@ class PoolMember : public TurnQueue::Place {
   unsigned most_visitors_ = UINT_MAX;
   unsigned held_up_visitors_ = 0;  // While there is one, nobody else enters.
   bool turn_owed_ = false;         // One was due while nobody could enter.
-  bool signalled_ = false;
+  Stripes signalled_ = 0;
   Instant visited_at_{};
 
   alignas(64) std::atomic<bool> watched_ = false;

@@ -84,20 +84,20 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
 }
 
 void Pool::look_for_work(Worker& worker, Instant now) {
-  Numbers hinted;
+  Signals hinted;
   ++worker.scans_;
-  watched_.scan([&](const PoolMember& member) { hinted.push_back(member.number_); });
+  watched_.scan([&](const PoolMember& member) { hinted.push_back({member.number_}); });
   ++worker.scans_;
-  make_ready(hinted, false);
+  make_ready(hinted);
   if (worker.polling_ && now - worker.listened_at_ < kListenEvery) return;
   worker.listened_at_ = now;
-  make_ready(system_.take_signals(), true);
+  make_ready(system_.take_signals());
 }
 
-void Pool::make_ready(const Numbers& numbers, bool signalled) {
-  if (numbers.empty()) return;
+void Pool::make_ready(const Signals& signals) {
+  if (signals.empty()) return;
   const std::lock_guard lock(mutex_);
-  for (const uint32_t number : numbers) {
+  for (const auto [number, signalled] : signals) {
     if (const auto member = members_.find(number); member != members_.end())
       make_ready(*member->second, signalled);
   }
@@ -105,7 +105,7 @@ void Pool::make_ready(const Numbers& numbers, bool signalled) {
 
 bool Pool::take_turn(Worker& worker, Instant now) {
   PoolMember* member = nullptr;
-  bool signalled = false;
+  Stripes signalled = 0;
   {
     Rings rings;
     const std::lock_guard lock(mutex_);
@@ -113,7 +113,7 @@ bool Pool::take_turn(Worker& worker, Instant now) {
       member->turn_owed_ = true;
     publish();
     if (member == nullptr) return false;
-    signalled = std::exchange(member->signalled_, false);
+    signalled = std::exchange(member->signalled_, 0);
     if (worker.polling_ && !member->watched_) watched_.add(*member);
     begin_visit(worker, *member, now, rings);
   }
@@ -219,7 +219,7 @@ template <typename Predicate>
 void Pool::stop_watching(Predicate&& unwanted) {
   watched_.remove_if([&](PoolMember& member) {
     if (!unwanted(member)) return false;
-    make_ready(member, false);
+    make_ready(member, 0);
     return true;
   });
 }
@@ -297,7 +297,7 @@ void Pool::remove(PoolMember& member) {
   publish();
 }
 
-void Pool::wake(PoolMember& member, bool signalled) {
+void Pool::wake(PoolMember& member, Stripes signalled) {
   Rings rings;
   const std::lock_guard lock(mutex_);
   if (member.number_ == 0) return;
@@ -318,7 +318,7 @@ unsigned Pool::visitors(const PoolMember& member) {
   return member.visitors_;
 }
 
-void Pool::make_ready(PoolMember& member, bool signalled) {
+void Pool::make_ready(PoolMember& member, Stripes signalled) {
   member.signalled_ |= signalled;
   queue_.make_ready(member);
   publish();

@@ -30,7 +30,11 @@ class Pool {
     bool polls = false;   // Whether it stays awake for as long as the load is worth a core.
   };
 
-  using Numbers = absl::InlinedVector<uint32_t, 16>;
+  struct Signal {
+    uint32_t number = 0;  // The member's.
+    Stripes stripes = 0;
+  };
+  using Signals = absl::InlinedVector<Signal, 16>;
 
   // What a pool needs of the system. No call blocks.
   class System {
@@ -38,7 +42,7 @@ class Pool {
     virtual ~System() = default;
     virtual Instant now() = 0;
     // The members whose descriptors have become readable since the last call.
-    virtual Numbers take_signals() = 0;
+    virtual Signals take_signals() = 0;
     // Somebody should call needs_worker soon.
     virtual void on_short_handed() = 0;
   };
@@ -73,7 +77,7 @@ class Pool {
   void remove(PoolMember& member);
 
   // Gives the member a turn soon.
-  void wake(PoolMember& member, bool signalled = false);
+  void wake(PoolMember& member, Stripes signalled = 0);
   void limit_visitors(PoolMember& member, unsigned most);
   [[nodiscard]] unsigned visitors(const PoolMember& member);
 
@@ -84,7 +88,7 @@ class Pool {
   bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
   bool help_out(Worker& worker, Instant now);
   void look_for_work(Worker& worker, Instant now);
-  void make_ready(const Numbers& numbers, bool signalled);
+  void make_ready(const Signals& signals);
   bool take_turn(Worker& worker, Instant now);
   void end_visit(Worker& worker, PoolMember& member, Instant began);
 
@@ -92,7 +96,7 @@ class Pool {
   [[nodiscard]] static bool admits(const PoolMember& member);
   void begin_visit(Worker& worker, PoolMember& member, Instant now, Rings& rings);
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
-  void make_ready(PoolMember& member, bool signalled);
+  void make_ready(PoolMember& member, Stripes signalled);
   void give_owed_turn(PoolMember& member);
   void follow_load(Instant now, Rings& rings);
   void adjust_patience();

@@ -11,7 +11,7 @@ namespace {
 
 struct FakeSystem : Pool::System {
   Instant now() override { return time; }
-  Pool::Numbers take_signals() override { return {}; }
+  Pool::Signals take_signals() override { return {}; }
   void on_short_handed() override {}
 
   Instant time{1h};
@@ -37,7 +37,7 @@ struct FakeWorker : Worker {
 struct FakeMember : PoolMember {
   FakeMember(const RunTerms& run, FakeSystem& clock) : PoolMember(run), system(clock) {}
 
-  void take_turn(Lane& /*lane*/, bool /*signalled*/, Instant /*now*/) override {
+  void take_turn(Lane& /*lane*/, Stripes /*signalled*/, Instant /*now*/) override {
     ++turns;
     system.time += turn_takes;
     if (meanwhile) std::exchange(meanwhile, {})();

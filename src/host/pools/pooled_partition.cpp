@@ -13,8 +13,9 @@ void PooledPartition::start(Partition& partition, FaultSource& source) {
   source_ = &source;
   pools_.urgent.add(urgent_, number_);
   pools_.bulk.add(bulk_, number_);
-  source.signal(pools_.urgent);
-  wake_for_faults(true);
+  source.signal_faults(pools_.urgent);
+  source.signal_upkeep(pools_.bulk);
+  wake_for_faults(kAllStripes);
   wake_for_upkeep();
 }
 
@@ -31,17 +32,17 @@ void PooledPartition::stop() {
 }
 
 // If the partition changes pools meanwhile, that wakes the other.
-void PooledPartition::wake_for_faults(bool signalled) {
+void PooledPartition::wake_for_faults(Stripes signalled) {
   serving_asked_ = true;
   aside_ ? pools_.bulk.wake(bulk_, signalled) : pools_.urgent.wake(urgent_, signalled);
 }
 
-void PooledPartition::UrgentSide::take_turn(Lane& lane, bool signalled, Instant now) {
+void PooledPartition::UrgentSide::take_turn(Lane& lane, Stripes signalled, Instant now) {
   owner_.serve_faults(lane, signalled, now);
   owner_.choose_pool(now);
 }
 
-void PooledPartition::BulkSide::take_turn(Lane& lane, bool signalled, Instant now) {
+void PooledPartition::BulkSide::take_turn(Lane& lane, Stripes signalled, Instant now) {
   owner_.take_kept_replies(lane, now);
   if (owner_.aside_) owner_.serve_faults(lane, signalled, now);
   owner_.partition_->maintain(lane, now);
@@ -49,13 +50,13 @@ void PooledPartition::BulkSide::take_turn(Lane& lane, bool signalled, Instant no
   owner_.choose_pool(now);
 }
 
-void PooledPartition::serve_faults(Lane& lane, bool signalled, Instant now) {
+void PooledPartition::serve_faults(Lane& lane, Stripes signalled, Instant now) {
   lane.faults.clear();
-  const bool more = source_->read_faults(lane.faults, signalled, now);
+  const Stripes more = source_->read_faults(lane.faults, signalled, now);
   const bool asked = serving_asked_ && serving_asked_.exchange(false);
   if (asked || !lane.faults.empty() || partition_->has_hints() || partition_->demand_due() <= now)
     partition_->serve(lane.faults, lane, now);
-  if (more || partition_->has_hints()) wake_for_faults(more);
+  if (more != 0 || partition_->has_hints()) wake_for_faults(more);
   while (urgent_.watched() != told_watched_) {
     const std::lock_guard lock(moving_);
     told_watched_ = urgent_.watched();
@@ -111,8 +112,8 @@ void PooledPartition::choose_pool(Instant now) {
   const bool aside = belongs_aside();
   if (aside_.exchange(aside) == aside) return;
   pools_.urgent.limit_visitors(urgent_, aside ? 0 : UINT_MAX);
-  source_->signal(aside ? pools_.bulk : pools_.urgent);
-  wake_for_faults(true);
+  source_->signal_faults(aside ? pools_.bulk : pools_.urgent);
+  wake_for_faults(kAllStripes);
 }
 
 }  // namespace farfence::host

@@ -10,15 +10,17 @@ class FaultSource {
  public:
   virtual ~FaultSource() = default;
 
-  // Appends a few, and returns whether the kernel may have more. It is asked only if `signalled`.
-  virtual bool read_faults(std::vector<Fault>& faults, bool signalled, Instant now) = 0;
+  // Appends a few, and returns those of the `signalled` stripes that may have more.
+  virtual Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) = 0;
   // Its own slow work, at each turn in the bulk pool.
   virtual void maintain(Instant /*now*/) {}
   // Changes whenever there is a fault or hint that raises no signal.
   [[nodiscard]] virtual uint64_t hint_mark() const = 0;
   virtual void set_watched(bool watched) = 0;
   // From now on faults signal this pool, as do those that wait.
-  virtual void signal(const Pool& pool) = 0;
+  virtual void signal_faults(const Pool& pool) = 0;
+  // Likewise for its doorbell.
+  virtual void signal_upkeep(const Pool& pool) = 0;
 };
 
 // One partition's work, divided between the pools. Safe for any thread.
@@ -40,7 +42,7 @@ class PooledPartition {
   void stop();
 
   // These two may be called at any time.
-  void wake_for_faults(bool signalled = false);  // `signalled`: its userfaultfd has something to read.
+  void wake_for_faults(Stripes signalled = 0);
   void wake_for_upkeep() { pools_.bulk.wake(bulk_); }
 
   void set_forking(bool forking);
@@ -62,7 +64,7 @@ class PooledPartition {
 
   class UrgentSide final : public Side {
     using Side::Side;
-    void take_turn(Lane& lane, bool signalled, Instant now) override;
+    void take_turn(Lane& lane, Stripes signalled, Instant now) override;
     void keep_reply(Bytes reply) override;
     [[nodiscard]] Instant due() const override;
     [[nodiscard]] uint64_t hint_mark() const override { return owner_.source_->hint_mark(); }
@@ -70,12 +72,12 @@ class PooledPartition {
 
   class BulkSide final : public Side {
     using Side::Side;
-    void take_turn(Lane& lane, bool signalled, Instant now) override;
+    void take_turn(Lane& lane, Stripes signalled, Instant now) override;
     void keep_reply(Bytes reply) override { owner_.keep(reply); }
     [[nodiscard]] Instant due() const override;
   };
 
-  void serve_faults(Lane& lane, bool signalled, Instant now);
+  void serve_faults(Lane& lane, Stripes signalled, Instant now);
   void keep(Bytes reply);
   void take_kept_replies(Lane& lane, Instant now);
   void choose_pool(Instant now);

@@ -94,10 +94,11 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
   void report_fork();
   void bequeath();
 
-  bool read_faults(std::vector<host::Fault>& faults, bool signalled, Instant now) override;
+  host::Stripes read_faults(std::vector<host::Fault>& faults, host::Stripes signalled, Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override { return process_.channel().hints.claimed; }
   void set_watched(bool /*watched*/) override {}
-  void signal(const host::Pool& pool) override;
+  void signal_faults(const host::Pool& pool) override { pool_for_faults_ = &pool; }
+  void signal_upkeep(const host::Pool& pool) override { pool_for_upkeep_ = &pool; }
 
   Installed install(PageRange pages, const std::byte* contents, bool writable) override;
   bool unprotect(PageRange pages) override;
@@ -117,7 +118,8 @@ class Service final : private host::AddressSpace, private host::Surroundings, pr
   Process& process_;
   Daemon::Run& run_;
   host::PooledPartition pooled_{daemon_.workers.pools, run_.terms};
-  const host::Pool* signalled_pool_ = nullptr;
+  const host::Pool* pool_for_faults_ = nullptr;
+  const host::Pool* pool_for_upkeep_ = nullptr;
   std::unique_ptr<host::Replicas> replicas_;
   host::Membership membership_;
   std::unique_ptr<host::Partition> partition_;

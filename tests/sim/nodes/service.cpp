@@ -20,9 +20,8 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
   if (taking_over) membership_.frames->take_over();
   process.record = &replicas_->record;
   process.map = &replicas_->map;
-  process.bells = {
-      .on_fault = [this] { daemon_.workers.signal(*signalled_pool_, pooled_.number()); },
-      .on_doorbell = [this] { daemon_.workers.signal(daemon_.workers.pools.bulk, pooled_.number()); }};
+  process.bells = {.on_fault = [this] { daemon_.workers.signal(*pool_for_faults_, pooled_.number()); },
+                   .on_doorbell = [this] { daemon_.workers.signal(*pool_for_upkeep_, pooled_.number()); }};
   pooled_.start(*partition_, *this);
 }
 
@@ -46,8 +45,9 @@ void Service::leave_pools() {
   partition_.reset();
 }
 
-bool Service::read_faults(std::vector<host::Fault>& faults, bool signalled, Instant /*now*/) {
-  if (!signalled) return false;
+host::Stripes Service::read_faults(std::vector<host::Fault>& faults, host::Stripes signalled,
+                                   Instant /*now*/) {
+  if (signalled == 0) return 0;
   faults = process_.memory.read_faults();
   if (process_.unreported_child) report_fork();
   if (process_.early_child_knocks) bequeath();
@@ -59,10 +59,8 @@ bool Service::read_faults(std::vector<host::Fault>& faults, bool signalled, Inst
                     {.page = fault.page, .write = fault.protection, .nudged = true});
   }
   if (!faults.empty()) daemon_.checkpoint(false);
-  return false;
+  return 0;
 }
-
-void Service::signal(const host::Pool& pool) { signalled_pool_ = &pool; }
 
 void Service::report_fork() {
   auto child = std::move(process_.unreported_child);

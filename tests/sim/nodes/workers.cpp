@@ -67,7 +67,7 @@ Workers::Workers(Daemon& daemon)
 Workers::~Workers() = default;
 
 void Workers::signal(const host::Pool& pool, uint32_t number) {
-  (&pool == &pools.urgent ? urgent_ : bulk_).raised.push_back(number);
+  (&pool == &pools.urgent ? urgent_ : bulk_).raised.push_back({number, host::kAllStripes});
   for (Thread& thread : threads_) {
     if (&thread.pool == &pool && thread.listening) thread.ring();
   }

@@ -15,15 +15,15 @@ class Workers {
   struct Signals final : host::Pool::System {
     explicit Signals(Workers& workers) : owner(workers) {}
     Instant now() override;
-    host::Pool::Numbers take_signals() override {
-      host::Pool::Numbers taken(raised.begin(), raised.end());
+    host::Pool::Signals take_signals() override {
+      host::Pool::Signals taken(raised.begin(), raised.end());
       raised.clear();
       return taken;
     }
     void on_short_handed() override { owner.standby_.wake(); }
 
     Workers& owner;
-    std::vector<uint32_t> raised;
+    std::vector<host::Pool::Signal> raised;
   };
   class Thread;
 

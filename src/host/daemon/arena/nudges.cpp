@@ -25,11 +25,6 @@ constexpr Duration kAfterFailure = 10s;
 constexpr int kMostCredit = 16;
 constexpr Duration kMutedForLocalFaults = 100ms;
 
-struct Sample {
-  perf_event_header header;
-  uint64_t address;
-};
-
 // Such a thread, spinning, would keep the daemon from the core that it needs to answer.
 bool is_real_time(int tid) {
   const int policy = sched_getscheduler(tid) & ~SCHED_RESET_ON_FORK;
@@ -43,7 +38,7 @@ Result<Fd> open_counter(int pid, int tid) {
   perf_event_attr event{
       .type = PERF_TYPE_SOFTWARE, .size = sizeof event, .config = PERF_COUNT_SW_PAGE_FAULTS};
   event.sample_period = event.wakeup_events = 1;
-  event.sample_type = PERF_SAMPLE_ADDR;
+  event.sample_type = PERF_SAMPLE_IP | PERF_SAMPLE_ADDR;
   event.disabled = event.exclude_kernel = event.remove_on_exec = 1;
   Fd counter(static_cast<int>(syscall(SYS_perf_event_open, &event, tid, -1, -1, PERF_FLAG_FD_CLOEXEC)));
   const f_owner_ex owner{F_OWNER_TID, tid};
@@ -83,8 +78,12 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     const uint64_t head = head_of(index);
     if (!counter.fd || std::exchange(counter.head, head) == head) continue;
     // Only the latest matters, since the thread has got past the others.
-    uint64_t address = 0;
-    std::memcpy(&address, ring(index) + kPageBytes + (head - sizeof address) % kPageBytes, sizeof address);
+    const auto word_before_head = [&](uint64_t back) {
+      uint64_t word = 0;
+      std::memcpy(&word, ring(index) + kPageBytes + (head - back * sizeof word) % kPageBytes, sizeof word);
+      return word;
+    };
+    const uint64_t address = word_before_head(1);
     const uint32_t answer = answer_for(address);
     judge(counter, address, answer, now);
     ask_for_review(now);
@@ -93,7 +92,8 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     if (answer == channel::kNothingToAwait) continue;
     faults.push_back({.page = (answer & ~channel::kHintForWrite) - 1,
                       .write = (answer & channel::kHintForWrite) != 0,
-                      .nudged = true});
+                      .nudged = true,
+                      .instruction = word_before_head(2)});
   }
 }
 

@@ -47,7 +47,6 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                            std::exchange(from.resident, {}), from.taking_over, clock_now());
   self->set_watched(false);  // The last daemon may have left it otherwise.
   self->pooled_.start(*self->partition_, *self);
-  host.threads.listen(host.threads.pools().bulk, from.link.doorbell.get(), self->pooled_.number());
   return self;
 } catch (const std::bad_alloc&) {
   return fail("{}", kOutOfMappings);
@@ -122,8 +121,8 @@ std::optional<Nursery::Birth> ServedProcess::bequeath(uint64_t ticket) {
       .inheritance = std::move(*inheritance), .arena = exchange_early_child(nullptr), .run = origin_.run};
 }
 
-bool ServedProcess::read_faults(std::vector<Fault>& faults, bool signalled, Instant now) {
-  const bool more = signalled && origin_.arena->read_reports(faults);
+Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) {
+  const Stripes more = signalled != 0 && origin_.arena->read_reports(faults) ? 1 : 0;
   if (origin_.arena->saw_unordered_removal()) {
     partition_->kill(
         "it discarded far memory through io_uring: use farfence_discard, or `farfence run --heap local`",
@@ -150,9 +149,14 @@ void ServedProcess::set_watched(bool watched) {
   nudges_.set_watched(watched);
 }
 
-void ServedProcess::signal(const Pool& pool) {
+void ServedProcess::signal_faults(const Pool& pool) {
   host_.threads.stop_listening(origin_.arena->fd());
   host_.threads.listen(pool, origin_.arena->fd(), pooled_.number());
+}
+
+void ServedProcess::signal_upkeep(const Pool& pool) {
+  host_.threads.stop_listening(origin_.link.doorbell.get());
+  host_.threads.listen(pool, origin_.link.doorbell.get(), pooled_.number());
 }
 
 void ServedProcess::ring_evictor() {

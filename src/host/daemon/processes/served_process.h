@@ -68,7 +68,7 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void on_fleet_change() { wake_for_upkeep(); }
   // The report of a fork cannot be read while the daemon is out of descriptors, and is signalled only once.
   void read_leftover_reports() {
-    if (origin_.arena->has_reports()) pooled_.wake_for_faults(true);
+    if (origin_.arena->has_reports()) pooled_.wake_for_faults(kAllStripes);
   }
 
   [[nodiscard]] int pid() const { return pid_; }
@@ -85,11 +85,12 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::shared_ptr<Userfault> exchange_early_child(std::shared_ptr<Userfault> child);
   void give_up_early_child();
 
-  bool read_faults(std::vector<Fault>& faults, bool signalled, Instant now) override;
+  Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) override;
   void maintain(Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override;
   void set_watched(bool watched) override;
-  void signal(const Pool& pool) override;
+  void signal_faults(const Pool& pool) override;
+  void signal_upkeep(const Pool& pool) override;
 
   void wake_for_faults() override { pooled_.wake_for_faults(); }
   void wake_for_upkeep() override { pooled_.wake_for_upkeep(); }
