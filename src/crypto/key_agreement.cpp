@@ -6,8 +6,6 @@
 
 #include <string>
 
-#include "base/result.h"
-
 namespace farfence {
 namespace {
 
@@ -20,6 +18,16 @@ OpenSslKey load(decltype(&EVP_PKEY_new_raw_private_key) make, const Key& key) {
 }
 
 }  // namespace
+
+Result<> check_openssl() {
+  const std::unique_ptr<EVP_KEYEXCH, decltype(&EVP_KEYEXCH_free)> exchange(
+      EVP_KEYEXCH_fetch(nullptr, "X25519", nullptr), EVP_KEYEXCH_free);
+  if (exchange != nullptr) return {};
+  ERR_clear_error();
+  return fail(
+      "OpenSSL offers no X25519 here; activate its default provider in openssl.cnf, or name another such "
+      "file in $OPENSSL_CONF");
+}
 
 Key public_key_of(const Key& private_key) {
   Key key{};

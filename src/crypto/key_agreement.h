@@ -5,9 +5,13 @@
 #include <optional>
 #include <string_view>
 
+#include "base/result.h"
 #include "crypto/page_seal.h"
 
 namespace farfence {
+
+// Whether OpenSSL, as this machine configures it, has what the rest of this file needs.
+Result<> check_openssl();
 
 // Any 32 random bytes make a private key.
 Key public_key_of(const Key& private_key);

@@ -39,6 +39,7 @@ Result<> write_keys(const std::filesystem::path& path, std::span<const Key> keys
 }
 
 Result<std::vector<Key>> read_keys(const std::filesystem::path& path, size_t most) {
+  FARFENCE_TRY(check_openssl());  // Every use of it begins with a key.
   const Fd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string text(kMaxFileBytes + 1, '\0');
   const ssize_t size = fd ? read(fd.get(), text.data(), text.size()) : -1;
@@ -67,6 +68,7 @@ Result<std::vector<Key>> read_keys(const std::filesystem::path& path, size_t mos
 }  // namespace
 
 Result<Key> create_key_file(const std::filesystem::path& path) {
+  FARFENCE_TRY(check_openssl());
   const auto key = random_value<Key>();
   return write_keys(path, {&key, 1}, nullptr).map([&] { return key; });
 }

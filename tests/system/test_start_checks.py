@@ -53,3 +53,9 @@ def test_a_donor_without_room_for_its_tables(daemon, tmp_path):  # noqa: F811
     os.mkdir(tmp_path / "small")
     assert_both_fail(daemon, "donor", "no room for the store's tables", "--store=small/store", "--size=1T",
                      "--unbacked", prefix=in_own_mounts("mount -t tmpfs -o size=64k none small"))
+
+
+@pytest.mark.parametrize("role", ["host", "donor"])
+def test_an_openssl_without_its_default_provider(daemon, tmp_path, role):  # noqa: F811
+    (tmp_path / "openssl.cnf").write_text("openssl_conf = a\n[a]\nproviders = b\n[b]\nbase = c\n[c]\nactivate = 1\n")
+    assert_both_fail(daemon, role, "default provider", prefix=["env", f"OPENSSL_CONF={tmp_path}/openssl.cnf"])

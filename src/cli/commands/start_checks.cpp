@@ -5,6 +5,7 @@
 #include "admin/operators.h"
 #include "base/directories.h"
 #include "cli/machine.h"
+#include "crypto/key_agreement.h"
 #include "host/daemon/arena/kernel_trial.h"
 #include "host/daemon/processes/later_features.h"
 #include "host/daemon/processes/recorded_runs.h"
@@ -23,6 +24,7 @@ Result<> of_option(const Settings& settings, std::string_view name, const Result
 
 template <typename NodeOptions>
 Result<> prepare_node(const Settings& settings, NodeOptions& options) {
+  FARFENCE_TRY(check_openssl());
   const auto key = net::ClusterKeys::read(settings.get("key-file"));
   if (!key) {
     return settings.blame(
