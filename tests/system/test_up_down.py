@@ -234,3 +234,16 @@ def test_an_ordinary_user_can_run_but_not_administer(cluster):
 def test_an_old_kernel_is_named(tmp_path):
     result = execute(["setarch", "--uname-2.6", FARFENCE, "up", "--dir", tmp_path / "c"], check=False)
     assert result.returncode == 1 and "needs 6.12 or later" in result.stderr
+
+
+def test_the_cleaning_of_temporary_files_spares_a_running_cluster(tmp_path):
+    folder = tmp_path / "temporary"
+    farfence("up", "--dir", folder / "cluster", "--cache=32M", "--donor-size=64M")
+    try:
+        (folder / "litter").touch()
+        (tmp_path / "rule.conf").write_text(f"d {folder} - - - 0\n")
+        execute(["systemd-tmpfiles", "--clean", tmp_path / "rule.conf"])
+        assert os.listdir(folder) == ["cluster"]
+        farfence("status", "--dir", folder / "cluster")
+    finally:
+        farfence("down", "--dir", folder / "cluster")

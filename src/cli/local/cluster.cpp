@@ -59,9 +59,8 @@ fs::path path_after(std::string_view flag, const std::vector<std::string>& words
 
 }  // namespace
 
-Result<Fd> LocalCluster::take_charge(const fs::path& dir) {
-  Fd lock(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0) return fail_errno("cannot use {}", dir.string());
+Result<std::unique_ptr<LockFile>> LocalCluster::take_charge(const fs::path& dir) {
+  auto lock = LockFile::take(dir / ".farfence.lock");
   struct stat record{};
   if (stat(LocalCluster{.dir = dir}.record_path().c_str(), &record) == 0 && record.st_uid != geteuid()) {
     return fail("the cluster in {} belongs to user {}: run this as that user", dir.string(), record.st_uid);

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/fd.h"
+#include "cli/local/lock_file.h"
 #include "cli/settings/settings.h"
 
 namespace farfence::cli {
@@ -31,9 +32,9 @@ struct LocalCluster {
   std::vector<LocalNode> nodes;
   bool made_key = false;  // Any other key in the directory is the user's.
 
-  // Whoever writes the record holds this from before reading it. It keeps the others out until it is closed.
+  // Whoever writes the record holds this from before reading it. It keeps the others out while it lasts.
   // Only the cluster's owner gets it, since the record names processes to start and files to remove.
-  static Result<Fd> take_charge(const std::filesystem::path& dir);
+  static Result<std::unique_ptr<LockFile>> take_charge(const std::filesystem::path& dir);
   static bool exists(const std::filesystem::path& dir);
   static Result<LocalCluster> load(const std::filesystem::path& dir);
   static Result<LocalCluster> load_running(const std::filesystem::path& dir);

@@ -1,6 +1,7 @@
 #include "cli/local/process.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <csignal>
 
@@ -15,7 +16,8 @@ constexpr int kLockFd = 3;
 constexpr Duration kGrace = 3s;
 
 // Runs between fork and exec, so it only makes system calls.
-[[noreturn]] void become_daemon(char* const* argv, const char* lock_path, const char* log_path) {
+[[noreturn]] void become_daemon(char* const* argv, const char* dir, const char* lock_path,
+                                const char* log_path) {
   setsid();
   close_range(0, ~0U, 0);  // A pipe left open would keep the starter's caller waiting.
   sigset_t none;
@@ -25,7 +27,7 @@ constexpr Duration kGrace = 3s;
   if (open("/dev/null", O_RDONLY) == STDIN_FILENO &&
       open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644) == STDOUT_FILENO &&
       dup(STDOUT_FILENO) == STDERR_FILENO && open(lock_path, O_WRONLY | O_CREAT, 0600) == kLockFd &&
-      fcntl(kLockFd, F_SETLK, &whole) == 0 && chdir("/") == 0) {
+      fcntl(kLockFd, F_SETLK, &whole) == 0 && flock(open(dir, O_RDONLY), LOCK_SH) == 0 && chdir("/") == 0) {
     execv(argv[0], argv);
   }
   _exit(127);
@@ -40,13 +42,13 @@ bool ended_by(const Fd& process, Instant deadline) {
 
 }  // namespace
 
-Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesystem::path& lock,
-                           const std::filesystem::path& log) {
+Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesystem::path& dir,
+                           const std::filesystem::path& lock, const std::filesystem::path& log) {
   arguments.insert(arguments.begin(), this_program());
   const std::vector<char*> argv = argv_of(arguments);
   const pid_t pid = fork();
   if (pid < 0) return fail_errno("cannot start a process");
-  if (pid == 0) become_daemon(argv.data(), lock.c_str(), log.c_str());
+  if (pid == 0) become_daemon(argv.data(), dir.c_str(), lock.c_str(), log.c_str());
   return pid;
 }
 

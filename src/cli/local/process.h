@@ -12,9 +12,10 @@
 
 namespace farfence::cli {
 
-// Starts this program in a session of its own, appending its output to `log`.
-Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesystem::path& lock,
-                           const std::filesystem::path& log);
+// Starts this program in a session of its own, appending its output to `log`. It holds a shared lock on
+// `dir`, which keeps systemd from cleaning that as an old temporary folder.
+Result<pid_t> spawn_daemon(std::vector<std::string> arguments, const std::filesystem::path& dir,
+                           const std::filesystem::path& lock, const std::filesystem::path& log);
 
 std::optional<pid_t> holder_of(const std::filesystem::path& lock);
 

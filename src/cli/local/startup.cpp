@@ -95,8 +95,8 @@ class Startup {
     }
     if (cluster_.pid_of(node)) return {};
     if (empty_ && !node.is_host()) cluster_.discard_pages(node);
-    const auto pid = spawn_daemon(cluster_.command_line(node), cluster_.runtime_path(node, ".lock"),
-                                  cluster_.log_path(node));
+    const auto pid = spawn_daemon(cluster_.command_line(node), cluster_.dir,
+                                  cluster_.runtime_path(node, ".lock"), cluster_.log_path(node));
     FARFENCE_TRY(pid);
     children_[node.name] = *pid;
     return {};
