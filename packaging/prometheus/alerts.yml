@@ -27,7 +27,9 @@ groups:
 
       # A reservation is kept.
       - alert: FarfenceReservationUnmet
-        expr: farfence_partition_quota_bytes < farfence_partition_reserved_bytes
+        expr: >
+          farfence_partition_quota_bytes < farfence_partition_reserved_bytes
+          or label_replace(farfence_host_unmet_reservation_bytes > 0, "partition", "(others)", "", "")
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.partition }} on {{ $labels.host }} has less cache than it reserved"}

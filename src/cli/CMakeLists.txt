@@ -9,6 +9,7 @@ add_library(farfence_operator STATIC
   fleet/fleet.cpp
   fleet/health.cpp
   fleet/metrics.cpp
+  fleet/named_runs.cpp
   fleet/objections.cpp
   fleet/past_counts.cpp
   fleet/survey.cpp
@@ -25,7 +26,8 @@ target_link_libraries(farfence_operator
   PUBLIC farfence_admin absl::strings PkgConfig::prometheus
   PRIVATE farfence_pager tomlplusplus::tomlplusplus)
 
-farfence_unit_test(cli_test SOURCES fleet/health_test.cpp terminal_test.cpp LIBRARIES farfence_operator)
+farfence_unit_test(cli_test SOURCES fleet/health_test.cpp fleet/named_runs_test.cpp terminal_test.cpp
+  LIBRARIES farfence_operator)
 
 add_executable(farfence_cli
   commands/daemons.cpp

@@ -10,6 +10,7 @@
 #include "cli/commands/commands.h"
 #include "cli/fleet/fleet.h"
 #include "cli/fleet/health.h"
+#include "cli/fleet/named_runs.h"
 #include "cli/fleet/past_counts.h"
 #include "cli/terminal.h"
 #include "cli/web_page.h"
@@ -21,7 +22,8 @@ namespace {
 // Surveys the fleet at each scrape.
 class FleetCollector {
  public:
-  explicit FleetCollector(Fleet fleet) : fleet_(std::move(fleet)) {}
+  FleetCollector(Fleet fleet, NamedRuns named_runs)
+      : fleet_(std::move(fleet)), named_runs_(std::move(named_runs)) {}
 
   void follow_seeds() {
     resolver_ = net::keep_resolving(fleet_.seed_names(), [this](Address seed) { add_seed(seed); });
@@ -36,6 +38,7 @@ class FleetCollector {
   std::string survey() {
     const std::scoped_lock lock(mutex_);
     Json report = report_on(fleet_.survey());
+    named_runs_.rename_others(report);
     past_counts_.add_to(report);
     return prometheus::TextSerializer().Serialize(to_metrics(report));
   }
@@ -48,6 +51,7 @@ class FleetCollector {
 
   std::mutex mutex_;
   Fleet fleet_;
+  NamedRuns named_runs_;
   PastCounts past_counts_;
   std::jthread resolver_;  // A scrape never waits for a name server.
 };
@@ -55,7 +59,8 @@ class FleetCollector {
 Result<int> metrics(const Invocation& call) {
   auto fleet = Fleet::open(call.settings);
   FARFENCE_TRY(fleet);
-  FleetCollector collector(std::move(*fleet));
+  FleetCollector collector(std::move(*fleet),
+                           {call.settings.all("runs"), call.settings.get<uint64_t>("most-runs")});
   if (call.settings.flag("once")) {
     fmt::print("{}", collector.survey());
     return 0;
@@ -80,6 +85,8 @@ Result<int> metrics(const Invocation& call) {
 Command metrics_command() {
   const Options options{
       {"listen", Type::address, "Where to serve /metrics, to anyone who can connect", "127.0.0.1:7402"},
+      {"runs", Type::text, "Runs that may have series of their own, as in 'graph-*'", "*", Form::list},
+      {"most-runs", Type::count, "How many runs have them, shared out among the hosts", "2400"},
       {"once", Type::flag, "Print the metrics, and exit"}};
   return {"metrics", "Export the fleet's status to Prometheus", operator_options() + options, metrics};
 }

@@ -105,6 +105,8 @@ void add_host(Exposition& out, const Json& host) {
     out.add("host_refusals_total", "Allocations, forks and starts refused.",
             {{"host", name}, {"cause", cause}}, count);
   }
+  out.add("host_unmet_reservation_bytes", "Reserved cache that runs without series of their own lack.",
+          labels, host.value("others_unmet_bytes", 0.0));
   for (const char* list : {"partitions", "ended"}) {
     for (const Json& partition : host.at(list)) {
       const Labels own{{"host", name}, {"partition", printable(text_of(partition, "name"))}};
