@@ -14,6 +14,7 @@ install(FILES farfence-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farfence-config-
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/farfence.pc DESTINATION lib/pkgconfig)
 
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(SCRIPT locate-program.cmake)
 install(FILES farfence.toml prometheus/alerts.yml prometheus/grafana-dashboard.json DESTINATION share/farfence)
 install(FILES farfence.1 DESTINATION share/man/man1)
 # Laid out as in the source tree, so that the links between pages work.
@@ -21,6 +22,8 @@ install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/farfence 
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/farfence)
 
 set(CPACK_GENERATOR DEB)
+set(CPACK_SET_DESTDIR ON)
+set(CPACK_INSTALL_PREFIX /usr)
 set(CPACK_PACKAGE_CONTACT "The farfence project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Far-memory pager with per-process cache partitions")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Programs borrow memory from donor machines, through a local cache

@@ -4,3 +4,4 @@ farfence_unit_test(spinner_test SOURCES spinner_test.cpp LIBRARIES farfence_base
 farfence_unit_test(units_test SOURCES units_test.cpp LIBRARIES farfence_base)
 farfence_unit_test(histogram_test SOURCES histogram_test.cpp LIBRARIES farfence_base)
 farfence_unit_test(memory_limit_test SOURCES memory_limit_test.cpp LIBRARIES farfence_base)
+farfence_unit_test(vital_step_test SOURCES vital_step_test.cpp LIBRARIES farfence_base)

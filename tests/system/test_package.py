@@ -1,7 +1,7 @@
 """The Debian package, unpacked outside the checkout, and the examples built against it."""
 
-import os
 import re
+import shlex
 import sys
 
 import pytest
@@ -60,7 +60,20 @@ def test_debug_symbols_are_in_a_package_of_their_own(prefix):
         assert "/.build-id/{}/{}.debug".format(*re.search(r"Build ID: (..)(\w+)", facts).groups()) in contents
 
 
+def commands_of_units(prefix):
+    units = list((prefix / "lib/systemd/system").iterdir())
+    assert len(units) == 3
+    return [shlex.split(re.search("^ExecStart=(.*)", unit.read_text(), re.M)[1]) for unit in units]
+
+
 def test_the_units_name_commands_that_exist(prefix):
-    for unit in (prefix / "lib/systemd/system").iterdir():
-        [line] = [line for line in unit.read_text().splitlines() if line.startswith("ExecStart=")]
-        execute([*line.partition("=")[2].split(), "--help"], env={**os.environ, "PATH": str(prefix / "bin")})
+    for program, *words in commands_of_units(prefix):
+        assert program == "/usr/bin/farfence"
+        execute([prefix / "bin/farfence", *words, "--help"])
+
+
+def test_so_do_those_under_another_prefix(tmp_path):
+    prefix = tmp_path / "far memory"
+    execute(["cmake", "--install", BUILD, "--prefix", prefix])
+    for command in commands_of_units(prefix):
+        execute([*command, "--help"], env={"PATH": "/nowhere"})

@@ -6,11 +6,13 @@
 
 #include "admin/operators.h"
 #include "base/scheduling.h"
+#include "base/vital_step.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/start_checks.h"
 #include "cli/settings/daemon_settings.h"
 #include "cli/terminal.h"
 #include "crypto/key_file.h"
+#include "net/every_second.h"
 
 namespace farfence::cli {
 namespace {
@@ -21,7 +23,12 @@ Options daemon_options(const Options& own) {
          fleet_options() + own;
 }
 
-void announce_ready(Address /*address*/) { sd_notify(/*unset_environment=*/0, "READY=1"); }
+// Under a unit with WatchdogSec, systemd restarts a daemon that hangs.
+std::jthread keep_watchdog_quiet() {
+  return net::every_second([](const std::stop_token&) {
+    if (!VitalStep::any_began_before(clock_now() - 1s)) sd_notify(/*unset_environment=*/0, "WATCHDOG=1");
+  });
+}
 
 // Its last word, and the end of the thread that writes the log, would wait for as long as the log is stuck.
 template <int status>
@@ -51,6 +58,11 @@ Result<int> be_daemon(const Invocation& call) {
   }
   weigh_own_session();
   set_precedence(Precedence::serves_waiters_soon);  // For every thread that does not choose another.
+  std::jthread watchdog;
+  const auto announce_ready = [&](Address) {
+    sd_notify(/*unset_environment=*/0, "READY=1");
+    if (sd_watchdog_enabled(/*unset_environment=*/0, nullptr) > 0) watchdog = keep_watchdog_quiet();
+  };
   FARFENCE_TRY(
       serve(*options, announce_ready).or_else([](const auto&) { exit_soon_in_any_case<kExitFailure>(); }));
   exit_soon_in_any_case<0>();

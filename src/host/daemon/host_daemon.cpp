@@ -11,6 +11,7 @@
 #include "base/stop_signals.h"
 #include "base/thread_room.h"
 #include "base/units.h"
+#include "base/vital_step.h"
 #include "crypto/key_agreement.h"
 #include "host/daemon/commands.h"
 #include "host/daemon/door/door.h"
@@ -121,6 +122,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   fleet.set_own_address(options.listen);
   const auto watcher =
       keep_ticking("fleet", fleet_bell, (*port)->fd(), [&, announced = uint64_t{0}]() mutable {
+        const VitalStep step;
         while (const auto reply = (*port)->receive())
           fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());
@@ -134,6 +136,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   const auto controller = keep_ticking("controller", controller_bell, -1, [&] {
     runs.tend();
     cache.displace_stopped_jobs(spare_host_frames);
+    const VitalStep step;
     return cache.tick(clock_now());
   });
   Bell trimmer_bell;
