@@ -3,10 +3,16 @@ add_subdirectory(cache)
 # The logic: no clocks, threads or sockets. The simulator links it too.
 add_library(farfence_pager STATIC
   fleet/balance.cpp
+  fleet/balancer.cpp
   fleet/copy_register.cpp
+  fleet/discovery.cpp
+  fleet/donor_watch.cpp
   fleet/fleet.cpp
-  fleet/fleet_watch.cpp
+  fleet/fleet_state.cpp
+  fleet/host_copies.cpp
+  fleet/host_room.cpp
   fleet/placement.cpp
+  fleet/placer.cpp
   fleet/trials.cpp
   link/link_scheduler.cpp
   link/weighted_queue.cpp

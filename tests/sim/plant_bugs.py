@@ -56,11 +56,12 @@ BUGS = {
         Edit(DROPS, "|| turn != Turn::process", "|| true"),
     ],
     "a returning host calls pages lost before it has looked for rescues": [
-        Edit("src/host/fleet/fleet.cpp", "return complete && !blind_spell_.lasts() ? census : 0;", "return census;"),
+        Edit("src/host/fleet/host_copies.cpp", "return complete && !blind_spell_.lasts() ? census : 0;",
+             "return census;"),
     ],
     "a host that was paused frees a copy on old word of the others": [
-        Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.release_copy(copy);",
-             "if (committed(extent)) return fleet_.release_copy(copy);"),
+        Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.copies.release(copy);",
+             "if (committed(extent)) return fleet_.copies.release(copy);"),
     ],
     "donors stand back for any host that they hear": [
         Edit("src/donor/host_progress.h", "if (unsafe_extents == 0 ||", "if (true ||"),
@@ -69,7 +70,7 @@ BUGS = {
         Edit("src/donor/rescuer.cpp", "if (in_vain || partners.empty()) taker", "if (partners.empty()) taker"),
     ],
     "a host frees every rescue that it finds": [
-        Edit("src/host/fleet/fleet_watch.cpp", "found.copy >= 2 * wire::kFirstRescue",
+        Edit("src/host/fleet/host_copies.cpp", "found.copy >= 2 * wire::kFirstRescue",
              "wire::is_rescue(found.copy)"),
     ],
     "the daemon serves a write that the process holds": [

@@ -196,7 +196,9 @@ class Scenario {
   // Once a dead donor is forgotten, the rest may hold more than they would admit. By design, an extent that
   // has lost every copy then waits for room, which the operator adds.
   bool add_room_if_overfull() {
-    const auto is_overfull = [](const HostNode& host) { return host.daemon()->fleet.is_overcommitted(); };
+    const auto is_overfull = [](const HostNode& host) {
+      return host.daemon()->fleet.room.is_overcommitted();
+    };
     if (!some_page_is_lost() || mischief_.dead_donor() == nullptr ||
         std::ranges::none_of(world_.hosts, is_overfull))
       return false;
@@ -209,10 +211,11 @@ class Scenario {
 
   // Until an operator says so, pages that it alone might hold are waited for.
   void forget_dead_donor() {
-    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget_unknown_donors();
+    for (const HostNode& host : world_.hosts) host.daemon()->fleet.copies.forget_unknown_donors();
     const DonorNode* dead = mischief_.dead_donor();
     if (dead == nullptr) return;
-    for (const HostNode& host : world_.hosts) host.daemon()->fleet.forget(dead->name(), dead->address());
+    for (const HostNode& host : world_.hosts)
+      host.daemon()->fleet.discovery.forget(dead->name(), dead->address());
     for (DonorNode& donor : world_.donors) donor.forget(*dead);
   }
 

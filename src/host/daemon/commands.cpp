@@ -150,11 +150,11 @@ Json why_blocked(const PartitionReport& report, std::span<const DonorReport> don
 }
 
 Json forget(Fleet& fleet, const std::string& name, Address address) {
-  bool forgotten = fleet.forget(name, address);
+  bool forgotten = fleet.discovery.forget(name, address);
   for (const DonorReport& donor : fleet.report()) {
     if (admin::as_sent(donor.name) != name) continue;
     if (donor.view.up() && donor.view.address == address) return admin::error("it still hears that donor");
-    if (donor.name != name) forgotten |= fleet.forget(donor.name, address);
+    if (donor.name != name) forgotten |= fleet.discovery.forget(donor.name, address);
   }
   return {{"forgotten", forgotten}};
 }
@@ -166,7 +166,7 @@ Json Commands::operator()(const Json& request) const {
   if (command == "status") return status();
   if (command == "forget-unknown") {
     std::ignore = hear_from_donors();
-    fleet_.forget_unknown_donors();
+    fleet_.copies.forget_unknown_donors();
     return {{"forgotten", true}};
   }
   if (command == "forget") {
@@ -209,7 +209,7 @@ Json Commands::status() const {
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
-              {"repaired_bytes_total", fleet_.copies_repaired() * kExtentBytes},
+              {"repaired_bytes_total", fleet_.repairs.copies_repaired() * kExtentBytes},
               {"members", members_.to_json()},
               {"partitions", Json::array()},
               {"donors", Json::array()}};
@@ -238,7 +238,7 @@ Json Commands::status() const {
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
-  status["blocked_reason"] = why_blocked(total, donors, fleet_.may_have_unknown_donors());
+  status["blocked_reason"] = why_blocked(total, donors, fleet_.copies.may_have_unknown_donors());
   if (access(options_.socket_path.c_str(), F_OK) != 0)
     status["blocked_reason"] = "its socket has been removed, so no program can start until it is restarted";
   status.update(describe(waits_.longest_attaching(), clock_now()));

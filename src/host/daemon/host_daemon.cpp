@@ -88,7 +88,7 @@ void leave_donors(const Processes& processes, Fleet& fleet) {
     if (!fleet.hear_afresh(asked, clock_now() < soon ? Health::silent : Health::up, clock_now()))
       return false;
     asked = clock_now();
-    return !fleet.has_copies_to_free(idle);
+    return !fleet.copies.some_to_free(idle);
   });
 }
 
@@ -163,7 +163,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
   fleet.set_own_address(address);
   fleet.finish_restoring();
   const auto key_follower = options.cluster_keys.follow();
-  const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { fleet.add_seed(seed); });
+  const auto resolver =
+      net::keep_resolving(options.seed_names, [&](Address seed) { fleet.discovery.add_seed(seed); });
   Bell wait_bell;
   const auto wait_watcher = keep_ticking("waits", wait_bell, -1, [&] { return waits.tick(clock_now()); });
   const auto confiner = keep_ticking("cgroups", cgroups_bell, -1, [&] {

@@ -146,7 +146,7 @@ class FleetTest : public testing::Test, Sender {
   }
   double ceiling_after(Duration time) {
     run_for(time);
-    return static_cast<double>(fleet_.ceiling(Claim::latency).millionths) / wire::kFullCeiling;
+    return static_cast<double>(fleet_.room.ceiling(Claim::latency).millionths) / wire::kFullCeiling;
   }
 
   std::array<FakeDonor, 3> donors_;
@@ -367,7 +367,7 @@ TEST_F(FleetTest, ACopyIsFreedOnlyOnceBothKeepersHaveAnsweredAnew) {
   const Copies copies = replicas_.map.copies(0);
   const DonorIndex third = 3 - copies[0].donor() - copies[1].donor();
   const auto give_up_a_third = [&] {
-    const CopyRef copy = fleet_.new_copy_on(third);
+    const CopyRef copy = fleet_.copies.add_on(third);
     replicas_.map.add(0, copy);
     replicas_.map.set_granted(0, copy.id, /*cloned=*/true);
     run_for(1s);
@@ -402,7 +402,7 @@ TEST_F(FleetTest, ACopyWhoseGrantWentUnansweredIsNotFreedUnseen) {
   replicas_.record.extents[0].written = true;
   const Copies copies = replicas_.map.copies(0);
   const DonorIndex third = 3 - copies[0].donor() - copies[1].donor();
-  replicas_.map.add(0, fleet_.new_copy_on(third));
+  replicas_.map.add(0, fleet_.copies.add_on(third));
   replicas_.map.remove(0, replicas_.map.copies(0).back().id());
   run_for(1s);
   EXPECT_EQ(donors_.at(third).frees, 0);
@@ -451,8 +451,8 @@ TEST_F(FleetTest, ANameThatADonorUsesAlreadyIsNeitherFreedNorGivenAgain) {
   for (const FakeDonor& donor : donors_) EXPECT_EQ(donor.frees, 0);
 
   const wire::CopyId next = record_.as<HostRecord>()->last_copy + 1;
-  fleet_.restore_copy({.id = next, .donor = 0});
-  EXPECT_NE(wire::CopyId{fleet_.new_copy_on(0).id}, next);
+  fleet_.copies.restore({.id = next, .donor = 0});
+  EXPECT_NE(wire::CopyId{fleet_.copies.add_on(0).id}, next);
 }
 
 TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {
@@ -466,7 +466,7 @@ TEST_F(FleetTest, ACopyThatWasGrantedByTheWrongDonorCanBeKeptThere) {
   const wire::CopyId name = replicas_.map.copies(0).back().id();
   replicas_.grants.send(outgoing_, now_);
   for (const wire::CopyId id : {name, copies[1].id()}) replicas_.map.remove(0, id);
-  for (const DonorIndex full : {meant, wrong}) fleet_.note_full(full, wire::kFullCeiling);
+  for (const DonorIndex full : {meant, wrong}) fleet_.placer.note_full(full, wire::kFullCeiling);
   donors_.at(wrong) = {.committed = 48, .rescued_ticket = replicas_.map.first_ticket(), .stray = name};
   fleet_.suspect(wrong);
   EXPECT_TRUE(run_until([&] { return replicas_.map.safe(0); }, 1s));
@@ -498,8 +498,8 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   page_.lost = true;  // So every sync succeeds.
   repairs_run_ = false;
   donors_[0].committed = 2 * kExtents;
-  ASSERT_TRUE(run_until([&] { return !fleet_.moves().empty(); }, 10s));
-  while (fleet_.moves().size() > 4) ASSERT_TRUE(fleet_.claim_move(0));
+  ASSERT_TRUE(run_until([&] { return !fleet_.balancer.moves().empty(); }, 10s));
+  while (fleet_.balancer.moves().size() > 4) ASSERT_TRUE(fleet_.balancer.claim_move(0));
 
   for (Extent extent = 0; extent < kExtents; ++extent) replicas_.record.extents[extent].written = true;
   for (Extent extent = 0; extent <= 8; ++extent)  // As many as may be repaired at once.
@@ -511,7 +511,7 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   repairs_run_ = true;
   run_for(20s);
   int jobs = 0;
-  while (fleet_.begin_repair()) ++jobs;
+  while (fleet_.repairs.begin()) ++jobs;
   EXPECT_EQ(jobs, 16);
 }
 

@@ -28,7 +28,7 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
     for (Extent extent = 0; extent < kExtents; ++extent) {
       map.open(extent);
       for (const Extent donor : {extent, extent + 1}) {
-        const CopyRef copy = fleet_.new_copy_on(donor % kDonors);
+        const CopyRef copy = fleet_.copies.add_on(donor % kDonors);
         map.add(extent, copy);
         map.set_granted(extent, copy.id, false);
         map.set_complete(extent, copy.id, true);
@@ -138,7 +138,7 @@ TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {
   flush(partition, 1);
   ASSERT_EQ(std::exchange(writes_, {}).size(), 2);
 
-  const CopyRef fresh = fleet_.new_copy_on(2);
+  const CopyRef fresh = fleet_.copies.add_on(2);
   add(fresh);
   map.set_complete(0, wire::kFirstRescue, false);  // Or repair would drop the third copy.
   for (Duration later{}; later < resend_write_after({}); later += 1ms)

@@ -50,7 +50,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
 }
 
 bool CloneRoom::plan() {
-  ceiling_ = fleet_.ceiling(claim_);
+  ceiling_ = fleet_.room.ceiling(claim_);
   std::mt19937_64 random(fleet_.next_version());
   // The loads as they would be with every clone, and one more: has_room then means room for two.
   FleetView fleet = fleet_.view();

@@ -14,7 +14,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
   if (grants_.take_news_of_progress()) standstill_.end();
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
   // donor, or drain, was heard of while they were on their way.
-  if (fleet_.expects_first_word(now)) return std::nullopt;
+  if (fleet_.discovery.expects_first_word(now)) return std::nullopt;
   const auto sizes_known = std::ranges::count_if(map_.view(), &DonorView::capacity_extents);
   if (std::exchange(sizes_known_, sizes_known) < sizes_known) abandon();
   const auto drains_known = std::ranges::count_if(map_.view(), &DonorView::draining);
@@ -65,7 +65,7 @@ void Commitment::note_comings_and_goings(Instant now) {
 }
 
 Refusal Commitment::place_missing(Instant now) {
-  const Ceiling ceiling = fleet_.ceiling(claim_);
+  const Ceiling ceiling = fleet_.room.ceiling(claim_);
   const bool first_placing = !extents_.empty() && !map_.open_extents().contains(extents_.front());
   for (const Extent extent : extents_) {
     map_.open(extent);
@@ -80,7 +80,8 @@ Refusal Commitment::place_missing(Instant now) {
     replace_late_grant(extent, ceiling, now);
   }
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
-  return first_placing && !fleet_.leaves_room_for_repair(extents_.size()) ? Refusal::capacity : Refusal::none;
+  return first_placing && !fleet_.room.leaves_room_for_repair(extents_.size()) ? Refusal::capacity
+                                                                               : Refusal::none;
 }
 
 void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now) {

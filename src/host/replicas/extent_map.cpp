@@ -34,11 +34,11 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
         continue;
       }
       states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false, .all_unread = true};
-      fleet.restore_copy(copy);
+      fleet.copies.restore(copy);
     }
     note_change(extent);
   }
-  if (!open_.empty()) fleet.enrol(first_ticket());
+  if (!open_.empty()) fleet.copies.enrol(first_ticket());
 }
 
 ExtentMap::~ExtentMap() {
@@ -93,14 +93,14 @@ bool ExtentMap::may_share_pages(Extent extent, uint64_t ticket) const {
 
 bool ExtentMap::take_strays() {
   if (open_.empty()) return false;
-  const std::vector<Stray> strays = fleet_.take_strays(first_ticket());
+  const std::vector<Stray> strays = fleet_.copies.take_strays(first_ticket());
   for (const auto& [extent, copy] : strays) {
     if (committed(extent)) {
       spares_.emplace(extent, copy);
       states()[extent].has_new_stray = true;
       note_change(extent);
     } else {
-      fleet_.release_copy(copy);
+      fleet_.copies.release(copy);
     }
   }
   return !strays.empty();
@@ -115,7 +115,7 @@ void ExtentMap::adopt_spares(Extent extent) {
       return copy.donor() == spare.donor() || copy.id() == spare.id();
     };
     if (view_[spare.donor()].health == Health::gone) {
-      fleet_.release_copy(spare.ref);
+      fleet_.copies.release(spare.ref);
     } else if (is_up(spare) && std::ranges::none_of(held, clashes) &&
                (held.size() < kMaxCopies || !std::ranges::all_of(held, is_up))) {
       make_way(extent, nullptr);
@@ -180,7 +180,8 @@ bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
     if (proven) {
       give_up(extent, copy.ref, one, other);
     } else {
-      fleet_.disown(copy.ref);  // Most such donors are dead. If this one returns, so does the question.
+      fleet_.copies.disown(
+          copy.ref);  // Most such donors are dead. If this one returns, so does the question.
     }
   }
   return true;
@@ -188,9 +189,9 @@ bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
 
 // This map's view may be of any age, so the fleet asks the keepers' donors first.
 void ExtentMap::give_up(Extent extent, CopyRef copy, const Copy& one, const Copy& other) {
-  if (!written(extent)) return fleet_.release_copy(copy);
+  if (!written(extent)) return fleet_.copies.release(copy);
   const auto keeper = [&](const Copy& kept) { return Keeper{kept.donor(), view_[kept.donor()].generation}; };
-  fleet_.part_with(copy, {keeper(one), keeper(other)});
+  fleet_.copies.part_with(copy, {keeper(one), keeper(other)});
 }
 
 void ExtentMap::rely_on_all(Extent extent) {
@@ -205,7 +206,7 @@ bool ExtentMap::is_current(DonorIndex donor, const wire::Header& reply) const {
 
 void ExtentMap::open(Extent extent) {
   record_.groups_used[extent / kGroupExtents] = true;
-  if (open_.empty()) fleet_.enrol(first_ticket());
+  if (open_.empty()) fleet_.copies.enrol(first_ticket());
   open_.insert(extent);
 }
 
@@ -222,9 +223,9 @@ void ExtentMap::close(Extent extent) {
   note_change(extent);
   for (const Copy& copy : copies(extent)) remove(extent, copy.id());
   states()[extent] = {.changed = true};
-  for (const Copy& spare : spares(extent)) fleet_.release_copy(spare.ref);
+  for (const Copy& spare : spares(extent)) fleet_.copies.release(spare.ref);
   spares_.erase(extent);
-  if (open_.erase(extent) != 0 && open_.empty()) fleet_.withdraw(first_ticket());
+  if (open_.erase(extent) != 0 && open_.empty()) fleet_.copies.withdraw(first_ticket());
 }
 
 Copies ExtentMap::copies(Extent extent) const {
@@ -325,10 +326,10 @@ void ExtentMap::remove(Extent extent, wire::CopyId id) {
   const bool may_have_pages =
       !states()[extent].copies.at(slot_of(extent, id)).granted && committed(extent) && written(extent);
   if (may_have_pages) return withdraw(extent, id);
-  fleet_.release_copy(vacate(extent, id));
+  fleet_.copies.release(vacate(extent, id));
 }
 
-void ExtentMap::withdraw(Extent extent, wire::CopyId id) { fleet_.disown(vacate(extent, id)); }
+void ExtentMap::withdraw(Extent extent, wire::CopyId id) { fleet_.copies.disown(vacate(extent, id)); }
 
 void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   Copy& copy = states()[extent].copies.at(slot_of(extent, id));

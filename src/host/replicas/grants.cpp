@@ -17,9 +17,9 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
   std::vector<DonorIndex> cut_off;
   if (partner != nullptr) {
     request.other_domain = map_.view()[partner->donor()].domain;
-    request.cut_off = cut_off = fleet_.cut_off_from(partner->donor(), now);
+    request.cut_off = cut_off = fleet_.placer.cut_off_from(partner->donor(), now);
   }
-  const auto placed = fleet_.place_copy(request, now);
+  const auto placed = fleet_.placer.place_copy(request, now);
   if (!placed) return placed.error();
   map_.make_way(extent, partner);
   ask(extent, *placed, request.ceiling, 0);
@@ -27,11 +27,11 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
 }
 
 void Grants::add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling) {
-  ask(extent, fleet_.new_copy_on(donor), ceiling, 0);
+  ask(extent, fleet_.copies.add_on(donor), ceiling, 0);
 }
 
 void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
-  ask(extent, fleet_.new_copy_on(original.donor()), ceiling, original.id());
+  ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original.id());
 }
 
 void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
@@ -90,7 +90,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
-    if (answer.status == wire::Status::drain_unheard) fleet_.ask_for_news(found->second.donor);
+    if (answer.status == wire::Status::drain_unheard) fleet_.watch.ask_for_news(found->second.donor);
     if (answer.status == wire::Status::drain_unheard) {
       found->second.sendings = {};
       found->second.put_off = true;
@@ -111,7 +111,7 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
     } else {
       map_.remove(extent, answer.copy);
     }
-    fleet_.note_full(grant.donor, grant.ceiling);
+    fleet_.placer.note_full(grant.donor, grant.ceiling);
   }
 }
 

@@ -5,7 +5,7 @@
 namespace farfence::host {
 
 void Inquest::doubt(Extent extent) {
-  if (!doubts_.contains(extent)) doubts_[extent].request = fleet_.mark_request();
+  if (!doubts_.contains(extent)) doubts_[extent].request = fleet_.copies.mark_request();
   census_for(extent);
 }
 
@@ -14,7 +14,7 @@ uint64_t Inquest::census_for(Extent extent) {
   const auto found = doubts_.find(extent);
   if (found == doubts_.end()) return 0;
   Doubt& doubt = found->second;
-  const uint64_t census = fleet_.take_census(map_.first_ticket(), doubt.request);
+  const uint64_t census = fleet_.copies.take_census(map_.first_ticket(), doubt.request);
   if (std::exchange(doubt.census, census) != census) doubt.denials.clear();
   return census;
 }

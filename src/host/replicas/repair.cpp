@@ -47,7 +47,7 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
   for (size_t left = kChangesAtOnce; room_for_grants && left != 0 && !queued_unwritten_.empty(); --left)
     regrant(queued_unwritten_.extract(queued_unwritten_.begin()).value(), now);
   start_jobs(now);
-  if (std::exchange(balance_round_, fleet_.balance_round()) != balance_round_) start_moves(now);
+  if (std::exchange(balance_round_, fleet_.balancer.round()) != balance_round_) start_moves(now);
   const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
   if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
   return queued_.empty() && queued_unwritten_.empty() ? next : std::min(next, now + kQueuePoll);
@@ -57,7 +57,7 @@ void Repair::start_jobs(Instant now) {
   // Donors make moves wait for repairs, so no repair may wait for a move.
   const auto is_repair = [&](const auto& entry) { return rank_of(entry.first) != wire::SyncRank::move; };
   while (now >= rest_until_ && !queued_.empty() && std::ranges::count_if(jobs_, is_repair) < kJobsAtOnce &&
-         fleet_.begin_repair()) {
+         fleet_.repairs.begin()) {
     last_started_ = next_in_ring(queued_, last_started_);
     jobs_[last_started_].counted = true;
     reconcile(last_started_, now);
@@ -146,7 +146,8 @@ void Repair::relieve(Extent extent, Instant now) {
 // A host that was forgotten has nothing left to repair, and must not take the room that is kept for that.
 Ceiling Repair::ceiling_without_source() {
   if (!ceiling_without_source_)
-    ceiling_without_source_ = fleet_.ceiling(fleet_.is_overcommitted() ? Claim::latency : Claim::repair);
+    ceiling_without_source_ =
+        fleet_.room.ceiling(fleet_.room.is_overcommitted() ? Claim::latency : Claim::repair);
   return *ceiling_without_source_;
 }
 
@@ -164,7 +165,7 @@ void Repair::add_copies(Extent extent, Instant now) {
 }
 
 void Repair::start_moves(Instant now) {
-  std::vector<Move> moves = fleet_.moves();
+  std::vector<Move> moves = fleet_.balancer.moves();
   const auto& extents = map_.open_extents();
   for (size_t left = std::min(extents.size(), kExtentsConsidered); left != 0 && !moves.empty(); --left) {
     last_considered_ = next_in_ring(extents, last_considered_);
@@ -186,10 +187,10 @@ void Repair::start_move(Extent extent, std::vector<Move>& moves, Instant now) {
   const Ceiling ceiling = move->ceiling;
   moves.erase(move);
   const size_t leaving = copies[0].donor() == from ? 0 : 1;
-  if (fleet_.claim_move(from) &&
+  if (fleet_.balancer.claim_move(from) &&
       grants_.add_spare_copy(extent, copies[1 - leaving], ceiling, now) == Refusal::none) {
     queued_.erase(extent);  // Or its job would be counted twice.
-    jobs_[extent] = {.counted = fleet_.begin_repair()};
+    jobs_[extent] = {.counted = fleet_.repairs.begin()};
     map_.set_leaving(extent, copies[leaving].id());
   }
 }
@@ -255,7 +256,7 @@ Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant n
   const Duration round_trip = fleet_.round_trip(sync.donor());
   sync.request.rank = rank_of(extent);
   if (sync.request.rank != wire::SyncRank::awaited &&
-      !fleet_.begin_asking(sync.donor(), now, now + kSyncPatience + 4 * round_trip)) {
+      !fleet_.repairs.begin_asking(sync.donor(), now, now + kSyncPatience + 4 * round_trip)) {
     return now + std::max(round_trip, kTurnPoll);
   }
   if (sync.unanswered.count != 0) fleet_.note_unanswered(sync.donor(), sync.unanswered);
@@ -271,7 +272,7 @@ void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant n
   if (found == jobs_.end()) return;
   const Extent extent = found->first;
   std::unique_ptr<Sync>& sync = found->second.sync;
-  if (std::exchange(sync->unanswered, {}).count != 0) fleet_.end_asking(sync->donor());
+  if (std::exchange(sync->unanswered, {}).count != 0) fleet_.repairs.end_asking(sync->donor());
   if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
 
   if (header.status == wire::Status::no_such_copy) {
@@ -294,12 +295,12 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
   const Copy copy = *map_.find(extent, target);
   if (copy.unfilled && result.sources_asked > 1) map_.note_unread(extent, target);
   if (undisturbed && lacking.empty() && copy.forgery == Forgery::none) {
-    if (!sync.question.sources.empty()) fleet_.count_repair();
+    if (!sync.question.sources.empty()) fleet_.repairs.count_copy();
     inquest_.close(extent);
     return map_.set_complete(extent, target, true);
   }
   // Other processes poll for a job. One whose syncs keep failing would never leave them any.
-  if (fleet_.repairs_at_bound()) rest_until_ = now + 2 * kQueuePoll;
+  if (fleet_.repairs.at_bound()) rest_until_ = now + 2 * kQueuePoll;
   end_job(extent);
   retry_later(extent, now);
   if (result.conclusive == 0) {
@@ -321,7 +322,7 @@ void Repair::find_detour(Extent extent, wire::CopyId stranded, Instant now) {
   const Copies copies = map_.read_order(extent);
   const Copy& source = copies.front();
   if (!source.complete || !map_.view()[source.donor()].up()) return;
-  fleet_.note_cut(source.donor(), map_.find(extent, stranded)->donor(), now);
+  fleet_.placer.note_cut(source.donor(), map_.find(extent, stranded)->donor(), now);
   grants_.add_copy(extent, &source, wire::kFullCeiling, now);
 }
 
@@ -344,7 +345,7 @@ void Repair::finish(Extent extent) {
 void Repair::end_job(Extent extent) {
   map_.set_leaving(extent, 0);
   const auto job = jobs_.extract(extent);
-  if (job && job.mapped().counted) fleet_.end_repair();
+  if (job && job.mapped().counted) fleet_.repairs.end();
 }
 
 void Repair::retry_later(Extent extent, Instant now) {

@@ -122,7 +122,7 @@ std::vector<double> World::loads() const {
 
 uint64_t World::copies_made() const {
   uint64_t copies = 0;
-  for (const HostNode& host : hosts_) copies += host.fleet.copies_repaired();
+  for (const HostNode& host : hosts_) copies += host.fleet.repairs.copies_repaired();
   return copies;
 }
 

@@ -29,7 +29,7 @@ Refusal Calls::refuse(Call& call, Refusal refusal, std::string cause) {
 std::string Calls::reason_for(const Call& call, Refusal refusal) const {
   std::string cause = call.cause;
   if (refusal == Refusal::replicas) cause = "donors in two failure domains cannot be reached";
-  if (refusal == Refusal::capacity && context_.fleet.has_ended_boots()) {
+  if (refusal == Refusal::capacity && context_.fleet.room.has_ended_boots()) {
     cause =
         "the donors have no room left, and keep pages of hosts' ended boots; see `farfence free-ended-boots`";
   } else if (refusal == Refusal::capacity) {

@@ -68,7 +68,7 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     if (!child_.replicas->grants.idle()) return await_clones(now);
     const auto& extents = clones.open_extents();
     if (!std::ranges::all_of(extents, [&](Extent extent) { return clones.safe(extent); }) ||
-        (!extents.empty() && !context_.fleet.leaves_room_for_repair(extents.size()))) {
+        (!extents.empty() && !context_.fleet.room.leaves_room_for_repair(extents.size()))) {
       return on_clones_missing(now);
     }
     loader_.cancel_read_ahead();
@@ -127,7 +127,7 @@ std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
 }
 
 void Snapshot::start_cloning() {
-  const Ceiling ceiling = context_.fleet.ceiling(claim_);
+  const Ceiling ceiling = context_.fleet.room.ceiling(claim_);
   Replicas& child = *child_.replicas;
   // Afresh for each attempt, or a late clone from an earlier one could pass for a copy of the child's.
   child.record.fork = context_.fleet.next_fork();

@@ -181,7 +181,7 @@ void ReadBack::take_own_pages(Extent extent, Job& job, const OpenedReply& reply)
   if (lacking && context_.map.find(extent, job.copy.id)->complete)
     context_.map.set_complete(extent, job.copy.id, false);
   if (job.batch.empty() || ++job.failures < kFailuresOfForgery) return;
-  if (checksum_fits) context_.fleet.note_forgery(job.copy.donor);  // The network cannot have done that.
+  if (checksum_fits) context_.fleet.watch.note_forgery(job.copy.donor);  // The network cannot have done that.
   context_.map.suspect_forgery(extent, job.copy.id);
   seek_sources(extent, job);
 }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "host/fleet/balance.h"
+#include "host/fleet/host_copies.h"
+#include "host/fleet/repair_throttle.h"
+
+namespace farfence::host {
+
+// Offers the host's processes a few moves in each round.
+class Balancer {
+ public:
+  Balancer(FleetState& state, const HostCopies& copies, const RepairThrottle& repairs)
+      : state_(state), copies_(copies), repairs_(repairs) {}
+
+  // Rises, with the fleet's revision, when there are new moves. Those not claimed within the round lapse.
+  [[nodiscard]] uint64_t round() const { return round_; }
+  [[nodiscard]] std::vector<Move> moves() const;
+  [[nodiscard]] bool claim_move(DonorIndex from);
+
+  // Under the fleet's lock. Returns when to call again.
+  Instant tick(Instant now);
+
+ private:
+  FleetState& state_;
+  const HostCopies& copies_;
+  const RepairThrottle& repairs_;
+  std::atomic<uint64_t> round_ = 0;
+  std::vector<Move> moves_;
+  Instant next_round_{};
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "host/fleet/absences.h"
+#include "host/fleet/fleet_state.h"
+#include "host/fleet/trials.h"
+
+namespace farfence::host {
+
+// Keeps each donor's health in the view, by heartbeats, trials and farewells.
+class DonorWatch final : private Trials::Surroundings {
+ public:
+  // Traffic finds a failure at once. Heartbeats need only find one that nothing is waiting on.
+  static constexpr Duration kRestWithCopies = 2s;
+  static constexpr Duration kRestWithout = 6s;
+
+  explicit DonorWatch(FleetState& state) : state_(state), donors_(state.view.size()) {}
+
+  // These take no lock. Fleet describes them.
+  void suspect(DonorIndex donor);
+  void note_overdue(DonorIndex donor) {
+    trials_.note_overdue(donor);
+    suspect(donor);
+  }
+  void note_unanswered(DonorIndex donor, Sendings& sendings) {
+    trials_.note_unanswered(donor, sendings);
+    note_overdue(donor);
+  }
+  void note_work(DonorIndex donor) { trials_.note_work(donor); }
+  [[nodiscard]] bool suspected(DonorIndex donor) const { return signals_[donor].suspected; }
+  [[nodiscard]] Duration round_trip(DonorIndex donor) const { return signals_[donor].round_trip; }
+  [[nodiscard]] Duration least_round_trip(DonorIndex donor) const { return signals_[donor].least_round_trip; }
+
+  // It has served a forged page, so all this host's copies there are to be read back.
+  void note_forgery(DonorIndex donor);
+  void ask_for_news(DonorIndex donor);
+
+  // The rest is for the fleet's parts, under its lock.
+
+  // Another donor has this index from now on. It may be one past the last.
+  void reset(DonorIndex donor);
+  // Returns when to call again for that donor.
+  Instant tick(DonorIndex index, Instant now, absl::FunctionRef<void(uint64_t request)> send_heartbeat);
+  // False for an answer that is older than one already taken.
+  [[nodiscard]] bool take_answer(DonorIndex donor, uint64_t request, bool has_copies, Instant now);
+  // For an answer that was taken, and is from the store that this entry stands for.
+  void on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uint64_t generation, Instant now);
+  void on_trial(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now);
+  void on_farewell(DonorIndex donor, wire::Reader reader, Instant now);
+  void on_refusal(DonorIndex donor, wire::Status status);
+
+  Pulse& pulse_of(DonorIndex donor) override { return donors_[donor].pulse; }
+  // No donor is both up and doing work.
+  [[nodiscard]] bool cut_off() const { return trials_.cut_off(); }
+  void note_if_cut_off(Instant now);
+
+ private:
+  struct Donor {
+    Pulse pulse;
+    Absences absences;
+    bool refuses = false;  // This host, by its last answer.
+  };
+  struct Signals {
+    std::atomic<bool> suspected = false;
+    std::atomic<Duration> round_trip{};
+    std::atomic<Duration> least_round_trip{};
+  };
+
+  void judge_silence(DonorIndex index, Instant now);
+
+  [[nodiscard]] std::string_view name_of(DonorIndex donor) const override { return state_.name_of(donor); }
+  void update(DonorIndex donor, const DonorView& view) override { state_.update(donor, view); }
+  [[nodiscard]] bool all_extents_safe() const override { return state_.single_extents == 0; }
+  uint64_t next_request() override { return ++state_.last_request; }
+  void wake() override { state_.wake(); }
+
+  FleetState& state_;
+  std::vector<Signals> signals_{kMaxDonors};
+  std::deque<Donor> donors_;
+  Trials trials_{*this, state_.view, state_.outgoing, state_.random};
+  Instant cut_off_at_{};  // When no donor was last up.
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,26 @@
+#include "host/fleet/fleet_state.h"
+
+#include <spdlog/spdlog.h>
+
+namespace farfence::host {
+
+FleetState::FleetState(HostRecord& host_record, FleetOptions fleet_options)
+    : record(host_record), options(std::move(fleet_options)) {}
+
+void FleetState::update(DonorIndex donor, const DonorView& changed) {
+  if (changed == view[donor]) return;
+  if (changed.health != view[donor].health && record.donors[donor].identity != 0) {
+    constexpr std::array kWords{"up", "silent", "down", "gone"};
+    spdlog::info("donor {} is {}", name_of(donor), kWords[static_cast<size_t>(changed.health)]);
+  }
+  if (changed.generation != view[donor].generation || changed.health == Health::gone)
+    last_upheaval = last_request;
+  // A donor that is out of reach may answer at an address that it had before.
+  if (changed.health == Health::down) {
+    for (LastWord& word : words) word.directory_digest = 0;
+  }
+  view[donor] = changed;
+  ++revision;
+}
+
+}  // namespace farfence::host

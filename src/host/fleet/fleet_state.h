@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <random>
+
+#include "host/fleet/donor_view.h"
+#include "host/link/outgoing.h"
+#include "host/state/records.h"
+
+namespace farfence::host {
+
+struct FleetOptions {
+  Name host_name;
+  uint64_t incarnation = 0;
+  std::vector<Address> seeds;
+  std::vector<Address> remembered;  // Donors of an earlier daemon's. They are called if no other is up.
+  uint64_t random_seed = 0;
+  bool restoring = false;  // Partitions are still to be restored after the first tick.
+  // How long the machine has been suspended in all, which the instants that the fleet is told leave out.
+  std::function<Duration()> time_asleep = [] { return Duration::zero(); };
+  std::function<void()> wake;  // Asks for a tick. Called from any thread; must not block.
+};
+
+// What a donor said in its last answer to a heartbeat, beyond what is in the view.
+struct LastWord {
+  uint64_t heartbeat = 0;  // Its number.
+  uint64_t directory_digest = 0;
+  bool lists_more = false;  // Donors, in its next answer.
+  Address listens_at;       // This host may know it by an alias.
+  uint64_t others_extents = 0;
+  uint32_t own_copies = 0;
+  uint32_t others_copies = 0;
+  bool keeps_ended_boots = false;
+  bool has_copies_to_move = false;  // The load in the view also falls for copies that it never granted.
+};
+
+// What the parts of the fleet share.
+struct FleetState {
+  FleetState(HostRecord& host_record, FleetOptions fleet_options);
+
+  void wake() const { options.wake(); }
+  [[nodiscard]] std::string_view name_of(DonorIndex donor) const { return record.donors[donor].name.view(); }
+  void update(DonorIndex donor, const DonorView& changed);
+
+  HostRecord& record;
+  const FleetOptions options;
+  std::atomic<uint64_t> revision = 1;
+  std::atomic<int64_t> committed_extents = 0;
+  std::atomic<int64_t> single_extents = 0;
+  Outgoing outgoing{options.incarnation};  // For the fleet's own thread.
+
+  mutable std::mutex mutex;  // For the rest, and for the parts' own state.
+  FleetView view = FleetView(record.donor_count);
+  std::vector<LastWord> words = std::vector<LastWord>(record.donor_count);
+  std::mt19937_64 random{options.random_seed};
+  uint64_t last_request = options.incarnation << 32;  // Its id.
+  uint64_t last_upheaval = 0;  // The last request before a donor was found to have lost something.
+  Instant last_tick{};
+  bool watching = false;  // Until then, partitions may still restore copies, even of a gone donor.
+};
+
+}  // namespace farfence::host

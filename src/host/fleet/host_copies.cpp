@@ -1,0 +1,159 @@
+#include "host/fleet/host_copies.h"
+
+#include <algorithm>
+
+namespace farfence::host {
+
+CopyRef HostCopies::add_on(DonorIndex donor) {
+  const std::lock_guard lock(state_.mutex);
+  return register_copy(donor);
+}
+
+void HostCopies::restore(CopyRef copy) {
+  const std::lock_guard lock(state_.mutex);
+  registers_[copy.donor].add(copy.id);
+  if (state_.view[copy.donor].generation == 0)
+    ++state_.view[copy.donor].committed_extents;  // Or it has counted the copy.
+}
+
+CopyRef HostCopies::register_copy(DonorIndex donor) {
+  wire::CopyId id = ++state_.record.last_copy;
+  while (registers_[donor].knows(id)) id = ++state_.record.last_copy;  // A stray may have any name.
+  registers_[donor].add(id);
+  ++state_.view[donor].committed_extents;
+  return {.id = id, .donor = donor};
+}
+
+void HostCopies::release(CopyRef copy) {
+  const std::lock_guard lock(state_.mutex);
+  registers_[copy.donor].free(copy.id);
+  count_release(copy.donor);
+}
+
+void HostCopies::part_with(CopyRef copy, const Keepers& keepers) {
+  const std::lock_guard lock(state_.mutex);
+  registers_[copy.donor].part_with(copy.id, keepers, ++state_.last_request);
+  count_release(copy.donor);
+}
+
+// No listing so far has shown it as a stray, so none of them is a census any more.
+void HostCopies::disown(CopyRef copy) {
+  const std::lock_guard lock(state_.mutex);
+  registers_[copy.donor].disown(copy.id);
+  state_.last_upheaval = ++state_.last_request;
+  count_release(copy.donor);
+}
+
+void HostCopies::count_release(DonorIndex donor) {
+  uint32_t& committed = state_.view[donor].committed_extents;
+  committed -= std::min(committed, 1U);
+  state_.wake();
+}
+
+bool HostCopies::some_to_free(bool any) const {
+  const std::lock_guard lock(state_.mutex);
+  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
+    if (state_.view[donor].up() && state_.words[donor].own_copies > (any ? 0 : registers_[donor].size()))
+      return true;
+  }
+  return false;
+}
+
+void HostCopies::enrol(uint64_t first_ticket) {
+  const std::lock_guard lock(state_.mutex);
+  strays_.try_emplace(first_ticket);
+}
+
+void HostCopies::withdraw(uint64_t first_ticket) {
+  const std::vector<Stray> unclaimed = [&] {
+    const std::lock_guard lock(state_.mutex);
+    return std::move(strays_.extract(first_ticket).mapped());
+  }();
+  for (const Stray& stray : unclaimed) release(stray.copy);
+}
+
+std::vector<Stray> HostCopies::take_strays(uint64_t first_ticket) {
+  const std::lock_guard lock(state_.mutex);
+  return std::exchange(strays_.at(first_ticket), {});
+}
+
+uint64_t HostCopies::mark_request() {
+  const std::lock_guard lock(state_.mutex);
+  return ++state_.last_request;
+}
+
+uint64_t HostCopies::take_census(uint64_t first_ticket, uint64_t request) {
+  const std::lock_guard lock(state_.mutex);
+  const uint64_t census = std::max(request, state_.last_upheaval);
+  bool complete = state_.watching && strays_.at(first_ticket).empty();
+  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
+    if (state_.view[donor].health == Health::gone) continue;
+    complete &= registers_[donor].has_listed_since(census) && !state_.words[donor].lists_more;
+  }
+  if (!complete) state_.wake();
+  return complete && !blind_spell_.lasts() ? census : 0;
+}
+
+bool HostCopies::may_have_unknown_donors() const {
+  const std::lock_guard lock(state_.mutex);
+  return blind_spell_.lasts();
+}
+
+void HostCopies::forget_unknown_donors() {
+  const std::lock_guard lock(state_.mutex);
+  blind_spell_.end(state_.last_tick);
+}
+
+void HostCopies::reset(DonorIndex donor) {
+  registers_.resize(state_.view.size());
+  registers_[donor] = {};
+}
+
+void HostCopies::tick(bool all_safe, Instant now) {
+  blind_spell_.on_tick(all_safe, now);
+  for (size_t donor = 0; donor < registers_.size(); ++donor) settle_partings(static_cast<DonorIndex>(donor));
+}
+
+// Until every partition is restored, their copies would pass for strays.
+Instant HostCopies::send_to(DonorIndex donor, Instant now) {
+  const DonorView& view = state_.view[donor];
+  if (!view.up() || !state_.watching) return kNever;
+  return registers_[donor].send(view.address, state_.outgoing, state_.last_request, now);
+}
+
+void HostCopies::on_heartbeat(DonorIndex donor, const wire::DonorInfo& info, uint64_t generation,
+                              Instant now) {
+  blind_spell_.on_answer(donor, info, now);
+  if (state_.watching) registers_[donor].on_heartbeat(info, generation);
+}
+
+void HostCopies::settle_partings(DonorIndex donor) {
+  using Word = CopyRegister::Word;
+  registers_[donor].settle_partings([&](const Keeper& keeper, uint64_t request) {
+    const DonorView& view = state_.view[keeper.donor];
+    if (!state_.view[donor].up() || !view.up() || view.generation != keeper.generation) return Word::failed;
+    if (state_.words[keeper.donor].heartbeat > request) return Word::given;
+    watch_.pulse_of(keeper.donor).hurry({});
+    return Word::awaited;
+  });
+}
+
+// Hands the strays to the processes whose extents they are.
+void HostCopies::on_list(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now) {
+  CopyRegister& copies = registers_[donor];
+  for (const wire::Holding& found :
+       copies.on_list(header.id, reader.take<wire::Holding>(header.count), now)) {
+    const uint64_t first_ticket = found.ticket / wire::kTicketsOfProcess * wire::kTicketsOfProcess;
+    const auto process = strays_.find(first_ticket);
+    if (process == strays_.end() || found.copy == 0 || found.copy >= 2 * wire::kFirstRescue) {
+      copies.free(found.copy);
+      continue;
+    }
+    process->second.push_back(
+        {.extent = static_cast<Extent>((found.ticket - first_ticket) / wire::kTicketStep),
+         .copy = {.id = found.copy, .donor = donor}});
+    ++state_.revision;
+  }
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "host/fleet/fleet_state.h"
+#include "host/fleet/placement.h"
+
+namespace farfence::host {
+
+// The fleet's room, as this host sees it.
+class HostRoom {
+ public:
+  explicit HostRoom(FleetState& state) : state_(state) {}
+
+  [[nodiscard]] Ceiling ceiling(Claim claim) const;
+  // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
+  [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
+  // As when a host has returned whose room was given to others, because it was forgotten.
+  [[nodiscard]] bool is_overcommitted() const;
+  // Whether donors keep pages of any host's ended boot.
+  [[nodiscard]] bool has_ended_boots() const;
+
+  // Under the fleet's lock, just before the donor is gone from the view.
+  void note_loss_of_store();
+
+ private:
+  [[nodiscard]] uint64_t extents_of_all_hosts() const;
+  [[nodiscard]] uint64_t most_extents_admitted() const;
+
+  FleetState& state_;
+  uint64_t admitted_before_loss_ = 0;
+  Instant repairs_due_{};  // Of every host, after the last loss of a store.
+};
+
+}  // namespace farfence::host

@@ -1,0 +1,45 @@
+#include "host/fleet/placer.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace farfence::host {
+namespace {
+
+constexpr Duration kLoadGoesStale = 500ms;
+constexpr Duration kCutLasts = 30s;
+
+}  // namespace
+
+tl::expected<CopyRef, channel::Refusal> Placer::place_copy(const PlacementRequest& request, Instant now) {
+  const std::lock_guard lock(state_.mutex);
+  return place(state_.view, request, state_.random).map([&](DonorIndex donor) {
+    Pulse& pulse = watch_.pulse_of(donor);
+    if (now - pulse.confirmed_at() > kLoadGoesStale && pulse.due() > now) {
+      pulse.hurry(now);
+      state_.wake();
+    }
+    return copies_.register_copy(donor);
+  });
+}
+
+void Placer::note_full(DonorIndex donor, Ceiling ceiling) {
+  const std::lock_guard lock(state_.mutex);
+  DonorView& view = state_.view[donor];
+  view.committed_extents = std::max(view.committed_extents, extents_allowed(view, ceiling));
+}
+
+void Placer::note_cut(DonorIndex source, DonorIndex target, Instant now) {
+  const std::lock_guard lock(state_.mutex);
+  cuts_[source][target] = now;
+}
+
+std::vector<DonorIndex> Placer::cut_off_from(DonorIndex source, Instant now) {
+  const std::lock_guard lock(state_.mutex);
+  std::map<DonorIndex, Instant>& cuts = cuts_[source];
+  std::erase_if(cuts, [&](const auto& cut) { return now - cut.second > kCutLasts; });
+  const auto targets = std::views::keys(cuts);
+  return {targets.begin(), targets.end()};
+}
+
+}  // namespace farfence::host

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "host/fleet/host_copies.h"
+#include "host/fleet/placement.h"
+
+namespace farfence::host {
+
+// Chooses donors for new copies, by the loads that the whole host knows of.
+class Placer {
+ public:
+  Placer(FleetState& state, DonorWatch& watch, HostCopies& copies)
+      : state_(state), watch_(watch), copies_(copies) {}
+
+  tl::expected<CopyRef, channel::Refusal> place_copy(const PlacementRequest& request, Instant now);
+  void note_full(DonorIndex donor, Ceiling ceiling);
+  // A donor that cannot fill its copies stays empty, so its load alone would make it the first choice.
+  void note_cut(DonorIndex source, DonorIndex target, Instant now);
+  [[nodiscard]] std::vector<DonorIndex> cut_off_from(DonorIndex source, Instant now);
+
+ private:
+  FleetState& state_;
+  DonorWatch& watch_;
+  HostCopies& copies_;
+  std::map<DonorIndex, std::map<DonorIndex, Instant>>
+      cuts_;  // By source: when each donor last failed to pull.
+};
+
+}  // namespace farfence::host
