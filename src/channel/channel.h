@@ -242,11 +242,9 @@ struct PageBits {
   [[nodiscard]] bool all(bool value, PageRange pages) const {
     return find(!value, pages.first, pages.end()) == pages.end();
   }
-  // For one writer at a time.
   void set(Page page, bool value) {
     const uint64_t bit = uint64_t{1} << (page % 64);
-    const uint64_t word = words[page / 64].load(std::memory_order_relaxed);
-    words[page / 64].store(value ? word | bit : word & ~bit, std::memory_order_release);
+    value ? words[page / 64] |= bit : words[page / 64] &= ~bit;
   }
 };
 

@@ -4,6 +4,7 @@
 #include "host/link/link_scheduler.h"
 #include "host/paging/calls/drops.h"
 #include "host/paging/calls/fork_stage.h"
+#include "host/paging/gate.h"
 #include "host/paging/kill_notice.h"
 #include "host/paging/miss_times.h"
 #include "host/paging/right_of_way.h"
@@ -60,6 +61,8 @@ struct Context : PartitionParts {
     ++usage.total_admitted;
   }
 
+  void note_first_write(Page page) { policy.on_first_write(page); }
+
   // Takes note of what a reply to a read or write says of its donor, whose index is the low 16 bits of the
   // id. False if there is no such donor.
   bool hear(const wire::Header& header, Direction direction) {
@@ -72,8 +75,9 @@ struct Context : PartitionParts {
   }
 
   ExtentMap& map;
+  Gate gate;
   PageTable table;
-  Drops drops{channel.drops, table, policy};
+  Drops drops{channel.drops, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
   const PageSealer sealer;

@@ -30,6 +30,7 @@ class InheritedPages {
 
   // The pages that are mapped now count as shared.
   void start_counting(const PageTable& table);
+  [[nodiscard]] bool is_counting() const { return counting_; }
   // Stops once the process has frames for nearly all that it holds.
   void review(const PageTable& table, const FrameAccount& frames);
   void on_change(Page page, PageState before, PageState state) {

@@ -3,6 +3,31 @@
 #include <algorithm>
 
 namespace farfence::host {
+namespace {
+
+static_assert(sizeof(PageWord) == 1 && std::atomic<PageWord>::is_always_lock_free);
+
+// Stores the word as `edit` leaves it, unless that returns false. Returns what it replaced.
+template <typename Edit>
+std::optional<PageWord> update(std::atomic<PageWord>& word, Edit edit) {
+  PageWord before = word.load();
+  for (PageWord after = before; edit(after); after = before) {
+    if (word.compare_exchange_weak(before, after)) return before;
+  }
+  return std::nullopt;
+}
+
+// With the flags that still apply.
+PageWord moved_on(PageWord word, PageState state) {
+  const bool arriving = state == PageState::installing;
+  word.state = state;
+  word.awaited &= arriving;
+  word.write &= arriving;
+  word.unlisted &= is_queued(state);
+  return word;
+}
+
+}  // namespace
 
 PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
     : inherited(channel, replicas.record.fork != 0),
@@ -18,14 +43,65 @@ PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
   }
 }
 
-void PageTable::set_state(Page page, PageState state) {
-  const PageState before = std::exchange(states_.as<PageState>()[page], state);
-  --counts_[static_cast<size_t>(before)];
-  ++counts_[static_cast<size_t>(state)];
-  held_by_extent_.as<uint16_t>()[extent_of(page)] +=
-      int{state != PageState::absent} - int{before != PageState::absent};
+bool PageTable::occupy(Page page, PageWord word, uint64_t most_held) {
+  std::atomic<int32_t>& absent = count_of(PageState::absent);
+  int32_t left = absent;
+  do {
+    if (kArenaPages - left >= most_held) return false;
+  } while (!absent.compare_exchange_weak(left, left - 1));
+  mark_used(page);
+  if (PageWord before{}; !word_of(page).compare_exchange_strong(before, word)) {
+    ++absent;
+    return false;
+  }
+  follow(page, PageState::absent, word.state);
+  return true;
+}
+
+std::optional<PageWord> PageTable::change(Page page, PageState from, PageState to) {
+  const auto before = update(
+      word_of(page), [&](PageWord& word) { return std::exchange(word, moved_on(word, to)).state == from; });
+  if (before) follow(page, from, to);
+  return before;
+}
+
+// The word comes last, since others may then take the page.
+void PageTable::set_state(Page page, PageState state, bool unlisted) {
+  const PageState before = this->state(page);
+  if (before == PageState::absent) --count_of(before);
+  follow(page, before, state);
+  update(word_of(page), [&](PageWord& word) {
+    FARFENCE_CHECK(word.state == before);
+    word = moved_on(word, state);
+    word.unlisted |= unlisted;
+    return true;
+  });
+  if (state == PageState::absent) ++count_of(state);
+}
+
+std::optional<PageWord> PageTable::flag_loading(Page page, PageWord flags) {
+  return update(word_of(page), [&](PageWord& word) {
+    word.awaited |= flags.awaited;
+    word.write |= flags.write;
+    return word.state == PageState::loading;
+  });
+}
+
+bool PageTable::take_unlisted(Page page) {
+  const auto clear = [](PageWord& word) {
+    const bool was_set = word.unlisted;
+    word.unlisted = false;
+    return was_set;
+  };
+  return update(word_of(page), clear).has_value();
+}
+
+void PageTable::follow(Page page, PageState before, PageState state) {
+  if (before == state) return;
+  before == PageState::absent ? ++held_in(extent_of(page)) : --count_of(before);
+  state == PageState::absent ? --held_in(extent_of(page)) : ++count_of(state);
   inherited.on_change(page, before, state);
-  if (before == PageState::absent && state != before) mark_used(page);
+  if (before == PageState::absent) mark_used(page);
   // The process takes a resident page that is not unprotected for a clean one, so the order matters.
   if (!is_mapped_dirty(before) && is_mapped_dirty(state)) channel_.unprotected.set(page, true);
   if (is_mapped(before) != is_mapped(state)) channel_.resident.set(page, is_mapped(state));
@@ -33,9 +109,9 @@ void PageTable::set_state(Page page, PageState state) {
 }
 
 void PageTable::anticipate(Page page) const {
-  __builtin_prefetch(&states_.as<PageState>()[page], 1);
+  __builtin_prefetch(&word_of(page), 1);
   __builtin_prefetch(&record_.versions[page]);
-  __builtin_prefetch(&held_by_extent_.as<uint16_t>()[extent_of(page)], 1);
+  __builtin_prefetch(&held_in(extent_of(page)), 1);
 }
 
 void PageTable::mark_empty(Page page) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -25,13 +27,37 @@ enum class PageState : uint8_t {
   outbox,        // Waiting for acknowledgements.
 };
 
+// All that workers must agree on about a page without the lock.
+struct PageWord {
+  PageState state : 5 = PageState::absent;
+  // While it is loading or installing:
+  bool awaited : 1 = false;  // A thread waits for it, and is woken if the load is called off.
+  bool write : 1 = false;    // It is to be mapped writable, if its mapping allows that.
+  // While it is clean, unprotecting or dirty:
+  bool unlisted : 1 = false;  // The policy has yet to read of its arrival in the log.
+};
+
 // Each page's state and version: nine bytes for each page that was touched.
+//
+// Workers inside the gate race for pages that are absent, loading or clean, so those are left only by
+// `occupy` or `change`, unless the gate is closed. A page in any other state has one owner: the worker that
+// has it in a call, or else the lock's holder. Versions change only under the lock. See docs/miss-path.md.
 class PageTable {
  public:
   PageTable(Replicas& replicas, channel::Channel& channel);
 
-  [[nodiscard]] PageState state(Page page) const { return states_.as<PageState>()[page]; }
-  void set_state(Page page, PageState state);
+  [[nodiscard]] PageWord word(Page page) const { return word_of(page).load(); }
+  [[nodiscard]] PageState state(Page page) const { return word(page).state; }
+  // Gives an absent page a frame. False if it is not absent, or if `most_held` frames are held already.
+  [[nodiscard]] bool occupy(Page page, PageWord word, uint64_t most_held);
+  // Returns what the word was, or nothing if its state was not `from`. Neither state may be absent.
+  [[nodiscard]] std::optional<PageWord> change(Page page, PageState from, PageState to);
+  // For the page's owner.
+  void set_state(Page page, PageState state, bool unlisted = false);
+  // Sets flags of a page that is loading. Returns what its word was, or nothing if it is not loading.
+  std::optional<PageWord> flag_loading(Page page, PageWord flags);
+  // Clears that flag, and returns what it was.
+  bool take_unlisted(Page page);
   // Starts to bring the page's entries into the CPU's cache, so that the waits for several overlap.
   void anticipate(Page page) const;
   // For the channel's `used` bits. Leaving `absent` marks a page too. Empty is unmapped, with no version.
@@ -58,12 +84,18 @@ class PageTable {
     return map_.committed(extent) && record_.extents[extent].written;
   }
   // False if every page of the extent is absent.
-  [[nodiscard]] bool holds_any(Extent extent) const { return held_by_extent_.as<uint16_t>()[extent] != 0; }
+  [[nodiscard]] bool holds_any(Extent extent) const { return held_in(extent) != 0; }
 
-  [[nodiscard]] uint64_t count(PageState state) const { return counts_[static_cast<size_t>(state)]; }
+  // While the gate is open, these may leave out pages that are just changing their state. `held` never does.
+  [[nodiscard]] uint64_t count(PageState state) const {
+    return std::max(counts_[static_cast<size_t>(state)].load(), 0);
+  }
   [[nodiscard]] uint64_t held() const { return kArenaPages - count(PageState::absent); }
   [[nodiscard]] uint64_t queued() const {
-    return count(PageState::clean) + count(PageState::unprotecting) + count(PageState::dirty);
+    uint64_t sum = 0;  // Against the order of a page's life, so that none is counted twice.
+    for (const auto state : {PageState::dirty, PageState::unprotecting, PageState::clean})
+      sum += count(state);
+    return sum;
   }
   [[nodiscard]] uint64_t stuck() const {
     return count(PageState::stuck_clean) + count(PageState::stuck_dirty);
@@ -84,16 +116,29 @@ class PageTable {
 
  private:
   // A restorer writes the count before the versions.
-  [[nodiscard]] bool overwritten_by_backup() const { return record_.version_changes < changes_; }
+  [[nodiscard]] bool overwritten_by_backup() const {
+    const uint64_t changes = changes_.load(std::memory_order_acquire);
+    return record_.version_changes < changes;
+  }
+  [[nodiscard]] std::atomic<PageWord>& word_of(Page page) const {
+    return words_.as<std::atomic<PageWord>>()[page];
+  }
+  [[nodiscard]] std::atomic<uint16_t>& held_in(Extent extent) const {
+    return held_by_extent_.as<std::atomic<uint16_t>>()[extent];
+  }
+  std::atomic<int32_t>& count_of(PageState state) { return counts_[static_cast<size_t>(state)]; }
+  // Brings all else in line with a change of state, but for the count of absent pages.
+  void follow(Page page, PageState before, PageState state);
 
   PartitionRecord& record_;
   const ExtentMap& map_;
   channel::Channel& channel_;
-  Mapping states_ = Mapping::zeroed(kArenaPages);
+  Mapping words_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
-  std::array<uint64_t, static_cast<size_t>(PageState::outbox) + 1> counts_{kArenaPages};
   uint64_t lost_ = 0;
-  uint64_t changes_ = record_.version_changes;
+  alignas(64) std::array<std::atomic<int32_t>, static_cast<size_t>(PageState::outbox) + 1> counts_{
+      kArenaPages};
+  std::atomic<uint64_t> changes_ = record_.version_changes.load();
 };
 
 constexpr bool is_queued(PageState state) { return state >= PageState::clean && state <= PageState::dirty; }

@@ -98,6 +98,7 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
 
 std::optional<Inheritance> Partition::on_fork() {
   const Lock lock(mutex_);
+  context_.gate.close();
   context_.surroundings.wake_for_upkeep();
   return calls_.snapshot() != nullptr ? calls_.snapshot()->hand_over() : std::nullopt;
 }
@@ -127,8 +128,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   Instant due = turn_backoff_.next_look(now);
   context_.drops.while_still([&] {
     turn_backoff_.reset();
-    calls_.accept();
-    due = calls_.step(lane.outgoing, now);
+    due = step_calls(lane, now);
     if (!calls_.holds_orders()) due = std::min(due, eviction_.evict(faults_.starved_since() != kNever, now));
   });
   Delivery zeros;
@@ -158,6 +158,24 @@ void Partition::maintain(Lane& lane, Instant now) {
   lock.lock();
   outbox_.finish(shipment);
   deliver(zeros, lock, now);
+}
+
+void Partition::open_gate_if_plain() {
+  const PageTable& table = context_.table;
+  if (context_.gate.is_closed() && context_.fork == ForkStage::none && !table.inherited.is_counting() &&
+      table.lost() == 0 && context_.drops.versions_hold())
+    context_.gate.open();
+}
+
+Instant Partition::step_calls(Lane& lane, Instant now) {
+  const channel::Mailbox& mailbox = context_.channel.mailbox;
+  if (calls_.in_progress() || mailbox.asked != mailbox.answered) {
+    context_.gate.close();
+    calls_.accept();
+  }
+  const Instant due = calls_.step(lane.outgoing, now);
+  open_gate_if_plain();
+  return due;
 }
 
 // A process can be stopped between its go-ahead and the fork. The snapshot is called off if that would
@@ -309,6 +327,7 @@ void Partition::relied_on(Extent extent, ExtentVersions& versions) const {
 }
 
 void Partition::lose(Page page, wire::Version version) {
+  context_.gate.close();
   PageTable& table = context_.table;
   const PageState state = table.state(page);
   if (table.version(page) != version || is_mapped_dirty(state) || state == PageState::moving ||

@@ -70,8 +70,19 @@ class Partition final : private StoredPages {
   [[nodiscard]] bool is_locked() const { return mutex_.is_held(); }
 
  private:
-  using Lock = std::unique_lock<SpinningMutex>;
+  // Whoever closes the gate under it need not open it.
+  struct Mutex : SpinningMutex {
+    explicit Mutex(Partition& partition) : owner(partition) {}
+    void unlock() {
+      owner.open_gate_if_plain();
+      SpinningMutex::unlock();
+    }
+    Partition& owner;
+  };
+  using Lock = std::unique_lock<Mutex>;
 
+  void open_gate_if_plain();
+  Instant step_calls(Lane& lane, Instant now);
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
   void take_over();
@@ -87,7 +98,7 @@ class Partition final : private StoredPages {
   void lose(Page page, wire::Version version) override;
   bool revive(Extent extent) override { return context_.table.revive(extent); }
 
-  SpinningMutex mutex_;
+  Mutex mutex_{*this};
   Context context_;
   Loader loader_{context_};
   ReadBack read_back_{context_};

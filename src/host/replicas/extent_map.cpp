@@ -281,15 +281,34 @@ Copies ExtentMap::read_order(Extent extent) const {
   std::array<int, kMaxCopies> penalties{};
   for (const Copy& copy : states()[extent].copies) {
     if (!copy.granted) continue;
-    const DonorView& donor = view_[copy.donor()];
-    const int penalty = 8 * int{!donor.up()} + 4 * int{!copy.complete} + 2 * int{donor.avoided()} +
-                        int{fleet_.suspected(copy.donor())};
+    const int penalty = 2 * penalty_for_reading(copy) + int{fleet_.suspected(copy.donor())};
     size_t place = order.size();
     for (; place > 0 && penalties[place - 1] > penalty; --place) penalties[place] = penalties[place - 1];
     penalties[place] = penalty;
     order.insert(order.begin() + place, copy);
   }
   return order;
+}
+
+int ExtentMap::penalty_for_reading(const Copy& copy) const {
+  const DonorView& donor = view_[copy.donor()];
+  return 4 * int{!donor.up()} + 2 * int{!copy.complete} + int{donor.avoided()};
+}
+
+void ExtentMap::publish_best(Extent extent) {
+  const Copies order = read_order(extent);
+  const bool tied = order.size() > 1 && penalty_for_reading(order[1]) == penalty_for_reading(order[0]);
+  CopyRef first = order.empty() ? CopyRef{} : order[0].ref;
+  CopyRef second = tied ? order[1].ref : first;
+  if (slot_of(extent, second.id) < slot_of(extent, first.id)) std::swap(first, second);  // Suspicion passes.
+  std::atomic_ref(states()[extent].best[0]).store(first, std::memory_order_relaxed);
+  std::atomic_ref(states()[extent].best[1]).store(second, std::memory_order_relaxed);
+}
+
+CopyRef ExtentMap::first_to_read(Extent extent) const {
+  const CopyRef first = std::atomic_ref(states()[extent].best[0]);
+  const CopyRef second = std::atomic_ref(states()[extent].best[1]);
+  return fleet_.suspected(first.donor) && !fleet_.suspected(second.donor) ? second : first;
 }
 
 bool ExtentMap::safe(Extent extent) const {
@@ -434,6 +453,7 @@ void ExtentMap::note_change(Extent extent) {
   count(state.exposure, -1);
   state.exposure = exposure_of(extent);
   count(state.exposure, +1);
+  publish_best(extent);
 }
 
 std::optional<Extent> ExtentMap::take_changed() {

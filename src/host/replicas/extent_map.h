@@ -86,6 +86,10 @@ class ExtentMap {
   [[nodiscard]] Copies write_targets(Extent extent) const;
   // The granted copies, likeliest to answer first.
   [[nodiscard]] Copies read_order(Extent extent) const;
+  // The first of those, or a zero id. Unlike the rest, this may be called while another thread changes the
+  // map.
+  [[nodiscard]] CopyRef first_to_read(Extent extent) const;
+  void anticipate(Extent extent) const { __builtin_prefetch(&states()[extent].committed); }
   // Two complete copies are up, in different failure domains.
   [[nodiscard]] bool safe(Extent extent) const;
   // Safe, with no third copy.
@@ -157,6 +161,7 @@ class ExtentMap {
     std::array<uint64_t, kMaxCopies> setbacks;
     wire::CopyId leaving;
     Exposure exposure;
+    std::array<CopyRef, 2> best;  // To read, and any that is as good. Accessed atomically.
     bool committed;
     bool changed;
     bool has_new_stray;
@@ -165,6 +170,8 @@ class ExtentMap {
 
   [[nodiscard]] State* states() const { return states_.as<State>(); }
   [[nodiscard]] Copies copies_up(Extent extent) const;
+  [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
+  void publish_best(Extent extent);
   [[nodiscard]] Exposure exposure_of(Extent extent) const;
   void count(const Exposure& exposure, int sign);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;

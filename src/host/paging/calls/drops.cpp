@@ -11,7 +11,9 @@ bool Drops::take_turn() {
 // Repeating this is harmless, as long as nothing was installed in between.
 void Drops::forget_listed() {
   const uint32_t listed = shared_.listed;
-  for (uint32_t left = std::min(listed - shared_.forgotten, channel::kDropSlots); left != 0; --left) {
+  const uint32_t count = std::min(listed - shared_.forgotten, channel::kDropSlots);
+  if (count != 0) gate_.close();
+  for (uint32_t left = count; left != 0; --left) {
     const PageRange pages = shared_.ranges[(listed - left) % channel::kDropSlots];
     if (!pages.within_arena() || pages.count > channel::kDropPages) continue;
     for (Page page = pages.first; page < pages.end(); ++page) forget(page);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/cache/page_policy.h"
+#include "host/paging/gate.h"
 #include "host/paging/page_table.h"
 
 namespace farfence::host {
@@ -9,8 +10,8 @@ namespace farfence::host {
 // so nothing is installed there.
 class Drops {
  public:
-  Drops(channel::Drops& shared, PageTable& table, PagePolicy& policy)
-      : shared_(shared), table_(table), policy_(policy) {}
+  Drops(channel::Drops& shared, PageTable& table, PagePolicy& policy, Gate& gate)
+      : shared_(shared), table_(table), policy_(policy), gate_(gate) {}
 
   // Runs `work` while every page that counts as mapped is mapped. False if the process is dropping some now.
   template <typename Work>
@@ -39,6 +40,7 @@ class Drops {
   channel::Drops& shared_;
   PageTable& table_;
   PagePolicy& policy_;
+  Gate& gate_;
   bool versions_hold_ = false;
 };
 
