@@ -12,7 +12,7 @@ namespace {
 // A node that has the key may be of any release, so a handshake may have any length.
 void examine_signed(Piece piece) {
   static const auto key = random_value<Key>();
-  static SessionTable table(key, 1);
+  static SessionTable table(key, {});
   piece.envelope.tag = handshake_tag(key, piece.envelope, piece.bytes);
   const HandshakeDatagram answer = table.answer(piece, 1, {});
   FARFENCE_CHECK(answer.envelope.purpose != Purpose::welcome &&
@@ -20,7 +20,7 @@ void examine_signed(Piece piece) {
 }
 
 void examine(std::span<std::byte> received) {
-  static SessionTable table(random_value<Key>(), 1);
+  static SessionTable table(random_value<Key>(), {});
   static Peer peer({.cluster = random_value<Key>()});
   static const Session session(1, random_value<Key>(), random_value<Key>(), ClusterKeys().held().front(), {});
   static Buffer whole = make_buffer();

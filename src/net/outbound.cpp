@@ -12,7 +12,7 @@ namespace {
 
 using Sent = UdpSocket::Sent;
 
-// The datagrams of one send: each an envelope, then a slice of the head, of the payload, or of both.
+// The datagrams of one send: each an envelope, then the next slice of the message.
 class Batch {
  public:
   Batch(const Outbound& message, bool segments)
@@ -24,10 +24,13 @@ class Batch {
     auto& stored = envelopes_[datagrams_++];
     stored = std::bit_cast<EnvelopeBytes>(envelope);
     append(stored);
-    const size_t head_size = message_.head.size();
-    const size_t from_head = offset < head_size ? std::min(size, head_size - offset) : 0;
-    if (from_head != 0) append(message_.head.subspan(offset, from_head));
-    if (from_head != size) append(message_.payload.subspan(offset + from_head - head_size, size - from_head));
+    while (size != 0) {
+      while (unsent_.empty()) unsent_ = next_source();
+      const Bytes part = unsent_.first(std::min(size, unsent_.size()));
+      append(part);
+      unsent_ = unsent_.subspan(part.size());
+      size -= part.size();
+    }
   }
 
   [[nodiscard]] bool has_room_for(size_t size) const {
@@ -44,6 +47,11 @@ class Batch {
  private:
   using EnvelopeBytes = std::array<std::byte, sizeof(Envelope)>;
 
+  Bytes next_source() {
+    const size_t index = sources_taken_++;
+    return index == 0 ? message_.payload : message_.scattered[index - 1];
+  }
+
   void append(Bytes part) {
     parts_[part_count_++] = {const_cast<std::byte*>(part.data()), part.size()};
     bytes_ += part.size();
@@ -51,9 +59,11 @@ class Batch {
 
   const Outbound& message_;
   const size_t most_datagrams_;
+  Bytes unsent_ = message_.head;
+  size_t sources_taken_ = 0;
   // Left uninitialised: a page miss uses one envelope and three parts.
   std::array<EnvelopeBytes, UdpSocket::kMaxSegments> envelopes_;
-  std::array<iovec, 2 * UdpSocket::kMaxSegments + 1> parts_;
+  std::array<iovec, 2 * UdpSocket::kMaxSegments + 1 + kMaxScatteredParts> parts_;
   size_t datagrams_ = 0;
   size_t part_count_ = 0;
   size_t bytes_ = 0;
@@ -104,7 +114,8 @@ Bytes padding_for(const Path& path) {
 }
 
 void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, const Outbound& message) {
-  const size_t size = message.head.size() + message.payload.size();
+  FARFENCE_CHECK(message.scattered.size() <= kMaxScatteredParts);
+  const size_t size = message.size();
   if (size > kMaxMessageBytes) {
     spdlog::error("dropped a message of {} bytes for {}: the limit is {}", size, message.to,
                   kMaxMessageBytes);

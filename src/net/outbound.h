@@ -7,6 +7,8 @@
 
 namespace farfence::net {
 
+inline constexpr size_t kMaxScatteredParts = 32;
+
 struct Outbound {
   Address to;
   Purpose purpose{};
@@ -17,6 +19,15 @@ struct Outbound {
   Bytes payload;
   uint32_t stamp_ns = 0;
   QueueEcho echo;
+  // Follows `payload`, from up to kMaxScatteredParts places. Only for a purpose whose tag leaves the payload
+  // out.
+  std::span<const Bytes> scattered;
+
+  [[nodiscard]] size_t size() const {
+    size_t bytes = head.size() + payload.size();
+    for (const Bytes part : scattered) bytes += part.size();
+    return bytes;
+  }
 };
 
 // What an Ethernet carries for a message of this size.
