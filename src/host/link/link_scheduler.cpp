@@ -30,6 +30,16 @@ constexpr Duration kNotWorthWaiting = 20us;  // For a turn that is put off: it t
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
 
+Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 * bytes / rate)); }
+
+// Adds to what is paid for at `paid_at`, and returns when all before it is.
+Instant join(std::atomic<Instant>& paid_at, Duration cost, Instant earliest) {
+  Instant before = paid_at.load(std::memory_order_relaxed);
+  while (!paid_at.compare_exchange_weak(before, std::max(before, earliest) + cost, std::memory_order_relaxed))
+    continue;
+  return before;
+}
+
 }  // namespace
 
 LinkScheduler::LinkScheduler(uint64_t bits_per_second)
@@ -72,6 +82,7 @@ void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   const double bytes = bytes_of(message.pages);
   Side& side = sides_[static_cast<size_t>(message.direction)];
   const std::lock_guard lock(side.mutex);
+  side.booked_at.store(now, std::memory_order_relaxed);
   turn.direction_ = message.direction;
   turn.credits_.clear();
   turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(message.donors.size()));
@@ -93,6 +104,22 @@ bool LinkScheduler::has_come(Turn& turn, Rank rank, Instant now) {
   const std::lock_guard lock(side.mutex);
   turn.earliest_ = forecast(side, turn, now);
   return turn.earliest_ <= now + kNotWorthWaiting;
+}
+
+Instant LinkScheduler::book_batch_miss(DonorIndex donor, Instant now) {
+  constexpr double kShareBesideReadAhead = 2.0 / 3;  // As between the ranks `awaited` and `batch`.
+  constexpr Duration kReadAheadMemory = 20ms;
+  if (bytes_per_second_ == 0) return now;
+  note_scans_miss();
+  Side& side = sides_[static_cast<size_t>(Direction::in)];
+  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  const bool beside_read_ahead = now - side.booked_at.load(std::memory_order_relaxed) < kReadAheadMemory;
+  const double rate = bytes_per_second_ * pace.share * (beside_read_ahead ? kShareBesideReadAhead : 1);
+  Instant due = join(misses_paid_at_, time_for(bytes_of(1), rate), now - pace.burst);
+  DonorShare& share = side.donors[donor];
+  if (const uint32_t credit = share.kib_per_second.load(std::memory_order_relaxed); credit != 0)
+    due = std::max(due, join(share.misses_paid_at, time_for(bytes_of(1), credit * 1024.0), now - pace.burst));
+  return due <= now + kNotWorthWaiting ? now : due;
 }
 
 void LinkScheduler::set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second) {

@@ -17,7 +17,8 @@ namespace farfence::host {
 enum class Direction : uint8_t { in, out };
 
 // Paces the host's bulk traffic, so that no queue forms in front of demand reads: neither on the host's link
-// nor, by each donor's credit, on the donor's. Demand reads themselves are never held. Safe for any thread.
+// nor, by each donor's credit, on the donor's. Services' reads are never held, and take no lock here. Safe
+// for any thread.
 //
 // A flow sends one message, books it, and sends the next once the link and the credit have paid for that one.
 // So flows of one rank take turns, ranks share by weight, and nobody is ever more than a message in debt.
@@ -70,8 +71,10 @@ class LinkScheduler {
 
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
   void note_urgent_read(Instant now);
-  // A scan that is short of frames reads most pages on demand. They are not held, but read-ahead pays for
-  // them.
+  // Books one page that a batch run's thread waits for, and returns when to ask for it, which is `now` unless
+  // such reads exceed their share of the link or the donor's credit. Call it once for each. Takes no lock.
+  [[nodiscard]] Instant book_batch_miss(DonorIndex donor, Instant now);
+  // A page that is read on demand, unpaced, in place of being read ahead. Read-ahead pays for it.
   void note_scans_miss() { sides_[static_cast<size_t>(Direction::in)].unbooked_pages += 1; }
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
@@ -86,6 +89,7 @@ class LinkScheduler {
  private:
   struct DonorShare {
     std::atomic<Instant> free_at{};
+    std::atomic<Instant> misses_paid_at{};
     std::atomic<uint32_t> kib_per_second = 0;  // Zero until the donor has answered.
   };
   struct Side {
@@ -93,7 +97,8 @@ class LinkScheduler {
     WeightedQueue link;
     absl::node_hash_map<DonorIndex, WeightedQueue> credits;
     std::vector<DonorShare> donors{kMaxDonors};
-    std::atomic<size_t> unbooked_pages = 0;
+    std::atomic<Instant> booked_at{};
+    alignas(64) std::atomic<size_t> unbooked_pages = 0;
   };
 
   [[nodiscard]] double bytes_of(size_t pages) const;
@@ -105,7 +110,8 @@ class LinkScheduler {
   std::atomic<double> bytes_per_second_;
   std::atomic<double> framing_ = 1;
   std::array<Side, 2> sides_;
-  std::atomic<Instant> last_urgent_read_{};
+  alignas(64) std::atomic<Instant> misses_paid_at_{};
+  alignas(64) std::atomic<Instant> last_urgent_read_{};
 };
 
 }  // namespace farfence::host

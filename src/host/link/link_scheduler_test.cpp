@@ -88,6 +88,23 @@ TEST(LinkScheduler, ReadAheadPaysForScansMissesButKeepsAThird) {
   }
 }
 
+// The part of kPagesPerSecond that a thread gets which misses again as soon as it may.
+double share_of_batch_misses(LinkScheduler& link, Instant start, bool beside_a_service) {
+  double misses = 0;
+  for (Instant now = start; now < start + 1s; now = link.book_batch_miss(0, now) + 1us, ++misses) {
+    if (beside_a_service) link.note_urgent_read(now);
+  }
+  return misses / kPagesPerSecond;
+}
+
+TEST(LinkScheduler, BatchMissesKeepToThePaceAndToTheCredit) {
+  LinkScheduler link(static_cast<uint64_t>(8 * kBytesPerSecond));
+  EXPECT_NEAR(share_of_batch_misses(link, Instant{1h}, false), 0.97, 0.01);
+  EXPECT_NEAR(share_of_batch_misses(link, Instant{2h}, true), 0.6, 0.01);
+  link.set_credit(Direction::in, 0, static_cast<uint32_t>(0.2 * kBytesPerSecond / 1024));
+  EXPECT_NEAR(share_of_batch_misses(link, Instant{3h}, false), 0.2, 0.01);
+}
+
 INSTANTIATE_TEST_SUITE_P(LinkAndCredit, Sharing, testing::Bool());
 
 }  // namespace
