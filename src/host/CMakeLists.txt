@@ -27,7 +27,7 @@ add_library(farfence_pager STATIC
   paging/fetching/faults.cpp
   paging/fetching/first_writes.cpp
   paging/fetching/loader.cpp
-  paging/fetching/loader_ahead.cpp
+  paging/fetching/read_ahead_queue.cpp
   paging/fetching/prefetch.cpp
   paging/fetching/read_back.cpp
   paging/inherited_pages.cpp

@@ -20,6 +20,8 @@ constexpr Duration resend_write_after(Duration round_trip) { return 20ms + 4 * r
 constexpr Duration resend_write_again_after(Duration waited, Duration round_trip) {
   return std::max(resend_write_after(round_trip), std::min<Duration>(waited, 250ms));
 }
+// Read-ahead that a thread waits for gets longer than a hedge, since it queues behind other read-ahead.
+constexpr Duration demand_read_ahead_after(Duration round_trip) { return 3ms + 4 * round_trip; }
 constexpr Duration abandon_read_ahead_after(Duration round_trip) { return 50ms + 4 * round_trip; }
 
 // A bulk request is lost once its donor has answered a later one, unless threads at either end have changed

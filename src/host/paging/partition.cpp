@@ -133,7 +133,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   });
   Delivery zeros;
   loader_.claim_fresh(zeros);
-  due = std::min({due, review_fork_at, context_.kill_notice.step(now), loader_.expire_read_ahead(now),
+  due = std::min({due, review_fork_at, context_.kill_notice.step(now), loader_.ahead().expire(now),
                   outbox_.review(now)});
   Shipment shipment;
   due = std::min(due, use_link(lane, shipment, now));
@@ -196,9 +196,9 @@ Instant Partition::review_fork(Instant now) {
 
 // One turn each way, if the link's pace allows. Returns when the next is due.
 Instant Partition::use_link(Lane& lane, Shipment& shipment, Instant now) {
-  if (loader_.next_turn() <= now) loader_.take_turn(lane, now);
+  if (loader_.ahead().next_turn() <= now) loader_.ahead().take_turn(lane, now);
   if (outbox_.next_turn() <= now) shipment = outbox_.claim(lane, now);
-  return std::min(loader_.next_turn(), outbox_.next_turn());
+  return std::min(loader_.ahead().next_turn(), outbox_.next_turn());
 }
 
 void Partition::open_reply(Bytes message, Lane& lane) const {
@@ -240,10 +240,10 @@ void Partition::take_answer(const Lane& lane, Instant now) {
 void Partition::take_pages(Lane& lane, Instant now) {
   Delivery delivery;
   Lock lock(mutex_);
-  const Instant next_turn = loader_.next_turn();
+  const Instant next_turn = loader_.ahead().next_turn();
   loader_.claim(lane, delivery, now);
   const bool retry = loader_.take_retry();
-  const bool window_opened = loader_.next_turn() < next_turn;
+  const bool window_opened = loader_.ahead().next_turn() < next_turn;
   deliver(delivery, lock, now);
   if (!loader_.any_awaited() && !faults_.any_waiting()) demand_due_.store(kNever, std::memory_order_relaxed);
   const bool upkeep = needs_waking(window_opened || context_.map.has_changed() ||

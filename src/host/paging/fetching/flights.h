@@ -26,9 +26,9 @@ class Flights {
  public:
   using Number = uint16_t;
 
-  // The id of a read: the donor, then for read-ahead the flight's number and a flag.
-  static constexpr uint64_t id_of(DonorIndex donor, std::optional<Number> flight) {
-    return donor | (flight ? uint64_t{*flight} << 16 | uint64_t{1} << 32 : 0);
+  // The id of a read: the donor, then the flight's number, and a flag that no other read has.
+  static constexpr uint64_t id_of(DonorIndex donor, Number flight) {
+    return donor | uint64_t{flight} << 16 | uint64_t{1} << 32;
   }
   static constexpr std::optional<Number> number_in(uint64_t id) {
     return id >> 32 != 0 ? std::optional(static_cast<Number>(id >> 16)) : std::nullopt;

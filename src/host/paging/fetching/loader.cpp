@@ -1,5 +1,3 @@
-// Asks for the pages that a thread waits for, and takes all answers. loader_ahead.cpp asks for the other
-// pages.
 #include "host/paging/fetching/loader.h"
 
 #include <spdlog/spdlog.h>
@@ -12,8 +10,6 @@
 namespace farfence::host {
 namespace {
 
-// Read-ahead that a thread waits for gets longer, since it queues behind other read-ahead.
-constexpr Duration kExpediteAfter = 3ms;
 constexpr Duration kAwaitBatchFor = 5ms;
 constexpr Duration kLongestInQueue = 250ms;
 
@@ -64,8 +60,8 @@ void Loader::expedite(Page page, bool write, Instant now) {
   Load& load = want(page, {.write = write, .speculative = true}, now);
   // A service's thread waits neither for the queue, which may be a collector's, nor for the bulk pool.
   if (context_.run.latency_class) return;
-  load.due = now + kExpediteAfter;
-  if (const Flight* flight = flights_.carrying(page)) follow(*flight, load);
+  load.due = now + demand_read_ahead_after({});
+  if (const auto asked = ahead_.find(page)) on_asked(page, asked->donor, asked->overdue_at);
 }
 
 Loader::Load& Loader::want(Page page, const Load& load, Instant now) {
@@ -76,10 +72,39 @@ Loader::Load& Loader::want(Page page, const Load& load, Instant now) {
   return entry;
 }
 
-void Loader::follow(const Flight& flight, Load& load) const {
-  load.attempts = 1;
-  load.donor = flight.donor;
-  load.due = flight.sent_at + kExpediteAfter + 4 * context_.fleet.round_trip(flight.donor);
+void Loader::read_ahead(Page page, bool write) {
+  begin_loading(page, write);
+  if (context_.table.version(page) != 0) return ahead_.add(page);
+  if (fresh_.empty() || fresh_.back().end() != page) fresh_.push_back({page, 0});
+  ++fresh_.back().count;
+}
+
+void Loader::cancel_read_ahead() {
+  ahead_.abandon_all();
+  for (const PageRange run : std::exchange(fresh_, {})) {
+    for (Page page = run.first; page != run.end(); ++page) abandon(page);
+  }
+}
+
+bool Loader::wants_ahead(Page page) const {
+  const auto load = loads_.find(page);
+  return is_loading(page) && !is_fresh(page) && (load == loads_.end() || load->second.attempts == 0);
+}
+
+void Loader::on_asked(Page page, DonorIndex donor, Instant overdue_at) {
+  if (Load* load = load_of(page)) {
+    load->attempts = 1;
+    load->donor = donor;
+    load->due = overdue_at;
+  }
+}
+
+void Loader::on_queued_again(Page page) {
+  if (Load* load = load_of(page); load != nullptr && load->attempts == 1) load->attempts = 0;
+}
+
+void Loader::abandon(Page page) {
+  if (is_loading(page) && !loads_.contains(page)) cancel(page);
 }
 
 void Loader::cancel(Page page) {
@@ -100,7 +125,7 @@ Instant Loader::waiting_since() const {
 }
 
 Instant Loader::send_demands(Lane& lane, Instant now) {
-  if (std::exchange(batch_awaited_, false)) begin_batch(lane, now);
+  if (std::exchange(batch_awaited_, false)) ahead_.begin_batch(lane, now);
   std::erase_if(wanted_, [&](Page page) { return !loads_.contains(page); });
   Instant next = kNever;
   for (const Page page : wanted_) {
@@ -118,7 +143,7 @@ Instant Loader::send_demands(Lane& lane, Instant now) {
 // with it, and be woken by every message from then on.
 void Loader::let_queue_drain(Load& load) const {
   if (load.attempts == 0 && load.due != Instant{} && !context_.run.latency_class)
-    load.due = std::min(asked_ahead_at_ + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
+    load.due = std::min(ahead_.last_turn() + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
 }
 
 void Loader::retry(Page page, Load& load, Instant now) {
@@ -159,17 +184,15 @@ void Loader::ask(const Copy& copy, Page page) {
                      .offset = static_cast<uint16_t>(page % kExtentPages)}});
 }
 
-void Loader::send_asked(Lane& lane, std::optional<Flights::Number> flight) {
-  const Traffic traffic = flight ? Traffic::bulk : Traffic::urgent;
-  const bool holds_up_scan = flight ? asking_for_run_ : scanning_;
+void Loader::send_asked(Lane& lane) {
   for (std::span rest(asked_); !rest.empty();) {
     const DonorIndex donor = rest.front().donor;
     uint16_t count = 1;
     while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
-    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = Flights::id_of(donor, flight)};
+    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = donor};
     if (const Address address = context_.map.view()[donor].address; address != Address{}) {
-      wire::Writer& writer = lane.outgoing.add(address, traffic, header)
-                                 .put(wire::Read{.holds_up_scan = holds_up_scan ? 1U : 0});
+      wire::Writer& writer = lane.outgoing.add(address, Traffic::urgent, header)
+                                 .put(wire::Read{.holds_up_scan = scanning_ ? 1U : 0});
       for (const Asked& asked : rest.first(count)) writer.put(asked.item);
     }
     rest = rest.subspan(count);
@@ -193,9 +216,8 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
 
 void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
   if (!context_.hear(lane.header, Direction::in)) return;
-  const std::optional<Flights::Number> number = Flights::number_in(lane.header.id);
-  const std::optional<Flight> flight = number ? flights_.remove(*number) : std::nullopt;
-  if (number && context_.frozen()) return;
+  const bool is_ahead = ReadAheadQueue::asked(lane.header);
+  if (is_ahead && context_.frozen()) return ahead_.on_reply(lane);
   for (size_t index = 0; index < lane.read.items.size(); ++index) {
     const OpenedReply::Item& item = lane.read.items[index];
     if (!is_loading(item.tag)) continue;
@@ -207,8 +229,7 @@ void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
       claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
     }
   }
-  if (!flight) return;
-  for (const Page page : flight->pages) abandon(page);  // The donor did not supply these.
+  if (is_ahead) ahead_.on_reply(lane);
 }
 
 // A refusal only sets repair going. Whether the page is lost is for repair to say.

@@ -7,7 +7,7 @@
 
 #include "host/paging/context.h"
 #include "host/paging/fetching/delivery.h"
-#include "host/paging/fetching/flights.h"
+#include "host/paging/fetching/read_ahead_queue.h"
 
 namespace farfence::host {
 
@@ -16,7 +16,7 @@ namespace farfence::host {
 //
 // A demand read goes out at once, and is hedged to each copy in turn for as long as it
 // takes. Read-ahead goes out at the link's pace, once, unless a thread comes to wait for it.
-class Loader {
+class Loader final : private ReadAheadQueue::Loads {
  public:
   explicit Loader(Context& context) : context_(context) {}
 
@@ -30,9 +30,7 @@ class Loader {
   // For a page that is loading: it is to be mapped writable, if its mapping allows that.
   void expect_write(Page page) { writes_expected().set(page); }
 
-  void queue(Page page) { ahead_.push_back(page); }
-  // At the front, if `last` has left the queue.
-  void queue_after(Page last, Page page);
+  ReadAheadQueue& ahead() { return ahead_; }
   // A thread waits for a page that is loading.
   void expedite(Page page, bool write, Instant now);
   // For a page that is loading. Its waiters fault again.
@@ -40,11 +38,6 @@ class Loader {
   void cancel_read_ahead();
 
   Instant send_demands(Lane& lane, Instant now);
-  // When more read-ahead may be asked for.
-  [[nodiscard]] Instant next_turn() const;
-  void take_turn(Lane& lane, Instant now);
-  // Gives up on flights that are overdue. Returns when to call again.
-  Instant expire_read_ahead(Instant now);
   [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
 
   // A reply is opened outside the lock, claimed under it, mapped outside it, and finished under it again.
@@ -84,13 +77,11 @@ class Loader {
   void begin_loading(Page page, bool write_expected);
   [[nodiscard]] PageBits& writes_expected() const { return *writes_expected_.as<PageBits>(); }
   Load& want(Page page, const Load& load, Instant now);
-  // The page is on its way in this flight, so it is not asked for again yet.
-  void follow(const Flight& flight, Load& load) const;
   void let_queue_drain(Load& load) const;
   void retry(Page page, Load& load, Instant now);
   void ask(const Copy& copy, Page page);
   void ask_with_neighbours(const Copy& copy, Page page);
-  void send_asked(Lane& lane, std::optional<Flights::Number> flight = {});
+  void send_asked(Lane& lane);
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
   }
@@ -99,11 +90,10 @@ class Loader {
   }
   [[nodiscard]] Load* load_of(Page page);
 
-  [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
-  void begin_batch(Lane& lane, Instant now);
-  size_t ask_next_ahead(Lane& lane, Instant now);
-  // Cancels a page that is loading, unless a thread waits for it.
-  void abandon(Page page);
+  [[nodiscard]] bool wants_ahead(Page page) const override;
+  void on_asked(Page page, DonorIndex donor, Instant overdue_at) override;
+  void on_queued_again(Page page) override;
+  void abandon(Page page) override;
 
   void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
   void on_forgery(const wire::PageItem& item);
@@ -112,20 +102,14 @@ class Loader {
   Context& context_;
   absl::flat_hash_map<Page, Load> loads_;
   Mapping writes_expected_ = Mapping::zeroed(sizeof(PageBits));  // Of the pages that are loading.
-  // These four may name pages whose loads have ended.
+  // These two may name pages whose loads have ended.
   std::vector<Page> wanted_;
-  std::deque<Page> ahead_;
   std::deque<PageRange> fresh_;  // Read-ahead of zeros.
-  Flights flights_;
+  ReadAheadQueue ahead_{context_, *this};
   std::vector<Asked> asked_;
-  LinkScheduler::Turn turn_;
-  Instant asked_ahead_at_{};
-  uint64_t turns_ = 0;
-  Duration least_round_trip_{};  // To the donor that was last asked for read-ahead.
   bool retry_ = false;
-  bool scanning_ = false;        // As of the last demand.
-  bool asking_for_run_ = false;  // During begin_batch, if the batch is short.
-  bool batch_awaited_ = false;   // Since the last call of send_demands.
+  bool scanning_ = false;       // As of the last demand.
+  bool batch_awaited_ = false;  // Since the last call of send_demands.
 };
 
 }  // namespace farfence::host

@@ -19,7 +19,7 @@ void Prefetch::start_batch(const Fault& marker, const ReadAhead& ahead, Instant 
       last != waiting_.rend()) {
     waiting_.insert(last.base(), {.page = marker.page, .marker = true});
   } else {
-    loader_.queue_after(*ahead.batch_end, marker.page);
+    loader_.ahead().add_after(*ahead.batch_end, marker.page);
   }
   grant_waiting();
   queued_ = true;
@@ -75,7 +75,7 @@ void Prefetch::grant_waiting() {
 bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
   const Page page = wish.page;
   if (wish.marker) {
-    loader_.queue(page);
+    loader_.ahead().add(page);
     return true;
   }
   if (!context_.committed(page) || context_.table.state(page) != PageState::absent ||
