@@ -38,7 +38,7 @@ class Exchange {
     if (now - start_ - patience_ > longest_) return finish(fail("it did not finish the command"));
     const wire::Header header{.kind = wire::Kind::admin, .id = id_};
     const Slice wanted{.offset = static_cast<uint32_t>(text_.size())};
-    sender.send(node_, Traffic::urgent, wire::Writer().put(header).put(wanted).bytes(), request);
+    sender.send(node_, Traffic::control, wire::Writer().put(header).put(wanted).bytes(), request);
     next_send_ = now + retry_;
     waited_ += retry_;
     retry_ = std::min(2 * retry_, patience_ / kRetriesInPatience);

@@ -125,7 +125,7 @@ Service::Service(std::unique_ptr<net::Listener> listener, Fd stopped, net::Clust
 
 void Service::serve(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { eventfd_write(stopped_.get(), 1); });
-  const auto port = listener_->open_port(Traffic::urgent);
+  const auto port = listener_->open_port(Traffic::control);
   while (!stop.stop_requested()) {
     if (const auto request = port->receive()) {
       server_.answer(*port, *request);

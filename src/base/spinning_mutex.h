@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <shared_mutex>
 
 namespace farfence {
 
@@ -30,21 +29,6 @@ class SpinningMutex {
  private:
   std::mutex mutex_;
   std::atomic<bool> held_ = false;  // Lets spinners read instead of write.
-};
-
-// For readers that must not wait for a writer's processor. A writer that sleeps is handed the lock by the
-// last reader, and then holds it for as long as it takes to get a core. So this one's writers try for a while
-// first.
-class ReadersFirstMutex : public std::shared_mutex {
- public:
-  void lock() {
-    constexpr int kSpins = 2000;
-    for (int spin = 0; spin < kSpins; ++spin) {
-      if (try_lock()) return;
-      __builtin_ia32_pause();
-    }
-    shared_mutex::lock();
-  }
 };
 
 }  // namespace farfence

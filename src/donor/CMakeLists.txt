@@ -1,6 +1,7 @@
 add_library(farfence_donor STATIC
   commands.cpp copier.cpp credit.cpp directory.cpp donor.cpp donor_daemon.cpp joining.cpp rescuer.cpp server.cpp
   store_watch.cpp syncer.cpp taker.cpp
+  backlog.cpp readers.cpp
   store/body.cpp store/catalog.cpp store/free_memory.cpp store/layout.cpp store/loss_log.cpp store/migration.cpp
   store/rescues.cpp store/sizing.cpp store/store.cpp store/store_file.cpp store/tables.cpp store/tmpfs_medium.cpp)
 target_link_libraries(farfence_donor
@@ -9,6 +10,7 @@ target_link_libraries(farfence_donor
 
 farfence_unit_test(donor_test
   SOURCES copier_test.cpp credit_test.cpp donor_test.cpp long_directory_test.cpp rescue_test.cpp
+    readers_test.cpp
     store/migration_test.cpp store/loss_log_test.cpp store/store_test.cpp store/tmpfs_medium_test.cpp
   LIBRARIES farfence_donor)
 farfence_fuzz_test(donor_fuzz SOURCES donor_fuzz.cpp LIBRARIES farfence_donor)

@@ -33,9 +33,7 @@ bool Copier::defer(const net::Request& request) {
   const auto clone = first_clone(request);
   if (!clone) return false;
   const size_t bytes = request.message.size();
-  Write write{request, std::vector<uint64_t>((bytes + 7) / 8)};
-  std::memcpy(write.message.data(), request.message.data(), bytes);
-  write.request.message = std::as_bytes(std::span(write.message)).first(bytes);
+  KeptRequest write(request);
 
   const std::lock_guard lock(mutex_);
   if (bytes_ >= kMostBytes) return true;
@@ -57,7 +55,7 @@ void Copier::work(const std::stop_token& stop, net::ListenerPort& port) {
     const uint64_t process = turns_.front();
     turns_.pop_front();
     Queue& queue = queues_.at(process);
-    const net::Request request = queue.writes.front().request;
+    const net::Request& request = queue.writes.front();
     lock.unlock();
     const auto clone = first_clone(request);
     if (clone) store_.separate({request.caller, clone->copy});

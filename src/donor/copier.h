@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "donor/donor.h"
+#include "donor/kept_request.h"
 
 namespace farfence::donor {
 
@@ -20,12 +21,8 @@ class Copier {
   bool defer(const net::Request& request);
 
  private:
-  struct Write {
-    net::Request request;
-    std::vector<uint64_t> message;  // Words, to keep it aligned.
-  };
   struct Queue {
-    std::deque<Write> writes;
+    std::deque<KeptRequest> writes;
     size_t bytes = 0;
   };
 

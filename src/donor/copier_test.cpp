@@ -24,7 +24,9 @@ struct DeafListener : net::Listener {
   };
 
   [[nodiscard]] Address address() const override { return {}; }
-  std::unique_ptr<net::ListenerPort> open_port(Traffic /*traffic*/) override {
+  [[nodiscard]] size_t sockets(Traffic /*traffic*/) const override { return 1; }
+  Result<> use_sockets(Traffic /*traffic*/, size_t /*count*/) override { return {}; }
+  std::unique_ptr<net::ListenerPort> open_port_at(Traffic /*traffic*/, size_t /*socket*/) override {
     return std::make_unique<Port>();
   }
 };

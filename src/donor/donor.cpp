@@ -256,7 +256,7 @@ Status Donor::serve_read(Exchange& exchange) {
   exchange.responder.reply(path, exchange.begin_reply(items.size()).put_all<PageItem>(items).bytes(),
                            payload);
   if (path.rehearsal) return Status::ok;
-  if (exchange.traffic == Traffic::urgent) outbound_.spend_urgent(payload.size());
+  if (exchange.traffic != Traffic::bulk) outbound_.spend_urgent(payload.size());
   pages_read_ += found;
   return Status::ok;
 }
@@ -322,7 +322,7 @@ void Donor::send_heartbeats(Instant now, Sender& sender) {
                                .listens_at = config_.address,
                                .role = wire::Role::donor,
                                .directory_digest = call.their_digest});
-    sender.send(call.to, Traffic::urgent, writer.bytes(), {});
+    sender.send(call.to, Traffic::control, writer.bytes(), {});
   }
 }
 

@@ -34,7 +34,9 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                const std::function<void(Address)>& on_ready) {
   const auto link = net::make_link(options.injection);
   const auto gauge = std::make_shared<net::LinkGauge>(options.link_bits_per_second);
-  const auto listener = net::Listener::create({options.cluster_keys, options.listen, link, gauge});
+  const auto listener =
+      net::Listener::create({options.cluster_keys, options.listen, link, gauge,
+                             Readers::most_threads(Traffic::urgent), Readers::most_threads(Traffic::batch)});
   FARFENCE_TRY(listener);
   const auto caller =
       net::Caller::create({options.cluster_keys, random_value<Key>(), options.listen.ip, link, gauge});

@@ -13,8 +13,6 @@ namespace farfence::donor {
 namespace {
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
-constexpr Duration kSpinFor = 10ms;
-constexpr Duration kSpinForScan = 500us;
 constexpr size_t kRepliesPerTick = 4;
 
 class PortResponder : public Responder {
@@ -28,28 +26,13 @@ class PortResponder : public Responder {
   net::ListenerPort& port_;
 };
 
-// The latest read of one page, which is served again, to nobody, while the urgent thread has nothing to do.
-class LatestRead {
- public:
-  void remember(const net::Request& read) {
-    if (read.message.size() > message_.size() || wire::header_of(read.message).count != 1) return;
-    std::memcpy(message_.data(), read.message.data(), read.message.size());
-    request_ = {read.caller, read.path, Bytes(message_).first(read.message.size())};
-    request_->path.rehearsal = true;
-  }
-  [[nodiscard]] const std::optional<net::Request>& rehearsal() const { return request_; }
+// A service's read should seldom find its thread busy.
+Readers::Options for_services(bool polls) {
+  return {Traffic::urgent, "donor-urgent", Precedence::serves_waiters, 0.5, polls ? 10ms : 0ms};
+}
 
- private:
-  alignas(8) std::array<std::byte, 256> message_{};
-  std::optional<net::Request> request_;
-};
-
-bool holds_up_scan(Bytes request) {
-  wire::Reader reader(request);
-  const auto* header = reader.take<wire::Header>();
-  const auto* read =
-      header != nullptr && header->kind == wire::Kind::read ? reader.take<wire::Read>() : nullptr;
-  return read != nullptr && read->holds_up_scan != 0;
+Readers::Options for_batch_runs(bool polls) {
+  return {Traffic::batch, "donor-batch", Precedence::stores_pages, 0.8, polls ? kSpinForScan : 0us};
 }
 
 Fd make_event() {
@@ -68,20 +51,21 @@ Server::Server(Donor& donor, net::Listener& listener, bool polls, const net::Clu
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); },
              cluster_keys, operators_file),
       work_to_pull_{make_event(), make_event(), make_event(), make_event()},
-      stopped_(make_event()),
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
       copier_(donor.store(), listener, (bulk_limit_ + 1) / 2,
               [this](net::ListenerPort& port, const net::Request& write) {
                 dispatch(port, write, Traffic::bulk, clock_now());
               }),
-      urgent_([this] { serve_urgent(); }) {
+      urgent_(for_services(polls), listener, readers_changed_, std::bind_front(&Server::dispatch, this)),
+      batch_(for_batch_runs(polls), listener, readers_changed_, std::bind_front(&Server::dispatch, this)),
+      control_([this] { serve_control(); }) {
   summon(0);
 }
 
 Server::~Server() {
   const std::lock_guard lock(summons_mutex_);
   stopping_ = true;
-  eventfd_write(stopped_.get(), 1);
+  stopped_.set();
   for (BulkThread& bulk : bulk_) bulk.summoned.notify_one();
 }
 
@@ -97,23 +81,18 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   return kind;
 }
 
-void Server::serve_urgent() {
-  begin_thread("donor-urgent");
+void Server::serve_control() {
+  begin_thread("donor-control");
   set_precedence(Precedence::serves_waiters);
-  const auto port = listener_.open_port(Traffic::urgent);
-  Spinner spinner;
-  LatestRead latest;
+  const auto port = listener_.open_port(Traffic::control);
   while (!stopping_) {
     if (const auto request = port->receive()) {
-      const Instant now = clock_now();
-      if (dispatch(*port, *request, Traffic::urgent, now) != wire::Kind::read) continue;
-      if (polls_) spinner.spin_for(holds_up_scan(request->message) ? kSpinForScan : kSpinFor, now);
-      latest.remember(*request);
-    } else if (!spinner.spin_once()) {
-      net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
-    } else if (const Instant now = clock_now();
-               latest.rehearsal() && port->next_due() == kNever && spinner.rehearsal_due(now)) {
-      dispatch(*port, *latest.rehearsal(), Traffic::urgent, now);
+      dispatch(*port, *request, Traffic::control, clock_now());
+    } else if ((net::wait_readable({readers_changed_.fd(), port->fd(), stopped_.fd()}, port->next_due()) &
+                1) != 0) {
+      readers_changed_.clear();
+      urgent_.follow_load();
+      batch_.follow_load();
     }
   }
   PortResponder responder(*port);
@@ -130,7 +109,7 @@ void Server::serve_bulk(size_t index) {
   while (!stopping_) {
     if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
       busy_since = kNever;
-      net::wait_readable({stopped_.get()}, held);
+      net::wait_readable({stopped_.fd()}, held);
       continue;
     }
     const auto request = port->receive();
@@ -145,9 +124,9 @@ void Server::serve_bulk(size_t index) {
     busy_since = kNever;
     if (spinner.spin_once()) continue;
     if (index == 0) {  // Each datagram would wake every thread that slept on the socket.
-      net::wait_readable({port->fd(), stopped_.get()}, port->next_due());
+      net::wait_readable({port->fd(), stopped_.fd()}, port->next_due());
     } else if (port->next_due() != kNever) {
-      net::wait_readable({stopped_.get()}, port->next_due());
+      net::wait_readable({stopped_.fd()}, port->next_due());
     } else {
       std::unique_lock lock(summons_mutex_);
       self.summoned.wait(lock, [&] { return stopping_ || std::exchange(self.wanted, false); });

@@ -1,5 +1,6 @@
 // The threads that run a Donor on real sockets:
-//   - one for the urgent socket, which spins while reads keep coming and a core is to spare;
+//   - one for handshakes, heartbeats and commands, which thus never queue behind pages;
+//   - readers for the reads that services wait for, and others for those of batch runs;
 //   - one for the bulk socket, joined by more until they have emptied it;
 //   - the copier's, for writes to clones;
 //   - the one that calls `run`, for syncs, heartbeats and upkeep. If pulled pages arrive faster than it can
@@ -11,6 +12,7 @@
 
 #include "admin/server.h"
 #include "donor/copier.h"
+#include "donor/readers.h"
 
 namespace farfence::donor {
 
@@ -36,7 +38,7 @@ class Server {
 
   // Returns the request's kind.
   wire::Kind dispatch(net::ListenerPort& port, const net::Request& request, Traffic traffic, Instant now);
-  void serve_urgent();
+  void serve_control();
   void serve_bulk(size_t index);
   void summon(size_t index);
   void pull(size_t index, net::CallerPort& caller, int stop_fd);
@@ -47,13 +49,16 @@ class Server {
   const bool polls_;
   admin::Server admin_;
   std::array<Fd, kMaxPullers> work_to_pull_;
-  Fd stopped_;
+  Event stopped_;
+  Event readers_changed_;
   std::atomic<bool> stopping_ = false;
   std::mutex summons_mutex_;
   const size_t bulk_limit_;
   Copier copier_;
   std::array<BulkThread, kMaxBulkThreads> bulk_;
-  std::jthread urgent_;
+  Readers urgent_;
+  Readers batch_;
+  std::jthread control_;
 };
 
 }  // namespace farfence::donor

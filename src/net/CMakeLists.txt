@@ -1,11 +1,11 @@
 add_library(farfence_net STATIC
   address.cpp caller.cpp cluster_keys.cpp delay_line.cpp envelope.cpp handshake.cpp inbox.cpp injected_link.cpp link_gauge.cpp listener.cpp
-  outbound.cpp peer.cpp rate_finder.cpp reassembly.cpp resolver.cpp session_table.cpp udp_socket.cpp waiter.cpp)
+  outbound.cpp peer.cpp rate_finder.cpp reassembly.cpp resolver.cpp session_table.cpp steering.cpp udp_socket.cpp waiter.cpp)
 target_link_libraries(farfence_net PUBLIC farfence_crypto absl::flat_hash_map)
 
 farfence_unit_test(net_test
   SOURCES address_test.cpp cluster_keys_test.cpp injected_link_test.cpp path_mtu_test.cpp rate_finder_test.cpp
-          security_test.cpp session_table_test.cpp
+          security_test.cpp session_table_test.cpp steering_test.cpp
           transport_test.cpp waiter_test.cpp
   LIBRARIES farfence_net)
 

@@ -1,8 +1,11 @@
 #include "net/listener.h"
 
+#include <deque>
+
 #include "net/inbox.h"
 #include "net/outbound.h"
 #include "net/session_table.h"
+#include "net/steering.h"
 
 namespace farfence::net {
 namespace {
@@ -10,14 +13,26 @@ namespace {
 // A sender's pieces leave together, so only those of different senders mingle. At most 32 MiB a socket.
 constexpr size_t kMaxPartialRequests = 512;
 
-// One of the listener's two sockets.
+// One of the listener's sockets.
 struct Entrance {
+  Entrance(UdpSocket bound, Traffic traffic) : socket(std::move(bound)), is_bulk(traffic == Traffic::bulk) {
+    socket.set_class(traffic);
+    if (is_bulk) socket.note_arrivals();
+  }
+
+  // The kernel may have joined a datagram to one of another class, which then decided its socket.
+  [[nodiscard]] bool takes(Traffic traffic) const { return is_bulk == (traffic == Traffic::bulk); }
+
   UdpSocket socket;
-  Traffic traffic;
+  const bool is_bulk;
   Reassembly reassembly{kMaxPartialRequests};
 };
 
-Traffic entrance_of(Traffic traffic) { return traffic == Traffic::bulk ? Traffic::bulk : Traffic::urgent; }
+// A session as one port knows it, which spares that the locks of the table and of the session.
+struct KnownSession {
+  std::shared_ptr<ListenerSession> session;
+  absl::flat_hash_map<uint16_t, ListenerSession::Lane*> lanes;
+};
 
 ListenersPorts ports_with(const UdpSocket& bulk) {
   ListenersPorts ports{};
@@ -51,7 +66,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
     if (session == nullptr) return request;
     request.features = session->other_end().shared_features();
     request.path_rate = session->path_rate.rate();
-    if (entrance_.traffic == Traffic::bulk) {
+    if (entrance_.is_bulk) {
       request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
       gauge_.on_request_received(session->path_rate, got->session, got->echo,
                                  wire_bytes(got->message.size(), session->path.usable_bytes()), got->arrived);
@@ -64,7 +79,7 @@ class UdpListenerPort final : public ListenerPort, Gate {
     if (session == nullptr) return;
     const auto lane = static_cast<uint16_t>(path.lane);
     const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
-    Outbound message{to, purpose_of(path), lane, session->next_reply_counter(lane), to.port, head, payload};
+    Outbound message{to, purpose_of(path), lane, ++lane_in(*session, lane).replies, to.port, head, payload};
     if (traffic_of(lane) == Traffic::bulk) {
       message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
       gauge_.on_reply_sent(session->path_rate,
@@ -88,15 +103,15 @@ class UdpListenerPort final : public ListenerPort, Gate {
     } else if (is_from_a_caller(envelope.purpose) || envelope.purpose == Purpose::probe) {
       screened_ = find(envelope.token);
       if (screened_ != nullptr && screened_->ip == from.ip) {
-        return envelope.purpose != Purpose::probe &&
-               entrance_of(traffic_of(envelope.lane)) == entrance_.traffic;
+        return envelope.purpose != Purpose::probe && entrance_.takes(traffic_of(envelope.lane)) &&
+               port_index_of(envelope.lane) < kMaxPortsPerCaller;
       }
       if (envelope.piece_offset == 0) answer(refusal(Purpose::unknown_session, envelope.token));
     } else if (envelope.purpose == Purpose::rehearsal) {
       screened_ = find(envelope.token);
       return screened_ != nullptr && from == entrance_.socket.self();
     } else if (envelope.purpose == Purpose::hello || envelope.purpose == Purpose::proof) {
-      if (entrance_.traffic == Traffic::urgent) answer(table_.answer(piece, from.ip, clock_now()));
+      if (!entrance_.is_bulk) answer(table_.answer(piece, from.ip, clock_now()));
     }
     return false;
   }
@@ -104,11 +119,11 @@ class UdpListenerPort final : public ListenerPort, Gate {
   std::optional<Delivery> admit(const Piece& last, Bytes message, Address from) override {
     const Envelope& envelope = last.envelope;
     if (!screened_->verify(last, from.port, message) || envelope.purpose == Purpose::rehearsal ||
-        !screened_->admit(envelope.lane, envelope.counter)) {
+        !screened_->admit(lane_in(*screened_, envelope.lane), envelope.counter)) {
       return std::nullopt;
     }
     if (envelope.purpose == Purpose::path_probe) {
-      const uint64_t counter = screened_->next_reply_counter(envelope.lane);
+      const uint64_t counter = ++lane_in(*screened_, envelope.lane).replies;
       transmit(
           entrance_.socket, nullptr, *screened_,
           {from, Purpose::path_echo, envelope.lane, counter, from.port, {}, padding_for(screened_->path)});
@@ -126,9 +141,16 @@ class UdpListenerPort final : public ListenerPort, Gate {
       known_generation_ = generation;
     }
     if (const auto found = known_.find(id); found != known_.end())
-      return found->second->key_is_removed() ? nullptr : found->second.get();
+      return found->second.session->key_is_removed() ? nullptr : found->second.session.get();
     auto session = table_.find(id);
-    return session ? (known_[id] = std::move(session)).get() : nullptr;
+    return session ? (known_[id].session = std::move(session)).get() : nullptr;
+  }
+
+  // Of a session that `find` has just given.
+  ListenerSession::Lane& lane_in(ListenerSession& session, uint16_t number) {
+    ListenerSession::Lane*& lane = known_.at(session.id()).lanes[number];
+    if (lane == nullptr) lane = &session.lane(number);
+    return *lane;
   }
 
   Entrance& entrance_;
@@ -136,30 +158,53 @@ class UdpListenerPort final : public ListenerPort, Gate {
   InjectedLink* link_;
   LinkGauge& gauge_;
   Inbox inbox_;
-  // This thread's copy of the table, which spares it the table's lock.
-  absl::flat_hash_map<uint64_t, std::shared_ptr<ListenerSession>> known_;
+  absl::flat_hash_map<uint64_t, KnownSession> known_;
   uint64_t known_generation_ = 0;
   ListenerSession* screened_ = nullptr;
 };
 
 class UdpListener final : public Listener {
  public:
-  UdpListener(const Options& options, UdpSocket urgent, UdpSocket bulk)
-      : urgent_{std::move(urgent), Traffic::urgent},
-        bulk_{std::move(bulk), Traffic::bulk},
+  UdpListener(const Options& options, UdpSocket control, UdpSocket bulk)
+      : bulk_(std::move(bulk), Traffic::bulk),
         table_(options.cluster_keys, ports_with(bulk_.socket)),
         link_(options.link),
-        gauge_(options.gauge) {}
+        gauge_(options.gauge) {
+    at_address_.emplace_back(std::move(control), Traffic::control);
+  }
 
-  [[nodiscard]] Address address() const override { return urgent_.socket.address(); }
+  Result<> add_sockets(Traffic traffic, uint32_t count) {
+    if (count == 0) return {};
+    ranges_[traffic] = {static_cast<uint32_t>(at_address_.size()), count};
+    for (uint32_t added = 0; added < count; ++added) {
+      auto socket = control().twin();
+      FARFENCE_TRY(socket);
+      at_address_.emplace_back(std::move(*socket), traffic);
+    }
+    return use_sockets(traffic, 1);
+  }
 
-  std::unique_ptr<ListenerPort> open_port(Traffic traffic) override {
-    return std::make_unique<UdpListenerPort>(traffic == Traffic::bulk ? bulk_ : urgent_, table_, link_.get(),
-                                             *gauge_);
+  [[nodiscard]] Address address() const override { return control().address(); }
+  [[nodiscard]] size_t sockets(Traffic traffic) const override { return ranges_[traffic].count; }
+
+  std::unique_ptr<ListenerPort> open_port_at(Traffic traffic, size_t socket) override {
+    FARFENCE_CHECK(socket < sockets(traffic));
+    Entrance& entrance = traffic == Traffic::bulk ? bulk_ : at_address_[ranges_[traffic].first + socket];
+    return std::make_unique<UdpListenerPort>(entrance, table_, link_.get(), *gauge_);
+  }
+
+  Result<> use_sockets(Traffic traffic, size_t count) override {
+    FARFENCE_CHECK(count != 0 && count <= sockets(traffic));
+    used_[traffic] = {ranges_[traffic].first, static_cast<uint32_t>(count)};
+    return steer(control(), used_);
   }
 
  private:
-  Entrance urgent_;
+  [[nodiscard]] const UdpSocket& control() const { return at_address_.front().socket; }
+
+  std::deque<Entrance> at_address_;
+  ByTraffic<SocketRange> ranges_;  // Of at_address_.
+  ByTraffic<SocketRange> used_;
   Entrance bulk_;
   SessionTable table_;
   std::shared_ptr<InjectedLink> link_;
@@ -169,13 +214,14 @@ class UdpListener final : public Listener {
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::create(const Options& options) {
-  auto urgent = UdpSocket::bind(options.address);
-  FARFENCE_TRY(urgent);
-  urgent->set_class(Traffic::urgent);
+  auto control = UdpSocket::bind(options.address);
+  FARFENCE_TRY(control);
   auto bulk = UdpSocket::bind({options.address.ip, 0});
   FARFENCE_TRY(bulk);
-  bulk->note_arrivals();
-  return std::make_unique<UdpListener>(options, std::move(*urgent), std::move(*bulk));
+  auto listener = std::make_unique<UdpListener>(options, std::move(*control), std::move(*bulk));
+  FARFENCE_TRY(listener->add_sockets(Traffic::urgent, options.urgent_sockets));
+  FARFENCE_TRY(listener->add_sockets(Traffic::batch, options.batch_sockets));
+  return listener;
 }
 
 }  // namespace farfence::net

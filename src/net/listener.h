@@ -30,7 +30,7 @@ struct Request {
   wire::Features features = 0;  // That both ends have.
 };
 
-// One thread's way into one of the listener's two sockets. No call blocks.
+// One thread's way into one of the listener's sockets. No call blocks.
 class ListenerPort {
  public:
   virtual ~ListenerPort() = default;
@@ -46,17 +46,25 @@ class Listener {
  public:
   struct Options {
     ClusterKeys cluster_keys;
-    Address address;  // Of the urgent socket. Port zero picks a free one.
+    Address address;  // Of every class but bulk. Port zero picks a free one.
     std::shared_ptr<InjectedLink> link;
     std::shared_ptr<LinkGauge> gauge = std::make_shared<LinkGauge>(0);
+    // A class that has none of its own comes to the control socket.
+    uint32_t urgent_sockets = 0;
+    uint32_t batch_sockets = 0;
   };
 
   static Result<std::unique_ptr<Listener>> create(const Options& options);
   virtual ~Listener() = default;
 
   [[nodiscard]] virtual Address address() const = 0;
-  // Handshakes are answered inside receive on an urgent port, so one must always be served.
-  virtual std::unique_ptr<ListenerPort> open_port(Traffic traffic) = 0;
+  [[nodiscard]] virtual size_t sockets(Traffic traffic) const = 0;
+  // Handshakes are answered inside receive on a control port, so one must always be served.
+  virtual std::unique_ptr<ListenerPort> open_port_at(Traffic traffic, size_t socket) = 0;
+  std::unique_ptr<ListenerPort> open_port(Traffic traffic) { return open_port_at(traffic, 0); }
+  // From now on, that class's requests are dealt out to so many of its sockets. At first it is one.
+  // For one thread.
+  virtual Result<> use_sockets(Traffic traffic, size_t count) = 0;
 };
 
 }  // namespace farfence::net

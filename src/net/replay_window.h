@@ -1,33 +1,41 @@
 #pragma once
 
-#include <bitset>
+#include <array>
+#include <atomic>
 #include <cstdint>
 
 namespace farfence::net {
 
-// Admits each counter at most once, and none that is kSize or more behind the highest.
+// Admits each counter at most once, and none that is kSize or more behind the highest. Counters have 56 bits.
+// Safe for any thread, and takes no lock.
 class ReplayWindow {
  public:
   static constexpr uint64_t kSize = 512;
 
   // Only for a message that has been authenticated.
   bool admit(uint64_t counter) {
-    if (counter > highest_) {
-      if (counter - highest_ >= kSize) {
-        seen_.reset();
-        highest_ = counter;
-      }
-      while (highest_ < counter) seen_[++highest_ % kSize] = false;
-    } else if (highest_ - counter >= kSize || seen_[counter % kSize]) {
-      return false;
+    const std::atomic_ref highest(highest_);
+    uint64_t known = highest.load(std::memory_order_relaxed);
+    while (counter > known && !highest.compare_exchange_weak(known, counter)) continue;
+    if (counter + kSize <= known) return false;
+
+    const std::atomic_ref word(words_[counter / kPerWord % kWords]);
+    const uint64_t lap = counter / kPerWord / kWords;
+    const uint64_t bit = uint64_t{1} << counter % kPerWord;
+    for (uint64_t old = word.load(std::memory_order_relaxed);;) {
+      const uint64_t seen = old >> kPerWord < lap ? lap << kPerWord : old;
+      if (seen >> kPerWord != lap || (seen & bit) != 0) return false;
+      if (word.compare_exchange_weak(old, seen | bit)) return true;
     }
-    seen_[counter % kSize] = true;
-    return true;
   }
 
  private:
+  static constexpr uint64_t kPerWord = 16;
+  static constexpr uint64_t kWords = kSize / kPerWord + 1;
+
   uint64_t highest_ = 0;
-  std::bitset<kSize> seen_;
+  // A ring. Each word has a bit for each of its counters, and above those the lap that they belong to.
+  std::array<uint64_t, kWords> words_{};
 };
 
 }  // namespace farfence::net

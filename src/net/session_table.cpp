@@ -4,25 +4,15 @@
 
 namespace farfence::net {
 
-LaneCounters& ListenerSession::Lanes::at(uint16_t lane) {
-  const size_t index = port_index_of(lane);
-  if (index >= by_port.size()) by_port.resize(index + 1);
-  return by_port[index];
+ListenerSession::Lane& ListenerSession::lane(uint16_t number) {
+  const std::scoped_lock lock(lanes_mutex_);
+  return lanes_[number];
 }
 
-bool ListenerSession::admit(uint16_t lane, uint64_t counter) {
-  if (port_index_of(lane) >= kMaxPortsPerCaller) return false;
-  Lanes& lanes = lanes_of(lane);
-  const std::scoped_lock lock(lanes.mutex);
-  if (!lanes.at(lane).received.admit(counter)) return false;
+bool ListenerSession::admit(Lane& lane, uint64_t counter) {
+  if (!lane.requests.admit(counter)) return false;
   if (!used_.load(std::memory_order_relaxed)) used_ = true;
   return true;
-}
-
-uint64_t ListenerSession::next_reply_counter(uint16_t lane) {
-  Lanes& lanes = lanes_of(lane);
-  const std::scoped_lock lock(lanes.mutex);
-  return ++lanes.at(lane).sent;
 }
 
 SessionTable::SessionTable(ClusterKeys cluster_keys, ListenersPorts ports)

@@ -5,9 +5,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "base/time.h"
 #include "net/handshake.h"
@@ -24,9 +24,16 @@ class ListenerSession : public Session {
         ip(callers_ip),
         welcome(secrets.welcome) {}
 
+  // One for each of the caller's lanes. Threads share it without a lock.
+  struct alignas(64) Lane {
+    std::atomic<uint64_t> replies = 0;
+    ReplayWindow requests;
+  };
+
+  // It lasts as long as the session. This takes a lock, so keep it.
+  Lane& lane(uint16_t number);
   // Whether an authenticated request is new.
-  bool admit(uint16_t lane, uint64_t counter);
-  uint64_t next_reply_counter(uint16_t lane);
+  bool admit(Lane& lane, uint64_t counter);
   // Whether it has been used since the last call.
   bool take_used() { return used_.exchange(false); }
 
@@ -36,17 +43,8 @@ class ListenerSession : public Session {
   PathRate path_rate;
 
  private:
-  // One for each class of traffic, so that urgent threads never wait for bulk ones.
-  struct alignas(64) Lanes {
-    std::mutex mutex;
-    std::vector<LaneCounters> by_port;
-
-    LaneCounters& at(uint16_t lane);
-  };
-
-  Lanes& lanes_of(uint16_t lane) { return lanes_[traffic_of(lane)]; }
-
-  ByTraffic<Lanes> lanes_;
+  std::mutex lanes_mutex_;
+  std::map<uint16_t, Lane> lanes_;
   std::atomic<bool> used_ = true;
 };
 

@@ -93,7 +93,8 @@ TEST_F(Sessions, AnIdleSessionEndsAndItsProofCannotBringItBack) {
   connect(busy);
   for (uint64_t counter = 1; counter <= 2; ++counter) {
     ASSERT_TRUE(table_.find(idle.session()->id()));
-    ASSERT_TRUE(table_.find(busy.session()->id())->admit(0, counter));
+    const auto session = table_.find(busy.session()->id());
+    ASSERT_TRUE(session->admit(session->lane(0), counter));
     pass_idle_life();
   }
   EXPECT_TRUE(table_.find(busy.session()->id()));

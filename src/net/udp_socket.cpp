@@ -93,9 +93,10 @@ class Controls {
   size_t size_ = 0;
 };
 
-Fd open_bound(Address address) {
+Fd open_bound(Address address, bool shared = false) {
   Fd fd(socket(family_of(address.ip), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd || (address.ip == Ip() && !set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0))) return {};
+  if (shared && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1)) return {};
   if (bind(fd.get(), SocketAddress(address).get(), SocketAddress::kSize) != 0) return {};
   return fd;
 }
@@ -107,8 +108,14 @@ bool forbid_fragments(const Fd& fd, Ip ip) {
 
 }  // namespace
 
-Result<UdpSocket> UdpSocket::bind(Address address) {
-  Fd fd = open_bound(address);
+Result<UdpSocket> UdpSocket::bind(Address address) { return set_up(open_bound(address), address); }
+
+Result<UdpSocket> UdpSocket::twin() const {
+  return set_up(set_option(fd_, SOL_SOCKET, SO_REUSEPORT, 1) ? open_bound(address_, /*shared=*/true) : Fd(),
+                address_);
+}
+
+Result<UdpSocket> UdpSocket::set_up(Fd fd, Address address) {
   if (!fd) return fail_errno("cannot open a UDP socket at {}", address);
   SocketAddress name;
   socklen_t size = SocketAddress::kSize;

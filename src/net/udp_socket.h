@@ -22,6 +22,9 @@ class UdpSocket {
 
   static Result<UdpSocket> bind(Address address);
 
+  // Another socket at the same address; see steering.h. `bind` still finds that address taken.
+  [[nodiscard]] Result<UdpSocket> twin() const;
+
   // Moves to another port number, under the same descriptor, or stays if it cannot. What is unread is lost.
   // Not while another thread uses it.
   void change_port();
@@ -57,6 +60,7 @@ class UdpSocket {
  private:
   UdpSocket(Fd fd, Address address) : fd_(std::move(fd)), address_(address), is_dual_(address.ip == Ip()) {}
 
+  static Result<UdpSocket> set_up(Fd fd, Address address);
   void reopen(bool dual);
   // Whether the kernel must be told the address to send from.
   [[nodiscard]] bool names_source(Address to) const {

@@ -224,7 +224,7 @@ void Borrower::send_heartbeat(uint64_t id) {
                            .home = options_.index + 1,
                            .unsafe_extents = 0,
                            .extents = options_.extents});
-  port_->send(options_.donor, Traffic::urgent, writer_.bytes(), {});
+  port_->send(options_.donor, Traffic::control, writer_.bytes(), {});
   heartbeat_due_ = clock_now() + kHeartbeatPeriod;
 }
 

@@ -8,9 +8,9 @@
 #include <functional>
 
 #include "base/result.h"
-#include "base/spinning_mutex.h"
 #include "donor/store/catalog.h"
 #include "donor/store/owner.h"
+#include "donor/store/readers_first_mutex.h"
 
 namespace farfence::donor {
 

@@ -192,7 +192,7 @@ Instant Discovery::call_lost_seeds(Instant now) {
   if (now < seeds_due_) return seeds_due_;
   for (const Address seed : seeds_) {
     if (!find(seed))
-      state_.outgoing.add(seed, Traffic::urgent, {.kind = wire::Kind::trial, .id = ++state_.last_request});
+      state_.outgoing.add(seed, Traffic::control, {.kind = wire::Kind::trial, .id = ++state_.last_request});
   }
   return seeds_due_ = now + kBetweenCallsToSeeds;
 }

@@ -52,7 +52,7 @@ void Fleet::send_heartbeat(DonorIndex donor, uint64_t request) {
   const uint64_t extents = extents_told_[donor] = state_.committed_extents;
   const Address address = state_.view[donor].address;
   if (address == Address{}) return;
-  state_.outgoing.add(address, Traffic::urgent, {.kind = wire::Kind::heartbeat, .id = request})
+  state_.outgoing.add(address, Traffic::control, {.kind = wire::Kind::heartbeat, .id = request})
       .put(wire::Heartbeat{.name = state_.options.host_name,
                            .listens_at = own_address_,
                            .role = wire::Role::host,

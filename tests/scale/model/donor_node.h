@@ -57,7 +57,7 @@ class DonorNode final : private Task, private Socket, private donor::Responder {
   }
 
   void receive(const Arrival& arrival, Instant now) override {
-    if (arrival.traffic == Traffic::urgent || (held_.empty() && now >= donor_.bulk_held_until()))
+    if (arrival.traffic != Traffic::bulk || (held_.empty() && now >= donor_.bulk_held_until()))
       return serve(arrival, now);
     held_.push_back({arrival, {arrival.message.begin(), arrival.message.end()}});
     wake(donor_.bulk_held_until());

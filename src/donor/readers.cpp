@@ -1,0 +1,136 @@
+#include "donor/readers.h"
+
+#include "base/spinner.h"
+#include "base/thread_room.h"
+#include "donor/backlog.h"
+#include "donor/thread_count.h"
+#include "net/waiter.h"
+#include "wire/codec.h"
+#include "wire/pages.h"
+
+namespace farfence::donor {
+namespace {
+
+// The latest read of one page, which is served again, to nobody, while a lone thread has nothing to do.
+class LatestRead {
+ public:
+  void remember(const net::Request& read) {
+    if (read.message.size() > message_.size() || wire::header_of(read.message).count != 1) return;
+    std::memcpy(message_.data(), read.message.data(), read.message.size());
+    request_ = {read.caller, read.path, Bytes(message_).first(read.message.size())};
+    request_->path.rehearsal = true;
+  }
+  [[nodiscard]] const std::optional<net::Request>& rehearsal() const { return request_; }
+
+ private:
+  alignas(8) std::array<std::byte, 256> message_{};
+  std::optional<net::Request> request_;
+};
+
+// A port's requests: as they come while its thread keeps up, and otherwise by turns.
+class Intake {
+ public:
+  explicit Intake(net::ListenerPort& port) : port_(port) {}
+
+  // Valid until the next call.
+  std::optional<net::Request> next() {
+    // A socket's queue is first come, first served, so it is emptied into the backlog. If that had no bound,
+    // a flood would leave no time for answers.
+    constexpr size_t kTakenForEachAnswer = 4;
+    constexpr size_t kBehindAfter = 32;
+    std::optional<net::Request> request = port_.receive();
+    if (in_a_row_ >= kBehindAfter) {
+      for (size_t taken = 1; request; ++taken) {
+        backlog_.add(*request);
+        request = taken < kTakenForEachAnswer ? port_.receive() : std::nullopt;
+      }
+      request = kept_ = backlog_.take();
+    }
+    in_a_row_ = request ? in_a_row_ + 1 : 0;
+    return request;
+  }
+
+ private:
+  net::ListenerPort& port_;
+  size_t in_a_row_ = 0;
+  Backlog backlog_;
+  std::optional<KeptRequest> kept_;
+};
+
+}  // namespace
+
+bool holds_up_scan(Bytes request) {
+  wire::Reader reader(request);
+  const auto* header = reader.take<wire::Header>();
+  const auto* read =
+      header != nullptr && header->kind == wire::Kind::read ? reader.take<wire::Read>() : nullptr;
+  return read != nullptr && read->holds_up_scan != 0;
+}
+
+uint32_t Readers::most_threads(Traffic traffic) {
+  const uint32_t cores = std::min(usable_cores(), 16U);
+  return std::max(traffic == Traffic::urgent ? cores * 3 / 4 : cores * 3 / 8, 1U);
+}
+
+Readers::Readers(const Options& options, net::Listener& listener, const Event& count_changed, Serve serve)
+    : options_(options), listener_(listener), count_changed_(count_changed), serve_(std::move(serve)) {
+  start_thread();
+}
+
+Readers::~Readers() {
+  stopping_ = true;
+  stopped_.set();
+}
+
+void Readers::start_thread() {
+  threads_.emplace_back([this, index = threads_.size()] { work(index); });
+}
+
+void Readers::follow_load() {
+  if (wanted_ == sharing_) return;
+  size_t count = std::min<size_t>(wanted_, most_threads(options_.traffic));
+  try {
+    while (threads_.size() < count) {
+      require_room_for_thread();
+      start_thread();
+    }
+  } catch (const std::system_error&) {
+    count = threads_.size();  // Out of threads. It makes do with those that it has.
+  }
+  if (count != sharing_ && listener_.use_sockets(options_.traffic, count)) sharing_ = count;
+}
+
+void Readers::work(size_t index) {
+  begin_thread(options_.thread_name);
+  set_precedence(options_.precedence);
+  const auto port = listener_.open_port_at(options_.traffic, index);
+  Intake intake(*port);
+  ThreadCount count(listener_.sockets(options_.traffic), options_.most_busy);
+  Spinner spinner;
+  LatestRead latest;
+  for (Instant began = clock_now(); !stopping_;) {
+    if (index == 0 && count.wanted(began) != wanted_) {
+      wanted_ = count.wanted(began);
+      count_changed_.set();
+    }
+    const auto request = intake.next();
+    const Instant now = clock_now();
+    if (request) {
+      if (serve_(*port, *request, options_.traffic, now) == wire::Kind::read) {
+        const bool for_scan = holds_up_scan(request->message);
+        spinner.spin_for(for_scan ? std::min(kSpinForScan, options_.spin) : options_.spin, now);
+        if (index == 0) latest.remember(*request);
+      }
+    } else if (index >= sharing_ || !spinner.spin_once()) {
+      net::wait_readable({port->fd(), stopped_.fd()}, std::min(port->next_due(), count.next_due()));
+    } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&
+               spinner.rehearsal_due(now)) {
+      serve_(*port, *latest.rehearsal(), options_.traffic, now);
+    }
+    const Instant ended = clock_now();
+    if (request) count.add_request(ended - began, sharing_);
+    began = ended;
+  }
+}
+
+}  // namespace farfence::donor

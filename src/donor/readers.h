@@ -1,0 +1,56 @@
+// The threads that serve one class of awaited reads. Each has a socket of its own, and the kernel deals the
+// requests out to as many of them as the load needs. The others sleep. See journal/donor-threads.md.
+#pragma once
+
+#include <functional>
+#include <thread>
+#include <vector>
+
+#include "base/scheduling.h"
+#include "donor/event.h"
+#include "net/listener.h"
+
+namespace farfence::donor {
+
+// Whether it is a read that a scan waits for. The next then comes within kSpinForScan, or is in no hurry.
+bool holds_up_scan(Bytes request);
+inline constexpr Duration kSpinForScan = 500us;
+
+class Readers {
+ public:
+  struct Options {
+    Traffic traffic{};
+    const char* thread_name = nullptr;
+    Precedence precedence{};
+    double most_busy = 0;  // See ThreadCount.
+    Duration spin{};       // After a read, while a core is to spare.
+  };
+  // Returns the request's kind.
+  using Serve = std::function<wire::Kind(net::ListenerPort&, const net::Request&, Traffic, Instant now)>;
+
+  // How many this process's cores allow.
+  static uint32_t most_threads(Traffic traffic);
+
+  // Starts the first thread. That sets `count_changed` when `follow_load` should be called.
+  Readers(const Options& options, net::Listener& listener, const Event& count_changed, Serve serve);
+  ~Readers();
+
+  // For one thread. It takes too long for a reader.
+  void follow_load();
+
+ private:
+  void start_thread();
+  void work(size_t index);
+
+  const Options options_;
+  net::Listener& listener_;
+  const Event& count_changed_;
+  const Serve serve_;
+  std::atomic<size_t> wanted_ = 1;
+  std::atomic<size_t> sharing_ = 1;
+  std::atomic<bool> stopping_ = false;
+  Event stopped_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace farfence::donor

@@ -1,0 +1,92 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "donor/backlog.h"
+#include "donor/thread_count.h"
+#include "wire/codec.h"
+
+namespace farfence::donor {
+namespace {
+
+void add_read(Backlog& backlog, uint64_t host, uint64_t id, uint16_t pages = 1) {
+  wire::Writer writer;
+  writer.put(wire::Header{.kind = wire::Kind::read, .count = pages, .id = id});
+  backlog.add({.path = {.session = host}, .message = writer.bytes()});
+}
+
+// By host.
+std::map<uint64_t, size_t> take_pages(Backlog& backlog, size_t requests = SIZE_MAX) {
+  std::map<uint64_t, size_t> pages;
+  for (std::optional<KeptRequest> request; requests-- > 0 && (request = backlog.take());)
+    pages[request->path.session] += wire::header_of(request->message).count;
+  return pages;
+}
+
+TEST(Backlog, HostsGetEqualPagesWhateverTheyAsk) {
+  Backlog backlog;
+  for (uint64_t id = 0; id < 500; ++id) add_read(backlog, 1, id, 10);
+  for (uint64_t id = 0; id < 500; ++id) add_read(backlog, 2, id);
+  for (uint64_t id = 0; id < 20; ++id) add_read(backlog, 3, id);
+  EXPECT_EQ(take_pages(backlog, 42), (std::map<uint64_t, size_t>{{1, 20}, {2, 20}, {3, 20}}));
+}
+
+TEST(Backlog, ARepeatIsAnsweredOnlyIfTheFirstHasLeft) {
+  Backlog backlog;
+  for (int round = 0; round < 2; ++round) {
+    for (const uint64_t host : {1, 1, 2, 1}) add_read(backlog, host, 7);
+    EXPECT_EQ(take_pages(backlog), (std::map<uint64_t, size_t>{{1, 1}, {2, 1}}));
+  }
+}
+
+TEST(Backlog, AFloodLosesOnlyItsOwnRequests) {
+  Backlog backlog;
+  for (uint64_t id = 0; id < 20'000; ++id) add_read(backlog, 1, id);
+  add_read(backlog, 2, 0);
+  auto pages = take_pages(backlog);
+  EXPECT_LE(pages[1], Backlog::kMostBytesOfHost / sizeof(wire::Header));
+  EXPECT_EQ(pages[2], 1U);
+}
+
+class Counting : public testing::Test {
+ protected:
+  // Plays the thread that judges, with requests of 5 us. Returns how often the count changed.
+  int run(int64_t rate, Duration time, Duration each = 5us) {
+    int changes = 0;
+    for (const Instant end = now + time; now < end; now += Duration(1s) * threads / rate) {
+      count.add_request(each, threads);
+      const size_t before = std::exchange(threads, count.wanted(now));
+      changes += threads != before ? 1 : 0;
+    }
+    return changes;
+  }
+
+  ThreadCount count{6, 0.5};
+  size_t threads = 1;
+  Instant now{};
+};
+
+TEST_F(Counting, ThreadsComeQuicklyAndGoSlowly) {
+  run(20'000, 1s);
+  EXPECT_EQ(threads, 1U);
+  run(350'000, 10ms);
+  EXPECT_EQ(threads, 4U);
+  run(900'000, 10ms);
+  EXPECT_EQ(threads, 6U);
+  run(20'000, 50ms);
+  EXPECT_EQ(threads, 6U);
+  for (int wakes = 0; wakes < 2 && count.next_due() != kNever; ++wakes)
+    threads = count.wanted(count.next_due());
+  EXPECT_EQ(threads, 1U);
+  EXPECT_EQ(count.next_due(), kNever);
+}
+
+TEST_F(Counting, ALoadAtTheBorderKeepsItsThreads) {
+  run(205'000, 200ms);
+  EXPECT_EQ(run(190'000, 300ms) + run(205'000, 300ms), 0);
+}
+
+TEST_F(Counting, AThreadThatLacksACoreCallsForNoMore) { EXPECT_EQ(run(1000, 1s, 1ms), 0); }
+
+}  // namespace
+}  // namespace farfence::donor
