@@ -25,7 +25,10 @@ inline unsigned usable_cores() {
 }
 
 // None on a machine of under four cores, where whatever a spinner waits for needs its core.
-inline unsigned cores_to_spin_on() { return usable_cores() / 4; }
+inline unsigned cores_to_spin_on() {
+  const unsigned cores = usable_cores();
+  return cores < 4 ? 0 : cores / 2;
+}
 
 // A thread's nice value, relative to that with which its process began. New threads inherit it.
 enum class Precedence : int8_t {

@@ -155,7 +155,7 @@ Options host_options() {
              {"process-commit-limit", Type::size, "The most far memory for one process", "128GiB"},
              {"user-reserve-limit", Type::size, "The most cache that one user, root aside, may reserve"},
              {"user-commit-limit", Type::size, "The most far memory for one user, root aside"},
-             {"polling-cores", Type::count, "Cores that may spin for replies (default: a quarter of them)"},
+             {"polling-cores", Type::count, "Cores that may spin for replies (default: half of them)"},
              {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
              {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},
          } +

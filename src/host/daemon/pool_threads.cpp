@@ -17,11 +17,24 @@ constexpr Duration kOfferCoreAfter = 30us;  // Until then a reply is likely to b
 
 // Each look costs the standby a wake-up. So it looks about once in every few visits, within these bounds.
 constexpr Duration kLeastGap = 100us;
-constexpr Duration kGapBesidePollers = 1ms;  // Two of them look after each other, and after the bulk pool.
+constexpr Duration kGapBesidePollers = 1ms;  // Two of them look after each other, and after the rest.
 constexpr Duration kLongestGap = 8ms;
 constexpr Duration kGapForOneProcess = 50ms;  // A worker that it blocks keeps no other process waiting.
 constexpr uint64_t kVisitsPerLook = 4;
 constexpr Duration kDozeAfter = 100ms;
+
+struct ThreadKind {
+  const char* name;
+  Precedence precedence;
+};
+// By job.
+constexpr std::array<ThreadKind, kJobs.size()> kThreadKinds = {{
+    {"urgent", Precedence::serves_waiters},
+    {"urgent-busy", Precedence::serves_waiters},
+    {"urgent-batch", Precedence::serves_waiters_soon},
+    {"bulk-service", Precedence::serves_waiters_soon},
+    {"bulk", Precedence::ordinary},
+}};
 
 }  // namespace
 
@@ -66,9 +79,9 @@ class PoolThreads::Thread final : public Worker {
   }
 
   void run(const std::stop_token& stop) {
-    const bool urgent = &pool_ == &owner_.pools_.urgent;
-    begin_thread(urgent ? "urgent" : "bulk");
-    set_precedence(urgent ? Precedence::serves_waiters : Precedence::ordinary);
+    const ThreadKind& kind = kThreadKinds[static_cast<size_t>(owner_.pools_.job_of(pool_))];
+    begin_thread(kind.name);
+    set_precedence(kind.precedence);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
     for (Instant idle_since = kNever; !stop.stop_requested();) {
@@ -84,7 +97,7 @@ class PoolThreads::Thread final : public Worker {
       if (rest.sleep) {
         sleep(rest);
       } else if (now - idle_since > kOfferCoreAfter) {
-        if (urgent) owner_.pools_.bulk.supervise(now);
+        for (const Job job : kJobs) owner_.pools_[job].supervise(now);
         spinner.spin_once();
       }
     }
@@ -126,7 +139,9 @@ class PoolThreads::Thread final : public Worker {
 };
 
 PoolThreads::PoolThreads(net::Caller& caller, uint64_t incarnation, Pools::Cores cores)
-    : caller_(caller), incarnation_(incarnation), pools_(cores, urgent_, bulk_) {}
+    : caller_(caller),
+      incarnation_(incarnation),
+      pools_(cores, [this](Job) -> Signals& { return signals_.emplace_back(standby_bell_); }) {}
 
 Result<std::unique_ptr<PoolThreads>> PoolThreads::start(net::Caller& caller, uint64_t incarnation,
                                                         Pools::Cores cores) {
@@ -134,8 +149,7 @@ Result<std::unique_ptr<PoolThreads>> PoolThreads::start(net::Caller& caller, uin
   interruption.sa_handler = [](int) {};
   sigaction(SIGURG, &interruption, nullptr);
   std::unique_ptr<PoolThreads> self(new PoolThreads(caller, incarnation, cores));
-  FARFENCE_TRY(self->hire(self->pools_.urgent));
-  FARFENCE_TRY(self->hire(self->pools_.bulk));
+  for (const Job job : kJobs) FARFENCE_TRY(self->hire(self->pools_[job]));
   self->standby_ = std::jthread([owner = self.get()](const std::stop_token& stop) { owner->stand_by(stop); });
   return self;
 }
@@ -151,12 +165,18 @@ Result<> PoolThreads::hire(Pool& pool) {
   return threads_.emplace_back(*this, pool).start();
 }
 
+unsigned PoolThreads::polling() {
+  unsigned pollers = 0;
+  for (const Job job : kJobs) pollers += pools_[job].polling();
+  return pollers;
+}
+
 // The daemon outweighs programs, so a worker that spins on a core keeps them from it, however often it
 // yields.
 void PoolThreads::look_for_spare_cores(Instant now) {
   constexpr Duration kEvery = 100ms;
   constexpr double kLeastIdle = 0.25;
-  if (now - idle_cores_.measured_at() < kEvery || (has_spare_core_ && pools_.urgent.polling() == 0)) return;
+  if (now - idle_cores_.measured_at() < kEvery || (has_spare_core_ && polling() == 0)) return;
   has_spare_core_ = idle_cores_.measure(now) >= (has_spare_core_ ? kLeastIdle : 1 + kLeastIdle);
 }
 
@@ -170,24 +190,27 @@ void PoolThreads::stand_by(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Instant now = clock_now();
     if (standby_bell_.take()) active_at = now;
-    for (Pool* pool : {&pools_.urgent, &pools_.bulk}) {
-      pool->supervise(now);
-      if (!pool->needs_worker()) continue;
-      if (const auto hired = hire(*pool); !hired) {
+    const uint64_t before = std::exchange(visits, 0);
+    for (const Job job : kJobs) {
+      Pool& pool = pools_[job];
+      visits += pool.visits();
+      pool.supervise(now);
+      if (!pool.needs_worker()) continue;
+      if (const auto hired = hire(pool); !hired) {
         spdlog::warn("making do with fewer threads: {}", hired.error());
         std::this_thread::sleep_for(1s);
       }
     }
     look_for_spare_cores(now);
-    const uint64_t before = std::exchange(visits, pools_.urgent.visits() + pools_.bulk.visits());
     if (visits != before) active_at = now;
-    const unsigned polling = pools_.urgent.polling();
+    const unsigned pollers = polling();
     gap = std::clamp(visits - before >= kVisitsPerLook ? gap / 2 : gap * 2, kLeastGap, kLongestGap);
     if (pools_.processes() <= 1) gap = kGapForOneProcess;
-    if (polling != 0) gap = polling == 1 ? kLeastGap : kGapBesidePollers;
+    if (pollers != 0) gap = pollers == 1 ? kLeastGap : kGapBesidePollers;
     // A worker that wakes after this store rings, and one that woke before it is seen to be awake.
     standby_dozes_ = now - active_at > kDozeAfter;
-    const bool dozes = standby_dozes_ && pools_.urgent.is_asleep() && pools_.bulk.is_asleep();
+    const bool dozes =
+        standby_dozes_ && std::ranges::all_of(kJobs, [&](Job job) { return pools_[job].is_asleep(); });
     standby_bell_.sleep(dozes ? kNever : now + gap);
   }
 }
@@ -208,8 +231,9 @@ void PoolThreads::listen(const Pool& pool, int fd, uint32_t number, unsigned str
 }
 
 void PoolThreads::stop_listening(int fd) {
-  for (const Signals* signals : {&urgent_, &bulk_})
-    epoll_ctl(signals->epoll.get(), EPOLL_CTL_DEL, fd, nullptr);
+  for (const Signals& signals : signals_) {
+    if (epoll_ctl(signals.epoll.get(), EPOLL_CTL_DEL, fd, nullptr) == 0) return;
+  }
 }
 
 void PoolThreads::withdraw(PooledPartition& partition) {

@@ -42,8 +42,11 @@ class PoolThreads {
   };
 
   PoolThreads(net::Caller& caller, uint64_t incarnation, Pools::Cores cores);
-  [[nodiscard]] Signals& signals_of(const Pool& pool) { return &pool == &pools_.urgent ? urgent_ : bulk_; }
+  [[nodiscard]] Signals& signals_of(const Pool& pool) {
+    return signals_[static_cast<size_t>(pools_.job_of(pool))];
+  }
   Result<> hire(Pool& pool);
+  [[nodiscard]] unsigned polling();
   void look_for_spare_cores(Instant now);
   void stand_by(const std::stop_token& stop);
 
@@ -53,8 +56,7 @@ class PoolThreads {
   std::atomic<bool> standby_dozes_ = false;
   IdleCores idle_cores_;
   alignas(64) std::atomic<bool> has_spare_core_ = true;
-  Signals urgent_{standby_bell_};
-  Signals bulk_{standby_bell_};
+  std::deque<Signals> signals_;  // By job.
   Pools pools_;
   std::list<Thread> threads_;
   std::jthread standby_;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "channel/channel.h"
+#include "host/pools/appetite.h"
 
 namespace farfence::host {
 
@@ -23,6 +24,7 @@ struct RunTerms {
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
   std::function<void()> on_lost_page = [] {};
+  alignas(64) Appetite appetite;
 };
 
 }  // namespace farfence::host

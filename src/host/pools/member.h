@@ -5,6 +5,7 @@
 #include "host/paging/lane.h"
 #include "host/pools/stripes.h"
 #include "host/pools/turn_queue.h"
+#include "host/pools/visitors.h"
 
 namespace farfence::host {
 
@@ -13,7 +14,6 @@ class PoolMember : public TurnQueue::Place {
  public:
   using Place::Place;
   PoolMember(const PoolMember&) = delete;
-  virtual ~PoolMember() = default;
 
   // A thread polls hint_mark, so the process need not fault to be served.
   [[nodiscard]] bool watched() const { return watched_; }
@@ -32,22 +32,24 @@ class PoolMember : public TurnQueue::Place {
   virtual void open_reply(Bytes reply, Lane& lane) = 0;
   // For a reply that comes while no worker may visit.
   virtual void keep_reply(Bytes reply) = 0;
-  // When the next turn is wanted, if nothing else happens.
-  [[nodiscard]] virtual Instant due() const = 0;
+  virtual void count_visit(Duration /*time*/, Instant /*now*/) {}
+  [[nodiscard]] virtual bool takes_hints() const { return true; }
   // Changes whenever the process posts a hint.
   [[nodiscard]] virtual uint64_t hint_mark() const { return 0; }
 
   // Under the pool's lock.
   uint32_t number_ = 0;
-  unsigned visitors_ = 0;
   unsigned most_visitors_ = UINT_MAX;
-  unsigned held_up_visitors_ = 0;  // While there is one, nobody else enters.
+  unsigned blocked_visitors_ = 0;  // While there is one, nobody else enters.
   bool turn_owed_ = false;         // One was due while nobody could enter.
+  bool known_ = false;             // To some worker.
   Stripes signalled_ = 0;
-  Instant visited_at_{};
+  std::atomic<bool> watched_ = false;
 
-  alignas(64) std::atomic<bool> watched_ = false;
-  std::atomic<uint64_t> seen_mark_ = 0;
+  alignas(64) std::atomic<uint64_t> seen_mark_ = 0;
+  alignas(64) Visitors visitors_;
+  std::atomic<Instant> visited_at_{};
+  std::array<std::byte, 48> padding_ [[maybe_unused]]{};  // Pollers read what a subclass adds.
 };
 
 }  // namespace farfence::host

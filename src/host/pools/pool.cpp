@@ -6,10 +6,12 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kWatchIdleFor = 1s;
+constexpr Duration kInUseFor = 100ms;
 constexpr Duration kHelpFor = 1ms;
 constexpr Duration kRetireAfter = 3s;  // Off duty.
 // While polling. Asking for signals takes a microsecond, in which hints go unseen.
 constexpr Duration kListenEvery = 3us;
+constexpr Duration kListenWhenBusyEvery = 20us;
 // On a host that is short of cores every worker is held up now and then, and more threads would not help.
 // So beyond these spares, one is added only for a worker that is blocked.
 constexpr unsigned kSpareWorkers = 2;
@@ -33,9 +35,8 @@ bool Pool::step(Worker& worker) {
     }
   }
 
-  // 3. Processes with a hint or a fault join the queue, and the next one in it gets a turn.
-  look_for_work(worker, now);
-  if (now >= next_due_.load(std::memory_order_relaxed) && take_turn(worker, now)) return true;
+  // 3. A process with a hint, a fault or a timer gets a turn.
+  if (take_turn(worker, look_for_work(worker, now), now)) return true;
 
   // 4. With nothing of its own to do, it maps pages that another worker has asked for.
   return help_out(worker, now);
@@ -45,7 +46,7 @@ bool Pool::step(Worker& worker) {
 bool Pool::help_out(Worker& worker, Instant now) {
   return std::ranges::any_of(roster_.workers(), [&](Worker* other) {
     return now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor &&
-           other->visiting_ != nullptr && take_reply(worker, *other, now);
+           other->visiting_ != 0 && take_reply(worker, *other, now);
   });
 }
 
@@ -59,126 +60,174 @@ void Pool::report_for_work(Worker& worker, Instant now) {
 }
 
 bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
-  PoolMember* member = nullptr;
-  {
+  std::unique_lock socket(socket_owner.socket_mutex_, std::try_to_lock);
+  const std::optional<Bytes> reply = socket ? socket_owner.receive() : std::nullopt;
+  if (!reply) return false;
+  const uint32_t number = asker_of(*reply);
+  PoolMember* member = enter_at_once(worker, number);
+  if (member == nullptr) {
     Rings rings;
-    const std::unique_lock socket(socket_owner.socket_mutex_, std::try_to_lock);
-    const std::optional<Bytes> reply = socket ? socket_owner.receive() : std::nullopt;
-    if (!reply) return false;
     std::unique_lock lock(mutex_);
-    const auto found = members_.find(asker_of(*reply));
-    if (found == members_.end()) return true;
-    member = found->second;
+    member = find(number);
+    if (member == nullptr) return true;
     if (!admits(*member)) {
+      worker.visiting_ = number;
+      lock.unlock();
       member->keep_reply(*reply);
-      member->turn_owed_ = true;
+      worker.visiting_ = 0;
       return true;
     }
-    begin_visit(worker, *member, now, rings);
-    lock.unlock();
-    member->open_reply(*reply, worker.lane_);
+    enter(worker, *member, now, rings);
   }
+  member->open_reply(*reply, worker.lane_);
+  socket.unlock();
+  worker.lane_.outgoing.set_asker(number);
   member->take_reply(worker.lane_, now);
   end_visit(worker, *member, now);
   return true;
 }
 
-void Pool::look_for_work(Worker& worker, Instant now) {
-  Signals hinted;
+Pool::Signals Pool::look_for_work(Worker& worker, Instant now) {
+  Signals found;
   ++worker.scans_;
-  watched_.scan([&](const PoolMember& member) { hinted.push_back({member.number_}); });
+  if (const PoolMember* hinted = watched_.take_next(worker.scan_from_)) found.push_back({hinted->number_});
   ++worker.scans_;
-  make_ready(hinted);
-  if (worker.polling_ && now - worker.listened_at_ < kListenEvery) return;
+  if (worker.polling_ && now - worker.listened_at_ < (found.empty() ? kListenEvery : kListenWhenBusyEvery))
+    return found;
   worker.listened_at_ = now;
-  make_ready(system_.take_signals());
-}
-
-void Pool::make_ready(const Signals& signals) {
-  if (signals.empty()) return;
-  const std::lock_guard lock(mutex_);
-  for (const auto [number, signalled] : signals) {
-    if (const auto member = members_.find(number); member != members_.end())
-      make_ready(*member->second, signalled);
+  for (const Signal& signal : system_.take_signals()) {
+    auto* const same = std::ranges::find(found, signal.number, &Signal::number);
+    (same != found.end() ? *same : found.emplace_back(signal)).stripes |= signal.stripes;
   }
+  return found;
 }
 
-bool Pool::take_turn(Worker& worker, Instant now) {
-  PoolMember* member = nullptr;
-  Stripes signalled = 0;
-  {
-    Rings rings;
+bool Pool::take_turn(Worker& worker, const Signals& found, Instant now) {
+  const bool others_wait = now >= next_due_.load(std::memory_order_relaxed);
+  if (found.empty() && !others_wait) return false;
+  PoolMember* member = found.size() == 1 && !others_wait ? enter_at_once(worker, found[0].number) : nullptr;
+  Stripes signalled = member != nullptr ? found[0].stripes : 0;
+  if (member == nullptr) member = enter_next(worker, found, signalled, now);
+  if (member == nullptr) return false;
+  if (worker.polling_ && !member->watched_ && member->takes_hints()) {
     const std::lock_guard lock(mutex_);
-    while ((member = static_cast<PoolMember*>(queue_.take_next(now))) != nullptr && !admits(*member))
-      member->turn_owed_ = true;
-    publish();
-    if (member == nullptr) return false;
-    signalled = std::exchange(member->signalled_, 0);
-    if (worker.polling_ && !member->watched_) watched_.add(*member);
-    begin_visit(worker, *member, now, rings);
+    if (worker.polling_ && !member->watched_ && member->most_visitors_ != 0) watched_.add(*member);
+    member->visited_at_ = now;
   }
+  worker.lane_.outgoing.set_asker(member->number_);
   member->take_turn(worker.lane_, signalled, now);
   end_visit(worker, *member, now);
   return true;
 }
 
-bool Pool::admits(const PoolMember& member) {
-  return member.visitors_ < member.most_visitors_ && member.held_up_visitors_ == 0;
+// The worker says where it goes before it trusts what it knows. So `close` sees it, or it sees the closing.
+PoolMember* Pool::enter_at_once(Worker& worker, uint32_t number) {
+  worker.visiting_ = number;
+  if (worker.known_closings_ == closings_) {
+    const auto known = worker.known_.find(number);
+    if (known != worker.known_.end() && known->second->visitors_.try_enter()) return known->second;
+  }
+  worker.visiting_ = 0;
+  return nullptr;
 }
 
-void Pool::begin_visit(Worker& worker, PoolMember& member, Instant now, Rings& rings) {
+PoolMember* Pool::enter_next(Worker& worker, const Signals& found, Stripes& signalled, Instant now) {
+  Rings rings;
+  const std::lock_guard lock(mutex_);
+  for (const auto [number, stripes] : found) {
+    if (PoolMember* const member = find(number)) make_ready(*member, stripes);
+  }
+  PoolMember* member = nullptr;
+  while ((member = static_cast<PoolMember*>(queue_.take_next(now))) != nullptr && !admits(*member))
+    member->turn_owed_ = true;
+  publish();
+  if (member == nullptr) return nullptr;
+  signalled = std::exchange(member->signalled_, 0);
+  enter(worker, *member, now, rings);
+  return member;
+}
+
+PoolMember* Pool::find(uint32_t number) const {
+  const auto found = members_.find(number);
+  return found != members_.end() ? found->second : nullptr;
+}
+
+bool Pool::admits(const PoolMember& member) {
+  return member.visitors_.count() < member.most_visitors_ && member.blocked_visitors_ == 0;
+}
+
+void Pool::enter(Worker& worker, PoolMember& member, Instant now, Rings& rings) {
   set_held_up(worker, false, now, rings);
-  worker.visiting_ = &member;
-  worker.lane_.outgoing.set_asker(member.number_);
-  ++member.visitors_;
-  member.visited_at_ = now;
+  worker.visiting_ = member.number_;
+  member.visitors_.enter();
+  if (std::exchange(worker.known_closings_, closings_) != closings_) worker.known_.clear();
+  if (worker.known_.try_emplace(member.number_, &member).second) member.known_ = true;
   if (roster_.any_asleep_on_duty() && queue_.next_due() <= now) roster_.wake_one(now, rings);
 }
 
 void Pool::end_visit(Worker& worker, PoolMember& member, Instant began) {
+  constexpr auto kRelaxed = std::memory_order_relaxed;
   const Instant now = system_.now();
-  worker.worked_at_ = now;
-  worker.seen_at_.store(now, std::memory_order_relaxed);
-  Rings rings;
-  const std::lock_guard lock(mutex_);
-  set_held_up(worker, false, now, rings);
-  worker.visiting_ = nullptr;
-  --member.visitors_;
   const Duration cost = std::min(now - began, settings_.patience);
-  TurnQueue::charge(member, cost);
-  load_.add(cost, member.latency_class());
-  visits_.store(visits() + 1, std::memory_order_relaxed);
-  queue_.set_timer(member, member.due());
-  give_owed_turn(member);
-  follow_load(now, rings);
+  worker.worked_at_ = now;
+  worker.seen_at_.store(now, kRelaxed);
+  worker.busy_.store(worker.busy_.load(kRelaxed) + cost, kRelaxed);
+  ++worker.visits_;  // Also the fence between the member's new due time and the look at its timer.
+  member.visited_at_.store(now, kRelaxed);
+  member.count_visit(cost, now);
+  if (now >= next_due_.load(kRelaxed)) TurnQueue::charge(member, cost);  // Time that nobody wanted is free.
+  if (member.timer_is_late() || !member.visitors_.try_leave()) {
+    const std::lock_guard lock(mutex_);
+    member.visitors_.leave();
+    queue_.update_timer(member);
+    review_entry(member);
+  }
+  worker.visiting_.store(0, std::memory_order_release);
+  follow_load_unless_locked(now);
+}
+
+void Pool::follow_load_unless_locked(Instant now) {
+  if (now < window_ends_.load(std::memory_order_relaxed)) return;
+  Rings rings;
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) follow_load(now, rings);
 }
 
 Pool::Rest Pool::rest(Worker& worker, bool may_spin) {
   const Instant now = system_.now();
+  follow_load_unless_locked(now);
   // A worker that goes on polling or lingering needs no lock.
   const auto polls = [&] { return may_spin && worker.on_duty_ && worth_polling_; };
-  if (polls() && worker.polling_ && now < window_ends_.load(std::memory_order_relaxed)) return {};
+  if (polls() && worker.polling_) return {};
   const bool lingers = may_spin && worker.on_duty_ && now - worker.worked_at_ < settings_.linger;
   if (lingers && !worker.polling_ && !worth_polling_) return {};
 
   Rings rings;
   const std::lock_guard lock(mutex_);
   set_held_up(worker, false, now, rings);
-  follow_load(now, rings);
   roster_.set_polling(worker, polls());
   if (worker.polling_) return {};
   if (!worker.on_duty_) {
     roster_.set_asleep(worker, true);
-    if (roster_.all_asleep() && queue_.next_due() != kNever) roster_.wake_one(now, rings);
+    if (roster_.all_asleep() && (queue_.next_due() < roster_.next_waking() || !roster_.any_listens()))
+      roster_.wake_one(now, rings);
     const Instant retire_at = worker.duty_changed_at_ + kRetireAfter;
     if (now < retire_at) return {.sleep = true, .until = retire_at};
     roster_.retire(worker);
     return {.retire = true};
   }
   if (roster_.polling() == 0) stop_watching([](const PoolMember&) { return true; });
-  if (queue_.next_due() <= now) return {};
+  queue_.update_first_timer();
+  publish();
+  return queue_.next_due() <= now ? Rest() : fall_asleep_on_duty(worker, now);
+}
+
+// A signal or a timer wakes only one sleeper, who wakes another if work is left.
+Pool::Rest Pool::fall_asleep_on_duty(Worker& worker, Instant now) {
+  const Instant due = std::min(queue_.next_due(), next_look_at_sockets(now));
+  worker.listens_ = !roster_.any_listens();
+  worker.wakes_at_ = due < roster_.next_waking() ? due : kNever;
   roster_.set_asleep(worker, true);
-  return {.sleep = true, .listen = true, .until = std::min(queue_.next_due(), next_look_at_sockets(now))};
+  return {.sleep = true, .listen = worker.listens_, .until = worker.wakes_at_};
 }
 
 // Nobody sleeps on the socket of a worker that is held up. Replies to it thin out with time.
@@ -190,16 +239,31 @@ Instant Pool::next_look_at_sockets(Instant now) const {
   return next;
 }
 
+Load::Totals Pool::totals() const {
+  Load::Totals totals;
+  for (const Worker* worker : roster_.workers()) {
+    totals.busy += worker->busy_.load(std::memory_order_relaxed);
+    totals.visits += worker->visits_.load(std::memory_order_relaxed);
+  }
+  return totals;
+}
+
 void Pool::follow_load(Instant now, Rings& rings) {
+  constexpr double kFewestVisitsInUse = 50;
   if (now < load_.window_ends()) return;
   adjust_patience();
-  load_.close_window(roster_.wanted(), now);
+  load_.close_window(totals(), roster_.wanted(), now);
   window_ends_.store(load_.window_ends(), std::memory_order_relaxed);
-  worth_polling_ = settings_.polls && load_.worth_a_core();
-  const auto [most, margin] = load_.includes_a_service() ? settings_.beside_services : settings_.staffing;
+  worth_polling_ = load_.visits_per_second() >= settings_.polls_from;
+  if (load_.visits_per_second() >= kFewestVisitsInUse) in_use_until_ = now + kInUseFor;
+  const bool beside_services =
+      std::ranges::any_of(of_services_, [&](const Pool* pool) { return now < pool->in_use_until_.load(); });
+  const auto [most, margin] = beside_services ? settings_.beside_services : settings_.staffing;
   roster_.want(std::clamp(load_.threads_needed(margin), 1U, most), now, rings);
   if (roster_.short_handed()) system_.on_short_handed();
-  stop_watching([&](const PoolMember& member) { return now - member.visited_at_ > kWatchIdleFor; });
+  stop_watching([&](const PoolMember& member) {
+    return !member.takes_hints() || now - member.visited_at_.load() > kWatchIdleFor;
+  });
 }
 
 // When the machine itself is slow, as under a busy hypervisor, relieving every worker only adds wake-ups.
@@ -222,6 +286,7 @@ void Pool::stop_watching(Predicate&& unwanted) {
     make_ready(member, 0);
     return true;
   });
+  publish();
 }
 
 void Pool::supervise(Instant now) {
@@ -229,22 +294,37 @@ void Pool::supervise(Instant now) {
   supervise_at_.store(now + patience_.load() / 2, std::memory_order_relaxed);
   for (Worker* worker : roster_.workers()) {
     const auto is_overdue = [&] {
-      return !worker->asleep_ && !worker->held_up_ && now - worker->seen_at_.load() > patience_.load();
+      if (worker->held_up_) return now >= worker->look_again_at_.load();
+      return !worker->asleep_ && now - worker->seen_at_.load() > patience_.load();
     };
     if (!is_overdue()) continue;
+    const uint32_t visiting = worker->visiting_;
+    const bool blocked = visiting != 0 && worker->is_blocked();
     Rings rings;
     const std::lock_guard lock(mutex_);
-    if (is_overdue()) set_held_up(*worker, true, now, rings);
+    if (!is_overdue()) continue;
+    set_held_up(*worker, true, now, rings);
+    if (blocked) set_blocked_in(*worker, visiting);
+    worker->look_again_at_ =
+        blocked ? kNever : now + std::max(now - worker->seen_at_.load(), patience_.load());
   }
 }
 
 void Pool::set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings) {
   if (worker.held_up_ == held_up) return;
-  if (PoolMember* const member = worker.visiting_) member->held_up_visitors_ += held_up ? 1 : -1;
+  if (!held_up) set_blocked_in(worker, 0);
   roster_.set_held_up(worker, held_up, now, rings);
   if (held_up) roster_.wake_one(now, rings);
   reliefs_ += held_up ? 1 : 0;
   if (roster_.short_handed()) system_.on_short_handed();
+}
+
+void Pool::set_blocked_in(Worker& worker, uint32_t number) {
+  const uint32_t before = std::exchange(worker.blocked_in_, number);
+  if (PoolMember* const member = find(number != 0 ? number : before)) {
+    member->blocked_visitors_ += number != 0 ? 1 : -1;
+    review_entry(*member);
+  }
 }
 
 bool Pool::needs_worker() {
@@ -279,9 +359,11 @@ std::vector<Worker*> Pool::close(PoolMember& member) {
   const std::lock_guard lock(mutex_);
   members_.erase(member.number_);
   member.most_visitors_ = 0;
+  review_entry(member);
+  if (std::exchange(member.known_, false)) ++closings_;
   watched_.remove_if([&](const PoolMember& one) { return &one == &member; });
   for (Worker* worker : roster_.workers()) {
-    if (worker->visiting_ == &member) users.push_back(worker);
+    if (worker->visiting_ == member.number_) users.push_back(worker);
   }
   return users;
 }
@@ -302,29 +384,33 @@ void Pool::wake(PoolMember& member, Stripes signalled) {
   const std::lock_guard lock(mutex_);
   if (member.number_ == 0) return;
   make_ready(member, signalled);
-  if (roster_.all_asleep()) roster_.wake_one(system_.now(), rings);
+  publish();
+  if (roster_.all_asleep() || signalled != 0) roster_.wake_one(system_.now(), rings);
 }
 
 void Pool::limit_visitors(PoolMember& member, unsigned most) {
+  Rings rings;
   const std::lock_guard lock(mutex_);
   if (!members_.contains(member.number_)) return;
   member.most_visitors_ = most;
   if (most == 0) watched_.remove_if([&](const PoolMember& one) { return &one == &member; });
-  give_owed_turn(member);
+  const bool owed = member.turn_owed_;
+  review_entry(member);
+  if (owed && roster_.all_asleep()) roster_.wake_one(system_.now(), rings);
 }
 
 unsigned Pool::visitors(const PoolMember& member) {
   const std::lock_guard lock(mutex_);
-  return member.visitors_;
+  return member.visitors_.count();
 }
 
 void Pool::make_ready(PoolMember& member, Stripes signalled) {
   member.signalled_ |= signalled;
   queue_.make_ready(member);
-  publish();
 }
 
-void Pool::give_owed_turn(PoolMember& member) {
+void Pool::review_entry(PoolMember& member) {
+  member.visitors_.set_restricted(member.most_visitors_ != UINT_MAX || member.blocked_visitors_ != 0);
   if (member.turn_owed_ && admits(member)) {
     member.turn_owed_ = false;
     queue_.make_ready(member);

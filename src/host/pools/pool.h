@@ -8,12 +8,15 @@
 
 namespace farfence::host {
 
-// A few threads that serve every process: docs/architecture.md, "The pools". Safe for any thread.
+// A few threads that do one job for every process: docs/architecture.md, "The pools". Safe for any thread.
 //
 // A worker *visits* a process, to take a reply or a turn. A visit can block for as long as that process
 // likes. So a worker that has not been seen for a while is *held up*: another takes its duty, the others read
-// its socket, and nobody else visits that process until it is back. It keeps its lane, and its claim on the
-// pages that it was mapping.
+// its socket, and if it is blocked nobody else visits that process until it is back. It keeps its lane, and
+// its claim on the pages that it was mapping.
+//
+// The lock is taken only when work has to wait. A worker that finds a reply, or one process with faults and
+// no queue, goes straight in.
 class Pool {
  public:
   struct Staffing {
@@ -24,10 +27,10 @@ class Pool {
   struct Settings {
     Staffing staffing;
     Staffing beside_services = staffing;
-    Duration memory{};    // Of the load.
-    Duration patience{};  // With a worker that is not seen.
-    Duration linger{};    // How long a worker on duty stays awake after its last work.
-    bool polls = false;   // Whether it stays awake for as long as the load is worth a core.
+    Duration memory{};             // Of the load.
+    Duration patience{};           // With a worker that is not seen.
+    Duration linger{};             // How long a worker on duty stays awake after its last work.
+    double polls_from = INFINITY;  // With this many visits a second, it stays awake all the time.
   };
 
   struct Signal {
@@ -55,7 +58,9 @@ class Pool {
     Instant until = kNever;
   };
 
-  Pool(const Settings& settings, System& system) : settings_(settings), system_(system) {}
+  // It is beside services while any of those pools has work.
+  Pool(const Settings& settings, System& system, std::vector<const Pool*> of_services = {})
+      : settings_(settings), system_(system), of_services_(std::move(of_services)) {}
 
   // The worker's own thread calls these two. A step makes one visit, and is false if there was none to make.
   bool step(Worker& worker);
@@ -67,7 +72,7 @@ class Pool {
   // It starts asleep. Even after it has retired, it must last as long as the pool.
   void add(Worker& worker);
   [[nodiscard]] bool is_asleep() const;
-  [[nodiscard]] uint64_t visits() const { return visits_.load(std::memory_order_relaxed); }
+  [[nodiscard]] uint64_t visits() const { return totals().visits; }
   [[nodiscard]] unsigned polling() const { return roster_.polling(); }
 
   // `number` is that of the process in its requests and signals.
@@ -87,17 +92,23 @@ class Pool {
   void report_for_work(Worker& worker, Instant now);
   bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
   bool help_out(Worker& worker, Instant now);
-  void look_for_work(Worker& worker, Instant now);
-  void make_ready(const Signals& signals);
-  bool take_turn(Worker& worker, Instant now);
+  Signals look_for_work(Worker& worker, Instant now);
+  bool take_turn(Worker& worker, const Signals& found, Instant now);
+  PoolMember* enter_at_once(Worker& worker, uint32_t number);
+  PoolMember* enter_next(Worker& worker, const Signals& found, Stripes& signalled, Instant now);
   void end_visit(Worker& worker, PoolMember& member, Instant began);
+  void follow_load_unless_locked(Instant now);
+  [[nodiscard]] Load::Totals totals() const;
 
   // Under the lock.
+  [[nodiscard]] PoolMember* find(uint32_t number) const;
   [[nodiscard]] static bool admits(const PoolMember& member);
-  void begin_visit(Worker& worker, PoolMember& member, Instant now, Rings& rings);
+  void enter(Worker& worker, PoolMember& member, Instant now, Rings& rings);
+  Rest fall_asleep_on_duty(Worker& worker, Instant now);
+  void set_blocked_in(Worker& worker, uint32_t number);
   void set_held_up(Worker& worker, bool held_up, Instant now, Rings& rings);
   void make_ready(PoolMember& member, Stripes signalled);
-  void give_owed_turn(PoolMember& member);
+  void review_entry(PoolMember& member);
   void follow_load(Instant now, Rings& rings);
   void adjust_patience();
   template <typename Predicate>
@@ -107,18 +118,20 @@ class Pool {
 
   const Settings settings_;
   System& system_;
+  const std::vector<const Pool*> of_services_;
   WatchList watched_;
 
   // What idle workers read, over and over.
   alignas(64) std::atomic<Instant> next_due_ = kNever;
   alignas(64) std::atomic<Instant> window_ends_{};
+  std::atomic<Instant> in_use_until_{};
+  std::atomic<uint64_t> closings_ = 0;
   std::atomic<bool> worth_polling_ = false;
   std::atomic<Duration> patience_ = settings_.patience;
   alignas(64) std::atomic<Instant> supervise_at_{};
   alignas(64) Roster roster_;
 
   alignas(64) SpinningMutex mutex_;
-  std::atomic<uint64_t> visits_ = 0;
   unsigned reliefs_ = 0;  // In this window.
   TurnQueue queue_;
   Load load_{settings_.memory};

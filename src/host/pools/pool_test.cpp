@@ -11,10 +11,11 @@ namespace {
 
 struct FakeSystem : Pool::System {
   Instant now() override { return time; }
-  Pool::Signals take_signals() override { return {}; }
+  Pool::Signals take_signals() override { return signals; }
   void on_short_handed() override {}
 
   Instant time{1h};
+  Pool::Signals signals;
 };
 
 struct FakeWorker : Worker {
@@ -28,17 +29,20 @@ struct FakeWorker : Worker {
   }
   void transmit(Address /*to*/, Traffic /*traffic*/, Bytes /*head*/, Bytes /*payload*/) override {}
   void ring() override { ++rings; }
+  [[nodiscard]] bool is_blocked() const override { return blocked; }
 
   std::deque<uint32_t> replies_for;
   wire::Writer reply;
   int rings = 0;
+  bool blocked = true;
 };
 
 struct FakeMember : PoolMember {
   FakeMember(const RunTerms& run, FakeSystem& clock) : PoolMember(run), system(clock) {}
 
-  void take_turn(Lane& /*lane*/, Stripes /*signalled*/, Instant /*now*/) override {
+  void take_turn(Lane& /*lane*/, Stripes signalled, Instant /*now*/) override {
     ++turns;
+    last_signalled = signalled;
     system.time += turn_takes;
     if (meanwhile) std::exchange(meanwhile, {})();
   }
@@ -53,6 +57,7 @@ struct FakeMember : PoolMember {
   Duration turn_takes = 10us;
   Instant wants_turn_at = kNever;
   uint64_t hints = 0;
+  Stripes last_signalled = 0;
   int turns = 0;
   int replies = 0;
   int kept_replies = 0;
@@ -79,7 +84,7 @@ class OnePool : public testing::Test {
 
   static constexpr Instant kAlways{};
   FakeSystem system;
-  Pool pool{{.staffing = {.most = 1}, .memory = 5ms, .patience = 100us, .polls = true}, system};
+  Pool pool{{.staffing = {.most = 1}, .memory = 5ms, .patience = 100us, .polls_from = 500}, system};
   FakeWorker first;
   FakeWorker second;
   RunTerms service_run;
@@ -103,14 +108,61 @@ TEST_F(OnePool, RunsShareTimeAndNotTurns) {
   EXPECT_NEAR(slow.turns, 100, 2);
 }
 
-TEST_F(OnePool, AServiceGoesFirstButStarvesNobody) {
-  const FakeMember& batch = join(batch_runs[0], kAlways);
-  work(first, 100);
+TEST_F(OnePool, ARunThatWasIdleGoesFirstButStarvesNobody) {
+  const FakeMember& busy = join(batch_runs[0], kAlways);
+  const FakeMember& also_busy = join(batch_runs[1], kAlways);
+  work(first, 200);
   const FakeMember& service = join(service_run, kAlways);
   work(first, 10);
   EXPECT_EQ(service.turns, 10);
+  work(first, 900);
+  EXPECT_NEAR(busy.turns + also_busy.turns, 200 + 600, 10);
+}
+
+TEST_F(OnePool, AFloodOfSignalsTakesOnlyItsShare) {
+  const FakeMember& flood = join(batch_runs[0]);
+  const FakeMember& other = join(batch_runs[1], kAlways);
+  for (unsigned stripe = 0; stripe < 16; ++stripe) system.signals.push_back({1, Stripes{1} << stripe});
   work(first, 1000);
-  EXPECT_NEAR(batch.turns, 100 + 190, 10);
+  EXPECT_NEAR(other.turns, 500, 2);
+  EXPECT_EQ(flood.last_signalled, 0xffff);
+}
+
+TEST_F(OnePool, ATimerFollowsWhatItsProcessLastWanted) {
+  FakeMember& member = join(service_run, system.time + 5ms);
+  work(first, 1);
+  const auto reply_and_want = [&](Instant turn_at) {
+    member.wants_turn_at = turn_at;
+    first.replies_for = {1};
+    work(first, 1);
+  };
+  reply_and_want(system.time + 1ms);
+  EXPECT_EQ(pool.rest(first, false).until, member.wants_turn_at);
+  reply_and_want(system.time + 9ms);
+  system.time += 2ms;
+  EXPECT_FALSE(pool.step(first));
+  reply_and_want(kNever);
+  EXPECT_EQ(pool.rest(first, false).until, kNever);
+}
+
+TEST_F(OnePool, AWorkerThatOnlyLacksACoreKeepsNobodyOut) {
+  FakeMember& member = join(service_run);
+  first.blocked = false;
+  member.meanwhile = [&] {
+    const auto reply_after = [&](Duration time) {
+      system.time += time;
+      pool.supervise(system.time);
+      first.replies_for = {1};
+      while (pool.step(second)) continue;
+    };
+    reply_after(101us);
+    EXPECT_EQ(std::pair(member.replies, member.kept_replies), std::pair(1, 0));
+    first.blocked = true;
+    reply_after(150us);
+    EXPECT_EQ(std::pair(member.replies, member.kept_replies), std::pair(1, 1));
+  };
+  pool.wake(member);
+  work(first, 1);
 }
 
 TEST_F(OnePool, ABlockedVisitHoldsUpOnlyItsOwnProcess) {

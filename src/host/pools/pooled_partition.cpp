@@ -8,79 +8,80 @@ constexpr size_t kMostKeptReplies = 1024;  // Further ones are lost, like any th
 
 }  // namespace
 
+PooledPartition::PooledPartition(Pools& pools, RunTerms& run) : pools_(pools), run_(run) {
+  for (const Job job : kJobs) sides_.emplace_back(*this, job);
+}
+
 void PooledPartition::start(Partition& partition, FaultSource& source) {
   partition_ = &partition;
   source_ = &source;
-  pools_.urgent.add(urgent_, number_);
-  pools_.bulk.add(bulk_, number_);
-  source.signal_faults(pools_.urgent);
-  source.signal_upkeep(pools_.bulk);
+  const std::lock_guard lock(moving_);
+  const Jobs jobs = jobs_ = jobs_wanted({});
+  for (const Job job : kJobs) pools_[job].add(side(job), number_);
+  source.signal_faults(pools_[jobs.faults]);
+  source.signal_upkeep(pools_[jobs.upkeep]);
   wake_for_faults(kAllStripes);
   wake_for_upkeep();
 }
 
 std::vector<Worker*> PooledPartition::close() {
-  std::vector<Worker*> visitors = pools_.urgent.close(urgent_);
-  std::ranges::copy(pools_.bulk.close(bulk_), std::back_inserter(visitors));
+  std::vector<Worker*> visitors;
+  if (partition_ == nullptr) return visitors;
+  for (const Job job : kJobs) std::ranges::copy(pools_[job].close(side(job)), std::back_inserter(visitors));
   return visitors;
 }
 
 void PooledPartition::stop() {
   if (partition_ == nullptr) return;
-  pools_.urgent.remove(urgent_);
-  pools_.bulk.remove(bulk_);
+  for (const Job job : kJobs) pools_[job].remove(side(job));
 }
 
-// If the partition changes pools meanwhile, that wakes the other.
 void PooledPartition::wake_for_faults(Stripes signalled) {
   serving_asked_ = true;
-  aside_ ? pools_.bulk.wake(bulk_, signalled) : pools_.urgent.wake(urgent_, signalled);
+  wake(jobs_.load().faults, signalled);
 }
 
-void PooledPartition::UrgentSide::take_turn(Lane& lane, Stripes signalled, Instant now) {
-  owner_.serve_faults(lane, signalled, now);
-  owner_.choose_pool(now);
-}
-
-void PooledPartition::BulkSide::take_turn(Lane& lane, Stripes signalled, Instant now) {
-  owner_.take_kept_replies(lane, now);
-  if (owner_.aside_) owner_.serve_faults(lane, signalled, now);
-  owner_.partition_->maintain(lane, now);
-  owner_.source_->maintain(now);
-  owner_.choose_pool(now);
+void PooledPartition::Side::take_turn(Lane& lane, Stripes signalled, Instant now) {
+  const Jobs jobs = owner_.jobs_;
+  if (job_ == jobs.upkeep) owner_.take_kept_replies(lane, now);
+  if (job_ == jobs.faults) owner_.serve_faults(lane, signalled, now);
+  if (job_ == jobs.upkeep) {
+    owner_.partition_->maintain(lane, now);
+    owner_.source_->maintain(now);
+  }
+  owner_.choose_pools(now);
 }
 
 void PooledPartition::serve_faults(Lane& lane, Stripes signalled, Instant now) {
   lane.faults.clear();
-  const Stripes more = source_->read_faults(lane.faults, signalled, now);
+  if (const Stripes more = source_->read_faults(lane.faults, signalled, now)) wake(jobs_.load().faults, more);
   const bool asked = serving_asked_ && serving_asked_.exchange(false);
   if (asked || !lane.faults.empty() || partition_->has_hints() || partition_->demand_due() <= now)
     partition_->serve(lane.faults, lane, now);
-  if (more != 0 || partition_->has_hints()) wake_for_faults(more);
-  while (urgent_.watched() != told_watched_) {
+  if (partition_->has_hints()) wake(jobs_.load().faults);
+  const auto watched = [&] { return side(jobs_.load().faults).watched(); };
+  while (watched() != told_watched_) {
     const std::lock_guard lock(moving_);
-    told_watched_ = urgent_.watched();
+    told_watched_ = watched();
     source_->set_watched(told_watched_);
   }
 }
 
-Instant PooledPartition::UrgentSide::due() const {
-  return owner_.aside_ ? kNever : owner_.partition_->demand_due();
+Instant PooledPartition::Side::due() const {
+  const Jobs jobs = owner_.jobs_;
+  return std::min(job_ == jobs.faults ? owner_.partition_->demand_due() : kNever,
+                  job_ == jobs.upkeep ? owner_.partition_->upkeep_due() : kNever);
 }
 
-Instant PooledPartition::BulkSide::due() const {
-  const Partition& partition = *owner_.partition_;
-  return std::min(partition.upkeep_due(), owner_.aside_ ? partition.demand_due() : kNever);
-}
-
-void PooledPartition::UrgentSide::keep_reply(Bytes reply) {
-  owner_.keep(reply);
-  owner_.wake_for_upkeep();
+void PooledPartition::Side::count_visit(Duration time, Instant now) {
+  if (job_ == Job::service_faults || job_ == Job::busy_service_faults) owner_.run_.appetite.add(time, now);
 }
 
 void PooledPartition::keep(Bytes reply) {
-  const std::lock_guard lock(kept_mutex_);
+  std::unique_lock lock(kept_mutex_);
   if (kept_.size() < kMostKeptReplies) kept_.emplace_back(reply.begin(), reply.end());
+  lock.unlock();
+  wake_for_upkeep();
 }
 
 void PooledPartition::take_kept_replies(Lane& lane, Instant now) {
@@ -94,26 +95,48 @@ void PooledPartition::take_kept_replies(Lane& lane, Instant now) {
 }
 
 void PooledPartition::set_forking(bool forking) {
+  const std::lock_guard lock(moving_);
   forking_ = forking;
-  pools_.bulk.limit_visitors(bulk_, forking ? 1 : UINT_MAX);
-  if (forking) choose_pool({});
+  const Job upkeep = jobs_.load().upkeep;
+  for (const Job job : kJobs) {
+    const unsigned while_forking = job == upkeep ? 1 : 0;
+    pools_[job].limit_visitors(side(job), forking ? while_forking : UINT_MAX);
+  }
+  if (forking) move_to({.faults = upkeep, .upkeep = upkeep});
   wake_for_upkeep();
 }
 
 bool PooledPartition::has_one_visitor() {
-  return pools_.urgent.visitors(urgent_) == 0 && pools_.bulk.visitors(bulk_) <= 1;
+  return std::ranges::all_of(kJobs, [&](Job job) {
+    return pools_[job].visitors(side(job)) <= (job == jobs_.load().upkeep ? 1U : 0);
+  });
 }
 
-void PooledPartition::choose_pool(Instant now) {
+PooledPartition::Jobs PooledPartition::jobs_wanted(Instant now) const {
+  if (forking_) return jobs_;
+  if (run_.latency_class.load(std::memory_order_relaxed))
+    return {run_.appetite.is_large(now) ? Job::busy_service_faults : Job::service_faults,
+            Job::service_upkeep};
+  return {now < aside_until_.load() ? Job::batch_upkeep : Job::batch_faults, Job::batch_upkeep};
+}
+
+void PooledPartition::choose_pools(Instant now) {
   if (partition_->scans_beside_a_service()) aside_until_ = now + kScanAsideFor;
-  const auto belongs_aside = [&] { return forking_ || now < aside_until_.load(); };
-  if (belongs_aside() == aside_ && !forking_) return;
+  if (jobs_wanted(now) == jobs_.load()) return;
   const std::lock_guard lock(moving_);
-  const bool aside = belongs_aside();
-  if (aside_.exchange(aside) == aside) return;
-  pools_.urgent.limit_visitors(urgent_, aside ? 0 : UINT_MAX);
-  source_->signal_faults(aside ? pools_.bulk : pools_.urgent);
-  wake_for_faults(kAllStripes);
+  move_to(jobs_wanted(now));
+}
+
+void PooledPartition::move_to(Jobs jobs) {
+  const Jobs before = jobs_.exchange(jobs);
+  if (jobs.faults != before.faults) {
+    source_->signal_faults(pools_[jobs.faults]);
+    wake_for_faults(kAllStripes);
+  }
+  if (jobs.upkeep != before.upkeep) {
+    source_->signal_upkeep(pools_[jobs.upkeep]);
+    wake_for_upkeep();
+  }
 }
 
 }  // namespace farfence::host

@@ -25,13 +25,11 @@ class FaultSource {
 
 // One partition's work, divided between the pools. Safe for any thread.
 //
-// Its faults go to the urgent pool, unless that could delay a service's. The partition is then *set aside*,
-// and the bulk pool serves its faults too: while it forks, and while it scans
-// beside a service, since its faults then take long and wait for its bulk work's lock.
+// Its run's class chooses one pool for its faults and one for its upkeep. The latter serves its faults too
+// while they would delay others': while it forks, and while it scans beside a service.
 class PooledPartition {
  public:
-  PooledPartition(Pools& pools, const RunTerms& run)
-      : pools_(pools), urgent_(*this, run), bulk_(*this, run) {}
+  PooledPartition(Pools& pools, RunTerms& run);
   ~PooledPartition() { pools_.release_number(number_); }
 
   [[nodiscard]] uint32_t number() const { return number_; }
@@ -43,54 +41,57 @@ class PooledPartition {
 
   // These two may be called at any time.
   void wake_for_faults(Stripes signalled = 0);
-  void wake_for_upkeep() { pools_.bulk.wake(bulk_); }
+  void wake_for_upkeep() { wake(jobs_.load().upkeep); }
 
   void set_forking(bool forking);
   // While it forks: the worker that asks is the only one visiting, and will be.
   [[nodiscard]] bool has_one_visitor();
 
  private:
-  class Side : public PoolMember {
-   public:
-    Side(PooledPartition& owner, const RunTerms& run) : PoolMember(run), owner_(owner) {}
+  struct alignas(2) Jobs {
+    Job faults;
+    Job upkeep;
+    bool operator==(const Jobs&) const = default;
+  };
 
-   protected:
-    PooledPartition& owner_;
+  // The partition as a member of one pool. Any of them takes replies, since it may have asked before a move.
+  class Side final : public PoolMember {
+   public:
+    Side(PooledPartition& owner, Job job) : PoolMember(owner.run_), owner_(owner), job_(job) {}
 
    private:
-    void open_reply(Bytes reply, Lane& lane) final { owner_.partition_->open_reply(reply, lane); }
-    void take_reply(Lane& lane, Instant now) final { owner_.partition_->take_reply(lane, now); }
-  };
-
-  class UrgentSide final : public Side {
-    using Side::Side;
     void take_turn(Lane& lane, Stripes signalled, Instant now) override;
-    void keep_reply(Bytes reply) override;
-    [[nodiscard]] Instant due() const override;
-    [[nodiscard]] uint64_t hint_mark() const override { return owner_.source_->hint_mark(); }
-  };
-
-  class BulkSide final : public Side {
-    using Side::Side;
-    void take_turn(Lane& lane, Stripes signalled, Instant now) override;
+    void open_reply(Bytes reply, Lane& lane) override { owner_.partition_->open_reply(reply, lane); }
+    void take_reply(Lane& lane, Instant now) override { owner_.partition_->take_reply(lane, now); }
     void keep_reply(Bytes reply) override { owner_.keep(reply); }
+    void count_visit(Duration time, Instant now) override;
     [[nodiscard]] Instant due() const override;
+    [[nodiscard]] bool takes_hints() const override { return job_ == owner_.jobs_.load().faults; }
+    [[nodiscard]] uint64_t hint_mark() const override { return owner_.source_->hint_mark(); }
+
+    PooledPartition& owner_;
+    const Job job_;
   };
 
+  Side& side(Job job) { return sides_[static_cast<size_t>(job)]; }
+  // If the partition changes pools meanwhile, that wakes the other.
+  void wake(Job job, Stripes signalled = 0) { pools_[job].wake(side(job), signalled); }
   void serve_faults(Lane& lane, Stripes signalled, Instant now);
   void keep(Bytes reply);
   void take_kept_replies(Lane& lane, Instant now);
-  void choose_pool(Instant now);
+  [[nodiscard]] Jobs jobs_wanted(Instant now) const;
+  void choose_pools(Instant now);
+  void move_to(Jobs jobs);
 
   Pools& pools_;
+  RunTerms& run_;
   const uint32_t number_ = pools_.take_number();
   Partition* partition_ = nullptr;
   FaultSource* source_ = nullptr;
-  UrgentSide urgent_;
-  BulkSide bulk_;
+  std::deque<Side> sides_;
 
   std::atomic<bool> serving_asked_ = false;
-  std::atomic<bool> aside_ = false;
+  std::atomic<Jobs> jobs_{};
   std::atomic<bool> forking_ = false;
   std::atomic<Instant> aside_until_{};
   std::atomic<bool> told_watched_ = false;

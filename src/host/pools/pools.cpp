@@ -3,32 +3,69 @@
 namespace farfence::host {
 namespace {
 
-constexpr unsigned kMostBulkWorkers = 8;  // Then the kernel's mapping of pages is the bound.
-constexpr Duration kWakeUp = 50us;        // Staying awake for longer than this would save nothing.
+constexpr unsigned kMostUpkeepWorkers = 8;  // Then the kernel's mapping of pages is the bound.
+constexpr Duration kWakeUp = 50us;          // Staying awake for longer than this would save nothing.
+constexpr Duration kShortVisit = 100us;
+constexpr Duration kLongVisit = 300us;  // An ordinary one that moves many pages can take 200.
 
-Pool::Settings urgent_settings(Pools::Cores cores) {
-  return {.staffing = {.most = std::max({cores.polling, cores.all / 8, 1U}), .margin = 1.1},
-          .memory = 20ms,
-          .patience = 100us,
-          .linger = cores.polling != 0 ? kWakeUp : Duration(),
-          .polls = cores.polling != 0};
-}
-
-Pool::Settings bulk_settings(Pools::Cores cores) {
-  const unsigned most = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostBulkWorkers);
+Pool::Settings settings_for(Job job, Pools::Cores cores) {
+  const bool spins = cores.polling != 0;
+  const unsigned for_faults = std::max({cores.polling, cores.all / 8, 1U});
+  const unsigned for_upkeep = std::clamp(cores.all / 2, std::min(cores.all, 2U), kMostUpkeepWorkers);
   // Every busy core slows the services' misses a little, through the kernel's locks and the shared caches.
-  const unsigned most_beside_services = std::min(most, std::max((cores.all + 2) / 5, 4U));
-  return {.staffing = {.most = most, .margin = 1},
-          .beside_services = {.most = most_beside_services, .margin = 0.25},
-          .memory = 5ms,
-          .patience = 300us,  // An ordinary visit can take 200.
-          .linger = cores.polling != 0 ? kWakeUp : Duration()};
+  const unsigned fifth = (cores.all + 2) / 5;
+  // A miss is two visits.
+  const auto from_misses = [&](double per_second) { return spins ? 2 * per_second : INFINITY; };
+  const Duration linger = spins ? kWakeUp : Duration();
+  switch (job) {
+    case Job::service_faults:
+      return {.staffing = {.most = for_faults, .margin = 1.1},
+              .memory = 20ms,
+              .patience = kShortVisit,
+              .linger = linger,
+              .polls_from = from_misses(250)};
+    case Job::busy_service_faults:
+      return {.staffing = {.most = for_faults, .margin = 1.1},
+              .beside_services = {.most = for_faults - for_faults / 4, .margin = 0.5},
+              .memory = 20ms,
+              .patience = kLongVisit,
+              .linger = linger,
+              .polls_from = from_misses(2000)};
+    case Job::batch_faults:
+      return {.staffing = {.most = for_faults, .margin = 1.1},
+              .beside_services = {.most = std::clamp(fifth, 1U, for_faults), .margin = 0.25},
+              .memory = 20ms,
+              .patience = kShortVisit,
+              .linger = linger,
+              .polls_from = from_misses(2000)};
+    case Job::service_upkeep:
+      return {.staffing = {.most = for_upkeep, .margin = 0.5},
+              .memory = 5ms,
+              .patience = kLongVisit,
+              .linger = linger};
+    case Job::batch_upkeep:
+      return {.staffing = {.most = for_upkeep, .margin = 1},
+              .beside_services = {.most = std::min(for_upkeep, std::max(fifth, 4U)), .margin = 0.25},
+              .memory = 5ms,
+              .patience = kLongVisit,
+              .linger = linger};
+  }
+  __builtin_unreachable();
 }
 
 }  // namespace
 
-Pools::Pools(Cores cores, Pool::System& for_urgent, Pool::System& for_bulk)
-    : urgent(urgent_settings(cores), for_urgent), bulk(bulk_settings(cores), for_bulk) {}
+Pools::Pools(Cores cores, const std::function<Pool::System&(Job)>& system_for) {
+  std::vector<const Pool*> of_services;
+  for (const Job job : kJobs) {
+    const Pool& pool = pools_.emplace_back(settings_for(job, cores), system_for(job), of_services);
+    if (job == Job::service_faults || job == Job::busy_service_faults) of_services.push_back(&pool);
+  }
+}
+
+Job Pools::job_of(const Pool& pool) {
+  return *std::ranges::find_if(kJobs, [&](Job job) { return &(*this)[job] == &pool; });
+}
 
 uint32_t Pools::take_number() {
   const std::lock_guard lock(mutex_);

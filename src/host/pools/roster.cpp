@@ -45,6 +45,19 @@ void Roster::set_polling(Worker& worker, bool polling) {
   if (worker.polling_.exchange(polling) != polling) polling_ += polling ? 1 : -1;
 }
 
+bool Roster::any_listens() const {
+  return std::ranges::any_of(
+      workers(), [](const Worker* one) { return one->on_duty_ && one->asleep_ && one->listens_; });
+}
+
+Instant Roster::next_waking() const {
+  Instant next = kNever;
+  for (const Worker* worker : workers()) {
+    if (worker->on_duty_ && worker->asleep_) next = std::min(next, worker->wakes_at_);
+  }
+  return next;
+}
+
 void Roster::wake_one(Instant now, Rings& rings) {
   for (Worker* worker : workers()) {
     if (worker->on_duty_ && worker->asleep_) return wake(*worker, now, rings);

@@ -38,6 +38,9 @@ class Roster {
   [[nodiscard]] unsigned wanted() const { return wanted_; }
   [[nodiscard]] bool short_handed() const { return on_duty_ < wanted_; }
   [[nodiscard]] bool all_asleep() const { return asleep_on_duty_ == on_duty_; }
+  // Of those that sleep on duty.
+  [[nodiscard]] bool any_listens() const;
+  [[nodiscard]] Instant next_waking() const;
 
   void add(Worker& worker, Instant now, Rings& rings);
   void retire(Worker& worker);

@@ -7,7 +7,6 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kHeadStart = 200us;
-constexpr int kLatencyClassWeight = 4;
 
 }  // namespace
 
@@ -17,31 +16,36 @@ void TurnQueue::add(Place& place) {
 }
 
 void TurnQueue::remove(Place& place) {
-  withdraw(place);
+  if (std::exchange(place.ready_, false)) std::erase(ready_, &place);
+  set_timer(place, kNever);
   if (--place.share_->processes == 0) shares_.erase(&place.run_);
 }
 
 void TurnQueue::make_ready(Place& place) {
   if (std::exchange(place.ready_, true)) return;
-  Duration& used = place.share_->used;
-  used = std::max(used, place.latency_class() ? level_ - kHeadStart : level_);
+  std::atomic<Duration::rep>& used = place.share_->used;
+  if (const auto least = level_ - kHeadStart.count(); used < least) used = least;
   ready_.push_back(&place);
 }
 
 void TurnQueue::set_timer(Place& place, Instant due) {
-  if (due == place.timer_) return;
-  if (place.timer_ != kNever) {
-    auto timer = timers_.lower_bound(place.timer_);
+  if (const Instant before = place.timer_.exchange(due); before != kNever) {
+    auto timer = timers_.lower_bound(before);
     while (timer->second != &place) ++timer;
     timers_.erase(timer);
   }
   if (due != kNever) timers_.emplace(due, &place);
-  place.timer_ = due;
 }
 
-void TurnQueue::withdraw(Place& place) {
-  if (std::exchange(place.ready_, false)) std::erase(ready_, &place);
+// A visitor may bring the due time forward meanwhile. Either that is read here, or it finds no timer.
+void TurnQueue::update_timer(Place& place) {
   set_timer(place, kNever);
+  set_timer(place, place.due());
+}
+
+void TurnQueue::update_first_timer() {
+  while (!timers_.empty() && timers_.begin()->first < timers_.begin()->second->due())
+    update_timer(*timers_.begin()->second);
 }
 
 Instant TurnQueue::next_due() const {
@@ -53,17 +57,17 @@ TurnQueue::Place* TurnQueue::take_next(Instant now) {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     Place& place = *timers_.begin()->second;
     set_timer(place, kNever);
-    make_ready(place);
+    const Instant due = place.due();
+    due <= now ? make_ready(place) : set_timer(place, due);
   }
   if (ready_.empty()) return nullptr;
-  Place* const next = std::ranges::min(ready_, {}, [](const Place* place) { return place->share_->used; });
-  level_ = std::max(level_, next->share_->used);
-  withdraw(*next);
+  const auto least =
+      std::ranges::min_element(ready_, {}, [](const Place* one) { return one->share_->used.load(); });
+  Place* const next = *least;
+  ready_.erase(least);
+  next->ready_ = false;
+  level_ = std::max(level_, next->share_->used.load());
   return next;
-}
-
-void TurnQueue::charge(Place& place, Duration time) {
-  place.share_->used += place.latency_class() ? time / kLatencyClassWeight : time;
 }
 
 }  // namespace farfence::host

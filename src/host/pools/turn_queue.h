@@ -11,11 +11,10 @@
 namespace farfence::host {
 
 // Whose turn is next. Of the processes that are due, it is the one whose run has had the least of the pool's
-// time, so a run gains nothing by having many processes. The latency class has a head start, and its time
-// counts for less; it cannot starve the rest, who may owe it frames.
+// time, so a run gains nothing by having many processes. One that was idle has a head start.
 class TurnQueue {
   struct Share {
-    Duration used{};
+    std::atomic<Duration::rep> used = 0;
     unsigned processes = 0;
   };
 
@@ -24,14 +23,18 @@ class TurnQueue {
   class Place {
    public:
     explicit Place(const RunTerms& run) : run_(run) {}
-    [[nodiscard]] bool latency_class() const { return run_.latency_class.load(std::memory_order_relaxed); }
+    virtual ~Place() = default;
+    // When the next turn is wanted, if nothing else happens.
+    [[nodiscard]] virtual Instant due() const = 0;
+    // For any thread. A timer that is too early needs nothing, since it is put off when it comes.
+    [[nodiscard]] bool timer_is_late() const { return due() < timer_.load(); }
 
    private:
     friend TurnQueue;
 
     const RunTerms& run_;
     Share* share_ = nullptr;
-    Instant timer_ = kNever;
+    std::atomic<Instant> timer_ = kNever;
     bool ready_ = false;
   };
 
@@ -39,21 +42,23 @@ class TurnQueue {
   void remove(Place& place);
 
   void make_ready(Place& place);
-  // Replaces the place's timer. It stays ready if it is.
-  void set_timer(Place& place, Instant due);
-  // It is neither ready nor timed afterwards.
-  void withdraw(Place& place);
+  void update_timer(Place& place);
+  // Puts off the timers that are too early, until next_due is exact.
+  void update_first_timer();
 
   [[nodiscard]] Instant next_due() const;
   // Withdraws the place whose turn it is, if any is due.
   Place* take_next(Instant now);
-  static void charge(Place& place, Duration time);
+  // For any thread.
+  static void charge(Place& place, Duration time) { place.share_->used += time.count(); }
 
  private:
+  void set_timer(Place& place, Instant due);
+
   absl::node_hash_map<const RunTerms*, Share> shares_;
   std::vector<Place*> ready_;  // In order of arrival.
   absl::btree_multimap<Instant, Place*> timers_;
-  Duration level_{};  // What the run last served had used. A run that was idle starts from here.
+  Duration::rep level_ = 0;  // What the run last served had used. A run that was idle starts from here.
 };
 
 }  // namespace farfence::host

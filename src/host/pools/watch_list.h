@@ -29,15 +29,17 @@ class WatchList {
     while (used_ != 0 && slots_[used_ - 1] == nullptr) --used_;
   }
 
-  // Calls `found` for each member with new hints. Only one of several callers is told.
-  template <typename Found>
-  void scan(Found&& found) {
-    for (const std::atomic<PoolMember*>& slot : std::span(slots_).first(used_)) {
-      PoolMember* const member = slot;
+  // The next member with new hints, going round from `position`. Only one of several callers gets it.
+  PoolMember* take_next(size_t& position) {
+    const size_t used = used_;
+    for (size_t left = used; left != 0; --left) {
+      position = position + 1 < used ? position + 1 : 0;
+      PoolMember* const member = slots_[position];
       if (member == nullptr) continue;
       const uint64_t mark = member->hint_mark();
-      if (member->seen_mark_ != mark && member->seen_mark_.exchange(mark) != mark) found(*member);
+      if (member->seen_mark_ != mark && member->seen_mark_.exchange(mark) != mark) return member;
     }
+    return nullptr;
   }
 
  private:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <mutex>
 #include <optional>
@@ -41,19 +43,28 @@ class Worker : private Sender {
   Lane lane_;
   Instant worked_at_{};
   Instant listened_at_{};
+  size_t scan_from_ = 0;
+  absl::flat_hash_map<uint32_t, PoolMember*> known_;  // Valid until the pool closes another member.
+  uint64_t known_closings_ = 0;
 
   // By its own thread, at each step.
   alignas(64) std::atomic<Instant> seen_at_{};
-  std::atomic<uint32_t> scans_ = 0;  // Odd while it looks at the watched members.
+  std::atomic<uint32_t> scans_ = 0;     // Odd while it looks at the watched members.
+  std::atomic<uint32_t> visiting_ = 0;  // The number of the member that it is in, or about to enter.
+  std::atomic<Duration> busy_{};
+  std::atomic<uint64_t> visits_ = 0;
 
   // Changed under the pool's lock.
   alignas(64) std::atomic<bool> on_duty_ = false;  // It takes turns. Otherwise only its own replies.
   std::atomic<bool> asleep_ = false;
   std::atomic<bool> held_up_ = false;  // Blocked or preempted for longer than the pool's patience.
   std::atomic<bool> polling_ = false;
+  std::atomic<Instant> look_again_at_{};  // While it is held up, for whether it is blocked.
   bool retired_ = true;
   Instant duty_changed_at_{};
-  std::atomic<PoolMember*> visiting_ = nullptr;
+  uint32_t blocked_in_ = 0;  // A member's number.
+  bool listens_ = false;     // These two are of its last sleep on duty.
+  Instant wakes_at_ = kNever;
 };
 
 }  // namespace farfence::host

@@ -80,8 +80,8 @@ def start_paused(rig, statement):
 
 
 @pytest.mark.parametrize("run_class, pool, waits_for", [
-    ("latency", "urgent", "fault"), ("latency", "bulk", "frame"),
-    ("batch", "urgent", "fault"), ("batch", "bulk", "frame|donor")])
+    ("latency", "urgent", "fault"), ("latency", "bulk-service", "frame"),
+    ("batch", "urgent-batch", "fault"), ("batch", "bulk", "frame|donor")])
 def test_status_is_not_ok_while_a_program_waits_for_a_cause_that_nothing_else_sees(rig, run_class, pool, waits_for):
     """A batch program that seems to scan has its faults served by the bulk pool, and so could wait for either."""
     recorder = rig.recorder(roles="w", run_class=run_class)

@@ -45,6 +45,7 @@ class Workers::Thread final : public host::Worker {
     reply_ = port_.take_reply();
     return reply_ ? std::optional<Bytes>(reply_->message) : std::nullopt;
   }
+  [[nodiscard]] bool is_blocked() const override { return daemon_.stage.dice.chance(0.5); }
   void transmit(Address to, Traffic traffic, Bytes head, Bytes payload) override {
     port_.send(to, traffic, head, payload);
   }
@@ -67,7 +68,7 @@ Workers::Workers(Daemon& daemon)
 Workers::~Workers() = default;
 
 void Workers::signal(const host::Pool& pool, uint32_t number) {
-  (&pool == &pools.urgent ? urgent_ : bulk_).raised.push_back({number, host::kAllStripes});
+  signals_[static_cast<size_t>(pools.job_of(pool))].raised.push_back({number, host::kAllStripes});
   for (Thread& thread : threads_) {
     if (&thread.pool == &pool && thread.listening) thread.ring();
   }
@@ -77,7 +78,8 @@ void Workers::on_preemption() { standby_.wake_at(daemon_.stage.now() + kLookEver
 
 Instant Workers::stand_by() {
   const Instant now = daemon_.now();
-  for (host::Pool* pool : {&pools.urgent, &pools.bulk}) {
+  for (const host::Job job : host::kJobs) {
+    host::Pool* const pool = &pools[job];
     pool->supervise(now);
     while (pool->needs_worker()) {
       const auto idle =

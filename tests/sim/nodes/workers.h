@@ -28,8 +28,7 @@ class Workers {
   class Thread;
 
   Daemon& daemon_;
-  Signals urgent_{*this};
-  Signals bulk_{*this};
+  std::deque<Signals> signals_;  // By job.
 
  public:
   explicit Workers(Daemon& daemon);
@@ -40,7 +39,7 @@ class Workers {
   // The standby looks only while some thread is off its core, which saves steps.
   void on_preemption();
 
-  host::Pools pools{{.all = 16}, urgent_, bulk_};
+  host::Pools pools{{.all = 16}, [this](host::Job) -> Signals& { return signals_.emplace_back(*this); }};
 
  private:
   static constexpr Duration kLookEvery = 100us;
