@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
+#include "base/vital_step.h"
 #include "donor/joining.h"
 #include "net/address.h"
 
@@ -240,6 +241,10 @@ Status Donor::serve_read(Exchange& exchange) {
   if (!is_pull && !store_.joined(caller, exchange.header.stamp)) return Status::not_joined;
 
   PageItems items(asked->begin(), asked->end());
+  if (PagesInPlace pages; !is_pull && read->checked == 0 && store_.read_in_place(caller, items, pages)) {
+    send_pages(exchange, Flow::paging, items, pages.parts());
+    if (!pages.changed()) return Status::ok;  // Otherwise one may have been torn, so all are sent again.
+  }
   std::array<SealedPage, wire::kMaxPagesPerMessage> pages;
   size_t found = 0;
   for (PageItem& item : items) {
@@ -247,18 +252,27 @@ Status Donor::serve_read(Exchange& exchange) {
     if (item.status == Status::ok) ++found;
   }
   const Bytes payload = std::as_bytes(std::span(pages).first(found));
-  if (exchange.traffic == Traffic::bulk) {
-    exchange.credit =
-        outbound_.spend(caller, is_pull ? Flow::repair : Flow::paging, payload.size(), exchange.now);
-  }
-  net::ReturnPath path = exchange.request.path;
-  path.sealed_payload = !is_pull;  // A donor has no key to open them with.
-  exchange.responder.reply(path, exchange.begin_reply(items.size()).put_all<PageItem>(items).bytes(),
-                           payload);
-  if (path.rehearsal) return Status::ok;
-  if (exchange.traffic != Traffic::bulk) outbound_.spend_urgent(payload.size());
-  pages_read_ += found;
+  send_pages(exchange, is_pull ? Flow::repair : Flow::paging, items, {&payload, 1});
   return Status::ok;
+}
+
+void Donor::send_pages(Exchange& exchange, Flow flow, std::span<const PageItem> items,
+                       std::span<const Bytes> parts) {
+  const size_t pages = count_with(items, Status::ok);
+  const size_t bytes = pages * sizeof(SealedPage);
+  if (exchange.traffic == Traffic::bulk)
+    exchange.credit = outbound_.spend(exchange.request.caller, flow, bytes, exchange.now);
+  const Bytes head = exchange.begin_reply(items.size()).put_all(items).bytes();
+  net::ReturnPath path = exchange.request.path;
+  path.sealed_payload = flow == Flow::paging;  // A donor has no key to open them with.
+  if (parts.size() == 1) {
+    exchange.responder.reply(path, head, parts[0]);
+  } else {
+    exchange.responder.reply_in_parts(path, head, parts);
+  }
+  if (path.rehearsal) return;
+  if (exchange.traffic != Traffic::bulk) outbound_.spend_urgent(bytes);
+  pages_read_ += pages;
 }
 
 Status Donor::serve_write(Exchange& exchange) {
@@ -327,6 +341,7 @@ void Donor::send_heartbeats(Instant now, Sender& sender) {
 }
 
 void Donor::keep_up(Instant now) {
+  const VitalStep step;
   upkeep_due_ = now + kUpkeepInterval;
   inbound_.tick(now);
   outbound_.tick(now);

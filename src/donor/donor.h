@@ -95,6 +95,8 @@ class Donor {
   wire::Status serve_sync(Exchange& exchange);
   wire::Status serve_trial(Exchange& exchange);
 
+  void send_pages(Exchange& exchange, Flow flow, std::span<const wire::PageItem> items,
+                  std::span<const Bytes> parts);
   [[nodiscard]] bool hears(const CallerId& host, Instant now) const;
   [[nodiscard]] bool is_silent(const CallerId& host, Instant now) const;
   void review_ended_boots(Instant now);

@@ -15,17 +15,6 @@ namespace {
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
 constexpr size_t kRepliesPerTick = 4;
 
-class PortResponder : public Responder {
- public:
-  explicit PortResponder(net::ListenerPort& port) : port_(port) {}
-  void reply(const net::ReturnPath& path, Bytes head, Bytes payload) override {
-    port_.reply(path, head, payload);
-  }
-
- private:
-  net::ListenerPort& port_;
-};
-
 // A service's read should seldom find its thread busy.
 Readers::Options for_services(bool polls) {
   return {Traffic::urgent, "donor-urgent", Precedence::serves_waiters, 0.5, polls ? 10ms : 0ms};
@@ -75,7 +64,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   if (kind == wire::Kind::heartbeat) donor_.set_busy(net::wait_readable({bulk_watch_->fd()}, now) != 0);
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);
-  } else if (PortResponder responder(port); donor_.handle(request, traffic, now, responder)) {
+  } else if (donor_.handle(request, traffic, now, port)) {
     eventfd_write(work_to_pull_[0].get(), 1);
   }
   return kind;
@@ -95,8 +84,7 @@ void Server::serve_control() {
       batch_.follow_load();
     }
   }
-  PortResponder responder(*port);
-  donor_.say_farewell(responder);
+  donor_.say_farewell(*port);
 }
 
 void Server::serve_bulk(size_t index) {
@@ -169,7 +157,6 @@ Result<> Server::run(net::Caller& caller, int stop_fd) {
 void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   set_precedence(Precedence::serves_waiters_soon);  // Forks and writes wait for its audits and copies.
   const auto port = listener_.open_port(Traffic::bulk);
-  PortResponder responder(*port);
   const int work = work_to_pull_[index].get();
   while (true) {
     size_t replies = 0;
@@ -178,8 +165,7 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
       donor_.on_reply(reply->from, reply->message, clock_now());
     }
     const Instant now = clock_now();
-    const Instant due =
-        index == 0 ? donor_.tick(now, caller, responder) : donor_.pull(now, caller, responder);
+    const Instant due = index == 0 ? donor_.tick(now, caller, *port) : donor_.pull(now, caller, *port);
     const bool behind = replies == kRepliesPerTick || due <= now;
     if (behind && index + 1 < kMaxPullers) eventfd_write(work_to_pull_[index + 1].get(), 1);
     const uint32_t ready = net::wait_readable({stop_fd, work, caller.fd()}, std::min(due, caller.next_due()));

@@ -74,24 +74,29 @@ class UdpListenerPort final : public ListenerPort, Gate {
     return request;
   }
 
-  void reply(const ReturnPath& path, Bytes head, Bytes payload) override {
-    ListenerSession* session = find(path.session);
-    if (session == nullptr) return;
-    const auto lane = static_cast<uint16_t>(path.lane);
-    const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
-    Outbound message{to, purpose_of(path), lane, ++lane_in(*session, lane).replies, to.port, head, payload};
-    if (traffic_of(lane) == Traffic::bulk) {
-      message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
-      gauge_.on_reply_sent(session->path_rate,
-                           wire_bytes(head.size() + payload.size(), session->path.usable_bytes()));
-    }
-    transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session, message);
+  void reply(const ReturnPath& path, Bytes head, Bytes payload) override { send(path, head, payload, {}); }
+  void reply_in_parts(const ReturnPath& path, Bytes head, std::span<const Bytes> parts) override {
+    send(path, head, {}, parts);
   }
 
   [[nodiscard]] int fd() const override { return entrance_.socket.fd(); }
   [[nodiscard]] Instant next_due() const override { return inbox_.next_due(); }
 
  private:
+  void send(const ReturnPath& path, Bytes head, Bytes payload, std::span<const Bytes> parts) {
+    ListenerSession* session = find(path.session);
+    if (session == nullptr) return;
+    const auto lane = static_cast<uint16_t>(path.lane);
+    const Address to = path.rehearsal ? entrance_.socket.self() : path.to;
+    Outbound message{to, purpose_of(path), lane, ++lane_in(*session, lane).replies, to.port, head, payload};
+    message.scattered = parts;
+    if (traffic_of(lane) == Traffic::bulk) {
+      message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
+      gauge_.on_reply_sent(session->path_rate, wire_bytes(message.size(), session->path.usable_bytes()));
+    }
+    transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session, message);
+  }
+
   // Never answers an answer, so that two listeners cannot be set on each other.
   bool screen(const Piece& piece, Address from) override {
     const Envelope& envelope = piece.envelope;

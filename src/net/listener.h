@@ -5,6 +5,7 @@
 #include <cmath>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "net/caller.h"
 
@@ -30,12 +31,23 @@ struct Request {
   wire::Features features = 0;  // That both ends have.
 };
 
-// One thread's way into one of the listener's sockets. No call blocks.
-class ListenerPort {
+// Sends replies, each being `head` followed by `payload`.
+class Responder {
  public:
-  virtual ~ListenerPort() = default;
-  virtual std::optional<Request> receive() = 0;
+  virtual ~Responder() = default;
   virtual void reply(const ReturnPath& path, Bytes head, Bytes payload) = 0;
+  // For a sealed payload that lies in parts. A socket need not join them first.
+  virtual void reply_in_parts(const ReturnPath& path, Bytes head, std::span<const Bytes> parts) {
+    std::vector<std::byte> payload;
+    for (const Bytes part : parts) payload.insert(payload.end(), part.begin(), part.end());
+    reply(path, head, payload);
+  }
+};
+
+// One thread's way into one of the listener's sockets. No call blocks.
+class ListenerPort : public Responder {
+ public:
+  virtual std::optional<Request> receive() = 0;
   // As in CallerPort.
   [[nodiscard]] virtual int fd() const = 0;
   [[nodiscard]] virtual Instant next_due() const = 0;

@@ -18,6 +18,9 @@ struct Read {
   uint64_t ticket = 0;
   // Not zero if a scan waits for it. Its next read then comes soon, or is in no hurry.
   uint64_t holds_up_scan = 0;
+  // Not zero if the donor is to check the pages, as it does for a pull. A host that cannot open a page asks
+  // again in this way, so that the donor finds the damage.
+  uint64_t checked = 0;
 };
 
 // read: asks for this version or a later one; the reply gives the version sent.

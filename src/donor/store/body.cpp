@@ -92,6 +92,24 @@ Version Body::read(uint32_t offset, SealedPage& page) {
   return read_locked(offset, page);
 }
 
+// A write zeroes the label's version first and sets it last, so that serves as a sequence lock.
+std::optional<Body::InPlace> Body::find_in_place(uint32_t offset) const {
+  const Bytes ciphertext = data_.pages[offset];
+  __builtin_prefetch(ciphertext.data());
+  const layout::PageLabel& place = data_.labels[offset];
+  const layout::PageLabel label{labelled_version(offset), place.seal, place.placed_checksum};
+  if (label.version == 0 || mark_of(label) != known_.marks[offset] || !seen_intact(offset))
+    return std::nullopt;
+  // If the file was cut, the medium learns of it here. A send would only fail.
+  [[maybe_unused]] const volatile std::byte touched = ciphertext.front();
+  return InPlace{
+      offset, label.version, ciphertext, {label.seal, label.placed_checksum - offset - salt_at(offset)}};
+}
+
+bool Body::still_has(const InPlace& page) const {
+  return labelled_version(page.offset) == page.version && data_.labels[page.offset].seal == page.ending.seal;
+}
+
 Version Body::verify(uint32_t offset) {
   SealedPage page;
   return read(offset, page);

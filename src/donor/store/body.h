@@ -37,6 +37,20 @@ class Body {
   // Skips the checksum of a page that this process has already seen intact under the same label.
   wire::Version version(uint32_t offset);
 
+  // See PagesInPlace.
+  struct InPlace {
+    uint32_t offset = 0;
+    wire::Version version = 0;
+    Bytes ciphertext;
+    struct {
+      decltype(wire::SealedPage::seal) seal;
+      uint64_t checksum;
+    } ending{};
+  };
+  // Only a page that this process has seen intact under the same label. Neither takes a lock.
+  [[nodiscard]] std::optional<InPlace> find_in_place(uint32_t offset) const;
+  [[nodiscard]] bool still_has(const InPlace& page) const;
+
   // Unchecked.
   [[nodiscard]] wire::Version labelled_version(uint32_t offset) const {
     return std::atomic_ref(data_.labels[offset].version).load();

@@ -233,6 +233,24 @@ void Store::read(const CallerId& owner, uint64_t ticket, PageItem& item, SealedP
   }
 }
 
+bool Store::read_in_place(const CallerId& owner, std::span<PageItem> items, PagesInPlace& pages) const {
+  std::array<wire::Version, wire::kMaxPagesPerMessage> versions{};
+  FARFENCE_CHECK(items.size() <= versions.size());
+  const std::shared_lock lock(catalog_mutex_);
+  const Catalog::Copy* copy = nullptr;
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (i == 0 || items[i].copy != items[i - 1].copy) copy = catalog_.find({owner, items[i].copy});
+    if (copy == nullptr || !copy->body || items[i].offset >= kExtentPages) return false;
+    versions[i] = pages.add(copy->body, items[i].offset);
+    if (versions[i] == 0 || versions[i] < items[i].version) return false;
+  }
+  for (size_t i = 0; i < items.size(); ++i) {
+    items[i].status = Status::ok;
+    items[i].version = versions[i];
+  }
+  return true;
+}
+
 void Store::write(const CallerId& owner, std::span<PageItem> items, std::span<const SealedPage> pages) {
   for (size_t i = 0; i < items.size(); ++i) items[i].status = check_page(items[i], pages[i]);
   for (size_t first = 0; first < items.size();) {

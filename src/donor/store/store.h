@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "donor/store/catalog.h"
 #include "donor/store/owner.h"
+#include "donor/store/pages_in_place.h"
 #include "donor/store/readers_first_mutex.h"
 
 namespace farfence::donor {
@@ -86,6 +87,9 @@ class Store {
 
   // Sets the item's status, and its version if that is ok. A ticket of zero stands for the owner itself.
   void read(const CallerId& owner, uint64_t ticket, wire::PageItem& item, wire::SealedPage& page) const;
+  // The same for the owner's pages, if all are known to be there. Otherwise it changes no item, and gives
+  // false.
+  bool read_in_place(const CallerId& owner, std::span<wire::PageItem> items, PagesInPlace& pages) const;
   // Sets each item's status. There is a page for each item.
   void write(const CallerId& owner, std::span<wire::PageItem> items, std::span<const wire::SealedPage> pages);
   // Writing to a clone separates it first, which takes a millisecond or two.

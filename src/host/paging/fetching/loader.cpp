@@ -255,6 +255,7 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
 }
 
 void Loader::on_forgery(const wire::PageItem& item) {
+  if (item.version < context_.table.version(item.tag)) return;  // A late answer, which a write may have torn.
   Load* const load = load_of(item.tag);
   if (load == nullptr || !std::exchange(load->logged, true))
     spdlog::warn("a page was damaged at its donor or on the way; trying the other copy");

@@ -115,7 +115,7 @@ void ReadBack::ask(Extent extent, Job& job, Lane& lane, Instant now) {
   const wire::Header header{.kind = wire::Kind::read,
                             .count = static_cast<uint16_t>(job.batch.size()),
                             .id = kOwnFlag | uint64_t{job.request} << 16 | donor};
-  wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header).put(wire::Read{});
+  wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header).put(wire::Read{.checked = 1});
   for (const auto& [offset, version] : job.batch) {
     writer.put(wire::PageItem{
         .copy = from.id, .version = version, .tag = first_page_of(extent) + offset, .offset = offset});

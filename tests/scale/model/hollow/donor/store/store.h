@@ -30,6 +30,12 @@ inline CallerId caller_id(uint32_t node) {
 }
 inline uint32_t node_of(const CallerId& id) { return id[0] << 8 | id[1]; }
 
+// There are no pages to send from.
+struct PagesInPlace {
+  [[nodiscard]] std::span<const Bytes> parts() const { return {}; }
+  [[nodiscard]] bool changed() const { return false; }
+};
+
 class Store {
  public:
   Store(uint64_t identity, uint32_t capacity_extents) : identity_(identity), capacity_(capacity_extents) {}
@@ -90,6 +96,10 @@ class Store {
     return holdings;
   }
 
+  bool read_in_place(const CallerId& /*owner*/, std::span<wire::PageItem> /*items*/,
+                     PagesInPlace& /*pages*/) const {
+    return false;
+  }
   void read(const CallerId& owner, uint64_t /*ticket*/, wire::PageItem& item,
             wire::SealedPage& /*page*/) const {
     const CopyKey key{owner, item.copy};
