@@ -27,7 +27,7 @@ class Server {
   Result<> run(net::Caller& caller, int stop_fd);
 
  private:
-  static constexpr size_t kMaxBulkThreads = 6;
+  static constexpr size_t kMaxBulkThreads = 8;
   static constexpr size_t kMaxPullers = 4;
 
   struct BulkThread {

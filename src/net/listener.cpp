@@ -12,6 +12,7 @@ namespace {
 
 // A sender's pieces leave together, so only those of different senders mingle. At most 32 MiB a socket.
 constexpr size_t kMaxPartialRequests = 512;
+constexpr size_t kBinsForManyThreads = 32;
 
 // One of the listener's sockets.
 struct Entrance {
@@ -25,7 +26,7 @@ struct Entrance {
 
   UdpSocket socket;
   const bool is_bulk;
-  Reassembly reassembly{kMaxPartialRequests};
+  Reassembly reassembly{kMaxPartialRequests, is_bulk ? kBinsForManyThreads : 1};
 };
 
 // A session as one port knows it, which spares that the locks of the table and of the session.

@@ -14,8 +14,9 @@ bool of_same_message(const Envelope& a, const Envelope& b) {
 
 bool Reassembly::add(const Piece& piece, Buffer& whole) {
   if (piece.bytes.empty()) return false;
-  const std::scoped_lock lock(mutex_);
-  Partial& partial = bring_to_front(piece.envelope);
+  auto& [mutex, partials] = bins_[static_cast<size_t>(piece.envelope.tag[0]) % bins_.size()];
+  const std::scoped_lock lock(mutex);
+  Partial& partial = bring_to_front(partials, piece.envelope);
   auto arrived = partial.arrived[piece.envelope.piece_offset / kMinPieceBytes];
   if (arrived || piece.bytes.size() > partial.missing_bytes) return false;
   arrived = true;
@@ -25,17 +26,18 @@ bool Reassembly::add(const Piece& piece, Buffer& whole) {
   if (partial.missing_bytes != 0) return false;
 
   std::swap(partial.buffer, whole);
-  partials_.splice(partials_.end(), partials_, partials_.begin());
+  partials.splice(partials.end(), partials, partials.begin());
   return true;
 }
 
-Reassembly::Partial& Reassembly::bring_to_front(const Envelope& envelope) {
-  auto found = std::ranges::find_if(partials_, [&](const Partial& partial) {
+Reassembly::Partial& Reassembly::bring_to_front(std::list<Partial>& partials,
+                                                const Envelope& envelope) const {
+  auto found = std::ranges::find_if(partials, [&](const Partial& partial) {
     return partial.missing_bytes == 0 || of_same_message(partial.envelope, envelope);
   });
-  if (found == partials_.end()) {
-    if (partials_.size() < max_messages_) partials_.emplace_back();
-    found = std::prev(partials_.end());
+  if (found == partials.end()) {
+    if (partials.size() < most_in_bin_) partials.emplace_back();
+    found = std::prev(partials.end());
     found->missing_bytes = 0;
   }
   if (found->missing_bytes == 0) {
@@ -43,7 +45,7 @@ Reassembly::Partial& Reassembly::bring_to_front(const Envelope& envelope) {
     found->missing_bytes = envelope.message_bytes;
     found->arrived.reset();
   }
-  partials_.splice(partials_.begin(), partials_, found);
+  partials.splice(partials.begin(), partials, found);
   return *found;
 }
 

@@ -1,13 +1,15 @@
-// Joins the pieces of messages that were too large for one datagram. Safe for any thread.
+// Joins the pieces of messages that were too large for one datagram. Safe for any thread: messages are spread
+// over bins, each with its own lock, so threads that join different ones seldom meet.
 //
 // Pieces are not authenticated: a false one spoils its message, whose tag then fails. Memory is bounded by
-// forgetting the message that has gone longest without a piece.
+// forgetting the message of its bin that has gone longest without a piece.
 #pragma once
 
 #include <bitset>
 #include <list>
-#include <mutex>
+#include <vector>
 
+#include "base/spinning_mutex.h"
 #include "net/buffer.h"
 #include "net/envelope.h"
 
@@ -18,7 +20,8 @@ inline constexpr size_t kMinPieceBytes = 256;
 
 class Reassembly {
  public:
-  explicit Reassembly(size_t max_messages) : max_messages_(max_messages) {}
+  explicit Reassembly(size_t max_messages, size_t bins = 1)
+      : most_in_bin_(max_messages / bins), bins_(bins) {}
 
   // If the piece completes its message, swaps that into `whole` and returns true.
   bool add(const Piece& piece, Buffer& whole);
@@ -31,11 +34,15 @@ class Reassembly {
     Buffer buffer = make_buffer();
   };
 
-  Partial& bring_to_front(const Envelope& envelope);
+  struct alignas(64) Bin {
+    SpinningMutex mutex;
+    std::list<Partial> partials;  // The most recent first, and the unused last.
+  };
 
-  const size_t max_messages_;
-  std::mutex mutex_;
-  std::list<Partial> partials_;  // The most recent first, and the unused last.
+  Partial& bring_to_front(std::list<Partial>& partials, const Envelope& envelope) const;
+
+  const size_t most_in_bin_;
+  std::vector<Bin> bins_;
 };
 
 }  // namespace farfence::net
