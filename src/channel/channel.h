@@ -21,8 +21,11 @@
 
 namespace farfence::channel {
 
-// ---- Orders: the daemon decides which pages leave, the evictor makes them. One order at a time.
+// ---- Orders: the daemon decides which pages leave, the evictor makes them. A busy process has several
+// orders at a time, which share no page, and may be carried out in any order or at once.
 
+inline constexpr uint32_t kEvictors = 8;  // The evictor and its assistants, at most.
+inline constexpr uint32_t kOrders = kEvictors + 2;
 inline constexpr uint32_t kOrderSteps = 512;
 inline constexpr uint32_t kOrderPages = 1024;  // In drop and move steps together.
 inline constexpr uint32_t kOutboxSlots = 2048;
@@ -261,10 +264,15 @@ struct Ends {
 struct Channel {
   static constexpr size_t kPartBytes = 512;  // Leaves a gap after each part.
 
+  [[nodiscard]] bool orders_settled() const {
+    return std::ranges::all_of(orders, [](const Order& order) { return order.settled == order.issued; });
+  }
+
   alignas(64) std::atomic<uint32_t> evictor_bell;
   alignas(64) std::atomic<uint64_t> daemon_incarnation;  // Changes when a new daemon takes over.
   Ends ends;
-  alignas(kPartBytes) Order order;
+  std::atomic<uint32_t> assistants;  // By the process: threads that carry out orders beside the evictor.
+  alignas(kPartBytes) std::array<Order, kOrders> orders;
   alignas(kPartBytes) Mailbox mailbox;
   alignas(kPartBytes) Drops drops;
   alignas(kPartBytes) Holds holds;

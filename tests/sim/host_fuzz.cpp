@@ -39,11 +39,13 @@ void scribble(FuzzInput& input, void* start, size_t bytes) {
 
 void scribble_on_channel(FuzzInput& input, Process& process) {
   channel::Channel& channel = process.channel();
-  const std::array<std::pair<void*, size_t>, 12> parts{{{&channel.order.issued, 4},
-                                                        {&channel.order.done, 4},
-                                                        {&channel.order.settled, 4},
-                                                        {&channel.order.step_count, 64},
-                                                        {&channel.order.pages, 128},
+  channel::Order& order = channel.orders.at(input.up_to(2));
+  const std::array<std::pair<void*, size_t>, 13> parts{{{&order.issued, 4},
+                                                        {&order.done, 4},
+                                                        {&order.settled, 4},
+                                                        {&order.step_count, 64},
+                                                        {&order.pages, 128},
+                                                        {&channel.assistants, 4},
                                                         {&channel.mailbox.asked, 16},
                                                         {&channel.mailbox.answered, 4},
                                                         {&channel.hints.claimed, 4},

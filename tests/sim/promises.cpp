@@ -124,7 +124,7 @@ void Promises::check_freed_frames(Process& process) {
   const channel::Channel& channel = process.channel();
   for (auto at = process.in_outbox.begin(); at != process.in_outbox.end();) {
     const auto [page, moved] = *at;
-    if (channel.outbox_pages[moved.slot] == page + 1 || moved.order > channel.order.settled) {
+    if (channel.outbox_pages[moved.slot] == page + 1 || moved.issued > channel.orders[moved.order].settled) {
       ++at;
       continue;
     }
@@ -238,10 +238,10 @@ void Promises::before_eviction(Process& process, Page page, channel::Action acti
 void Promises::check_reservation(const Service& service, Watch& watch) {
   const Process& process = service.process();
   if (process.run->reserve_bytes == 0) return;
-  const channel::Order& order = process.channel().order;
+  const auto is_done = [](const channel::Order& order) { return order.done == order.issued; };
   if (!watch.reservation_in_hand) {
-    watch.reservation_in_hand =
-        order.done == order.issued && service.run().cache->reservation_in_hand().value_or(false);
+    watch.reservation_in_hand = std::ranges::all_of(process.channel().orders, is_done) &&
+                                service.run().cache->reservation_in_hand().value_or(false);
     watch.reservation_held_at = stage_.now();
   }
   // Reserved frames are drawn on as they are needed, so a run is short only once it has filled what it has.

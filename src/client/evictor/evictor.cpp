@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/linux.h"
+#include "client/evictor/doorbell.h"
 #include "client/evictor/kill_notice.h"
 #include "client/evictor/last_thread.h"
 #include "client/evictor/later_calls.h"
@@ -18,6 +19,7 @@ namespace {
 
 // Orders come in bursts, and waking a sleeping CPU costs about this much.
 constexpr uint64_t kSpinMicroseconds = 50;
+constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
 
 // The thread follows the program's ids and capabilities, but sometimes late, and not its chroot or filters.
 // So as root it gives up every system call that it does not need.
@@ -34,10 +36,13 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
                            SYS_setgroups, SYS_setresgid, SYS_setresuid})
     filter.add(number, SECCOMP_RET_ALLOW, {});
-  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS, PR_SET_MM})
+  for (const int option : {PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_SET_KEEPCAPS, PR_SET_MM, PR_SET_NAME})
     filter.add(SYS_prctl, SECCOMP_RET_ALLOW, {equals(lower_half(0), option)});
   for (const int number : {SYS_pidfd_getfd, SYS_statx})
     filter.add(number, SECCOMP_RET_ALLOW, {});  // kill_notice.h
+  // For assistants.
+  filter.add(SYS_clone, SECCOMP_RET_ALLOW, {equals(lower_half(0), kThread, ~CLONE_UNTRACED)});
+  filter.add(SYS_mprotect, SECCOMP_RET_ALLOW, {equals(lower_half(2), kReadWrite)});
   // For the end of its handshake. It cannot make another socket.
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -82,9 +87,9 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   ready_.arena_address = arena_address;
   channel_ = nullptr;
   phase_ = joining;
-  constexpr int kThread = CLONE_VM | CLONE_THREAD | CLONE_SIGHAND | CLONE_FILES | CLONE_CHILD_CLEARTID;
+  clone_flags_ = kThread | flag_for_tracers();
   const auto entry = [](void* self) { return static_cast<Evictor*>(self)->run(); };
-  if (clone(entry, stack_.end(), kThread | flag_for_tracers(), this, nullptr, nullptr, &phase_) < 0) {
+  if (clone(entry, stack_.end(), clone_flags_, this, nullptr, nullptr, &phase_) < 0) {
     return kernel_failure("start the evictor thread", -errno);
   }
   while (phase_ == joining) sleep_while(phase_, joining);
@@ -99,10 +104,7 @@ long Evictor::run_errand(unsigned long request) {
   return errand_.result;
 }
 
-void Evictor::ring() {
-  channel_->evictor_bell.fetch_add(1);
-  wake(channel_->evictor_bell);
-}
+void Evictor::ring() { ring_evictors(*channel_); }
 
 int Evictor::run() {
   change_signal_mask(SIG_SETMASK, ~uint64_t{0});
@@ -152,6 +154,7 @@ MaybeFailure Evictor::join_daemon() {
   // This takes about as long as the daemon does to answer.
   if (auto failure = map_memory(own_filters)) return failure;
   follower_.open();
+  assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
   sys(SYS_chdir, "/");  // Keeps no file system busy.
   if (auto failure = own_filters != 0 ? confine_this_thread() : std::nullopt) return failure;
@@ -174,6 +177,7 @@ MaybeFailure Evictor::map_memory(uint32_t own_filters) {
 }
 
 void Evictor::do_errand() {
+  assistants_.dismiss();
   if (errand_.request == kFollowRequest) {
     follower_.follow(*reinterpret_cast<const Identity*>(&errand_.argument));
   } else if (errand_.request == kLayoutRequest) {
@@ -187,29 +191,26 @@ void Evictor::do_errand() {
 
 void Evictor::serve() {
   channel::Channel& channel = *channel_;
-  const auto ring_doorbell = [&] {
-    const uint64_t one = 1;
-    sys(SYS_write, ready_.doorbell, &one, sizeof one);
-  };
+  assistants_.note_filters();
   uint32_t announced = channel.mailbox.answered;
   LastThreadWatch watch;
   for (IdleSpinner spinner;;) {
     const uint32_t bell = channel.evictor_bell;
     if (const uint32_t asked = channel.mailbox.asked; asked != announced) {
       announced = asked;
-      ring_doorbell();
+      ring_doorbell(ready_.doorbell);
     }
-    if (const uint32_t issued = channel.order.issued; issued != channel.order.done) {
-      remover_.carry_out(channel);
-      channel.order.done = issued;
-      ring_doorbell();
-    }
+    const bool worked = assistants_.carry_out_order();
     if (phase_ == on_errand) do_errand();
     if (channel.kill_notice.untold) {
       tell_of_kill(channel.kill_notice, remover_.own_pidfd());
-      ring_doorbell();
+      ring_doorbell(ready_.doorbell);
     }
-    follower_.look();
+    if (const std::optional<Identity> changed = follower_.look(assistants_.thread_ids())) {
+      assistants_.dismiss();
+      follower_.follow(*changed);
+    }
+    if (worked) continue;
     spinner.spin_while(channel.evictor_bell, bell, kSpinMicroseconds);
     if (channel.evictor_bell == bell) watch.sleep_while(channel.evictor_bell, bell);
   }

@@ -1,4 +1,4 @@
-// The one thread that far memory adds to a process. It joins the daemon, holds the descriptors for good,
+// The thread that far memory adds to a process. It joins the daemon, holds the descriptors for good,
 // carries out orders, and rings the doorbell for the program's threads.
 //
 // It is made by clone, not by libc, which so goes on treating a one-threaded program as such. It blocks every
@@ -9,6 +9,7 @@
 
 #include <new>
 
+#include "client/evictor/assistants.h"
 #include "client/evictor/daemon_socket.h"
 #include "client/evictor/identity.h"
 #include "client/evictor/page_remover.h"
@@ -78,12 +79,14 @@ class Evictor {
 
   channel::Channel* channel_ = nullptr;
   Word phase_ = ended;  // The kernel sets it to `ended` when the thread has gone.
+  int clone_flags_ = 0;
   Invitation invitation_;
   channel::Ready ready_;
   MaybeFailure failure_;
   Errand errand_;
   IdentityFollower follower_;
   PageRemover remover_;
+  Assistants assistants_{remover_};
   alignas(16) std::array<std::byte, 64 << 10> stack_;
 };
 

@@ -134,10 +134,12 @@ void IdentityFollower::follow(const Identity& programs) {
 
 // The thread may not open another's status. But one that can no longer choose its user has settled on its
 // effective ids, which own its directory.
-std::optional<Identity> IdentityFollower::find_unprivileged_thread() const {
+std::optional<Identity> IdentityFollower::find_unprivileged_thread(std::span<const Word> assistants) const {
   std::optional<Identity> found;
   any_entry(threads_, [&](const char* name) {
     const auto thread = static_cast<long>(number_from([at = name]() mutable { return *at++; }).value_or(0));
+    if (std::ranges::any_of(assistants, [&](uint32_t assistant) { return assistant == thread; }))
+      return false;
     const std::optional<Capabilities> sets = capabilities_of(thread);
     struct statx directory{};
     if (!sets || ((*sets)[0].permitted & CAP_TO_MASK(CAP_SETUID)) != 0 || thread == sys(SYS_getpid) ||
@@ -154,18 +156,18 @@ std::optional<Identity> IdentityFollower::find_unprivileged_thread() const {
   return found;
 }
 
-void IdentityFollower::look() {
-  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return;
+std::optional<Identity> IdentityFollower::look(std::span<const Word> assistants) {
+  if (first_threads_status_ < 0 || __rdtsc() < next_look_) return std::nullopt;
   next_look_ = __rdtsc() + kTicksBetweenLooks;
   const std::optional<Status> first = read_status(first_threads_status_);
   if (!first) {
-    const std::optional<Identity> other = find_unprivileged_thread();
-    if (other && *other != followed_) follow(*other);
-    return;
+    const std::optional<Identity> other = find_unprivileged_thread(assistants);
+    return other != followed_ ? other : std::nullopt;
   }
-  if (first->identity == followed_ && (own_groups_ == 0 || first->groups_digest == own_groups_)) return;
+  const bool same = first->identity == followed_ && (own_groups_ == 0 || first->groups_digest == own_groups_);
   // Even one reading may join the ids from before a change to the capabilities from after it.
-  if (read_status(first_threads_status_) == first) follow(first->identity);
+  if (same || read_status(first_threads_status_) != first) return std::nullopt;
+  return first->identity;
 }
 
 }  // namespace farfence::client

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <span>
 
 #include "client/os/kernel.h"
 
@@ -29,12 +30,12 @@ class IdentityFollower {
   void open();
 
   void follow(const Identity& programs);
-  // Follows the first thread, or once that has ended another, for the changes that it is not told of. Most
+  // Finds the changes that it is not told of, in the first thread, or once that has ended in another. Most
   // calls return at once.
-  void look();
+  std::optional<Identity> look(std::span<const Word> assistants);
 
  private:
-  [[nodiscard]] std::optional<Identity> find_unprivileged_thread() const;
+  [[nodiscard]] std::optional<Identity> find_unprivileged_thread(std::span<const Word> assistants) const;
 
   Identity followed_;
   // A digest of the supplementary groups, which the thread either keeps or drops whole. Zero is for none.

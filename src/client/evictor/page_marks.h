@@ -2,6 +2,7 @@
 #pragma once
 
 #include "channel/channel.h"
+#include "client/evictor/word_lock.h"
 #include "client/os/pages.h"
 
 namespace farfence::client {
@@ -24,16 +25,15 @@ class PageMarks {
   // Once it returns, the evictor no longer relies on these pages' marks.
   void unmark(PageRange pages);
 
-  // On the evictor thread. Gives `work` the number of the first pages that are marked, unless there are none,
+  // For an evictor. Gives `work` the number of the first pages that are marked, unless there are none,
   // and returns that number.
   template <typename Work>
   uint32_t while_marked(PageRange pages, Work work) {
     if (!any_marked({pages.first, 1})) return 0;
-    in_use_ = 1;
+    const WordLock lock(in_use_);
     std::atomic_thread_fence(std::memory_order_seq_cst);
     const uint32_t count = marks_.load()->find(false, pages.first, pages.end()) - pages.first;
     if (count != 0) work(count);
-    publish(in_use_, 0);
     return count;
   }
   // In a child of fork, which has lost the thread.

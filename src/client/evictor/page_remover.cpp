@@ -15,7 +15,7 @@ using channel::Action;
 using channel::Outcome;
 using Answer = KernelHeldPages::Answer;
 
-constexpr size_t kStagingBytes = channel::kOrderPages * kPageBytes;
+constexpr size_t kPartBytes = channel::kOrderPages * kPageBytes;
 constexpr timespec kNap{.tv_sec = 0, .tv_nsec = 100'000};
 
 // Not memcpy, which a sanitizer may have replaced with one that needs a thread of libc's.
@@ -43,6 +43,9 @@ void empty_or_trap(uintptr_t address, size_t bytes) {
   if (sys(SYS_madvise, address, bytes, MADV_DONTNEED_LOCKED) < 0) __builtin_trap();
 }
 
+// No sooner than it is needed, since RLIMIT_DATA counts it.
+long open_part(uintptr_t address) { return sys(SYS_mprotect, address, kPartBytes, kReadWrite); }
+
 // A move goes through the userfaultfd of its destination.
 auto mover_for(int userfaultfd) {
   return
@@ -50,7 +53,8 @@ auto mover_for(int userfaultfd) {
 }
 
 template <typename Remove>
-void as_ordered(channel::Removals& removals, PageRange pages, Remove remove) {
+void as_ordered(channel::Removals& removals, Word& removing, PageRange pages, Remove remove) {
+  const WordLock lock(removing);
   removals.ordered = pages;
   remove();
   for (const uint32_t judging = removals.judging; judging % 2 != 0 && removals.judging == judging;)
@@ -66,14 +70,16 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   userfaultfd_ = userfaultfd;
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
-  Departure::end();
-  Departure::settle_all();
+  removing_ = 0;
+  Departure::forget_all();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
   // A merged page could not be put back.
-  const long staging = map_local(kStagingBytes, {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_UNMERGEABLE});
+  const long staging =
+      map_local(bytes_of(kPlaces), {MADV_DONTFORK, MADV_NOHUGEPAGE, MADV_UNMERGEABLE}, PROT_NONE);
   if (staging < 0) return kernel_failure("map the staging area", staging);
   staging_ = staging;
+  if (auto failure = failure_if_negative("map the staging area", open_part(staging_))) return failure;
   if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
   kernel_held_pages_.open();  // These two are last, as the thread can do without their descriptors.
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
@@ -87,61 +93,65 @@ MaybeFailure PageRemover::register_staging(std::optional<int> new_userfaultfd) {
       result < 0)
     return kernel_failure("set up the staging area's userfaultfd", result);
   // A move's destination must be registered. With write-protect alone, nothing here can ever wait.
-  uffdio_register registration{.range = {staging_, kStagingBytes}, .mode = UFFDIO_REGISTER_MODE_WP};
+  uffdio_register registration{.range = {staging_, bytes_of(kPlaces)}, .mode = UFFDIO_REGISTER_MODE_WP};
   return failure_if_negative("register the staging area",
                              sys(SYS_ioctl, stagings_userfaultfd_, UFFDIO_REGISTER, &registration));
 }
 
 void PageRemover::close() {
   if (staging_ == 0) return;
-  sys(SYS_munmap, staging_, kStagingBytes);
+  sys(SYS_munmap, staging_, bytes_of(kPlaces));
   tie_.close();
 }
 
-void PageRemover::carry_out(channel::Channel& channel) {
-  channel::Order& order = channel.order;
-  size_t drop_count = 0;
-  size_t staged_count = 0;
+bool PageRemover::prepare_for(uint32_t evictor) {
+  return tie_.holds() && open_part(staged_at(evictor * kPlacesEach)) == 0;
+}
+
+void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
+  Drops drops;
+  const size_t first = evictor * kPlacesEach;
+  size_t end = first;
   Pages remaining = order.pages;
   for (const channel::Step& step : std::span(order.steps).first(order.step_count)) {
     const uintptr_t address = address_of(step.pages.first);
     const size_t bytes = bytes_of(step.pages.count);
     if (step.action == Action::discard)
-      return as_ordered(channel.removals, step.pages, [&] { empty_or_trap(address, bytes); });
+      return as_ordered(channel.removals, removing_, step.pages, [&] { empty_or_trap(address, bytes); });
 
     const Pages pages = remaining.first(step.pages.count);
     remaining = remaining.subspan(pages.size());
     if (step.action == Action::drop) {
-      drops_[drop_count] = {reinterpret_cast<void*>(address), bytes};
-      drop_outcomes_[drop_count++] = pages.data();
+      drops.ranges[drops.count] = {reinterpret_cast<void*>(address), bytes};
+      drops.outcomes[drops.count++] = pages.data();
       continue;
     }
     if (step.action != Action::move || !tie_.holds()) {
       report(pages, Outcome::stayed);
       continue;
     }
-    for (uint32_t i = 0; i < pages.size(); ++i) staged_[staged_count + i] = {step.pages.first + i, &pages[i]};
-    move(step.pages.first, staged_count, pages);
-    staged_count += pages.size();
+    for (uint32_t i = 0; i < pages.size(); ++i) staged_[end + i] = {step.pages.first + i, &pages[i], false};
+    move(step.pages.first, end, pages);
+    end += pages.size();
   }
-  if (staged_count != 0) settle(staged_count);
-  Departure::settle_all();
-  for (size_t i = 0; i < staged_count; ++i) {
+  if (end != first) settle(first, end);
+  Departure::settle(evictor);
+  for (size_t i = first; i < end; ++i) {
     const channel::OrderedPage& page = *staged_[i].ordered;
     if (page.outcome == Outcome::gone) copy_page(&channel.outbox[page.slot], staged_at(i));
   }
-  if (channel.removals.reported) return drop_by_moving(channel.removals, drop_count, staged_count);
-  drop(drop_count, staged_count * kPageBytes);
+  if (channel.removals.reported) return drop_by_moving(channel.removals, drops, first, end);
+  drop(drops, staged_at(first), bytes_of(end - first));
 }
 
 // Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
-void PageRemover::settle(size_t staged_count) {
+void PageRemover::settle(size_t first, size_t end) {
   // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
   // If it fails, the test finds such a write too.
-  const bool waited = sys(SYS_madvise, staging_, kStagingBytes, MADV_DONTFORK) == 0;
+  const bool waited = sys(SYS_madvise, staged_at(first), kPartBytes, MADV_DONTFORK) == 0;
   if (waited && !kernel_held_pages_.are_possible()) return;
-  // The first test is of the whole area, which thereby stays one mapping.
-  if (KernelHeldPages::any_among(staging_, kStagingBytes) != Answer::no) return_held(0, staged_count);
+  // The first test is of the whole part, which thereby stays one mapping.
+  if (KernelHeldPages::any_among(staged_at(first), kPartBytes) != Answer::no) return_held(first, end);
 }
 
 // Puts back those of the staged pages that the kernel holds, and a few of their neighbours.
@@ -181,44 +191,44 @@ bool PageRemover::move_back(size_t index) const {
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
 // that holds a locked page, and in Linux 6.12 at every range.
-void PageRemover::drop(size_t range_count, size_t staged_bytes) {
-  drops_[range_count] = {reinterpret_cast<void*>(staging_), staged_bytes};
-  const auto pages_of = [&](size_t i) { return Pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes); };
+void PageRemover::drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const {
+  drops.ranges[drops.count] = {reinterpret_cast<void*>(staged), staged_bytes};
   size_t next = 0;
-  while (next < range_count) {
+  while (next < drops.count) {
     long dropped =
-        sys(SYS_process_madvise, own_pidfd_, &drops_[next], range_count + 1 - next, MADV_DONTNEED, 0);
-    for (; next < range_count && dropped >= static_cast<long>(drops_[next].iov_len); ++next) {
-      dropped -= static_cast<long>(drops_[next].iov_len);
-      report(pages_of(next), Outcome::gone);
+        sys(SYS_process_madvise, own_pidfd_, &drops.ranges[next], drops.count + 1 - next, MADV_DONTNEED, 0);
+    for (; next < drops.count && dropped >= static_cast<long>(drops.ranges[next].iov_len); ++next) {
+      dropped -= static_cast<long>(drops.ranges[next].iov_len);
+      report(drops.pages_of(next), Outcome::gone);
     }
-    if (next == range_count && dropped == static_cast<long>(staged_bytes)) return;
-    if (next == range_count) break;
+    if (next == drops.count && dropped == static_cast<long>(staged_bytes)) return;
+    if (next == drops.count) break;
 
-    drop_range(reinterpret_cast<uintptr_t>(drops_[next].iov_base), pages_of(next));
+    drop_range(drops.address_of(next), drops.pages_of(next));
     ++next;
   }
-  if (staged_bytes != 0) empty_or_trap(staging_, staged_bytes);
+  if (staged_bytes != 0) empty_or_trap(staged, staged_bytes);
 }
 
 // What the kernel will not move, such as a pinned page, is dropped the slow way.
-void PageRemover::drop_by_moving(channel::Removals& removals, size_t range_count, size_t staged_count) {
-  for (size_t i = 0; i < range_count; ++i) {
-    const Pages pages(drop_outcomes_[i], drops_[i].iov_len / kPageBytes);
-    const auto address = reinterpret_cast<uintptr_t>(drops_[i].iov_base);
-    const size_t moved = move_out(address, staged_count, pages.size()).pages;
+void PageRemover::drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end) {
+  for (size_t i = 0; i < drops.count; ++i) {
+    const Pages pages = drops.pages_of(i);
+    const uintptr_t address = drops.address_of(i);
+    const size_t moved = move_out(address, end, pages.size()).pages;
     report(pages.first(moved), Outcome::gone);
-    staged_count += pages.size();  // One more may have moved, uncounted.
+    end += pages.size();  // One more may have moved, uncounted.
     const PageRange rest{static_cast<Page>(((address - arena_) / kPageBytes) + moved),
                          static_cast<uint32_t>(pages.size() - moved)};
     if (rest.count != 0)
-      as_ordered(removals, rest, [&] { drop_range(address_of(rest.first), pages.subspan(moved)); });
+      as_ordered(removals, removing_, rest,
+                 [&] { drop_range(address_of(rest.first), pages.subspan(moved)); });
   }
-  if (staged_count != 0) empty_or_trap(staging_, staged_count * kPageBytes);
+  if (end != first) empty_or_trap(staged_at(first), bytes_of(end - first));
 }
 
 void PageRemover::move(Page first, size_t first_staged, Pages pages) {
-  const Departure departure({first, static_cast<uint32_t>(pages.size())});
+  const Departure departure({first, static_cast<uint32_t>(pages.size())}, first_staged / kPlacesEach);
   const uintptr_t source = address_of(first);
   size_t stride = pages.size();  // Halves on refusal, since one move cannot span mappings.
   size_t unshared_end = 0;

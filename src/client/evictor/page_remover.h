@@ -12,7 +12,7 @@
 namespace farfence::client {
 
 // Carries out the daemon's orders (see channel/channel.h). It has no policy, and waits for no page.
-// Used only by the evictor thread, whose descriptors it opens.
+// Used only by the evictor thread, whose descriptors it opens, except that assistants carry out orders too.
 class PageRemover {
  public:
   MaybeFailure open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters);
@@ -21,8 +21,10 @@ class PageRemover {
   // After open, if the thread has failed.
   void close();
 
+  // Before an assistant with this number starts. The evictor's own is zero.
+  [[nodiscard]] bool prepare_for(uint32_t evictor);
   // Fills in the outcomes and the outbox, and leaves `done` to the caller.
-  void carry_out(channel::Channel& channel);
+  void carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor);
 
   [[nodiscard]] long own_pidfd() const { return own_pidfd_; }
   [[nodiscard]] uintptr_t staged_at(size_t index) const { return staging_ + (index * kPageBytes); }
@@ -44,12 +46,28 @@ class PageRemover {
   struct Staged {
     Page page;
     channel::OrderedPage* ordered;
-    bool moved = false;  // The page itself is here, and not a copy or zeros.
+    bool moved;  // The page itself is here, and not a copy or zeros.
   };
 
+  // An order's drop steps, and where each one's outcomes go.
+  struct Drops {
+    size_t count = 0;
+    std::array<iovec, channel::kOrderSteps + 1> ranges;
+    std::array<channel::OrderedPage*, channel::kOrderSteps> outcomes;
+
+    [[nodiscard]] uintptr_t address_of(size_t i) const {
+      return reinterpret_cast<uintptr_t>(ranges[i].iov_base);
+    }
+    [[nodiscard]] Pages pages_of(size_t i) const { return {outcomes[i], ranges[i].iov_len / kPageBytes}; }
+  };
+
+  // Each evictor has a part of the staging area, which a gap keeps a mapping of its own.
+  static constexpr size_t kPlacesEach = channel::kOrderPages + 1;
+  static constexpr size_t kPlaces = channel::kEvictors * kPlacesEach;
+
   [[nodiscard]] uintptr_t address_of(Page page) const { return arena_ + bytes_of(page); }
-  void drop(size_t range_count, size_t staged_bytes);
-  void drop_by_moving(channel::Removals& removals, size_t range_count, size_t staged_count);
+  void drop(Drops& drops, uintptr_t staged, size_t staged_bytes) const;
+  void drop_by_moving(channel::Removals& removals, const Drops& drops, size_t first, size_t end);
   void move(Page first, size_t first_staged, Pages pages);
   [[nodiscard]] Moved move_out(uintptr_t from, size_t index, size_t pages) const;
   [[nodiscard]] bool move_back(size_t index) const;
@@ -57,7 +75,7 @@ class PageRemover {
   [[nodiscard]] bool copy_out(PageRange pages, uintptr_t staged) const;
   [[nodiscard]] bool read_page(uintptr_t to, uintptr_t from) const;
   long set_write_protection(PageRange pages, uint64_t mode) const;
-  void settle(size_t staged_count);
+  void settle(size_t first, size_t end);
   void return_held(size_t first, size_t end);
 
   uintptr_t arena_ = 0;
@@ -70,10 +88,8 @@ class PageRemover {
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
   MemoryTie tie_;
-  std::array<Staged, channel::kOrderPages> staged_;  // By place in the staging area.
-  // The order's drop steps, and where each one's outcomes go.
-  std::array<iovec, channel::kOrderSteps + 1> drops_;
-  std::array<channel::OrderedPage*, channel::kOrderSteps> drop_outcomes_;
+  Word removing_ = 0;                   // The channel names one ordered removal at a time.
+  std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };
 
 }  // namespace farfence::client

@@ -41,12 +41,12 @@ class PageRemoverTest : public testing::Test {
   // Returns, for each page in order: '=' if it stayed, else what its outbox slot holds ('.' for nothing).
   std::string carry_out(std::initializer_list<channel::Step> steps) {
     auto& channel = *channel_.as<channel::Channel>();
-    channel.order.step_count = steps.size();
-    std::ranges::copy(steps, channel.order.steps.begin());
-    for (uint32_t i = 0; i < kPages; ++i) channel.order.pages.at(i) = {.slot = 100 - i};
-    remover_.carry_out(channel);
+    channel.orders[0].step_count = steps.size();
+    std::ranges::copy(steps, channel.orders[0].steps.begin());
+    for (uint32_t i = 0; i < kPages; ++i) channel.orders[0].pages.at(i) = {.slot = 100 - i};
+    remover_.carry_out(channel, channel.orders[0], 0);
     std::string report;
-    for (const channel::OrderedPage& ordered : channel.order.pages) {
+    for (const channel::OrderedPage& ordered : channel.orders[0].pages) {
       const auto copied = static_cast<char>(channel.outbox.at(ordered.slot).back());
       if (ordered.outcome == channel::Outcome::stayed) report += '=';
       if (ordered.outcome == channel::Outcome::gone) report += copied == 0 ? '.' : copied;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "channel/channel.h"
 #include "client/os/message.h"
 #include "client/os/pages.h"
 
@@ -15,9 +16,14 @@ namespace {
 constexpr uint32_t kTablePages = 1 << 16;
 
 constinit std::array<std::atomic<Word*>, kArenaPages / kTablePages> tables{};
-alignas(64) constinit std::atomic<PageRange> departing;
-constinit std::atomic<PageRange> unsettled;  // Covers every page that has left but may return.
-constinit Word settlements = 0;
+
+struct alignas(64) Moves {
+  std::atomic<PageRange> departing;
+  std::atomic<PageRange> unsettled;  // Covers every page that has left but may return.
+  Word settlements = 0;
+};
+
+constinit std::array<Moves, channel::kEvictors> by_evictor;
 alignas(64) constinit std::atomic<PageRange> changing;
 
 constexpr timespec kOneMove{.tv_sec = 0, .tv_nsec = 20'000};
@@ -55,7 +61,9 @@ bool overlap(PageRange one, PageRange other) { return one.first < other.end() &&
 void make_page_stay(Page page) {
   if (count_of(page) == nullptr) make_table_for(page);
   ++*count_of(page);
-  while (departing.load().contains(page)) sys(SYS_nanosleep, &kOneMove, nullptr);
+  for (const Moves& moves : by_evictor) {
+    while (moves.departing.load().contains(page)) sys(SYS_nanosleep, &kOneMove, nullptr);
+  }
 }
 
 // A child that libc's fork did not make may still unlock its parent's mutexes.
@@ -65,23 +73,30 @@ void let_page_go(Page page) {
 
 MappingChange::MappingChange(PageRange pages) {
   changing = pages;
-  for (const uint32_t before = settlements; overlap(unsettled, pages) && settlements == before;)
-    sys(SYS_nanosleep, &kOneMove, nullptr);
+  for (const Moves& moves : by_evictor) {
+    for (const uint32_t before = moves.settlements;
+         overlap(moves.unsettled, pages) && moves.settlements == before;)
+      sys(SYS_nanosleep, &kOneMove, nullptr);
+  }
 }
 
 MappingChange::~MappingChange() { changing.store({}, std::memory_order_release); }
 
-Departure::Departure(PageRange pages) : pages_(pages) {
-  departing = pages;
-  unsettled = covering(unsettled, pages);
+Departure::Departure(PageRange pages, uint32_t evictor) : pages_(pages), evictor_(evictor) {
+  by_evictor[evictor].departing = pages;
+  by_evictor[evictor].unsettled = covering(by_evictor[evictor].unsettled, pages);
 }
 
-void Departure::settle_all() {
-  unsettled = PageRange{};
-  ++settlements;
+Departure::~Departure() { by_evictor[evictor_].departing.store({}, std::memory_order_release); }
+
+void Departure::settle(uint32_t evictor) {
+  by_evictor[evictor].unsettled = PageRange{};
+  ++by_evictor[evictor].settlements;
 }
 
-void Departure::end() { departing.store({}, std::memory_order_release); }
+void Departure::forget_all() {
+  for (Moves& moves : by_evictor) moves.unsettled = moves.departing = PageRange{};
+}
 
 uint32_t Departure::count_free(PageRange rest) const {
   Page page = rest.first;

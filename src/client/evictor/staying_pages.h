@@ -21,23 +21,24 @@ class MappingChange {
   MappingChange(const MappingChange&) = delete;
 };
 
-// On the evictor thread, for as long as it moves these pages.
+// For as long as the evictor with this number moves these pages.
 class Departure {
  public:
-  explicit Departure(PageRange pages);
-  ~Departure() { end(); }
+  explicit Departure(PageRange pages, uint32_t evictor = 0);
+  ~Departure();
   Departure(const Departure&) = delete;
 
-  // These two are also for a child of fork, which has lost the thread.
-  static void end();
-  // No page of the departures so far will return.
-  static void settle_all();
+  // No page of its departures so far will return.
+  static void settle(uint32_t evictor);
+  // For a child of fork, which has lost the threads.
+  static void forget_all();
 
   // How many of the first pages may go, out of the `rest` of this departure.
   [[nodiscard]] uint32_t count_free(PageRange rest) const;
 
  private:
   PageRange pages_;
+  uint32_t evictor_;
 };
 
 }  // namespace farfence::client

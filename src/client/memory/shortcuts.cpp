@@ -55,8 +55,8 @@ uint32_t drop(channel::Channel& channel, uintptr_t arena_address, PageRange page
   };
   if (pages.count > channel::kDropPages || is_on_far_stack(arena_address) || !is_so(takes_turn)) return 0;
   const uint32_t listed = drops.listed;
-  const bool allowed = listed - drops.forgotten != channel::kDropSlots &&
-                       is_so([&] { return channel.order.settled == channel.order.issued; });
+  const bool allowed =
+      listed - drops.forgotten != channel::kDropSlots && is_so([&] { return channel.orders_settled(); });
   const uint32_t count =
       allowed ? take(channel.resident.find(false, pages.first, pages.end()) - pages.first) : 0;
   if (count != 0) {

@@ -19,8 +19,8 @@ inline bool holds_zeros(uintptr_t address) {
 }
 
 // Returns the address, or a negative errno. It takes no memory until it is written.
-inline long map_local(size_t bytes, std::initializer_list<int> advice = {}) {
-  const long address = sys_mmap(0, bytes, kReadWrite, kAnonymous);
+inline long map_local(size_t bytes, std::initializer_list<int> advice = {}, int protection = kReadWrite) {
+  const long address = sys_mmap(0, bytes, protection, kAnonymous);
   if (address < 0) return address;
   for (const int each : advice) {
     // EINVAL says that the kernel lacks what the advice would turn off.

@@ -51,11 +51,11 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
     channel_.mailbox.pages = {0, first_page_of(kExtents)};
     ++channel_.mailbox.asked;
     partition.maintain(lane_, now_);
-    for (channel::OrderedPage& page : std::span(channel_.order.pages).first(dirty_pages)) {
+    for (channel::OrderedPage& page : std::span(channel_.orders[0].pages).first(dirty_pages)) {
       channel_.outbox[page.slot][0] = std::byte{1};
       page.outcome = channel::Outcome::gone;
     }
-    channel_.order.done = channel_.order.issued.load();
+    channel_.orders[0].done = channel_.orders[0].issued.load();
     writes_.clear();
     for (size_t turn = 0; turn < dirty_pages; ++turn) partition.maintain(lane_, now_);
   }

@@ -99,7 +99,7 @@ channel::Channel& find_channel() {
 // Small numbers are mostly valid pages, slots and calls, so they get further than random ones.
 void scribble(Memory memory, Dice& dice) {
   channel::Channel& channel = find_channel();
-  const std::array<std::span<std::byte>, 4> parts{std::as_writable_bytes(std::span(&channel.order, 1)),
+  const std::array<std::span<std::byte>, 4> parts{std::as_writable_bytes(std::span(channel.orders)),
                                                   std::as_writable_bytes(std::span(&channel.mailbox, 1)),
                                                   std::as_writable_bytes(std::span(&channel.hints, 1)),
                                                   std::as_writable_bytes(std::span(channel.outbox_pages))};

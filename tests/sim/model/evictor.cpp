@@ -8,31 +8,42 @@ using channel::Action;
 using channel::Outcome;
 
 Instant Evictor::step() {
-  channel::Order& order = process_.channel().order;
-  if (order.done == order.issued) return kNever;
-  if (process_.stage.now() < process_.stopped_until) return process_.stopped_until;
-  while (next_step_ < std::min(order.step_count, channel::kOrderSteps)) {
-    carry_out(order.steps[next_step_++]);
-    if (process_.stage.dice.chance(0.2)) return process_.stage.now();
+  auto& orders = process_.channel().orders;
+  std::vector<uint32_t> waiting;
+  for (uint32_t index = 0; index < orders.size(); ++index) {
+    if (orders[index].done != orders[index].issued) waiting.push_back(index);
   }
-  next_step_ = next_page_ = 0;
-  order.done = order.issued.load();
-  process_.bells.on_doorbell();
-  return kNever;
+  if (waiting.empty()) return kNever;
+  if (process_.stage.now() < process_.stopped_until) return process_.stopped_until;
+  if (waiting.size() > 1) ++process_.stage.tally["orders overlap"];
+  process_.channel().assistants = waiting.size() - 1;
+  const uint32_t index = waiting[process_.stage.dice.below(waiting.size())];
+  advance(orders[index], progress_[index]);
+  return process_.stage.now();
 }
 
-void Evictor::carry_out(const channel::Step& step) {
+void Evictor::advance(channel::Order& order, Progress& progress) {
+  while (progress.steps < std::min(order.step_count, channel::kOrderSteps)) {
+    carry_out(order.steps[progress.steps++], order, progress);
+    if (process_.stage.dice.chance(0.2)) return;
+  }
+  progress = {};
+  order.done = order.issued.load();
+  process_.bells.on_doorbell();
+}
+
+void Evictor::carry_out(const channel::Step& step, channel::Order& order, Progress& progress) {
   for (Page page = step.pages.first; page < std::min(step.pages.end(), kPages); ++page) {
     if (step.action == Action::discard) {
       process_.memory.unmap(page);
-    } else if (next_page_ < channel::kOrderPages) {
-      channel::OrderedPage& ordered = process_.channel().order.pages[next_page_++];
-      ordered.outcome = evict(page, step.action, ordered.slot % channel::kOutboxSlots);
+    } else if (progress.pages < channel::kOrderPages) {
+      channel::OrderedPage& ordered = order.pages[progress.pages++];
+      ordered.outcome = evict(page, step.action, order, ordered.slot % channel::kOutboxSlots);
     }
   }
 }
 
-Outcome Evictor::evict(Page page, Action action, uint32_t slot) {
+Outcome Evictor::evict(Page page, Action action, const channel::Order& order, uint32_t slot) {
   const Frame frame = process_.memory[page];
   if (frame.pinned || (action == Action::move && frame.read_only)) {
     process_.stage.note(process_.name, "a page cannot leave");
@@ -42,7 +53,8 @@ Outcome Evictor::evict(Page page, Action action, uint32_t slot) {
   process_.memory.unmap(page);
   if (action == Action::move) {
     fill_page(process_.channel().outbox[slot].data(), frame.word);
-    process_.in_outbox[page] = {slot, process_.channel().order.issued};
+    const size_t index = &order - process_.channel().orders.data();
+    process_.in_outbox[page] = {slot, index, order.issued};
   }
   process_.promises.check_page(process_, page);
   return Outcome::gone;

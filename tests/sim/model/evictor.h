@@ -4,7 +4,8 @@
 
 namespace farfence::sim {
 
-// Carries out the daemon's orders as the library's evictor does, a few steps at a time.
+// Carries out the daemon's orders as the library's evictor and its assistants do: a few steps of any one at a
+// time.
 class Evictor {
  public:
   explicit Evictor(Process& process)
@@ -13,14 +14,19 @@ class Evictor {
   void ring() { thread_.wake(); }
 
  private:
+  struct Progress {
+    uint32_t steps = 0;
+    uint32_t pages = 0;
+  };
+
   Instant step();
-  void carry_out(const channel::Step& step);
-  channel::Outcome evict(Page page, channel::Action action, uint32_t slot);
+  void advance(channel::Order& order, Progress& progress);
+  void carry_out(const channel::Step& step, channel::Order& order, Progress& progress);
+  channel::Outcome evict(Page page, channel::Action action, const channel::Order& order, uint32_t slot);
 
   Process& process_;
   Actor thread_;
-  uint32_t next_step_ = 0;
-  uint32_t next_page_ = 0;
+  std::array<Progress, channel::kOrders> progress_;
 };
 
 }  // namespace farfence::sim

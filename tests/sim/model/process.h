@@ -22,7 +22,8 @@ struct Bells {
 struct Process {
   struct Move {
     uint32_t slot;
-    uint32_t order;
+    size_t order;  // Its index.
+    uint32_t issued;
   };
 
   Process(Stage& shared, Promises& judge, NodeId on, std::string called,

@@ -91,7 +91,7 @@ void Program::discard(PageRange pages, Kind kind) {
 
 bool Program::start_drop(PageRange pages) {
   channel::Channel& channel = process_.channel();
-  if (channel.drops.turn != Turn::nobody || channel.order.settled != channel.order.issued ||
+  if (channel.drops.turn != Turn::nobody || !channel.orders_settled() ||
       channel.drops.listed - channel.drops.forgotten == channel::kDropSlots ||
       !channel.resident.all(true, pages)) {
     return false;

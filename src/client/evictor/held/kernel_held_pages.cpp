@@ -24,12 +24,14 @@ bool is_fuse_device(long directory, const char* name) {
 }  // namespace
 
 void KernelHeldPages::open(const char* proc, const char* sysfs) {
+  looking_ = 0;
   const long proc_directory = open_in(AT_FDCWD, proc, O_PATH);
   holders_.open(proc_directory, open_in(AT_FDCWD, sysfs, O_PATH));
   descriptors_ = open_in(proc_directory, "self/fd");
 }
 
 bool KernelHeldPages::are_possible() {
+  const WordLock lock(looking_);
   const Holders::Kind kind = holders_.look();
   if (kind != Holders::Kind::fuse_servers) return kind == Holders::Kind::anyone;
   return may_serve_fuse();

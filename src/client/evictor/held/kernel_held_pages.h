@@ -2,13 +2,14 @@
 // TLS and a FUSE server's reads write through a mere reference. Such a page moves, and what they write later
 // is lost.
 //
-// Used only by the evictor thread, whose descriptors it opens.
+// Used only by the evictor and its assistants, whose descriptors it opens.
 #pragma once
 
 #include <atomic>
 #include <cstddef>
 
 #include "client/evictor/held/holders.h"
+#include "client/evictor/word_lock.h"
 
 namespace farfence::client {
 
@@ -31,6 +32,7 @@ class KernelHeldPages {
   bool may_serve_fuse();
 
   Holders holders_;
+  Word looking_ = 0;
   long descriptors_ = -1;
   std::atomic<bool> taken_for_server_ = false;  // For good, and in children of fork.
 };

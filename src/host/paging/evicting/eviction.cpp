@@ -29,58 +29,97 @@ constexpr unsigned kCostOfDrop = 2;
 constexpr unsigned kCostOfMove = 26;
 constexpr unsigned kOrderBudget = 250;
 constexpr unsigned kHurriedOrderBudget = 2000;
+// A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
+// written.
+constexpr Duration kTimeToFree = 8ms;
+constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order beside another.
 
 }  // namespace
 
 void Eviction::restore() {
-  const channel::Order& order = context_.channel.order;
-  issued_ = order.issued;
-  busy_ = order.settled != issued_;
-  if (!busy_) return;
+  for (size_t index = 0; index < orders_.size(); ++index)
+    restore(context_.channel.orders[index], orders_[index]);
+}
+
+void Eviction::restore(const channel::Order& order, OrderBooks& books) {
+  books.issued = order.issued;
+  books.busy = order.settled != books.issued;
+  if (!books.busy) return;
+  ++busy_;
+  std::vector<Victim>& victims = books.victims;
   for (const channel::Step step :
        std::span(order.steps).first(std::min(order.step_count, channel::kOrderSteps))) {
     if (step.action == Action::discard || !step.pages.within_arena()) return;
-    for (Page page = step.pages.first; page < step.pages.end() && victims_.size() < channel::kOrderPages;
+    for (Page page = step.pages.first; page < step.pages.end() && victims.size() < channel::kOrderPages;
          ++page) {
-      const Victim victim{page, step.action == Action::move, order.pages[victims_.size()].slot};
+      const Victim victim{page, step.action == Action::move, order.pages[victims.size()].slot};
       if (!context_.committed(page) || context_.table.state(page) != PageState::absent) return;
       if (victim.dirty && !outbox_.lend_exactly(victim.slot)) return;
       context_.table.set_state(page, victim.dirty ? PageState::moving : PageState::dropping);
-      victims_.push_back(victim);
+      victims.push_back(victim);
     }
   }
 }
 
 bool Eviction::settle(Instant now) {
-  channel::Order& order = context_.channel.order;
-  if (!busy_ || order.done.load(std::memory_order_acquire) != issued_) return false;
+  const uint32_t before = busy_;
+  for (size_t index = 0; index < orders_.size(); ++index) {
+    channel::Order& order = context_.channel.orders[index];
+    OrderBooks& books = orders_[index];
+    if (books.busy && order.done.load(std::memory_order_acquire) == books.issued) settle(order, books, now);
+  }
+  return busy_ != before;
+}
+
+void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   const size_t pinned_before = pinned_.size();
   std::vector<Victim> moved;
-  for (size_t index = 0; index < victims_.size(); ++index) {
-    const auto [page, dirty, slot, flushed] = victims_[index];
+  std::vector<Page> dropped;
+  dropped.reserve(books.victims.size());
+  for (size_t index = 0; index < books.victims.size(); ++index) {
+    const auto [page, dirty, slot, flushed] = books.victims[index];
     if (order.pages[index].outcome != channel::Outcome::gone) {
       if (dirty) outbox_.hand_back(slot);
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
     } else if (dirty) {
-      moved.push_back(victims_[index]);
+      moved.push_back(books.victims[index]);
     } else {
-      context_.table.set_state(page, PageState::absent);
+      dropped.push_back(page);
     }
   }
   fill_outbox(moved, now);
-  if (!victims_.empty()) {
-    in_vain_ = pinned_.size() - pinned_before == victims_.size();
+  if (!books.victims.empty()) {
+    in_vain_ = pinned_.size() - pinned_before == books.victims.size();
     if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
   }
-  victims_.clear();
-  order.settled.store(issued_, std::memory_order_release);
-  busy_ = false;
-  // No sooner: a new daemon would settle the order again, and take every page that it moved for unmapped.
+  books.victims.clear();
+  order.settled.store(books.issued, std::memory_order_release);
+  books.busy = false;
+  --busy_;
+  // No page may be mapped again sooner: a new daemon would settle the order again, and take it for unmapped.
+  for (const Page page : dropped) context_.table.set_state(page, PageState::absent);
   for (const Victim& victim : moved) {
     if (victim.flushed) show_if_reserved(victim.page);
   }
-  return true;
+}
+
+bool Eviction::awaits_process() const {
+  for (size_t index = 0; index < orders_.size(); ++index) {
+    if (orders_[index].busy && context_.channel.orders[index].done != orders_[index].issued) return true;
+  }
+  return context_.channel.drops.turn == channel::Drops::Turn::process;
+}
+
+// A fault on a page waits until its order has been carried out, so only two queue for the evictors. By the
+// second, the process sees that it needs more of those.
+bool Eviction::may_order() const {
+  const uint64_t evictors = uint64_t{1} + context_.channel.assistants.load(std::memory_order_relaxed);
+  return busy_ < std::min<uint64_t>(evictors + 2, channel::kOrders);
+}
+
+size_t Eviction::free_order() const {
+  return std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
 }
 
 // Pages share a message only if they follow each other in the outbox, and go to the same donors.
@@ -112,7 +151,10 @@ void Eviction::hasten_retry(Instant now) {
 }
 
 uint64_t Eviction::frames_to_keep_free() const {
-  return eviction_slack(context_.frames.target()) + context_.policy.headroom();
+  const uint64_t target = context_.frames.target();
+  const uint64_t unreserved = target - std::min(target, eviction_floor(context_.frames.reserved()));
+  return std::max(eviction_slack(target) + context_.policy.headroom(),
+                  std::min({turnover_.frames_in(kTimeToFree), target / 8, unreserved}));
 }
 
 // How many pages may be chosen, at most.
@@ -125,7 +167,9 @@ uint64_t Eviction::spare_pages() const {
 // Frames to free, beyond those that are on their way out.
 int64_t Eviction::shortfall(Instant now) const {
   const uint64_t quota = std::min(context_.frames.target(), context_.frames.allowance());
-  const uint64_t staying = context_.table.held() - outbox_.expected(now);
+  const PageTable& table = context_.table;
+  const uint64_t staying = table.held() - table.count(PageState::dropping) - table.count(PageState::moving) -
+                           outbox_.expected(now);
   return static_cast<int64_t>(staying + std::min(frames_to_keep_free(), quota / 2)) -
          static_cast<int64_t>(quota);
 }
@@ -135,7 +179,8 @@ bool Eviction::is_due(Instant now) const {
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
   const uint64_t batch = std::clamp(frames_to_keep_free() / 4, smallest, kLargestBatch);
-  return !busy_ && shortfall(now) >= static_cast<int64_t>(batch);
+  return may_order() &&
+         shortfall(now) >= static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch);
 }
 
 bool Eviction::admits_fault(Instant now) {
@@ -161,10 +206,11 @@ void Eviction::follow_quota() {
 }
 
 Instant Eviction::evict(bool pressed, Instant now) {
+  turnover_.advance(now);
   follow_quota();
   context_.table.inherited.review(context_.table, context_.frames);
   // However slow a pass that frees nothing, a fault that waits must see its end.
-  if (now >= retry_pinned_at_ && in_vain_ && (busy_ || pressed)) {
+  if (now >= retry_pinned_at_ && in_vain_ && (busy() || pressed)) {
     retry_pinned_at_ = now + kRetryPinned;
   } else if (now >= retry_pinned_at_) {
     readmit(pinned_, &PagePolicy::keep);
@@ -175,9 +221,9 @@ Instant Eviction::evict(bool pressed, Instant now) {
   } else if (awaiting_outbox_ || now >= retry_unwritable_at_) {
     retry_unwritable(now);
   }
-  if (!busy_) order_probes(now);
+  if (may_order()) order_probes(now);
   const PageTable& table = context_.table;
-  if (!busy_ && (pressed || is_due(now) || table.held() > context_.frames.target())) {
+  if (is_due(now) || (!busy() && (pressed || table.held() > context_.frames.target()))) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
@@ -185,7 +231,9 @@ Instant Eviction::evict(bool pressed, Instant now) {
     put_back_passed_over();
     if (!victims_.empty()) {
       last_order_ = now;
+      turnover_.add(victims_.size());
       issue_victims();
+      if (is_due(now)) return now;  // One order at a time keeps the lock's holds short.
     } else if (!exhausted_ && wanted != 0 && (may_move_more() || seeks_clean_pages(now))) {
       return now;  // The search was cut short.
     }
@@ -271,7 +319,10 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
     const bool continues = !victims_.empty() && victims_.back().dirty == dirty &&
                            (victims_.back().page + 1 == *page || victims_.back().page == *page + 1);
     if (inherited.has_many_copies(context_.frames) && inherited.is_own(*page)) ++copies_in_turn_;
-    take(*page);
+    if (!take(*page, dirty ? PageState::dirty : PageState::clean)) {
+      passed_over_.push_back(*page);
+      continue;
+    }
     const unsigned added = (continues ? 0 : 1) + (by_block ? take_neighbours(*page, count) : 0);
     steps += added;
     cost += added * (dirty ? kCostOfMove : kCostOfDrop);
@@ -300,9 +351,9 @@ unsigned Eviction::take_neighbours(Page page, uint64_t count) {
   PageState last = PageState::absent;
   for (Page next = first; next < first + kBlockPages && victims_.size() < count; ++next) {
     const PageState state = must_stay(next) ? PageState::absent : context_.table.state(next);
-    if (state == PageState::clean || (state == PageState::dirty && may_write && may_move_more())) {
+    if ((state == PageState::clean || (state == PageState::dirty && may_write && may_move_more())) &&
+        take(next, state)) {
       context_.policy.forget(next);
-      take(next);
       steps += state != last ? 1 : 0;
     }
     last = state;
@@ -317,26 +368,27 @@ void Eviction::order_probes(Instant now) {
     const auto page = context_.policy.choose_probe(now);
     if (!page) break;
     const PageState state = table.state(*page);
-    if (must_stay(*page) ||
-        (state == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty())) {
+    if (is_in_call(state) || must_stay(*page) ||
+        (state == PageState::dirty && context_.map.write_targets(extent_of(*page)).empty()) ||
+        !take(*page, state)) {
       context_.policy.keep(*page);
-    } else {
-      take(*page);
     }
   }
   if (!victims_.empty()) issue_victims();
 }
 
-void Eviction::take(Page page) {
-  FARFENCE_CHECK(is_mapped(context_.table.state(page)));  // One in the outbox would be dropped as clean.
-  const bool dirty = is_mapped_dirty(context_.table.state(page));
+bool Eviction::take(Page page, PageState state) {
+  FARFENCE_CHECK(is_mapped(state));  // One in the outbox would be dropped as clean.
+  const bool dirty = is_mapped_dirty(state);
+  if (!context_.table.change(page, state, dirty ? PageState::moving : PageState::dropping)) return false;
   habits_.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
-  context_.table.set_state(page, dirty ? PageState::moving : PageState::dropping);
+  return true;
 }
 
 void Eviction::issue_victims() {
-  channel::Order& order = context_.channel.order;
+  const size_t free = free_order();
+  channel::Order& order = context_.channel.orders.at(free);
   std::ranges::sort(victims_, {}, [](const Victim& victim) { return std::pair(victim.dirty, victim.page); });
   uint32_t steps = 0;
   channel::Step step{};
@@ -355,19 +407,22 @@ void Eviction::issue_victims() {
     if (each.action == Action::move) context_.table.inherited.release(each.pages, context_.space);
   }
   order.step_count = steps;
-  issue();
+  issue(free);
 }
 
-void Eviction::issue() {
-  context_.channel.order.issued.store(++issued_, std::memory_order_release);
-  busy_ = true;
+void Eviction::issue(size_t index) {
+  OrderBooks& books = orders_[index];
+  books.victims.swap(victims_);
+  books.busy = true;
+  ++busy_;
+  context_.channel.orders[index].issued.store(++books.issued, std::memory_order_release);
   context_.order_to_announce = true;
 }
 
 void Eviction::order_discard(PageRange pages) {
-  context_.channel.order.steps[0] = {.action = Action::discard, .pages = pages};
-  context_.channel.order.step_count = 1;
-  issue();
+  context_.channel.orders[0].steps[0] = {.action = Action::discard, .pages = pages};
+  context_.channel.orders[0].step_count = 1;
+  issue(0);
 }
 
 PageRange Eviction::order_flush(PageRange pages) {
@@ -380,7 +435,7 @@ PageRange Eviction::order_flush(PageRange pages) {
     const PageState state = context_.table.state(page);
     if (is_in_call(state) || (is_mapped_dirty(state) && !outbox_.has_room())) break;
     if (state == PageState::dirty) context_.policy.forget(page);
-    if (is_mapped_dirty(state)) take(page);
+    if (is_mapped_dirty(state)) take(page, state);
   }
   for (Victim& victim : victims_) victim.flushed = true;
   habits_.forget();  // A program that makes memory read-only has ended some phase of writing.

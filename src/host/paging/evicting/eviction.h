@@ -3,21 +3,23 @@
 #include <vector>
 
 #include "host/paging/evicting/outbox.h"
+#include "host/paging/evicting/turnover.h"
 #include "host/paging/evicting/write_habits.h"
 
 namespace farfence::host {
 
-// Keeps frames free ahead of need, by giving the process's evictor one order at a time.
-// The order in the channel is only ever read back for its outcomes, except by a restarted daemon.
+// Keeps frames free ahead of need, by giving orders to the process's evictors. Orders overlap only while
+// frames are used faster than one order at a time frees them. An order in the channel is only ever read back
+// for its outcomes, except by a restarted daemon.
 class Eviction {
  public:
   Eviction(Context& context, Outbox& outbox) : context_(context), outbox_(outbox) {}
 
-  // Takes over the order that the last daemon left unsettled, before any page is admitted.
+  // Takes over the orders that the last daemon left unsettled, before any page is admitted.
   void restore();
 
-  [[nodiscard]] bool busy() const { return busy_; }
-  // Enters the outcomes of the order, if the evictor has finished it. Returns whether it had.
+  [[nodiscard]] bool busy() const { return busy_ != 0; }
+  // Enters the outcomes of the orders that have been finished. Returns whether there were any.
   bool settle(Instant now);
 
   // Whether evict would have something to do.
@@ -37,15 +39,12 @@ class Eviction {
 
   // The frames are taken by pages that cannot leave, so waiting will not free one.
   [[nodiscard]] bool is_stuck(Instant now) const {
-    return !busy_ && exhausted_ && outbox_.expected(now) == 0;
+    return !busy() && exhausted_ && outbox_.expected(now) == 0;
   }
   // The last order freed nothing. Gigabytes of pinned pages in a row take seconds to try.
   [[nodiscard]] bool finds_only_pins() const { return in_vain_; }
   // No page can leave until the process has finished an order, or its own turn.
-  [[nodiscard]] bool awaits_process() const {
-    return (busy_ && context_.channel.order.done != issued_) ||
-           context_.channel.drops.turn == channel::Drops::Turn::process;
-  }
+  [[nodiscard]] bool awaits_process() const;
   // For a fault that has found it stuck, and the overdraft spent. Only a page that is no longer pinned can
   // help.
   void hasten_retry(Instant now);
@@ -62,6 +61,16 @@ class Eviction {
     bool flushed = false;  // It was only to be made clean.
   };
 
+  struct OrderBooks {
+    bool busy = false;
+    uint32_t issued = 0;
+    std::vector<Victim> victims;  // As in the channel.
+  };
+
+  void restore(const channel::Order& order, OrderBooks& books);
+  void settle(channel::Order& order, OrderBooks& books, Instant now);
+  [[nodiscard]] bool may_order() const;
+  [[nodiscard]] size_t free_order() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
@@ -75,12 +84,13 @@ class Eviction {
   void put_back_passed_over();
   void choose_victims(uint64_t count, bool hurried, Instant now);
   void order_probes(Instant now);
-  void take(Page page);
+  // False if the page is no longer in that state, as when a worker has begun to lift its protection.
+  bool take(Page page, PageState state);
   [[nodiscard]] bool seeks_clean_pages(Instant now) const;
   [[nodiscard]] bool leaves_by_block() const;
   unsigned take_neighbours(Page page, uint64_t count);
   void issue_victims();
-  void issue();
+  void issue(size_t index);
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
   [[nodiscard]] Duration wait_for_unwritable() const;
   void retry_unwritable(Instant now);
@@ -89,9 +99,10 @@ class Eviction {
   Context& context_;
   Outbox& outbox_;
   WriteHabits habits_;
-  bool busy_ = false;
-  uint32_t issued_ = 0;
-  std::vector<Victim> victims_;    // Of the order under way, as in the channel.
+  Turnover turnover_;
+  std::array<OrderBooks, channel::kOrders> orders_;
+  uint32_t busy_ = 0;              // How many of those are.
+  std::vector<Victim> victims_;    // Of the order that is being made.
   bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
   std::vector<Page> passed_over_;  // During that search.
 

@@ -151,13 +151,13 @@ TEST_F(FirstTouch, HoldsUpADiscardUntilThePagesAreEntered) {
     ++channel.mailbox.asked;
     partition.maintain(bulk_lane, now);
     EXPECT_EQ(channel.mailbox.answered, 0);
-    EXPECT_EQ(channel.order.issued, 0);
+    EXPECT_EQ(channel.orders[0].issued, 0);
     solitude.woken_for_upkeep = false;
   };
   touch(17);
   EXPECT_TRUE(solitude.woken_for_upkeep);
   partition.maintain(bulk_lane, now);
-  EXPECT_EQ(channel.order.issued, 1);
+  EXPECT_EQ(channel.orders[0].issued, 1);
   EXPECT_TRUE(channel.resident.all(false, {20, 2}));
 }
 
@@ -228,8 +228,8 @@ TEST_F(FirstWrite, KeepsItsPageFromEviction) {
     cache->tick(now);
     for (int order = 0; order < 16; ++order) {
       partition.maintain(bulk_lane, now);
-      for (channel::OrderedPage& page : channel.order.pages) page.outcome = channel::Outcome::gone;
-      channel.order.done = channel.order.issued.load();
+      for (channel::OrderedPage& page : channel.orders[0].pages) page.outcome = channel::Outcome::gone;
+      channel.orders[0].done = channel.orders[0].issued.load();
     }
     EXPECT_FALSE(channel.resident.test(kPage - 1) || channel.resident.test(kPage + 1));
     EXPECT_TRUE(channel.resident.test(kPage));
@@ -257,7 +257,7 @@ TEST_F(FirstWrite, HoldsUpAFlush) {
   };
   write(kPage);
   partition.maintain(bulk_lane, now);
-  EXPECT_EQ(channel.order.steps[0].action, channel::Action::move);
+  EXPECT_EQ(channel.orders[0].steps[0].action, channel::Action::move);
 }
 
 TEST_F(FirstWrite, DelaysTheNextLifeOfAPageThatIsDroppedMeanwhile) {
@@ -296,8 +296,8 @@ class LockedPages : public LoneProcess {
   bool wait_for_frame(Duration how_long) {
     const Fault fault{.page = first_page_of(kExtents)};
     for (const Instant end = time + how_long; time < end && !channel.kill_notice.untold; time += 1ms) {
-      for (channel::OrderedPage& page : channel.order.pages) page.outcome = channel::Outcome::stayed;
-      channel.order.done = channel.order.issued.load();
+      for (channel::OrderedPage& page : channel.orders[0].pages) page.outcome = channel::Outcome::stayed;
+      channel.orders[0].done = channel.orders[0].issued.load();
       partition.maintain(bulk_lane, time);
       partition.serve({&fault, 1}, bulk_lane, time);
     }
@@ -379,9 +379,9 @@ TEST_F(LoneProcess, ServesTheEvictorsFaultWhileADiscardWaitsForItsOrder) {
   constexpr Page kPage = 20;
   replicas.map.open(0);
   replicas.map.commit(0);
-  channel.order.steps[0] = {.action = channel::Action::move, .pages = {kPage, 1}};
-  channel.order.step_count = 1;
-  ++channel.order.issued;
+  channel.orders[0].steps[0] = {.action = channel::Action::move, .pages = {kPage, 1}};
+  channel.orders[0].step_count = 1;
+  ++channel.orders[0].issued;
   channel.mailbox.call = channel::Call::discard;
   channel.mailbox.pages = {0, kExtentPages};
   ++channel.mailbox.asked;
@@ -422,8 +422,8 @@ TEST_F(SheddingChild, HasNoPageOrderedOutTwice) {
   uint64_t ordered = 0;
   for (eviction.evict(/*pressed=*/true, now); eviction.busy(); eviction.evict(/*pressed=*/true, now)) {
     ordered += context.table.count(PageState::dropping);
-    channel.order.pages.fill({.outcome = channel::Outcome::gone});
-    ++channel.order.done;
+    channel.orders[0].pages.fill({.outcome = channel::Outcome::gone});
+    ++channel.orders[0].done;
     eviction.settle(now);
   }
   EXPECT_GT(ordered, kPages / 2);

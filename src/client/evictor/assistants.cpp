@@ -1,0 +1,134 @@
+#include "client/evictor/assistants.h"
+
+#include <sys/prctl.h>
+
+#include "client/evictor/doorbell.h"
+#include "client/os/kernel_files.h"
+
+namespace farfence::client {
+namespace {
+
+// A burst of orders, as for a scan's next batch, is over sooner.
+constexpr uint64_t kTicksOfQueueing = 3'000 * kTicksPerMicrosecond;
+// An assistant ends after a period in which it has worked less than a quarter of the time.
+constexpr uint64_t kPeriodTicks = 50'000 * kTicksPerMicrosecond;
+constexpr timespec kPeriod{.tv_sec = 0, .tv_nsec = 50'000'000};
+constexpr uint32_t kStarting = ~0U;
+
+// Not libc's clone, which sets errno. The new thread has this one's registers.
+template <typename Self>
+long start_thread(int flags, std::byte* stack_end, Word& thread_id, void (*work)(Self*, uint32_t), Self* self,
+                  uint32_t number) {
+  long result = SYS_clone;
+  register auto* r10 asm("r10") = &thread_id;
+  register auto* r12 asm("r12") = work;
+  register auto* r13 asm("r13") = self;
+  asm volatile(
+      "syscall; test %%rax, %%rax; jnz 1f;"
+      "xor %%ebp, %%ebp; mov %%r13, %%rdi; mov %%ebx, %%esi; call *%%r12;"
+      "mov %[exit], %%eax; xor %%edi, %%edi; syscall; ud2; 1:"
+      : "+a"(result)
+      : "D"(long{flags}), "S"(stack_end), "b"(number), "r"(r10), "r"(r12), "r"(r13), [exit] "i"(SYS_exit)
+      : "rcx", "r11", "memory");
+  return result;
+}
+
+}  // namespace
+
+// A child of fork inherits this object, and none of the threads.
+void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) {
+  channel_ = &channel;
+  doorbell_ = doorbell;
+  clone_flags_ = clone_flags;
+  own_status_ = open_in(AT_FDCWD, "/proc/thread-self/status");
+  start_one_at_ = 0;
+  dismissed_ = false;
+  for (Word& claimed : claimed_) claimed = 0;
+  for (Word& thread_id : thread_ids_) thread_id = 0;
+}
+
+std::optional<uint64_t> Assistants::count_filters() const {
+  Text status(own_status_);
+  return status.skip_past("\nSeccomp_filters:") ? status.number() : std::nullopt;
+}
+
+bool Assistants::is_waiting(uint32_t order) const {
+  return claimed_[order] != channel_->orders[order].issued;
+}
+
+bool Assistants::carry_out_order() {
+  const std::optional<uint32_t> order = claim_order();
+  bool queueing = false;
+  for (uint32_t other = 0; order && other < channel::kOrders; ++other) queueing |= is_waiting(other);
+  if (!queueing) {
+    start_one_at_ = 0;
+  } else if (__rdtsc() >= start_one_at_) {
+    if (start_one_at_ != 0) start_one();
+    start_one_at_ = __rdtsc() + kTicksOfQueueing;
+  }
+  if (order) carry_out(*order, 0);
+  return order.has_value();
+}
+
+// A filter that the program has since put on all its threads might kill it for these calls.
+void Assistants::start_one() {
+  const auto index =
+      static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
+  if (index == kMost || !filters_ || count_filters() != filters_ || !remover_.prepare_for(index + 1)) return;
+  thread_ids_[index] = kStarting;
+  const long thread =
+      start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], assist, this, index + 1);
+  uint32_t starting = kStarting;  // Unless it has gone already.
+  thread_ids_[index].compare_exchange_strong(starting, static_cast<uint32_t>(std::max(thread, 0L)));
+}
+
+void Assistants::dismiss() {
+  for (const Word& thread_id : thread_ids_) {
+    if (thread_id != 0 && !dismissed_.exchange(true)) ring_evictors(*channel_);
+    while (const uint32_t living = thread_id) sleep_while(thread_id, living);
+  }
+  dismissed_ = false;
+}
+
+// In rotation, so that none is passed over.
+std::optional<uint32_t> Assistants::claim_order() {
+  const uint32_t last = last_claimed_;
+  for (uint32_t step = 1; step <= channel::kOrders; ++step) {
+    const uint32_t order = (last + step) % channel::kOrders;
+    uint32_t claimed = claimed_[order];
+    const uint32_t issued = channel_->orders[order].issued;
+    if (claimed != issued && claimed_[order].compare_exchange_strong(claimed, issued))
+      return last_claimed_ = order;
+  }
+  return std::nullopt;
+}
+
+void Assistants::carry_out(uint32_t order, uint32_t evictor) {
+  remover_.carry_out(*channel_, channel_->orders[order], evictor);
+  channel_->orders[order].done = claimed_[order].load();
+  ring_doorbell(doorbell_);
+}
+
+// It never spins, since a running thread is interrupted for each of the others' flushes.
+void Assistants::assist(Assistants* self, uint32_t evictor) {
+  sys(SYS_prctl, PR_SET_NAME, "farfence-assist");
+  channel::Channel& channel = *self->channel_;
+  ++channel.assistants;
+  for (uint64_t worked = kPeriodTicks; worked >= kPeriodTicks / 4;) {
+    worked = 0;
+    for (const uint64_t end = __rdtsc() + kPeriodTicks; __rdtsc() < end;) {
+      const uint32_t bell = channel.evictor_bell;
+      if (self->dismissed_) break;
+      if (const std::optional<uint32_t> order = self->claim_order()) {
+        const uint64_t began = __rdtsc();
+        self->carry_out(*order, evictor);
+        worked += __rdtsc() - began;
+      } else {
+        sleep_while(channel.evictor_bell, bell, &kPeriod);
+      }
+    }
+  }
+  --channel.assistants;
+}
+
+}  // namespace farfence::client

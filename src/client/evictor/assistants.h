@@ -1,0 +1,59 @@
+// Threads that carry out orders beside the evictor, for as long as it cannot keep up. A scattered dirty page
+// costs a TLB flush, which is mostly waiting, so several threads' flushes overlap. See journal/evictors.md.
+//
+// Each is a clone of the evictor, with its descriptors, ids, capabilities, filters and blocked signals. None
+// ever changes those: the evictor dismisses them all before it does anything but carry out orders.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "client/evictor/page_remover.h"
+
+namespace farfence::client {
+
+// Used only by the evictor thread.
+class Assistants {
+ public:
+  explicit Assistants(PageRemover& remover) : remover_(remover) {}
+
+  // Before the thread is confined. It was itself made with these flags, so its filters allow them.
+  void open(channel::Channel& channel, int doorbell, int clone_flags);
+  // Once farfence has installed its last filter.
+  void note_filters() { filters_ = count_filters(); }
+
+  // Carries out one order, if any is waiting. It may first start an assistant for the others.
+  bool carry_out_order();
+  // Returns once they have finished their orders, and gone.
+  void dismiss();
+
+  // Zero stands for none.
+  [[nodiscard]] std::span<const Word> thread_ids() const { return thread_ids_; }
+
+ private:
+  static constexpr uint32_t kMost = channel::kEvictors - 1;
+
+  [[nodiscard]] std::optional<uint64_t> count_filters() const;
+  [[nodiscard]] bool is_waiting(uint32_t order) const;
+  void start_one();
+
+  // These run on any of the threads. The evictor's number is zero.
+  std::optional<uint32_t> claim_order();
+  void carry_out(uint32_t order, uint32_t evictor);
+  static void assist(Assistants* self, uint32_t evictor);
+
+  PageRemover& remover_;
+  channel::Channel* channel_ = nullptr;
+  int doorbell_ = -1;
+  int clone_flags_ = 0;
+  long own_status_ = -1;
+  std::optional<uint64_t> filters_;
+  uint64_t start_one_at_ = 0;  // If orders go on queueing. Zero if they are not.
+  std::atomic<bool> dismissed_ = false;
+  Word last_claimed_ = 0;
+  std::array<Word, channel::kOrders> claimed_{};  // Follows each order's `issued`.
+  std::array<Word, kMost> thread_ids_{};          // The kernel clears each when its thread has gone.
+  alignas(16) std::array<std::array<std::byte, 64 << 10>, kMost> stacks_;
+};
+
+}  // namespace farfence::client

@@ -1,0 +1,114 @@
+"""An evictor that falls behind gets assistants, which are bound by all that binds it."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+from test_library import python
+from test_privileges import DROP_ROOT
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+# Without /sys every order is tested for held pages, which makes it slow on any machine.
+WITH_SLOW_ORDERS = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /sys/kernel && exec "$@"', "-"]
+
+# Threads rewrite scattered pages, and check them. The first runs each line of input, and answers it.
+WRITERS = """
+import random, threading
+libc, ending = ctypes.CDLL(None), threading.Event()
+def rewrite(first):
+    expected, seen = bytearray(marks), ctypes.c_ubyte()
+    while not ending.is_set():
+        page = random.randrange(first, len(marks), 16)
+        ctypes.memmove(ctypes.byref(seen), address.value + 4096 * page, 1)
+        if seen.value != expected[page]:
+            os._exit(9)
+        expected[page] = expected[page] % 255 + 1
+        ctypes.memset(address.value + 4096 * page, expected[page], 1)
+for first in range(16):
+    threading.Thread(target=rewrite, args=[first]).start()
+for line in sys.stdin:
+    exec(line)
+    print("done")
+ending.set()
+"""
+
+# For all threads: clone kills the process.
+FORBID_CLONE = ("import struct; code = ctypes.create_string_buffer(struct.pack('HBBI' * 4, 0x20, 0, 0, 0, "
+                "0x15, 0, 1, 56, 6, 0, 0, 0x80000000, 6, 0, 0, 0x7fff0000)); libc.prctl(38, 1, 0, 0, 0); "
+                "assert libc.syscall(317, 1, 1, struct.pack('HP', 4, ctypes.addressof(code))) == 0")
+
+
+def threads_of(program):
+    """The status of each."""
+    for status in Path(f"/proc/{program.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            yield (status / "status").read_text()
+
+
+def assistants_of(program):
+    return [status for status in threads_of(program) if status.startswith("Name:\tfarfence-assist")]
+
+
+def tell(program, line):
+    print(line, file=program.stdin, flush=True)
+    assert program.stdout.readline() == "done\n"
+
+
+def start(cluster, *prefix):
+    program = cluster.spawn([*WITH_SLOW_ORDERS, *prefix, *python(WRITERS)], env=cluster.env())
+    tell(program, "pass")
+    wait_until(lambda: assistants_of(program), what="an assistant")
+    return program
+
+
+def assert_it_ends_well(program):
+    program.communicate("", timeout=60)
+    assert program.returncode == 0
+
+
+def test_they_outlast_a_daemon_and_end_with_the_work(cluster):
+    program = start(cluster, *cluster.prefix(heap="local"))
+    for _ in range(3):
+        cluster.restart("host0")
+        wait_until(lambda: assistants_of(program), what="an assistant")
+    tell(program, "ending.set()")
+    wait_until(lambda: not assistants_of(program), what="the assistants to end")
+    assert_it_ends_well(program)
+
+
+def test_in_a_run_none_is_root_when_the_call_returns(cluster):
+    program = start(cluster, *cluster.prefix(heap="local"))
+    tell(program, DROP_ROOT)
+    # One that has let go of the process's memory is ending.
+    assert all("Uid:\t4101" in status for status in threads_of(program) if "VmSize" in status)
+    assert_it_ends_well(program)
+
+
+def test_with_the_library_alone_none_is_root_for_longer_than_the_evictor(cluster):
+    program = start(cluster)
+    tell(program, DROP_ROOT)
+    wait_until(lambda: any("farfence-evict" in status and "Uid:\t4101" in status for status in threads_of(program)))
+    assert all("Uid:\t4101" in status for status in threads_of(program) if "VmSize" in status)
+    assert_it_ends_well(program)
+
+
+def test_none_starts_under_a_later_filter(cluster):
+    # As root the evictor would have a filter of its own, and the kernel would refuse one for all threads.
+    program = start(cluster, "setpriv", "--reuid=4101", "--inh-caps=+dac_override", "--ambient-caps=+dac_override")
+    tell(program, "pause = threading.Lock(); pause.acquire(); draw = random.randrange; "
+                  "random.randrange = lambda *range: (pause.acquire(), pause.release(), draw(*range))[2]")
+    wait_until(lambda: not assistants_of(program), what="the assistants to end")
+    tell(program, FORBID_CLONE + "; random.randrange = draw; pause.release()")
+    time.sleep(1)
+    assert_it_ends_well(program)
+
+
+def test_the_process_ends_with_its_own_last_thread(cluster):
+    program = start(cluster)
+    program.communicate("ending.set(); libc.syscall(60, 0)\n", timeout=60)
+    assert program.returncode == 0
