@@ -72,8 +72,13 @@ uint32_t Readers::most_threads(Traffic traffic) {
   return std::max(traffic == Traffic::urgent ? cores * 3 / 4 : cores * 3 / 8, 1U);
 }
 
-Readers::Readers(const Options& options, net::Listener& listener, const Event& count_changed, Serve serve)
-    : options_(options), listener_(listener), count_changed_(count_changed), serve_(std::move(serve)) {
+Readers::Readers(const Options& options, net::Listener& listener, const Crowding& crowding,
+                 const Event& count_changed, Serve serve)
+    : options_(options),
+      listener_(listener),
+      crowding_(crowding),
+      count_changed_(count_changed),
+      serve_(std::move(serve)) {
   start_thread();
 }
 
@@ -121,7 +126,7 @@ void Readers::work(size_t index) {
         spinner.spin_for(for_scan ? std::min(kSpinForScan, options_.spin) : options_.spin, now);
         if (index == 0) latest.remember(*request);
       }
-    } else if (index >= sharing_ || !spinner.spin_once()) {
+    } else if (index >= sharing_ || crowding_.at(now) || !spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.fd()}, std::min(port->next_due(), count.next_due()));
     } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&
                spinner.rehearsal_due(now)) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/scheduling.h"
+#include "donor/crowding.h"
 #include "donor/event.h"
 #include "net/listener.h"
 
@@ -32,7 +33,8 @@ class Readers {
   static uint32_t most_threads(Traffic traffic);
 
   // Starts the first thread. That sets `count_changed` when `follow_load` should be called.
-  Readers(const Options& options, net::Listener& listener, const Event& count_changed, Serve serve);
+  Readers(const Options& options, net::Listener& listener, const Crowding& crowding,
+          const Event& count_changed, Serve serve);
   ~Readers();
 
   // For one thread. It takes too long for a reader.
@@ -44,6 +46,7 @@ class Readers {
 
   const Options options_;
   net::Listener& listener_;
+  const Crowding& crowding_;
   const Event& count_changed_;
   const Serve serve_;
   std::atomic<size_t> wanted_ = 1;

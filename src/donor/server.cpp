@@ -1,7 +1,5 @@
 #include "donor/server.h"
 
-#include <sys/eventfd.h>
-
 #include "base/scheduling.h"
 #include "base/spinner.h"
 #include "base/thread_room.h"
@@ -21,13 +19,7 @@ Readers::Options for_services(bool polls) {
 }
 
 Readers::Options for_batch_runs(bool polls) {
-  return {Traffic::batch, "donor-batch", Precedence::stores_pages, 0.8, polls ? kSpinForScan : 0us};
-}
-
-Fd make_event() {
-  Fd event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  FARFENCE_CHECK(event);
-  return event;
+  return {Traffic::batch, "donor-batch", Precedence::stores_pages, 0.8, polls ? 10ms : 0ms};
 }
 
 }  // namespace
@@ -39,14 +31,15 @@ Server::Server(Donor& donor, net::Listener& listener, bool polls, const net::Clu
       polls_(polls),
       admin_([&donor](const admin::Json& request) { return run_command(donor, request, clock_now()); },
              cluster_keys, operators_file),
-      work_to_pull_{make_event(), make_event(), make_event(), make_event()},
       bulk_limit_(std::clamp<size_t>(usable_cores() / 2, 1, kMaxBulkThreads)),
       copier_(donor.store(), listener, (bulk_limit_ + 1) / 2,
               [this](net::ListenerPort& port, const net::Request& write) {
                 dispatch(port, write, Traffic::bulk, clock_now());
               }),
-      urgent_(for_services(polls), listener, readers_changed_, std::bind_front(&Server::dispatch, this)),
-      batch_(for_batch_runs(polls), listener, readers_changed_, std::bind_front(&Server::dispatch, this)),
+      urgent_(for_services(polls), listener, crowding_, readers_changed_,
+              std::bind_front(&Server::dispatch, this)),
+      batch_(for_batch_runs(polls), listener, crowding_, readers_changed_,
+             std::bind_front(&Server::dispatch, this)),
       control_([this] { serve_control(); }) {
   summon(0);
 }
@@ -65,7 +58,7 @@ wire::Kind Server::dispatch(net::ListenerPort& port, const net::Request& request
   if (kind == wire::Kind::admin) {
     admin_.answer(port, request);
   } else if (donor_.handle(request, traffic, now, port)) {
-    eventfd_write(work_to_pull_[0].get(), 1);
+    work_to_pull_[0].set();
   }
   return kind;
 }
@@ -94,6 +87,7 @@ void Server::serve_bulk(size_t index) {
   BulkThread& self = bulk_[index];
   Instant busy_since = kNever;
   Spinner spinner;
+  Crowding::Watch watch(crowding_);
   while (!stopping_) {
     if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
       busy_since = kNever;
@@ -103,6 +97,7 @@ void Server::serve_bulk(size_t index) {
     const auto request = port->receive();
     const Instant now = clock_now();
     if (request) {
+      watch.look(now);
       busy_since = std::min(busy_since, now);
       if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
       if (polls_ && index == 0 && holds_up_scan(request->message)) spinner.spin_for(kSpinForScan, now);
@@ -157,7 +152,8 @@ Result<> Server::run(net::Caller& caller, int stop_fd) {
 void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   set_precedence(Precedence::serves_waiters_soon);  // Forks and writes wait for its audits and copies.
   const auto port = listener_.open_port(Traffic::bulk);
-  const int work = work_to_pull_[index].get();
+  const Event& work = work_to_pull_[index];
+  Crowding::Watch watch(crowding_);
   while (true) {
     size_t replies = 0;
     for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
@@ -165,12 +161,14 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
       donor_.on_reply(reply->from, reply->message, clock_now());
     }
     const Instant now = clock_now();
+    watch.look(now);
     const Instant due = index == 0 ? donor_.tick(now, caller, *port) : donor_.pull(now, caller, *port);
     const bool behind = replies == kRepliesPerTick || due <= now;
-    if (behind && index + 1 < kMaxPullers) eventfd_write(work_to_pull_[index + 1].get(), 1);
-    const uint32_t ready = net::wait_readable({stop_fd, work, caller.fd()}, std::min(due, caller.next_due()));
+    if (behind && index + 1 < kMaxPullers) work_to_pull_[index + 1].set();
+    const uint32_t ready =
+        net::wait_readable({stop_fd, work.fd(), caller.fd()}, std::min(due, caller.next_due()));
     if ((ready & 1) != 0) return;
-    if (eventfd_t count = 0; (ready & 2) != 0) eventfd_read(work, &count);
+    if ((ready & 2) != 0) work.clear();
   }
 }
 

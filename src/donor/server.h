@@ -48,7 +48,8 @@ class Server {
   const std::unique_ptr<net::ListenerPort> bulk_watch_ = listener_.open_port(Traffic::bulk);  // Never read.
   const bool polls_;
   admin::Server admin_;
-  std::array<Fd, kMaxPullers> work_to_pull_;
+  std::array<Event, kMaxPullers> work_to_pull_;
+  Crowding crowding_;
   Event stopped_;
   Event readers_changed_;
   std::atomic<bool> stopping_ = false;
