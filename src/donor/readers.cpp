@@ -105,6 +105,11 @@ void Readers::follow_load() {
   if (count != sharing_ && listener_.use_sockets(options_.traffic, count)) sharing_ = count;
 }
 
+// The services' first thread never gives way, since each of their misses would then pay for waking it.
+bool Readers::may_spin(size_t index, Instant now) const {
+  return (index == 0 && options_.traffic == Traffic::urgent) || (index < sharing_ && !crowding_.at(now));
+}
+
 void Readers::work(size_t index) {
   begin_thread(options_.thread_name);
   set_precedence(options_.precedence);
@@ -126,7 +131,7 @@ void Readers::work(size_t index) {
         spinner.spin_for(for_scan ? std::min(kSpinForScan, options_.spin) : options_.spin, now);
         if (index == 0) latest.remember(*request);
       }
-    } else if (index >= sharing_ || crowding_.at(now) || !spinner.spin_once()) {
+    } else if (!may_spin(index, now) || !spinner.spin_once()) {
       net::wait_readable({port->fd(), stopped_.fd()}, std::min(port->next_due(), count.next_due()));
     } else if (latest.rehearsal() && sharing_ == 1 && port->next_due() == kNever &&
                spinner.rehearsal_due(now)) {

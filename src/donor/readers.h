@@ -42,6 +42,7 @@ class Readers {
 
  private:
   void start_thread();
+  [[nodiscard]] bool may_spin(size_t index, Instant now) const;
   void work(size_t index);
 
   const Options options_;
