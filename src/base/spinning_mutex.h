@@ -10,14 +10,19 @@ class SpinningMutex {
  public:
   void lock() {
     constexpr int kSpins = 2000;
-    for (int spin = 0; spin < kSpins && !try_lock(); ++spin) {
+    for (int spin = 0; spin < kSpins; ++spin) {
+      if (try_lock()) return;
       __builtin_ia32_pause();
-      if (spin == kSpins - 1) mutex_.lock();
     }
+    mutex_.lock();
     held_.store(true, std::memory_order_relaxed);
   }
 
-  bool try_lock() { return !held_.load(std::memory_order_relaxed) && mutex_.try_lock(); }
+  bool try_lock() {
+    if (is_held() || !mutex_.try_lock()) return false;
+    held_.store(true, std::memory_order_relaxed);
+    return true;
+  }
 
   [[nodiscard]] bool is_held() const { return held_.load(std::memory_order_relaxed); }
 

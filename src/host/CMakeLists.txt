@@ -30,6 +30,7 @@ add_library(farfence_pager STATIC
   paging/fetching/read_ahead_queue.cpp
   paging/fetching/prefetch.cpp
   paging/fetching/read_back.cpp
+  paging/fetching/reads.cpp
   paging/inherited_pages.cpp
   paging/page_table.cpp
   paging/partition.cpp

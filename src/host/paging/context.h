@@ -7,6 +7,7 @@
 #include "host/paging/gate.h"
 #include "host/paging/kill_notice.h"
 #include "host/paging/miss_times.h"
+#include "host/paging/page_log.h"
 #include "host/paging/right_of_way.h"
 #include "host/paging/run_terms.h"
 
@@ -25,7 +26,20 @@ struct PartitionParts {
   PagePolicy& policy;
 };
 
-// What the parts of one partition share, under its lock.
+// Something that the lock's holder tells the workers outside. Saying it again costs them nothing.
+class Notice {
+ public:
+  void set(bool value) {
+    if (value_.load(std::memory_order_relaxed) != value) value_ = value;
+  }
+  explicit operator bool() const { return value_; }
+
+ private:
+  std::atomic<bool> value_ = false;
+};
+
+// What the parts of one partition share, under its lock. Workers inside the gate may also use the table, the
+// log, whatever is atomic, and whatever changes only while the gate is closed.
 struct Context : PartitionParts {
   explicit Context(const PartitionParts& parts)
       : PartitionParts(parts), map(replicas.map), table(replicas, channel), sealer(replicas.record.key) {}
@@ -34,13 +48,29 @@ struct Context : PartitionParts {
     const uint64_t allowance = frames.allowance();
     return allowance > table.held() ? allowance - table.held() : 0;
   }
+  [[nodiscard]] uint64_t allowance_but_for(uint64_t spare) const {
+    return std::max(frames.allowance(), spare) - spare;
+  }
   // It holds frames that a reservation waits for.
   [[nodiscard]] bool giving_way() const {
     return frames.reservation_waits() && table.held() > frames.target();
   }
+  void review_scanning() { scanning.set(!run.latency_class && policy.headroom() != 0); }
+  [[nodiscard]] Address address_of(DonorIndex donor) const {
+    return donor < addresses.size() ? addresses[donor] : Address{};
+  }
   [[nodiscard]] bool frozen() const { return is_frozen(fork); }
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && map.committed(extent_of(page));
+  }
+
+  // Starts to bring what a miss needs into the CPU's cache, so that the waits overlap. For any thread.
+  void anticipate(Page page) const {
+    table.anticipate(page);
+    map.anticipate(extent_of(page));
+    policy.anticipate(page);
+    for (const channel::PageBits* bits : {&channel.foreign, &channel.used})
+      __builtin_prefetch(&bits->words[page / 64]);
   }
 
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
@@ -61,13 +91,13 @@ struct Context : PartitionParts {
     ++usage.total_admitted;
   }
 
-  void note_first_write(Page page) { policy.on_first_write(page); }
+  void note_first_write(Page page) { log.add({.page = page, .kind = PageEvent::Kind::written}); }
 
   // Takes note of what a reply to a read or write says of its donor, whose index is the low 16 bits of the
   // id. False if there is no such donor.
   bool hear(const wire::Header& header, Direction direction) {
     const auto donor = static_cast<DonorIndex>(header.id);
-    if (donor >= map.view().size()) return false;
+    if (donor >= addresses.size()) return false;
     if (header.status == wire::Status::not_joined) fleet.suspect(donor);
     if (direction == Direction::out || header.id >> 32 != 0) fleet.note_work(donor);  // See Flights::id_of.
     link.set_credit(direction, donor, header.credit_kib_per_s);
@@ -77,18 +107,18 @@ struct Context : PartitionParts {
   ExtentMap& map;
   Gate gate;
   PageTable table;
+  PageLog log;
+  std::atomic<uint64_t> faults = channel.statistics.faults.load();
+  std::atomic<uint64_t> write_protect_faults = 0;
   Drops drops{channel.drops, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
-  const PageSealer sealer;
   FrameUsage usage;
   MissTimes miss_times;
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
   bool sole_copy_under_fork = false;
-  uint64_t write_protect_faults = 0;
   // A process's counters go on from where an earlier daemon left them.
   const uint64_t earlier_misses = channel.statistics.misses;
-  uint64_t faults = channel.statistics.faults;
   uint64_t pages_read = channel.statistics.pages_read;
   uint64_t pages_written = channel.statistics.pages_written;
 
@@ -98,9 +128,17 @@ struct Context : PartitionParts {
   bool order_to_announce = false;
   bool answer_to_announce = false;
 
-  PageRange discarding;  // Faults here wait, and nothing is loaded.
   ForkStage fork = ForkStage::none;
   bool poisoned = false;  // Some absent page may bear a poison mark.
+
+  // Every worker reads the rest, so it lies apart from what changes often.
+  alignas(64) const PageSealer sealer;
+  // These two change only while the gate is closed.
+  PageRange discarding;            // Faults here wait, and nothing is loaded.
+  std::vector<Address> addresses;  // Of the donors, as in the map's view.
+  Notice scanning;                 // It is of the batch class, and reads ahead.
+  Notice short_of_replicas;
+  Notice call_in_progress;
 };
 
 }  // namespace farfence::host

@@ -43,18 +43,19 @@ PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
   }
 }
 
-bool PageTable::occupy(Page page, PageWord word, uint64_t most_held) {
+bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
+  flags.state = PageState::loading;
   std::atomic<int32_t>& absent = count_of(PageState::absent);
   int32_t left = absent;
   do {
     if (kArenaPages - left >= most_held) return false;
   } while (!absent.compare_exchange_weak(left, left - 1));
   mark_used(page);
-  if (PageWord before{}; !word_of(page).compare_exchange_strong(before, word)) {
+  if (PageWord before{}; !word_of(page).compare_exchange_strong(before, flags)) {
     ++absent;
     return false;
   }
-  follow(page, PageState::absent, word.state);
+  follow(page, PageState::absent, PageState::loading);
   return true;
 }
 

@@ -29,12 +29,12 @@ enum class PageState : uint8_t {
 
 // All that workers must agree on about a page without the lock.
 struct PageWord {
-  PageState state : 5 = PageState::absent;
+  PageState state : 5;
   // While it is loading or installing:
-  bool awaited : 1 = false;  // A thread waits for it, and is woken if the load is called off.
-  bool write : 1 = false;    // It is to be mapped writable, if its mapping allows that.
+  bool awaited : 1;  // A thread waits for it, and is woken if the load is called off.
+  bool write : 1;    // It is to be mapped writable, if its mapping allows that.
   // While it is clean, unprotecting or dirty:
-  bool unlisted : 1 = false;  // The policy has yet to read of its arrival in the log.
+  bool unlisted : 1;  // The policy has yet to read of its arrival in the log.
 };
 
 // Each page's state and version: nine bytes for each page that was touched.
@@ -48,8 +48,9 @@ class PageTable {
 
   [[nodiscard]] PageWord word(Page page) const { return word_of(page).load(); }
   [[nodiscard]] PageState state(Page page) const { return word(page).state; }
-  // Gives an absent page a frame. False if it is not absent, or if `most_held` frames are held already.
-  [[nodiscard]] bool occupy(Page page, PageWord word, uint64_t most_held);
+  // Gives an absent page a frame, and makes it loading. False if it is not absent, or if `most_held` frames
+  // are held already.
+  [[nodiscard]] bool occupy(Page page, PageWord flags, uint64_t most_held);
   // Returns what the word was, or nothing if its state was not `from`. Neither state may be absent.
   [[nodiscard]] std::optional<PageWord> change(Page page, PageState from, PageState to);
   // For the page's owner.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace farfence::host {
 namespace {
@@ -32,6 +33,7 @@ Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> r
   context_.poisoned = taking_over || context_.table.lost() != 0;
   if (taking_over) take_over();
   publish(now);
+  review_gate();
 }
 
 // What an earlier daemon left there, or a parent.
@@ -74,26 +76,79 @@ void Partition::take_over() {
 }
 
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
-  Lock lock(mutex_);
-  Delivery zeros;
-  FirstWrites writes(context_);
-  const Instant retry_faults = faults_.serve(faults, zeros, writes, now);
-  const Instant retry_reads = loader_.send_demands(lane, now);
-  demand_due_.store(std::min(retry_faults, retry_reads), std::memory_order_relaxed);
+  FaultList rest(faults.begin(), faults.end());
+  faults_.take_hints(rest);
+  for (const Fault& fault : rest) context_.anticipate(fault.page);
+  Errands errands(context_);
+  const bool open = context_.gate.pass([&] {
+    faults_.serve_plain(rest, errands, now);
+    errands.reads.compose(lane);
+  });
+  run(errands, lane, now);
+  context_.faults += faults.size();
+  if (const auto count = std::ranges::count(faults, true, &Fault::protection))
+    context_.write_protect_faults += count;
+
+  Lock lock = open ? Lock(mutex_, std::try_to_lock) : Lock(mutex_);
+  if (lock || wait_if_overdue(lock, now)) return serve_rest(rest, lane, lock, now);
+  constexpr Duration kTryAgainAfter = 10us;
+  faults_.put_off(rest);
+  demand_due_ = now + std::max(kTryAgainAfter, (now - std::min(now, put_off_since_.load())) / 8);
+}
+
+// A worker that waits for the lock serves no plain miss. So only one does, and only if trying has long
+// failed.
+bool Partition::wait_if_overdue(Lock& lock, Instant now) {
+  constexpr Duration kLongestPutOff = 500us;
+  Instant since = kNever;
+  if (put_off_since_.compare_exchange_strong(since, now) || now - since < kLongestPutOff ||
+      one_waits_.exchange(true)) {
+    return false;
+  }
+  lock.lock();
+  one_waits_ = false;
+  return true;
+}
+
+void Partition::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now) {
+  demand_due_ = put_off_since_ = kNever;  // First: a worker that puts something off from now on sets them.
+  Errands errands(context_);
+  read_log(now);
+  Instant due = faults_.serve(faults, errands, now);
+  errands.reads.compose(lane);
+  if (!read_log(now)) due = now;
+  due = std::min(due, loader_.send_demands(lane, now));
+  for (Instant set = kNever; due < set && !demand_due_.compare_exchange_weak(set, due);) {
+  }
+  const bool upkeep =
+      needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
+  publish(now);
   lock.unlock();
   lane.outgoing.flush(lane.sender);
-  writes.lift();
-  lock.lock();
-  faults_.study_misses(now);
-  if (needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever)) {
-    lock.unlock();
-    context_.surroundings.wake_for_upkeep();
-    lock.lock();
-  }
-  writes.finish();
-  if (!writes.empty()) wake_after_calls();
-  deliver(zeros, lock, now);
-  publish(now);
+  if (upkeep) context_.surroundings.wake_for_upkeep();
+  run(errands, lane, now);
+}
+
+bool Partition::read_log(Instant now) {
+  return context_.log.read([&](const PageEvent& event) { faults_.study(event, now); });
+}
+
+// For work that needs either the gate or the lock.
+template <typename Work>
+void Partition::pass_or_lock(Work work) {
+  if (context_.gate.pass(work)) return;
+  const Lock lock(mutex_);
+  work();
+}
+
+void Partition::run(Errands& errands, Lane& lane, Instant now) {
+  lane.outgoing.flush(lane.sender);
+  deliver(errands.zeros, now);
+  if (errands.writes.empty()) return;
+  errands.writes.lift();
+  pass_or_lock([&] { errands.writes.finish(); });
+  errands.writes.wake_the_rest();
+  wake_after_calls();
 }
 
 std::optional<Inheritance> Partition::on_fork() {
@@ -121,6 +176,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   };
   const auto before = progress();
 
+  read_log(now);
   context_.map.refresh();
   const bool settled = eviction_.settle(now);
   const Instant review_fork_at = review_fork(now);
@@ -155,12 +211,21 @@ void Partition::maintain(Lane& lane, Instant now) {
   if (more) context_.surroundings.wake_for_upkeep();
   if (shipment.items.empty() && zeros.items.empty()) return;
   outbox_.send(shipment, lane);
+  deliver(zeros, now);
   lock.lock();
   outbox_.finish(shipment);
-  deliver(zeros, lock, now);
 }
 
-void Partition::open_gate_if_plain() {
+void Partition::review_gate() {
+  if (std::exchange(map_revision_, context_.map.revision()) != context_.map.revision()) {
+    const auto addresses = context_.map.view() | std::views::transform(&DonorView::address);
+    if (!std::ranges::equal(addresses, context_.addresses)) {
+      context_.gate.close();
+      context_.addresses.assign(addresses.begin(), addresses.end());
+    }
+  }
+  context_.short_of_replicas.set(eviction_.short_of_replicas());
+  context_.call_in_progress.set(calls_.in_progress());
   const PageTable& table = context_.table;
   if (context_.gate.is_closed() && context_.fork == ForkStage::none && !table.inherited.is_counting() &&
       table.lost() == 0 && context_.drops.versions_hold())
@@ -174,7 +239,7 @@ Instant Partition::step_calls(Lane& lane, Instant now) {
     calls_.accept();
   }
   const Instant due = calls_.step(lane.outgoing, now);
-  open_gate_if_plain();
+  review_gate();
   return due;
 }
 
@@ -238,35 +303,53 @@ void Partition::take_answer(const Lane& lane, Instant now) {
 }
 
 void Partition::take_pages(Lane& lane, Instant now) {
+  if (ReadAheadQueue::asked(lane.header)) return take_read_ahead(lane, now);
+  Delivery delivery;
+  bool all_good = false;
+  pass_or_lock([&] { all_good = loader_.claim(lane, delivery); });
+  deliver(delivery, now);
+  if (all_good) return;
+  const Lock lock(mutex_);
+  take_failures(lane, now);
+}
+
+void Partition::take_read_ahead(Lane& lane, Instant now) {
   Delivery delivery;
   Lock lock(mutex_);
-  const Instant next_turn = loader_.ahead().next_turn();
-  loader_.claim(lane, delivery, now);
-  const bool retry = loader_.take_retry();
-  const bool window_opened = loader_.ahead().next_turn() < next_turn;
-  deliver(delivery, lock, now);
-  if (!loader_.any_awaited() && !faults_.any_waiting()) demand_due_.store(kNever, std::memory_order_relaxed);
-  const bool upkeep = needs_waking(window_opened || context_.map.has_changed() ||
-                                   context_.map.wants_read_back() || eviction_.is_due(now));
+  ReadAheadQueue& ahead = loader_.ahead();
+  const Instant next_turn = ahead.next_turn();
+  if (!context_.frozen() && !loader_.claim(lane, delivery)) take_failures(lane, now);
+  ahead.on_reply(lane);
+  const bool window_opened = ahead.next_turn() < next_turn;
   lock.unlock();
-  if (retry) context_.surroundings.wake_for_faults();
+  deliver(delivery, now);
+  lock.lock();
+  read_log(now);
+  const bool upkeep = needs_waking(window_opened || eviction_.is_due(now));
+  lock.unlock();
   if (upkeep) context_.surroundings.wake_for_upkeep();
 }
 
-// Maps the pages, with the lock released meanwhile.
-void Partition::deliver(Delivery& delivery, Lock& lock, Instant now) {
+void Partition::take_failures(const Lane& lane, Instant now) {
+  read_log(now);
+  if (loader_.take_failures(lane, now)) context_.surroundings.wake_for_faults();
+  if (needs_waking(context_.map.has_changed() || context_.map.wants_read_back()))
+    context_.surroundings.wake_for_upkeep();
+}
+
+// Without the lock.
+void Partition::deliver(Delivery& delivery, Instant now) {
   if (delivery.items.empty()) return;
-  lock.unlock();
   delivery.map_into(context_.space);
-  lock.lock();
-  loader_.finish(delivery, now);
+  pass_or_lock([&] { loader_.finish(delivery, now); });
+  delivery.wake_the_rest(context_.space);
   wake_after_calls();
 }
 
 // For whatever has waited for pages that were in a call.
 void Partition::wake_after_calls() {
   if (faults_.any_waiting()) context_.surroundings.wake_for_faults();
-  if (calls_.in_progress()) context_.surroundings.wake_for_upkeep();
+  if (context_.call_in_progress) context_.surroundings.wake_for_upkeep();
 }
 
 void Partition::publish(Instant now) {
@@ -276,9 +359,8 @@ void Partition::publish(Instant now) {
   context_.usage.stuck = context_.table.stuck();
   context_.usage.in_outbox = context_.table.count(PageState::outbox);
   context_.frames.report(context_.usage);
-  scanning_.store(
-      !context_.run.latency_class && context_.policy.headroom() != 0 && context_.link.urgent_reads_about(now),
-      kRelaxed);
+  context_.review_scanning();
+  scans_beside_a_service_.set(context_.scanning && context_.link.urgent_reads_about(now));
   channel::Statistics& statistics = context_.channel.statistics;
   statistics.misses.store(context_.misses(), kRelaxed);
   statistics.faults.store(context_.faults, kRelaxed);

@@ -38,6 +38,7 @@ struct PartitionReport {
 // any other, so nothing that its process does can make a neighbour's fault wait.
 //
 // Safe for any thread, each with a lane of its own. It reads no clock and opens no socket.
+// Plain faults and their replies pass a gate instead of taking its lock: see docs/miss-path.md.
 class Partition final : private StoredPages {
  public:
   // `resident` is what is mapped already: after a fork, or when a daemon takes over from another.
@@ -63,7 +64,7 @@ class Partition final : private StoredPages {
   // Gives back the room in `state-dir` that another program has made its record take.
   void trim_record();
   [[nodiscard]] bool has_hints() const { return faults_.has_hints(); }
-  [[nodiscard]] bool scans_beside_a_service() const { return scanning_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool scans_beside_a_service() const { return static_cast<bool>(scans_beside_a_service_); }
 
   PartitionReport report();
   // For the simulator, whose threads take turns on one stack, and so must never wait for a lock.
@@ -74,14 +75,21 @@ class Partition final : private StoredPages {
   struct Mutex : SpinningMutex {
     explicit Mutex(Partition& partition) : owner(partition) {}
     void unlock() {
-      owner.open_gate_if_plain();
+      owner.review_gate();
       SpinningMutex::unlock();
     }
     Partition& owner;
   };
   using Lock = std::unique_lock<Mutex>;
 
-  void open_gate_if_plain();
+  // Brings up to date what workers read inside the gate, and opens it if faults can be plain.
+  void review_gate();
+  template <typename Work>
+  void pass_or_lock(Work work);
+  bool wait_if_overdue(Lock& lock, Instant now);
+  void serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now);
+  bool read_log(Instant now);
+  void run(Errands& errands, Lane& lane, Instant now);
   Instant step_calls(Lane& lane, Instant now);
   void restore_outbox(Instant now);
   void adopt(Page page, bool dirty);
@@ -89,8 +97,10 @@ class Partition final : private StoredPages {
   Instant review_fork(Instant now);
   Instant use_link(Lane& lane, Shipment& shipment, Instant now);
   void take_pages(Lane& lane, Instant now);
+  void take_read_ahead(Lane& lane, Instant now);
+  void take_failures(const Lane& lane, Instant now);
   void take_answer(const Lane& lane, Instant now);
-  void deliver(Delivery& delivery, Lock& lock, Instant now);
+  void deliver(Delivery& delivery, Instant now);
   void wake_after_calls();
   [[nodiscard]] bool needs_waking(bool has_work) { return has_work && !std::exchange(upkeep_asked_, true); }
   void publish(Instant now);
@@ -110,9 +120,12 @@ class Partition final : private StoredPages {
   Calls calls_{context_, loader_, outbox_, eviction_, repair_};
   std::atomic<Instant> demand_due_{};
   std::atomic<Instant> upkeep_due_{};
-  std::atomic<bool> scanning_ = false;
-  Backoff turn_backoff_{200us};  // While the process has the turn to drop pages.
-  bool upkeep_asked_ = false;    // Since the last call of maintain.
+  std::atomic<Instant> put_off_since_ = kNever;  // Since when workers have found the lock taken.
+  std::atomic<bool> one_waits_ = false;
+  Notice scans_beside_a_service_;
+  uint64_t map_revision_ = UINT64_MAX;  // As of the addresses in the context.
+  Backoff turn_backoff_{200us};         // While the process has the turn to drop pages.
+  bool upkeep_asked_ = false;           // Since the last call of maintain.
 };
 
 }  // namespace farfence::host

@@ -7,7 +7,7 @@ using Fate = Delivery::Item::Fate;
 
 bool continues(const Delivery::Item& last, const Delivery::Item& next) {
   return next.page == last.page + 1 && next.contents == last.contents + kPageBytes &&
-         next.writable == last.writable;
+         next.writable == last.writable && next.fate == last.fate;
 }
 
 // Maps neighbouring pages with one call.
@@ -27,7 +27,13 @@ void install_run(AddressSpace& space, std::span<Delivery::Item> run) {
 void Delivery::map_into(AddressSpace& space) {
   for (size_t first = 0, end = 1; first < items.size(); first = end++) {
     while (end < items.size() && continues(items[end - 1], items[end])) ++end;
-    install_run(space, std::span(items).subspan(first, end - first));
+    if (items[first].fate != Fate::outdated) install_run(space, std::span(items).subspan(first, end - first));
+  }
+}
+
+void Delivery::wake_the_rest(AddressSpace& space) const {
+  for (const Item& item : items) {
+    if (item.fate != Fate::mapped) space.wake({item.page, 1});
   }
 }
 

@@ -14,11 +14,15 @@ struct Delivery {
     wire::Version version = 0;
     const std::byte* contents = nullptr;
     bool writable = false;
-    enum class Fate : uint8_t { mapped, was_present, refused } fate = Fate::refused;
+    bool awaited = false;
+    // An outdated one is not to be mapped.
+    enum class Fate : uint8_t { mapped, was_present, refused, outdated } fate = Fate::refused;
   };
 
   // Sets each item's fate.
   void map_into(AddressSpace& space);
+  // Those who wait for the pages that it did not map. The table must have their fates by then.
+  void wake_the_rest(AddressSpace& space) const;
 
   absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
 };

@@ -24,17 +24,47 @@ constexpr Duration kLifeOfGuess = 1ms;
 
 }  // namespace
 
-Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrites& writes, Instant now) {
-  zeros_ = &zeros;
-  writes_ = &writes;
-  context_.faults += faults.size();
-  context_.write_protect_faults += std::ranges::count(faults, true, &Fault::protection);
+void Faults::serve_plain(FaultList& faults, Errands& errands, Instant now) {
+  const auto served = [&](const Fault& report) {
+    const std::optional<Fault> fault = make_sense_of(report);
+    return !fault || try_plain(*fault, errands, now);
+  };
+  faults.erase(std::ranges::remove_if(faults, served).begin(), faults.end());
+}
+
+bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
+  const Page page = fault.page;
+  const bool write = fault.write || fault.protection;
+  // A hold outlasts the change of a `foreign` bit, so it is looked at first.
+  if (context_.channel.holds.stop(page, write) || context_.channel.foreign.test(page) ||
+      context_.discarding.contains(page) || is_dubious(fault) || (write && context_.short_of_replicas)) {
+    return false;
+  }
+  const PageWord word = context_.table.word(page);
+  if (word.state == PageState::unprotecting) return fault.protection;
+  if (word.state == PageState::clean)
+    return fault.protection && errands.writes.claim(fault, /*look_ahead=*/true);
+  if (word.state == PageState::loading) return word.awaited && loader_.join(fault);
+  if (word.state != PageState::absent || queueing_) return false;
+  if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
+  // The last frames are left to the lock's holder, which can so rely on any that it sees to be free.
+  const uint64_t most_held =
+      std::min(context_.allowance_but_for(RightOfWay::kPagesEach), context_.frames.target());
+  return loader_.demand(fault, {.most_held = most_held}, errands, now);
+}
+
+Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
+  errands_ = &errands;
+  const std::vector<Fault> put_off = put_off_.take();
+  faults.insert(faults.begin(), put_off.begin(), put_off.end());
+  if (!faults.empty()) any_waiting_.set(true);
   starved_ = false;
   if (!eviction_.short_of_replicas()) overdrawn_by_reads_ = 0;
   context_.drops.catch_up();
   const uint64_t admitted = context_.table.held();
-  const auto served = [&](const Fault& fault) {
-    return fault.nudged ? try_serve_guess(fault, now) : try_serve(fault, now);
+  const auto served = [&](const Fault& report) {
+    const std::optional<Fault> fault = make_sense_of(report);
+    return !fault || try_serve(*fault, now);
   };
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
@@ -44,7 +74,9 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   size_t moved_on = 0;
   for (const bool first : {true, false}) {
     if (first && !right_of_way.any()) continue;
-    const auto goes_now = [&](const Fault& fault) { return right_of_way.covers(fault.page) == first; };
+    const auto goes_now = [&](const Fault& fault) {
+      return !fault.hinted && right_of_way.covers(fault.page) == first;
+    };
     moved_on += std::erase_if(waiting_, [&](const Fault& fault) { return goes_now(fault) && served(fault); });
     if (moved_on != 0 || waiting_.empty()) backoff_.reset();
     for (const Fault& fault : faults) {
@@ -55,7 +87,11 @@ Instant Faults::serve(std::span<const Fault> faults, Delivery& zeros, FirstWrite
   if (context_.table.held() != admitted || !starved_) starved_since_ = hopeless_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
   context_.space.set_starved(starved_);
-  serve_hints(now);
+  queueing_.set(starved_ || (queueing_ && right_of_way.any()));
+  any_waiting_.set(!waiting_.empty());
+  for (const Fault& fault : faults) {
+    if (fault.hinted) served(fault);
+  }
   stale_faults_.wake_threads(context_.space);
   return waiting_.empty() ? kNever : backoff_.next_look(now);
 }
@@ -67,53 +103,57 @@ bool Faults::is_awaited(Page page, std::span<const Fault> reported) const {
          std::ranges::count(waiting_, page, &Fault::page) != 0;
 }
 
-void Faults::study_misses(Instant now) {
-  for (const Fault& fault : unstudied_) {
-    consult_policy(fault, Absence::remote, now);
-    guess_at_write(fault);
-    prefetch_.start(ahead_);
-  }
-  unstudied_.clear();
+void Faults::study(const PageEvent& event, Instant now) {
+  using Kind = PageEvent::Kind;
+  if (event.kind == Kind::written) return context_.policy.on_first_write(event.page);
+  if (event.kind == Kind::mapped) return loader_.enter_arrival(event);
+  if (event.kind == Kind::missed) loader_.enter_miss(event);
+  if (event.studied) return;
+  const Fault fault{.page = event.page, .write = event.write};
+  const Absence absence = event.kind == Kind::missed    ? Absence::remote
+                          : event.kind == Kind::touched ? Absence::fresh
+                                                        : Absence::arriving;
+  consult_policy(fault, absence, now);
+  if (event.kind == Kind::missed) guess_at_write(fault);
+  prefetch_.start(ahead_);
 }
 
-void Faults::serve_hints(Instant now) {
+// One message's worth, which leaves the rest to other workers.
+void Faults::take_hints(FaultList& faults) {
   channel::Hints& hints = context_.channel.hints;
+  uint32_t read = hints_read_;
   const uint32_t claimed = hints.claimed.load(std::memory_order_acquire);
-  if (claimed - hints_read_ > channel::kHintSlots) hints_read_ = claimed - channel::kHintSlots;
-  // One message's worth, which leaves the rest to other workers.
-  absl::InlinedVector<Fault, wire::kMaxPagesPerMessage> taken;
-  for (; hints_read_ != claimed && taken.size() < wire::kMaxPagesPerMessage; ++hints_read_) {
-    // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
-    constexpr int kTries = 64;
-    auto& slot = hints.slots[hints_read_ % channel::kHintSlots];
-    for (int tries = 0; tries < kTries && slot.load(std::memory_order_relaxed) == 0; ++tries)
-      __builtin_ia32_pause();
+  const uint32_t first = claimed - std::min(claimed - read, channel::kHintSlots);
+  const uint32_t end = first + std::min<uint32_t>(claimed - first, wire::kMaxPagesPerMessage);
+  if (first == end || !hints_read_.compare_exchange_strong(read, end)) return;
+  // A writer fills its slot just after claiming it, unless it is preempted; then the hint is lost.
+  int patience = 64;
+  for (uint32_t number = first; number != end; ++number) {
+    auto& slot = hints.slots[number % channel::kHintSlots];
+    for (; patience != 0 && slot.load(std::memory_order_relaxed) == 0; --patience) __builtin_ia32_pause();
     const uint32_t hint = slot.exchange(0, std::memory_order_acquire);
-    if (hint == 0) {
-      hints_read_ = claimed - 1;
-      continue;
-    }
-    const Page page = (hint & ~channel::kHintForWrite) - 1;
-    if (!context_.committed(page)) continue;
-    taken.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0, .hinted = true});
-    context_.table.anticipate(page);
-    context_.policy.anticipate(page);
+    if (const Page page = (hint & ~channel::kHintForWrite) - 1; page < kArenaPages)
+      faults.push_back({.page = page, .write = (hint & channel::kHintForWrite) != 0, .hinted = true});
   }
-  for (const Fault& hint : taken) try_serve_guess(hint, now);
 }
 
-// For a hint or a nudge. If it makes no sense, the thread will fault in earnest.
-bool Faults::try_serve_guess(Fault guess, Instant now) {
-  const Page page = guess.page;
-  if (!context_.committed(page) || context_.channel.holds.stop(page, /*write=*/false)) return true;
-  const wire::Version version = context_.table.version(page);
+// A hint or a nudge is a guess. If it makes no sense, the thread will fault in earnest.
+std::optional<Fault> Faults::make_sense_of(Fault fault) const {
+  if (!fault.hinted && !fault.nudged) return fault;
+  const Page page = fault.page;
+  if (!context_.committed(page) || context_.channel.holds.stop(page, /*write=*/false)) return std::nullopt;
   const PageState state = context_.table.state(page);
+  const wire::Version version = context_.table.version(page);
   // Only the `writable` bit tells that an empty page is neither free nor foreign.
   const bool empty = version == 0 && state == PageState::absent;
-  if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return true;
-  guess.write = guess.write && context_.may_dirty(page);
-  guess.protection = is_mapped(state);
-  return (guess.protection && !guess.write) || try_serve(guess, now);
+  if (version == kLostVersion || (empty && !context_.channel.writable.test(page))) return std::nullopt;
+  fault.write = fault.write && context_.may_dirty(page);
+  fault.protection = is_mapped(state);
+  return fault.protection && !fault.write ? std::nullopt : std::optional(fault);
+}
+
+bool Faults::is_dubious(const Fault& fault) const {
+  return !context_.committed(fault.page) || (fault.write && !context_.channel.writable.test(fault.page));
 }
 
 // Whether the process holds this fault. If so, it will also wake the thread.
@@ -136,23 +176,12 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     return context_.space.unprotect({page, 1});
   if (leave_to_process(fault)) return true;  // Later, as a hold outlasts the `foreign` bit that it clears.
   if (context_.discarding.contains(page) || !context_.drops.versions_hold()) return false;
-  const bool dubious = !context_.committed(page) || (fault.write && !context_.channel.writable.test(page));
-  if (dubious && !stale_faults_.came_back(page, context_.map.revision())) return true;
-  switch (context_.table.state(page)) {
+  if (is_dubious(fault) && !stale_faults_.came_back(page, context_.map.revision())) return true;
+  switch (const PageState state = context_.table.state(page)) {
     case PageState::absent:
       return serve_absent(fault, now);
     case PageState::loading:
-      if (context_.table.version(page) != 0) {
-        loader_.expedite(page, fault.write && !writes_must_wait(), now);
-      } else if (eviction_.short_of_replicas()) {
-        loader_.cancel(page);  // It may have to stay clean.
-        return serve_absent(fault, now);
-      } else {
-        loader_.claim_overtaken(page, *zeros_);  // Zeros are quicker made here than waited for.
-      }
-      consult_policy(fault, Absence::arriving, now);
-      prefetch_.start(ahead_);
-      return true;
+      return serve_loading(fault, now);
     case PageState::outbox:
       return serve_from_outbox(fault);
     case PageState::installing:
@@ -162,11 +191,26 @@ bool Faults::try_serve(const Fault& fault, Instant now) {
     case PageState::moving:
       return false;
     default:
-      return serve_mapped(fault, now);
+      return serve_mapped(fault, state, now);
   }
 }
 
-bool Faults::serve_mapped(const Fault& fault, Instant now) {
+bool Faults::serve_loading(const Fault& fault, Instant now) {
+  const Page page = fault.page;
+  if (context_.table.version(page) != 0) {
+    loader_.expedite(page, fault.write && !writes_must_wait(), now);
+  } else if (eviction_.short_of_replicas()) {
+    loader_.cancel(page);  // It may have to stay clean.
+    return serve_absent(fault, now);
+  } else {
+    loader_.claim_overtaken(page, errands_->zeros);  // Zeros are quicker made here than waited for.
+  }
+  consult_policy(fault, Absence::arriving, now);
+  prefetch_.start(ahead_);
+  return true;
+}
+
+bool Faults::serve_mapped(const Fault& fault, PageState state, Instant now) {
   const Page page = fault.page;
   if (!fault.protection) {
     // Nearly always the report is merely old. If the page has vanished unseen, its contents are unknown.
@@ -178,7 +222,6 @@ bool Faults::serve_mapped(const Fault& fault, Instant now) {
     context_.space.wake({page, 1});
     return true;
   }
-  const PageState state = context_.table.state(page);
   if (state == PageState::unprotecting) return true;
   InheritedPages& inherited = context_.table.inherited;
   const bool could_make_room =
@@ -190,9 +233,9 @@ bool Faults::serve_mapped(const Fault& fault, Instant now) {
     return true;
   }
   if (writes_must_wait()) return false;
-  if (state == PageState::stuck_clean || context_.frozen()) return FirstWrites::lift_at_once(context_, fault);
-  writes_->claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
-  return true;
+  if (state == PageState::stuck_clean || context_.frozen())
+    return FirstWrites::lift_at_once(context_, fault, state);
+  return errands_->writes.claim(fault, /*look_ahead=*/!eviction_.short_of_replicas());
 }
 
 bool Faults::serve_absent(const Fault& fault, Instant now) {
@@ -204,25 +247,18 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     return true;
   }
   if (must_give_way(page, now) || !find_frame(fault.write, now)) return false;
-  if (version != 0 && context_.run.latency_class) {
-    loader_.demand(page, fault.write, now);
-    unstudied_.push_back(fault);
+  // A worker inside the gate may get to the page first. Then its load wakes this thread too.
+  if (version == 0 || context_.run.latency_class) {
+    loader_.demand(fault, {.clean_zeros = writes_must_wait()}, *errands_, now);
     return true;
   }
-  consult_policy(fault, version == 0 ? Absence::fresh : Absence::remote, now);
-  if (version != 0 && prefetch_.is_batch(ahead_)) {
+  consult_policy(fault, Absence::remote, now);
+  if (prefetch_.is_batch(ahead_)) {
     prefetch_.start_batch(fault, ahead_, now);
     return true;
   }
-  if (version != 0) {
-    loader_.demand(page, fault.write, now);
-    guess_at_write(fault);
-  } else {
-    context_.table.mark_used(page);
-    const bool writable = fault.write || (context_.may_dirty(page) && !writes_must_wait());
-    const Stop stop = install(page, kZeroPage.data(), writable);
-    if (stop != Stop::refused) context_.admit(page, writable || stop == Stop::present, Arrival::fresh);
-  }
+  loader_.demand(fault, {.studied = true}, *errands_, now);
+  guess_at_write(fault);
   prefetch_.start(ahead_);
   return true;
 }
@@ -336,6 +372,7 @@ void Faults::guess_at_write(const Fault& miss) {
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
+  context_.review_scanning();
 }
 
 }  // namespace farfence::host

@@ -2,15 +2,18 @@
 
 namespace farfence::host {
 
-void FirstWrites::claim(const Fault& fault, bool look_ahead) {
-  const PageRange pages = look_ahead ? run_from(fault.page) : PageRange{fault.page, 1};
-  lifts_.push_back({.pages = pages, .stuck = context_.table.state(fault.page) == PageState::stuck_clean});
-  for (Page page = pages.first; page < pages.end(); ++page) {
-    // The bit goes first, for a thread may call mprotect the moment that it has written. But one that has
-    // hinted waits for the bit.
+bool FirstWrites::claim(const Fault& fault, bool look_ahead, PageState from) {
+  const PageRange wanted = look_ahead ? run_from(fault.page) : PageRange{fault.page, 1};
+  const bool stuck = from == PageState::stuck_clean;
+  Page page = wanted.first;
+  for (; page < wanted.end(); ++page) {
+    if (!context_.table.change(page, from, PageState::unprotecting)) break;
+    // The bit goes before the call, for a thread may call mprotect the moment that it has written. But one
+    // that has hinted waits for the bit.
     if (!fault.hinted || page != fault.page) context_.channel.unprotected.set(page, true);
-    context_.table.set_state(page, PageState::unprotecting);
   }
+  if (page != wanted.first) lifts_.push_back({.pages = {wanted.first, page - wanted.first}, .stuck = stuck});
+  return page != wanted.first;
 }
 
 // As many clean pages as there are dirty ones just behind, if those are too many to be chance.
@@ -36,14 +39,18 @@ void FirstWrites::lift() {
 void FirstWrites::finish() {
   for (const Lift& lift : lifts_) {
     for (Page page = lift.pages.first; page < lift.pages.end(); ++page) {
-      if (!enter(page, lift)) context_.space.wake({page, 1});
+      if (!enter(page, lift)) rest_.push_back(page);
     }
   }
 }
 
-bool FirstWrites::lift_at_once(Context& context, const Fault& fault) {
+void FirstWrites::wake_the_rest() {
+  for (const Page page : rest_) context_.space.wake({page, 1});
+}
+
+bool FirstWrites::lift_at_once(Context& context, const Fault& fault, PageState from) {
   FirstWrites write(context);
-  write.claim(fault, /*look_ahead=*/false);
+  if (!write.claim(fault, /*look_ahead=*/false, from)) return false;
   write.lift();
   return write.enter(fault.page, write.lifts_.front());
 }
@@ -52,12 +59,12 @@ bool FirstWrites::enter(Page page, const Lift& lift) {
   const bool dropped = context_.table.state(page) != PageState::unprotecting;
   if (lift.done && !dropped) {
     context_.table.set_state(page, lift.stuck ? PageState::stuck_dirty : PageState::dirty);
-    context_.policy.on_first_write(page);
+    context_.note_first_write(page);
     return true;
   }
   const PageState clean = lift.stuck ? PageState::stuck_clean : PageState::clean;
-  context_.table.set_state(page, dropped ? PageState::absent : clean);
   context_.channel.unprotected.set(page, false);
+  context_.table.set_state(page, dropped ? PageState::absent : clean);
   return false;
 }
 

@@ -7,8 +7,8 @@
 namespace farfence::host {
 
 // Lifts the protection of clean pages outside the partition's lock, since each call flushes the TLB of every
-// CPU that runs the process. One turn of one thread claims pages, calls `lift` without the lock, and
-// finishes.
+// CPU that runs the process. One turn of one thread claims pages, calls `lift`, and finishes. The first
+// step and the last need the gate or the lock.
 //
 // A late call must not unprotect a page's next, clean, life. So a page that is `unprotecting` is not evicted,
 // and a discard, a flush or a fork waits for it. If the process drops it meanwhile, it stays `installing` to
@@ -20,13 +20,16 @@ class FirstWrites {
   [[nodiscard]] bool empty() const { return lifts_.empty(); }
   // For a write to a clean page. With `look_ahead`, a thread that writes in order gets the next few pages
   // too.
-  void claim(const Fault& fault, bool look_ahead);
+  // False if the page is clean no more.
+  [[nodiscard]] bool claim(const Fault& fault, bool look_ahead, PageState from = PageState::clean);
   void lift();
   void finish();
+  // For the pages that have not become dirty.
+  void wake_the_rest();
 
   // All three steps under the lock, for a page that is stuck or a process that is about to fork. If it fails,
   // the thread sleeps on.
-  [[nodiscard]] static bool lift_at_once(Context& context, const Fault& fault);
+  [[nodiscard]] static bool lift_at_once(Context& context, const Fault& fault, PageState from);
 
  private:
   struct Lift {
@@ -41,6 +44,7 @@ class FirstWrites {
 
   Context& context_;
   absl::InlinedVector<Lift, 8> lifts_;
+  std::vector<Page> rest_;
 };
 
 }  // namespace farfence::host

@@ -24,59 +24,77 @@ using Fate = Delivery::Item::Fate;
 
 }  // namespace
 
-Loader::Load* Loader::load_of(Page page) {
-  const auto found = loads_.find(page);
-  return found == loads_.end() ? nullptr : &found->second;
-}
-
-void Loader::begin_loading(Page page, bool write_expected) {
-  context_.table.set_state(page, PageState::loading);
-  writes_expected().set(page, write_expected);
-}
-
-void Loader::demand(Page page, bool write, Instant now) {
-  begin_loading(page, false);
-  want(page, {.write = write}, now);
-  // A service need not declare itself. But a scan's own few misses must not slow the link for it.
-  scanning_ = !context_.run.latency_class && context_.policy.headroom() != 0;
-  if (context_.run.latency_class || (!scanning_ && !context_.giving_way())) {
-    context_.link.note_urgent_read(now);
-  } else {
-    context_.link.note_scans_miss();
+bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now) {
+  const Page page = fault.page;
+  const PageWord word{.awaited = true, .write = fault.write};
+  if (!context_.table.occupy(page, word, terms.most_held)) return false;
+  PageEvent event{.time = now, .page = page, .write = fault.write, .studied = terms.studied};
+  // Not sooner: until now the page could have come, been written and left again.
+  if (context_.table.version(page) == 0) {
+    event.kind = PageEvent::Kind::touched;
+    if (!terms.clean_zeros) expect_write(page);
+    claim_page(page, 0, zeros(), errands.zeros);
+  } else if (const CopyRef copy = context_.map.first_to_read(extent_of(page));
+             copy.id != 0 && context_.address_of(copy.donor) != Address{}) {
+    const bool service = context_.run.latency_class;
+    // A service need not declare itself. But a scan's own few misses must not slow the link for it.
+    if (service || (!context_.scanning && !context_.giving_way())) context_.link.note_urgent_read(now);
+    event.donor = copy.donor;
+    event.due = service ? now : context_.link.book_batch_miss(copy.donor, now);
+    if (event.due <= now) {
+      errands.reads.add(copy, page);
+      event.asked = true;
+      event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
+    }
   }
+  context_.log.add(event);
+  return true;
+}
+
+bool Loader::join(const Fault& fault) {
+  if (!context_.table.flag_loading(fault.page, {.write = fault.write}).value_or(PageWord{}).awaited)
+    return false;
+  context_.log.add({.page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
+  return true;
+}
+
+void Loader::enter_miss(const PageEvent& miss) {
+  want(miss.page, {.attempts = static_cast<uint8_t>(miss.asked),
+                   .donor = miss.donor,
+                   .wanted_at = miss.time,
+                   .due = miss.due});
 }
 
 void Loader::await(Page page, bool write, Instant now) {
-  begin_loading(page, false);
-  want(page, {.write = write, .due = now + kAwaitBatchFor}, now);
+  if (context_.table.occupy(page, {.awaited = true, .write = write}, kArenaPages))
+    want(page, {.queued = true, .wanted_at = now, .due = now + kAwaitBatchFor});
   batch_awaited_ = true;
 }
 
 void Loader::expedite(Page page, bool write, Instant now) {
-  if (Load* load = load_of(page)) {
-    load->write |= write;
-    return;
-  }
-  Load& load = want(page, {.write = write, .speculative = true}, now);
+  const std::optional<PageWord> before = context_.table.flag_loading(page, {.awaited = true, .write = write});
+  if (!before || before->awaited) return;
   // A service's thread waits neither for the queue, which may be a collector's, nor for the bulk pool.
-  if (context_.run.latency_class) return;
-  load.due = now + demand_read_ahead_after({});
+  if (context_.run.latency_class) return want(page, {.speculative = true, .wanted_at = now});
+  want(page,
+       {.speculative = true, .queued = true, .wanted_at = now, .due = now + demand_read_ahead_after({})});
   if (const auto asked = ahead_.find(page)) on_asked(page, asked->donor, asked->overdue_at);
 }
 
-Loader::Load& Loader::want(Page page, const Load& load, Instant now) {
-  wanted_.push_back(page);
+void Loader::want(Page page, const Load& load) {
   ++context_.usage.total_misses;
-  Load& entry = loads_[page] = load;
-  entry.wanted_at = now;
-  return entry;
+  loads_.put(page, load);
 }
 
-void Loader::read_ahead(Page page, bool write) {
-  begin_loading(page, write);
-  if (context_.table.version(page) != 0) return ahead_.add(page);
-  if (fresh_.empty() || fresh_.back().end() != page) fresh_.push_back({page, 0});
-  ++fresh_.back().count;
+bool Loader::read_ahead(Page page, bool write, uint64_t most_held) {
+  if (!context_.table.occupy(page, {.write = write}, most_held)) return false;
+  if (context_.table.version(page) != 0) {
+    ahead_.add(page);
+  } else {
+    if (fresh_.empty() || fresh_.back().end() != page) fresh_.push_back({page, 0});
+    ++fresh_.back().count;
+  }
+  return true;
 }
 
 void Loader::cancel_read_ahead() {
@@ -87,15 +105,17 @@ void Loader::cancel_read_ahead() {
 }
 
 bool Loader::wants_ahead(Page page) const {
-  const auto load = loads_.find(page);
-  return is_loading(page) && !is_fresh(page) && (load == loads_.end() || load->second.attempts == 0);
+  if (!is_loading(page) || is_fresh(page)) return false;
+  if (!is_awaited(page)) return true;
+  const auto load = loads_.all().find(page);
+  return load != loads_.all().end() && load->second.attempts == 0;
 }
 
 void Loader::on_asked(Page page, DonorIndex donor, Instant overdue_at) {
   if (Load* load = load_of(page)) {
     load->attempts = 1;
     load->donor = donor;
-    load->due = overdue_at;
+    loads_.set_due(page, *load, overdue_at);
   }
 }
 
@@ -103,101 +123,76 @@ void Loader::on_queued_again(Page page) {
   if (Load* load = load_of(page); load != nullptr && load->attempts == 1) load->attempts = 0;
 }
 
+// Only the lock's holder makes a page awaited that is loading already.
 void Loader::abandon(Page page) {
-  if (is_loading(page) && !loads_.contains(page)) cancel(page);
+  if (const PageWord word = context_.table.word(page); word.state == PageState::loading && !word.awaited)
+    cancel(page);
 }
 
 void Loader::cancel(Page page) {
+  const auto before = context_.table.change(page, PageState::loading, PageState::installing);
+  if (!before) return;
   context_.table.set_state(page, PageState::absent);
-  if (loads_.erase(page) != 0) context_.space.wake({page, 1});
+  loads_.erase(page);
+  if (before->awaited) context_.space.wake({page, 1});
 }
 
 bool Loader::blocked() const {
   constexpr uint8_t kAttemptsInASecond = 45;
-  return std::ranges::any_of(loads_,
+  return std::ranges::any_of(loads_.all(),
                              [](const auto& entry) { return entry.second.attempts >= kAttemptsInASecond; });
 }
 
 Instant Loader::waiting_since() const {
   Instant since = kNever;
-  for (const auto& [page, load] : loads_) since = std::min(since, load.wanted_at);
+  for (const auto& [page, load] : loads_.all()) since = std::min(since, load.wanted_at);
   return since;
 }
 
 Instant Loader::send_demands(Lane& lane, Instant now) {
   if (std::exchange(batch_awaited_, false)) ahead_.begin_batch(lane, now);
-  std::erase_if(wanted_, [&](Page page) { return !loads_.contains(page); });
-  Instant next = kNever;
-  for (const Page page : wanted_) {
-    Load& load = loads_.at(page);
-    if (now >= load.due) let_queue_drain(load);
-    if (now >= load.due && is_loading(page)) retry(page, load, now);
-    next = std::min(next, std::max(load.due, now + kHedgeAfter / 4));
-  }
-  std::ranges::stable_sort(asked_, {}, &Asked::donor);
-  send_asked(lane);
+  Reads reads(context_);
+  const Instant next = loads_.visit_due(now, [&](Page page, Load& load) {
+    if (!is_awaited(page)) return loads_.erase(page);  // It could not be mapped.
+    loads_.set_due(page, load, retry(page, load, reads, now));
+  });
+  reads.compose(lane);
   return next;
 }
 
-// On a link that many scans share, a batch takes long. A thread that jumped the queue would only catch up
-// with it, and be woken by every message from then on.
-void Loader::let_queue_drain(Load& load) const {
-  if (load.attempts == 0 && load.due != Instant{} && !context_.run.latency_class)
-    load.due = std::min(ahead_.last_turn() + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
-}
-
-void Loader::retry(Page page, Load& load, Instant now) {
-  const Copies order = context_.map.read_order(extent_of(page));
-  if (order.empty()) {
-    load.due = now + kLongestHedge;  // Repair is about to declare it lost.
-    return;
+// Returns when the load is next due.
+Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
+  if (!is_loading(page) || is_fresh(page)) return now + kHedgeAfter;
+  // On a link that many scans share, a batch takes long. A thread that jumped the queue would only catch up
+  // with it, and be woken by every message from then on.
+  if (load.queued && load.attempts == 0) {
+    const Instant drained = std::min(ahead_.last_turn() + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
+    if (now < drained) return drained;
   }
+  const Copies order = context_.map.read_order(extent_of(page));
+  if (order.empty()) return now + kLongestHedge;  // Repair is about to declare it lost.
   if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
   const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
   if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
-    ask_with_neighbours(copy, page);
+    ask_with_neighbours(copy, page, reads);
   } else {
-    ask(copy, page);
+    reads.add(copy.ref, page);
   }
   load.donor = copy.donor();
   if (load.attempts < UINT8_MAX) ++load.attempts;
-  load.due = now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
+  return now + hedge_after(now - load.wanted_at, context_.fleet.round_trip(load.donor));
 }
 
 // A thread that has caught up with its read-ahead would otherwise miss every page. The neighbours stay
 // queued, so they are not hedged.
-void Loader::ask_with_neighbours(const Copy& copy, Page page) {
+void Loader::ask_with_neighbours(const Copy& copy, Page page, Reads& reads) {
   constexpr uint32_t kBlock = 16;
   const Page first = page - page % kBlock;
   for (Page other = first; other != first + kBlock; ++other) {
-    if (other != page && (!is_loading(other) || is_fresh(other) || loads_.contains(other))) continue;
-    ask(copy, other);
+    if (other != page && (!is_loading(other) || is_fresh(other) || is_awaited(other))) continue;
+    reads.add(copy.ref, other);
     context_.link.note_scans_miss();
   }
-}
-
-void Loader::ask(const Copy& copy, Page page) {
-  asked_.push_back({copy.donor(),
-                    {.copy = copy.id(),
-                     .version = context_.table.version(page),
-                     .tag = page,
-                     .offset = static_cast<uint16_t>(page % kExtentPages)}});
-}
-
-void Loader::send_asked(Lane& lane) {
-  for (std::span rest(asked_); !rest.empty();) {
-    const DonorIndex donor = rest.front().donor;
-    uint16_t count = 1;
-    while (count < std::min(rest.size(), wire::kMaxPagesPerMessage) && rest[count].donor == donor) ++count;
-    const wire::Header header{.kind = wire::Kind::read, .count = count, .id = donor};
-    if (const Address address = context_.map.view()[donor].address; address != Address{}) {
-      wire::Writer& writer = lane.outgoing.add(address, Traffic::urgent, header)
-                                 .put(wire::Read{.holds_up_scan = scanning_ ? 1U : 0});
-      for (const Asked& asked : rest.first(count)) writer.put(asked.item);
-    }
-    rest = rest.subspan(count);
-  }
-  asked_.clear();
 }
 
 void Loader::open(wire::Reader reader, Lane& lane) const {
@@ -214,29 +209,34 @@ void Loader::open(wire::Reader reader, Lane& lane) const {
   }
 }
 
-void Loader::claim(Lane& lane, Delivery& delivery, Instant now) {
-  if (!context_.hear(lane.header, Direction::in)) return;
-  const bool is_ahead = ReadAheadQueue::asked(lane.header);
-  if (is_ahead && context_.frozen()) return ahead_.on_reply(lane);
+bool Loader::claim(const Lane& lane, Delivery& delivery) {
+  if (!context_.hear(lane.header, Direction::in)) return true;
   for (size_t index = 0; index < lane.read.items.size(); ++index) {
     const OpenedReply::Item& item = lane.read.items[index];
-    if (!is_loading(item.tag)) continue;
-    if (item.status != wire::Status::ok) {
-      on_refusal(lane.header, item, now);
-    } else if (!item.genuine) {
+    if (item.genuine && is_loading(item.tag) && item.version == context_.table.version(item.tag))
+      claim_page(item.tag, item.version, &lane.read.plain[index * kPageBytes], delivery);
+  }
+  return std::ranges::all_of(lane.read.items, &OpenedReply::Item::genuine);
+}
+
+bool Loader::take_failures(const Lane& lane, Instant now) {
+  bool due = false;
+  for (const OpenedReply::Item& item : lane.read.items) {
+    if (item.genuine || !is_loading(item.tag)) continue;
+    if (item.status == wire::Status::ok) {
       on_forgery(item);
-    } else if (item.version == context_.table.version(item.tag)) {
-      claim_page(item.tag, &lane.read.plain[index * kPageBytes], delivery);
+    } else {
+      due |= on_refusal(lane.header, item, now);
     }
   }
-  if (is_ahead) ahead_.on_reply(lane);
+  return due;
 }
 
 // A refusal only sets repair going. Whether the page is lost is for repair to say.
-void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now) {
+bool Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now) {
   const Extent extent = extent_of(item.tag);
   const Copy* copy = context_.map.find(extent, item.copy);
-  if (copy == nullptr || !copy->granted) return;
+  if (copy == nullptr || !copy->granted) return false;
   if (context_.map.is_current(copy->donor(), header)) {
     if (item.status == wire::Status::no_such_copy) {
       context_.map.remove(extent, item.copy);
@@ -245,13 +245,14 @@ void Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
     }
   }
   Load* const load = load_of(item.tag);
-  if (load == nullptr) return;
+  if (load == nullptr) return false;
   if (load->attempts < context_.map.copies(extent).size()) {
-    load->due = {};
-    retry_ = true;
-  } else if (now > load->wanted_at) {
-    context_.map.note_waiter(extent, ExtentMap::Waiter::read);
+    load->queued = false;
+    loads_.set_due(item.tag, *load, {});
+    return true;
   }
+  if (now > load->wanted_at) context_.map.note_waiter(extent, ExtentMap::Waiter::read);
+  return false;
 }
 
 void Loader::on_forgery(const wire::PageItem& item) {
@@ -271,7 +272,7 @@ void Loader::claim_fresh(Delivery& delivery) {
   for (size_t claimed = 0; !fresh_.empty() && claimed < kFreshPagesAtOnce; fresh_.pop_front()) {
     PageRange pages = fresh_.front();
     for (; pages.count != 0 && claimed < kFreshPagesAtOnce; ++pages.first, --pages.count) {
-      if (is_fresh(pages.first)) claim_page(pages.first, zeros() + claimed++ * kPageBytes, delivery);
+      if (is_fresh(pages.first)) claim_page(pages.first, 0, zeros() + claimed++ * kPageBytes, delivery);
     }
     if (pages.count != 0) fresh_.push_back(pages);
   }
@@ -281,39 +282,56 @@ void Loader::claim_overtaken(Page first, Delivery& delivery) {
   constexpr Page kMostPages = 16;  // Other faults wait meanwhile.
   for (Page page = first; page < first + kMostPages && is_fresh(page); ++page) {
     expect_write(page);
-    claim_page(page, zeros() + (page - first) * kPageBytes, delivery);
+    claim_page(page, 0, zeros() + (page - first) * kPageBytes, delivery);
   }
 }
 
-void Loader::claim_page(Page page, const std::byte* contents, Delivery& delivery) {
-  const Load* const load = load_of(page);
-  const bool likely = writes_expected().test(page) || (load != nullptr && load->write);
-  context_.table.set_state(page, PageState::installing);
+void Loader::claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery) {
+  const auto before = context_.table.change(page, PageState::loading, PageState::installing);
+  if (!before) return;
+  // Only now is the version fixed. This may be a later load than the caller saw.
+  const bool current = context_.table.version(page) == version;
   delivery.items.push_back({.page = page,
-                            .version = context_.table.version(page),
+                            .version = version,
                             .contents = contents,
-                            .writable = likely && context_.may_dirty(page)});
+                            .writable = before->write && context_.may_dirty(page),
+                            .awaited = before->awaited,
+                            .fate = current ? Fate::refused : Fate::outdated});
 }
 
 void Loader::finish(const Delivery& delivery, Instant now) {
+  PageTable& table = context_.table;
   for (const Delivery::Item& item : delivery.items) {
-    if (item.fate == Fate::refused) {
-      cancel(item.page);
-      context_.space.wake({item.page, 1});  // Zeros are waited for without a Load.
+    if (item.fate == Fate::refused || item.fate == Fate::outdated) {
+      table.set_state(item.page, PageState::absent);
       continue;
     }
-    const auto load = loads_.extract(item.page);
-    if (load) context_.count_wait(now - load.mapped().wanted_at);
-    if (item.version != 0) ++context_.pages_read;
-    // Repair may have given the page up while it was on its way.
-    const bool only_copy = context_.table.version(item.page) == kLostVersion;
-    if (only_copy) context_.table.set_version(item.page, item.version);
+    // Repair may have given the page up while it was on its way. The gate is then closed.
+    const bool only_copy = table.lost() != 0 && table.version(item.page) == kLostVersion;
+    if (only_copy) table.set_version(item.page, item.version);
     if (only_copy && context_.channel.holds.forking) context_.sole_copy_under_fork = true;
-    const Arrival unasked = item.version != 0 ? Arrival::ahead : Arrival::fresh;
-    context_.admit(item.page, item.writable || only_copy || item.fate == Fate::was_present,
-                   load && !load.mapped().speculative ? Arrival::demanded : unasked);
-    if (item.fate == Fate::was_present) context_.space.wake({item.page, 1});
+    const bool dirty = item.writable || only_copy || item.fate == Fate::was_present;
+    table.set_state(item.page, dirty ? PageState::dirty : PageState::clean, /*unlisted=*/true);
+    context_.log.add({.time = now,
+                      .page = item.page,
+                      .kind = PageEvent::Kind::mapped,
+                      .stored = item.version != 0,
+                      .awaited = item.awaited});
   }
+}
+
+// The page may have left since, and may even be awaited again.
+void Loader::enter_arrival(const PageEvent& arrival) {
+  const Page page = arrival.page;
+  Arrival how = !arrival.stored ? Arrival::fresh : arrival.awaited ? Arrival::demanded : Arrival::ahead;
+  if (const Load* load = how == Arrival::demanded ? loads_.find(page) : nullptr) {
+    context_.count_wait(std::max(arrival.time - load->wanted_at, Duration{}));
+    if (load->speculative) how = Arrival::ahead;
+    if (!is_awaited(page)) loads_.erase(page);
+  }
+  if (arrival.stored) ++context_.pages_read;
+  ++context_.usage.total_admitted;
+  if (context_.table.take_unlisted(page)) context_.policy.admit(page, how);
 }
 
 }  // namespace farfence::host

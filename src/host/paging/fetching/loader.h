@@ -1,114 +1,107 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <bitset>
 #include <deque>
 
-#include "host/paging/context.h"
-#include "host/paging/fetching/delivery.h"
+#include "host/paging/fetching/errands.h"
+#include "host/paging/fetching/loads.h"
 #include "host/paging/fetching/read_ahead_queue.h"
 
 namespace farfence::host {
 
-// Brings pages in. A page that is `loading` or `installing` has a Load here if a thread waits for it.
-// Otherwise it is read-ahead, which is queued, in a flight or in a delivery.
+// Brings pages in. A page that is `loading` or `installing` is marked as awaited if a thread waits for it,
+// and gets a Load once the log has been read. Otherwise it is read-ahead: queued, in a flight or in a
+// delivery.
 //
-// A demand read goes out at once, and is hedged to each copy in turn for as long as it
-// takes. Read-ahead goes out at the link's pace, once, unless a thread comes to wait for it.
+// A demand read goes out at once, unless it is batch work's and beyond the link's pace. It is hedged to each
+// copy in turn for as long as it takes.
 class Loader final : private ReadAheadQueue::Loads {
  public:
+  struct Terms {
+    uint64_t most_held = kArenaPages;
+    bool studied = false;      // The policy has been told of the miss.
+    bool clean_zeros = false;  // A page that was never written is mapped writable only for a write.
+  };
+
   explicit Loader(Context& context) : context_(context) {}
 
-  // These three take a frame for an absent page.
-  void demand(Page page, bool write, Instant now);
-  void read_ahead(Page page, bool write);
-  // A thread waits for it, but it is to go with the read-ahead, once it is queued; or else when it is
-  // overdue.
+  // ---- Needs neither the gate nor the lock.
+
+  // A reply is opened, claimed, mapped outside the gate and the lock, and finished.
+  void open(wire::Reader reader, Lane& lane) const;
+
+  // ---- These need either.
+
+  // Takes a frame for an absent page, and has it read or filled. False if there is no frame on these terms,
+  // or if another worker got to the page first.
+  bool demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now);
+  // Another fault on a page that is awaited. False if it is loading no more.
+  bool join(const Fault& fault);
+  // If the page is loading, it is to be mapped writable where its mapping allows that.
+  void expect_write(Page page) { context_.table.flag_loading(page, {.write = true}); }
+  // Takes the good pages of the lane's reply, and returns whether all were good. The delivery lasts until
+  // that lane opens another.
+  bool claim(const Lane& lane, Delivery& delivery);
+  void finish(const Delivery& delivery, Instant now);
+
+  // ---- The rest need the lock.
+
+  void enter_miss(const PageEvent& miss);
+  void enter_arrival(const PageEvent& arrival);
+  // For the pages of the lane's reply that were not good. Returns whether that has made a read due.
+  bool take_failures(const Lane& lane, Instant now);
+
+  // Takes a frame for an absent page, and fails as `demand` does.
+  bool read_ahead(Page page, bool write, uint64_t most_held = kArenaPages);
+  // The same for one that a thread waits for. It is to go with the read-ahead, once it is queued; or else
+  // when it is overdue.
   void await(Page page, bool write, Instant now);
-
-  // For a page that is loading: it is to be mapped writable, if its mapping allows that.
-  void expect_write(Page page) { writes_expected().set(page); }
-
   ReadAheadQueue& ahead() { return ahead_; }
-  // A thread waits for a page that is loading.
+  // A thread waits for a page that was loading when it faulted.
   void expedite(Page page, bool write, Instant now);
-  // For a page that is loading. Its waiters fault again.
+  // If the page is loading, its waiters fault again.
   void cancel(Page page);
   void cancel_read_ahead();
 
+  // Asks for the pages that are due. Returns when to call again.
   Instant send_demands(Lane& lane, Instant now);
-  [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
 
-  // A reply is opened outside the lock, claimed under it, mapped outside it, and finished under it again.
-  void open(wire::Reader reader, Lane& lane) const;
-  // Takes the lane's reply. The delivery is good until that lane opens another.
-  void claim(Lane& lane, Delivery& delivery, Instant now);
+  [[nodiscard]] bool has_fresh() const { return !fresh_.empty(); }
   void claim_fresh(Delivery& delivery);
   // For a thread that has overtaken the bulk pool: this fresh page, and the next few that are queued.
   void claim_overtaken(Page first, Delivery& delivery);
-  void finish(const Delivery& delivery, Instant now);
 
-  [[nodiscard]] bool any_awaited() const { return !loads_.empty(); }
   // Some thread has waited for a page for a second or so, and no copy has supplied it.
   [[nodiscard]] bool blocked() const;
   [[nodiscard]] Instant waiting_since() const;
 
-  // Whether a reply has made a demand read due since the last call.
-  bool take_retry() { return std::exchange(retry_, false); }
-
  private:
-  using PageBits = std::bitset<kArenaPages>;
+  using Load = AwaitedLoads::Load;
 
-  struct Load {
-    bool write = false;
-    bool speculative = false;  // It began as read-ahead.
-    bool logged = false;       // That it came damaged.
-    uint8_t attempts = 0;
-    DonorIndex donor = 0;  // Last asked.
-    Instant wanted_at{};
-    Instant due{};
-  };
-  struct Asked {
-    DonorIndex donor;
-    wire::PageItem item;
-  };
-
-  void begin_loading(Page page, bool write_expected);
-  [[nodiscard]] PageBits& writes_expected() const { return *writes_expected_.as<PageBits>(); }
-  Load& want(Page page, const Load& load, Instant now);
-  void let_queue_drain(Load& load) const;
-  void retry(Page page, Load& load, Instant now);
-  void ask(const Copy& copy, Page page);
-  void ask_with_neighbours(const Copy& copy, Page page);
-  void send_asked(Lane& lane);
+  void want(Page page, const Load& load);
+  Instant retry(Page page, Load& load, Reads& reads, Instant now);
+  void ask_with_neighbours(const Copy& copy, Page page, Reads& reads);
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
   }
   [[nodiscard]] bool is_fresh(Page page) const {
     return is_loading(page) && context_.table.version(page) == 0;
   }
-  [[nodiscard]] Load* load_of(Page page);
+  [[nodiscard]] bool is_awaited(Page page) const { return context_.table.word(page).awaited; }
+  [[nodiscard]] Load* load_of(Page page) { return is_awaited(page) ? loads_.find(page) : nullptr; }
 
   [[nodiscard]] bool wants_ahead(Page page) const override;
   void on_asked(Page page, DonorIndex donor, Instant overdue_at) override;
   void on_queued_again(Page page) override;
   void abandon(Page page) override;
 
-  void on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
+  bool on_refusal(const wire::Header& header, const wire::PageItem& item, Instant now);
   void on_forgery(const wire::PageItem& item);
-  void claim_page(Page page, const std::byte* contents, Delivery& delivery);
+  void claim_page(Page page, wire::Version version, const std::byte* contents, Delivery& delivery);
 
   Context& context_;
-  absl::flat_hash_map<Page, Load> loads_;
-  Mapping writes_expected_ = Mapping::zeroed(sizeof(PageBits));  // Of the pages that are loading.
-  // These two may name pages whose loads have ended.
-  std::vector<Page> wanted_;
-  std::deque<PageRange> fresh_;  // Read-ahead of zeros.
+  alignas(64) AwaitedLoads loads_;  // It may have some that have ended.
+  std::deque<PageRange> fresh_;     // Read-ahead of zeros. Likewise.
   ReadAheadQueue ahead_{context_, *this};
-  std::vector<Asked> asked_;
-  bool retry_ = false;
-  bool scanning_ = false;       // As of the last demand.
   bool batch_awaited_ = false;  // Since the last call of send_demands.
 };
 

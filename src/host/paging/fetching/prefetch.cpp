@@ -87,7 +87,10 @@ bool Prefetch::grant(Wish wish, bool may_dirty, uint64_t& free_frames) {
   if (version == kLostVersion) return true;
   if (version == 0 && (wish.stored_only || !context_.may_dirty(page))) return true;
   if (free_frames <= kFramesLeftForDemand) return false;
-  loader_.read_ahead(page, may_dirty && (wish.write || version == 0));
+  // Plain misses take frames and pages meanwhile.
+  if (!loader_.read_ahead(page, may_dirty && (wish.write || version == 0),
+                          context_.allowance_but_for(kFramesLeftForDemand)))
+    return context_.table.state(page) != PageState::absent;
   queued_ = true;
   --free_frames;
   return true;
