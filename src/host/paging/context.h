@@ -27,7 +27,7 @@ struct PartitionParts {
 };
 
 // Something that the lock's holder tells the workers outside. Saying it again costs them nothing.
-class Notice {
+class SharedFlag {
  public:
   void set(bool value) {
     if (value_.load(std::memory_order_relaxed) != value) value_ = value;
@@ -136,9 +136,9 @@ struct Context : PartitionParts {
   // These two change only while the gate is closed.
   PageRange discarding;            // Faults here wait, and nothing is loaded.
   std::vector<Address> addresses;  // Of the donors, as in the map's view.
-  Notice scanning;                 // It is of the batch class, and reads ahead.
-  Notice short_of_replicas;
-  Notice call_in_progress;
+  SharedFlag scanning;             // It is of the batch class, and reads ahead.
+  SharedFlag short_of_replicas;
+  SharedFlag call_in_progress;
 };
 
 }  // namespace farfence::host

@@ -122,7 +122,7 @@ class Partition final : private StoredPages {
   std::atomic<Instant> upkeep_due_{};
   std::atomic<Instant> put_off_since_ = kNever;  // Since when workers have found the lock taken.
   std::atomic<bool> one_waits_ = false;
-  Notice scans_beside_a_service_;
+  SharedFlag scans_beside_a_service_;
   uint64_t map_revision_ = UINT64_MAX;  // As of the addresses in the context.
   Backoff turn_backoff_{200us};         // While the process has the turn to drop pages.
   bool upkeep_asked_ = false;           // Since the last call of maintain.

@@ -1,41 +1,15 @@
 // What a partition asks of its donors, and in which messages. They answer only heartbeats.
-#include "host/paging/partition.h"
-
-#include <gtest/gtest.h>
-#include <spdlog/spdlog.h>
+#include "host/paging/test_host.h"
 
 namespace farfence::host {
 namespace {
 
-constexpr DonorIndex kDonors = 3;  // Their indices are their ports.
-constexpr Extent kExtents = 6;     // Each is on the donor of its number, and on the next.
-
-class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
+class PartitionTest : public TestHost, Sender {
  protected:
   struct Request {
     Traffic traffic;
     std::vector<wire::PageItem> items;
   };
-
-  PartitionTest() {
-    spdlog::set_level(spdlog::level::warn);
-    fleet_.tick(*this, now_);
-    for (const auto& [from, reply] : std::exchange(heartbeats_, {}))
-      fleet_.on_reply(from, reply.bytes(), now_);
-    fleet_.tick(*this, now_);
-    ExtentMap& map = replicas_.map;
-    map.refresh();
-    for (Extent extent = 0; extent < kExtents; ++extent) {
-      map.open(extent);
-      for (const Extent donor : {extent, extent + 1}) {
-        const CopyRef copy = fleet_.copies.add_on(donor % kDonors);
-        map.add(extent, copy);
-        map.set_granted(extent, copy.id, false);
-        map.set_complete(extent, copy.id, true);
-      }
-      map.commit(extent);
-    }
-  }
 
   // Misses stored pages in order, until read-ahead is queued. Returns the first page of that.
   Page queue_read_ahead(Partition& partition) {
@@ -61,57 +35,18 @@ class PartitionTest : public testing::Test, AddressSpace, Surroundings, Sender {
   }
   void miss(Partition& partition, Page page) { partition.serve({{Fault{.page = page}}}, lane_, now_); }
 
-  Installed install(PageRange pages, const std::byte* /*contents*/, bool /*writable*/) override {
-    return {.pages = pages.count};
-  }
-  bool unprotect(PageRange /*pages*/) override { return true; }
-  bool protect(PageRange /*pages*/) override { return true; }
-  bool poison(Page /*page*/) override { return false; }
-  void wake(PageRange /*pages*/) override {}
-  void wake_for_faults() override {}
-  void wake_for_upkeep() override {}
-  void ring_evictor() override {}
-  void wake_caller() override {}
-  void stop_process(std::string_view reason) override { ADD_FAILURE() << reason; }
-  Result<ChildRecord> expect_child() override { return fail("no forks here"); }
-  void stop_expecting_child(uint64_t /*ticket*/) override {}
-
-  void send(Address to, Traffic traffic, Bytes head, Bytes /*payload*/) override {
+  void send(Address /*to*/, Traffic traffic, Bytes head, Bytes /*payload*/) override {
     wire::Reader reader(head);
     const wire::Header header = *reader.take<wire::Header>();
-    if (header.kind == wire::Kind::heartbeat) {
-      const Name name = Name::from(std::to_string(to.port));
-      wire::Writer& reply = heartbeats_.emplace_back(to, wire::Writer()).second;
-      reply.put(wire::Header{.kind = header.kind, .id = header.id, .stamp = 1});
-      reply.put(wire::DonorInfo{.name = name,
-                                .failure_domain = name,
-                                .identity = to.port + 1U,
-                                .capacity_extents = 48,
-                                .configured_extents = 48});
-    } else if (header.kind == wire::Kind::read || header.kind == wire::Kind::write) {
+    if (header.kind == wire::Kind::read || header.kind == wire::Kind::write) {
       if (header.kind == wire::Kind::read) reader.take<wire::Read>();
       const auto items = reader.take<wire::PageItem>(header.count);
       (header.kind == wire::Kind::read ? reads_ : writes_).push_back({traffic, {items.begin(), items.end()}});
     }
   }
 
-  const Instant now_{1h};
-  std::vector<std::pair<Address, wire::Writer>> heartbeats_;
   std::vector<Request> reads_;
   std::vector<Request> writes_;
-  Mapping host_record_ = Mapping::zeroed(sizeof(HostRecord));
-  Fleet fleet_{*host_record_.as<HostRecord>(),
-               {.incarnation = 1, .seeds = {{1, 0}, {1, 1}, {1, 2}}, .wake = [] {}}};
-  LinkScheduler link_{0};
-  RunTerms terms_;
-  Replicas replicas_{Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet_};
-  Mapping channel_memory_ = Mapping::zeroed(sizeof(channel::Channel));
-  channel::Channel& channel_ = *channel_memory_.as<channel::Channel>();
-  std::unique_ptr<Cache> cache_ = Cache::create({.bytes = 64 << 20}).value();
-  std::unique_ptr<CacheRun> run_ = cache_->open_run({.reserve_bytes = 16 << 20}, {}, now_).value();
-  Membership member_ = run_->join(1, 0, replicas_.record.member, [] {}, now_);
-  const PartitionParts parts_{fleet_, link_, terms_,          replicas_,      channel_,
-                              *this,  *this, *member_.frames, *member_.policy};
   Lane lane_{*this, 1};
 };
 

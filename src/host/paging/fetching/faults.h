@@ -84,8 +84,8 @@ class Faults {
   Instant hopeless_since_ = kNever;  // By that clock.
 
   alignas(64) std::atomic<uint32_t> hints_read_ = 0;
-  alignas(64) Notice any_waiting_;
-  Notice queueing_;  // For frames, so no fault may take one out of turn.
+  alignas(64) SharedFlag any_waiting_;
+  SharedFlag queueing_;  // For frames, so no fault may take one out of turn.
   Handover<Fault> put_off_;
 };
 
