@@ -32,11 +32,10 @@ BUGS = {
     "the host accepts an old version": [
         Edit(
             "src/host/paging/fetching/loader.cpp",
-            "} else if (item.version == context_.table.version(item.tag)) {",
-            "} else if (context_.table.set_version(item.tag, item.version); true) {",
+            "item.version == context_.table.version(item.tag))",
+            "(context_.table.set_version(item.tag, item.version), true))",
         ),
-        Edit("src/host/paging/fetching/loader.cpp", "{.copy = copy.id(),\n                     .version =",
-             "{.copy = copy.id(), .version = true ? 1 :"),
+        Edit("src/host/paging/fetching/reads.cpp", ".version =", ".version = true ? 1 :"),
     ],
     "count an acknowledgement from a replaced replica": [
         Edit(
