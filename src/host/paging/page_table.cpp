@@ -135,7 +135,8 @@ void PageTable::set_version(Page page, wire::Version version) {
   if (version != kLostVersion && version > record_.latest_version)
     record_.latest_version.store(version, std::memory_order_release);
   count_change();
-  lost_ += int{version == kLostVersion} - int{before == kLostVersion};
+  if (version == kLostVersion) ++lost_;
+  if (before == kLostVersion) --lost_;
 }
 
 void PageTable::count_change() {

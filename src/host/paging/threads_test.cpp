@@ -205,7 +205,7 @@ class ManyThreads : public TestHost {
     auto turn = channel::Drops::Turn::nobody;
     if (!drops.turn.compare_exchange_strong(turn, channel::Drops::Turn::process)) return;
     const auto is_settled = [](const channel::Order& order) { return order.settled == order.issued; };
-    if (std::ranges::all_of(orders(), is_settled) && channel_.resident.test(number)) {
+    if (std::ranges::all_of(channel_.orders, is_settled) && channel_.resident.test(number)) {
       const std::lock_guard lock(pages_[number].mutex);
       pages_[number].mapped = false;
       pages_[number].latest = 0;
@@ -215,15 +215,13 @@ class ManyThreads : public TestHost {
     drops.turn = channel::Drops::Turn::nobody;
   }
 
-  std::span<channel::Order> orders() { return {&channel_.order, 1}; }
-
   void keep_up(const std::stop_token& stop, bool evicts) {
     for (Worker worker(*this, evicts ? 100 : 101); !stop.stop_requested();
          std::this_thread::sleep_for(20us)) {
       partition_.maintain(worker.lane, now());
       worker.take_replies();
       EXPECT_LE(member_.frames->held(), member_.frames->allowance());
-      if (evicts) std::ranges::for_each(orders(), [&](channel::Order& order) { carry_out(order); });
+      if (evicts) std::ranges::for_each(channel_.orders, [&](channel::Order& order) { carry_out(order); });
     }
   }
 
