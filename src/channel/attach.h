@@ -4,18 +4,18 @@
 //              process, or any process attached to it, lives.
 //   attach     Hello -> Answer + [/dev/userfaultfd, channel, doorbell]
 //              The process makes its userfaultfd (USERFAULTFD_IOC_NEW), and leaves UFFDIO_API to the daemon.
-//   adopt      Hello -> Answer + [the child's userfaultfd, channel, doorbell]
+//   adopt      Hello -> Answer + [/dev/userfaultfd, channel, doorbell, a userfaultfd for each stripe]
 //   refused_exec  Hello alone. The run could not start a program, which its operator should know.
 //   then, after attach or adopt:
 //              Ready + [userfaultfd, pidfd of the evictor thread (PIDFD_THREAD)] -> Answer
 //   inherit    For a child whose parent has made a snapshot after the fork. It then goes on to adopt.
-//              Hello -> Answer + [/dev/userfaultfd]
-//              Ready + [a new userfaultfd] -> Answer + [the one to use, a file of the dirty PageRanges]
+//              Hello -> Answer + [/dev/userfaultfd, a file of the dirty PageRanges]
+//              For each stripe: Ready + [a new userfaultfd] -> Answer + [the one to use]
 //              Ready, once it has registered its arena and dropped all other pages -> Answer
 //
 // After attach the process registers its arena itself, for missing and write-protect faults.
 // The partition lasts as long as the evictor thread, which keeps the three descriptors named in Ready open
-// for good: a restarted daemon takes them again with pidfd_getfd, unaided.
+// for good, and those of its other stripes: a restarted daemon takes them again with pidfd_getfd, unaided.
 //
 // Each message keeps its size in every release. See growth.h.
 #pragma once
@@ -30,6 +30,8 @@ namespace farfence::channel {
 
 inline constexpr uint32_t kProtocolVersion = 8;  // Additions leave it as it is.
 inline constexpr const char* kDefaultSocketPath = "/run/farfence/host.sock";
+
+inline constexpr size_t kMostDescriptors = 3 + kStripes;  // With one message.
 
 enum class Class : uint32_t { unstated, latency, batch };
 enum class Heap : uint8_t { far, local };
@@ -77,14 +79,16 @@ struct Ready {
   int32_t channel = -1;
   int32_t doorbell = -1;
   int32_t is_alone = 0;  // Nonzero outside a run. See removals.h.
-  Spare<488> spare{};    // A daemon records this too, for its successors.
+  uint64_t stripe = 0;   // inherit
+  Spare<480> spare{};    // A daemon records this too, for its successors.
 };
 
 struct Answer {
   Refusal refusal = Refusal::none;
   FixedText<252> reason;
   Features features = 0;  // The daemon's.
-  Spare<248> spare{};
+  StripeSet stripes = 0;  // adopt
+  Spare<244> spare{};
 };
 
 static_assert(sizeof(RunSpec) == 176 && sizeof(Hello) == 1024 && sizeof(Ready) == 512 &&

@@ -18,6 +18,7 @@
 #include "base/text.h"
 #include "channel/growth.h"
 #include "channel/removals.h"
+#include "channel/striping.h"
 
 namespace farfence::channel {
 
@@ -283,6 +284,7 @@ struct Channel {
   alignas(kPartBytes) KillNotice kill_notice;
   alignas(kPartBytes) Members members;
   alignas(kPartBytes) Statistics statistics;
+  alignas(kPartBytes) Striping striping;
   alignas(kPartBytes) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

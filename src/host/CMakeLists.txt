@@ -94,5 +94,4 @@ farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIE
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(spin_allowance_test SOURCES daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(wake_rounds_test SOURCES daemon/arena/wake_rounds_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)

@@ -70,11 +70,10 @@ bool Assistants::carry_out_order() {
   return order.has_value();
 }
 
-// A filter that the program has since put on all its threads might kill it for these calls.
 void Assistants::start_one() {
   const auto index =
       static_cast<uint32_t>(std::find(thread_ids_.begin(), thread_ids_.end(), 0U) - thread_ids_.begin());
-  if (index == kMost || !filters_ || count_filters() != filters_ || !remover_.prepare_for(index + 1)) return;
+  if (index == kMost || may_have_new_filter() || !remover_.prepare_for(index + 1)) return;
   thread_ids_[index] = kStarting;
   const long thread =
       start_thread(clone_flags_, stacks_[index].end(), thread_ids_[index], assist, this, index + 1);

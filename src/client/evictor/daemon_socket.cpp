@@ -28,7 +28,7 @@ struct Packet {
       int cmsg_level = SOL_SOCKET;
       int cmsg_type = SCM_RIGHTS;
     } header;
-    std::array<int, 4> descriptors{};
+    std::array<int, channel::kMostDescriptors> descriptors{};
   } rights;
   iovec body;
   msghdr header{.msg_iov = &body, .msg_iovlen = 1, .msg_control = &rights};
@@ -126,6 +126,9 @@ MaybeFailure DaemonSocket::await_answer(std::span<int> received) {
     return Failure{error_of(answer.refusal), Message({"the host daemon refuses: ", answer.reason.view()})};
   }
   if (result != sizeof answer) return kernel_failure("understand the host daemon", -EPROTO);
+  stripes_ = answer.stripes;
+  if (received.size() > channel::kStripes)
+    received = received.first(received.size() - std::popcount(~stripes_));
   if (!received.empty() &&
       (in.header.msg_controllen == 0 || in.rights.header.cmsg_len != CMSG_LEN(received.size_bytes()))) {
     return kernel_failure("receive descriptors from the host daemon", -EMFILE);

@@ -30,11 +30,13 @@ class DaemonSocket {
   DaemonSocket(const DaemonSocket&) = delete;
   ~DaemonSocket();
 
-  // Connects and says Hello. An answer that accepts brings exactly enough descriptors to fill `received`.
+  // Connects and says Hello. An answer that accepts brings exactly enough descriptors to fill `received`,
+  // or, if that has room for stripes, as many of those as it says.
   MaybeFailure greet(const Invitation& invitation, std::span<int> received);
   // await_answer must follow, and reports any failure.
   void say_ready(const channel::Ready& ready, std::span<const int> descriptors);
   MaybeFailure await_answer(std::span<int> received = {});
+  [[nodiscard]] channel::StripeSet stripes_received() const { return stripes_; }
 
  private:
   MaybeFailure greet_once(const Invitation& invitation, std::span<int> received);
@@ -42,6 +44,7 @@ class DaemonSocket {
 
   long fd_ = -1;
   long sent_ = 0;  // As sendmsg returned it.
+  channel::StripeSet stripes_ = 0;
   bool daemon_busy_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "client/evictor/evictor.h"
 
 #include <linux/close_range.h>
+#include <linux/io_uring.h>
 #include <sched.h>
 
 #include <charconv>
@@ -33,6 +34,7 @@ MaybeFailure confine_this_thread() {
     filter.add(number, SECCOMP_RET_ALLOW, {});
   for (const int number : {SYS_io_setup, SYS_io_submit, SYS_io_destroy})
     filter.add(number, SECCOMP_RET_ALLOW, {});
+  filter.add(SYS_io_uring_register, SECCOMP_RET_ALLOW, {equals(lower_half(1), IORING_REGISTER_FILES_UPDATE)});
   for (const int number : {SYS_getpid, SYS_gettid, SYS_getresuid, SYS_getresgid, SYS_capget, SYS_capset,
                            SYS_setgroups, SYS_setresgid, SYS_setresuid})
     filter.add(number, SECCOMP_RET_ALLOW, {});
@@ -47,10 +49,6 @@ MaybeFailure confine_this_thread() {
   for (const int number : {SYS_recvmsg, SYS_close, SYS_munmap, SYS_exit})
     filter.add(number, SECCOMP_RET_ALLOW, {});
   return failure_if_negative("confine the evictor thread", filter.install(failing_with(EPERM), 0));
-}
-
-int make_userfaultfd(int device) {
-  return static_cast<int>(sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
 }
 
 // The kernel moves pages only in the caller's address space, so only there does it notice an unmapped range.
@@ -96,15 +94,21 @@ MaybeFailure Evictor::start(const Invitation& invitation, uintptr_t arena_addres
   return failure_;
 }
 
-long Evictor::run_errand(unsigned long request) {
-  errand_.request = request;
+void Evictor::run_errand() {
   phase_ = on_errand;
   ring();
   while (phase_ == on_errand) sleep_while(phase_, on_errand);
-  return errand_.result;
 }
 
 void Evictor::ring() { ring_evictors(*channel_); }
+
+void Evictor::add_stripes() {
+  have_done([this] {
+    userfaults_.make_more(!assistants_.may_have_new_filter());
+    userfaults_.offer(channel_->striping);
+    ring_doorbell(ready_.doorbell);
+  });
+}
 
 int Evictor::run() {
   change_signal_mask(SIG_SETMASK, ~uint64_t{0});
@@ -126,23 +130,28 @@ MaybeFailure Evictor::join_daemon() {
     return kernel_failure("give the evictor thread a descriptor table", result);
   }
   DaemonSocket socket;
-  std::array<int, 3> received{};
+  std::array<int, channel::kMostDescriptors> received{};
   if (auto failure = socket.greet(invitation_, received)) return failure;
-  ready_.userfaultfd = received[0];
+  const int device = received[0];
   ready_.channel = received[1];
   ready_.doorbell = received[2];
+  const StripeSet stripes = socket.stripes_received() | channel::only(0);
+  const std::span userfaultfds = std::span(received).subspan(3, std::popcount(stripes));
   std::optional<int> second_userfaultfd;
   if (invitation_.hello.purpose == channel::Purpose::attach) {
     ready_.is_alone = has_run_filter() ? 0 : 1;
-    ready_.userfaultfd = make_userfaultfd(received[0]);
-    if (ready_.is_alone != 0) second_userfaultfd = make_userfaultfd(received[0]);
-    sys(SYS_close, received[0]);
-    if (const int result = std::min(ready_.userfaultfd, second_userfaultfd.value_or(0)); result < 0)
+    userfaultfds[0] = make_userfaultfd(device);
+    if (ready_.is_alone != 0) second_userfaultfd = make_userfaultfd(device);
+    if (const int result = std::min(userfaultfds[0], second_userfaultfd.value_or(0)); result < 0)
       return kernel_failure("make a userfaultfd", result);
-  } else if (!is_for_this_process(ready_.userfaultfd)) {
+  } else if (!std::ranges::all_of(userfaultfds, is_for_this_process)) {
     return Failure{FARFENCE_ERROR_SYSTEM,
                    Message({"another thread forked by an inline call at the same moment"})};
   }
+  ready_.userfaultfd = userfaultfds[0];
+  userfaults_.start_with(stripes, userfaultfds, device);
+  if (auto failure = map_channel()) return failure;
+  userfaults_.offer(channel_->striping);
 
   const auto pidfd = static_cast<int>(sys(SYS_pidfd_open, sys(SYS_gettid), kernel::kPidfdThread));
   if (pidfd < 0) return kernel_failure("open the evictor thread's pidfd", pidfd);
@@ -152,7 +161,7 @@ MaybeFailure Evictor::join_daemon() {
   LastThreadWatch::open();  // Before the descriptors that the thread can do without.
   const uint32_t own_filters = count_own_filters();
   // This takes about as long as the daemon does to answer.
-  if (auto failure = map_memory(own_filters)) return failure;
+  if (auto failure = remover_.open(ready_.arena_address, userfaults_, own_filters)) return failure;
   follower_.open();
   assistants_.open(*channel_, ready_.doorbell, clone_flags_);
   if (auto failure = try_later_calls()) return failure;
@@ -167,25 +176,18 @@ MaybeFailure Evictor::join_daemon() {
   return confine_this_thread();
 }
 
-MaybeFailure Evictor::map_memory(uint32_t own_filters) {
+MaybeFailure Evictor::map_channel() {
   const long address = sys_mmap(0, sizeof *channel_, kReadWrite, MAP_SHARED | MAP_NORESERVE, ready_.channel);
   if (address < 0) return kernel_failure("map the channel", address);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTFORK);
   sys(SYS_madvise, address, sizeof *channel_, MADV_DONTDUMP);
   channel_ = reinterpret_cast<channel::Channel*>(address);
-  return remover_.open(ready_.arena_address, ready_.userfaultfd, own_filters);
+  return std::nullopt;
 }
 
 void Evictor::do_errand() {
   assistants_.dismiss();
-  if (errand_.request == kFollowRequest) {
-    follower_.follow(*reinterpret_cast<const Identity*>(&errand_.argument));
-  } else if (errand_.request == kLayoutRequest) {
-    const auto* layout = *reinterpret_cast<const prctl_mm_map* const*>(&errand_.argument);
-    sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0);
-  } else {
-    errand_.result = sys(SYS_ioctl, ready_.userfaultfd, errand_.request, &errand_.argument);
-  }
+  errand_.run(&errand_.task);
   publish(phase_, serving);
 }
 

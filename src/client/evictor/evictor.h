@@ -24,56 +24,72 @@ class Evictor {
   // Outside a run it filters the whole process, once the daemon has agreed.
   MaybeFailure start(const Invitation& invitation, uintptr_t arena_address);
 
-  // An ioctl on the userfaultfd, which only the thread has. It gets a copy, as the caller's stack may be far.
+  // Has the thread run a copy of the task, since the caller's stack may be far. Returns that copy.
+  template <typename Task>
+  const Task& have_done(const Task& task) {
+    static_assert(sizeof task <= sizeof errand_.task);
+    const Task* const copy = new (&errand_.task) Task(task);
+    errand_.run = [](void* stored) { (*static_cast<Task*>(stored))(); };
+    run_errand();
+    return *copy;
+  }
+
+  // An ioctl on a userfaultfd, which only the thread has.
   template <typename Argument>
-  long control(unsigned long request, Argument& argument) {
-    auto* copy = new (&errand_.argument) Argument(argument);
-    static_assert(sizeof argument <= sizeof errand_.argument);
-    const long result = run_errand(request);
-    argument = *copy;
-    return result;
+  long control(Stripe stripe, unsigned long request, Argument& argument) {
+    struct Control {
+      void operator()() { result = sys(SYS_ioctl, userfaultfd, request, &argument); }
+
+      int userfaultfd;
+      unsigned long request;
+      Argument argument;
+      long result = 0;
+    };
+    const Control done = have_done(Control{userfaults_.of_stripe(stripe), request, argument});
+    argument = done.argument;
+    return done.result;
   }
 
   // Returns once the thread has no privilege that this identity lacks. Without one, the thread is left to
   // find it in /proc.
   void follow(std::optional<Identity> programs) {
-    if (programs) control(kFollowRequest, *programs);
+    if (programs) have_done([this, identity = *programs] { follower_.follow(identity); });
   }
 
   // PR_SET_MM_MAP, for which the program's own filter may kill its threads. `layout` is not far.
-  void set_layout(const prctl_mm_map* layout) { control(kLayoutRequest, layout); }
+  void set_layout(const prctl_mm_map* layout) {
+    have_done([layout] { sys(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, layout, sizeof *layout, 0); });
+  }
 
   // Before the process gets a ring, or a child that shares its memory.
   void expect_unlisted_descriptors() { remover_.kernel_held_pages().expect_unlisted_descriptors(); }
 
   // Makes the thread look at the mailbox.
   void ring();
+  // Makes the missing ones, and offers them to the daemon.
+  void add_stripes();
 
   // Once started.
   [[nodiscard]] channel::Channel& channel() const { return *channel_; }
   [[nodiscard]] uintptr_t arena_address() const { return ready_.arena_address; }
+  Userfaults& userfaults() { return userfaults_; }
   PageMarks& unreachable_zeros() { return remover_.unreachable_zeros(); }
   PageMarks& read_only_pages() { return remover_.read_only_pages(); }
 
  private:
   enum Phase : uint32_t { ended, joining, serving, on_errand };
 
-  // No ioctl of a userfaultfd has these numbers.
-  static constexpr unsigned long kFollowRequest = 0;
-  static constexpr unsigned long kLayoutRequest = 1;
-
   struct Errand {
-    unsigned long request = 0;
-    alignas(uint64_t) std::array<std::byte, 40> argument{};
-    long result = 0;
+    void (*run)(void* task) = nullptr;
+    alignas(uint64_t) std::array<std::byte, 64> task{};
   };
 
-  long run_errand(unsigned long request);
+  void run_errand();
 
   // On the thread.
   int run();
   MaybeFailure join_daemon();
-  MaybeFailure map_memory(uint32_t own_filters);
+  MaybeFailure map_channel();
   void do_errand();
   [[noreturn]] void serve();
 
@@ -85,6 +101,7 @@ class Evictor {
   MaybeFailure failure_;
   Errand errand_;
   IdentityFollower follower_;
+  Userfaults userfaults_;
   PageRemover remover_;
   Assistants assistants_{remover_};
   alignas(16) std::array<std::byte, 64 << 10> stack_;

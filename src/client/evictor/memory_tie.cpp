@@ -8,23 +8,11 @@
 namespace farfence::client {
 namespace {
 
-// A mapping holds a ring that is never enabled, and the ring holds the file. Returns its address, or zero.
-uintptr_t tie_by_ring(int file) {
-  io_uring_params parameters{.flags = IORING_SETUP_R_DISABLED};
-  const long ring = sys(SYS_io_uring_setup, 1, &parameters);
-  if (ring < 0) return 0;
-  long page = sys(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &file, 1);
-  if (page == 0)
-    page = sys_mmap(0, kPageBytes, PROT_NONE, MAP_SHARED, static_cast<int>(ring), IORING_OFF_SQES);
-  sys(SYS_close, ring);
-  return page > 0 && sys(SYS_madvise, page, kPageBytes, MADV_DONTFORK) == 0 ? page : 0;
-}
-
 // The address space owns a request that waits for no event. Its end then takes two RCU grace periods.
 bool tie_by_poll(int file, aio_context_t& context) {
   const iocb request{.aio_lio_opcode = IOCB_CMD_POLL, .aio_fildes = static_cast<uint32_t>(file)};
   const iocb* const requests = &request;
-  if (context == 0) sys(SYS_io_setup, 1, &context);
+  if (context == 0) sys(SYS_io_setup, 1, &context);  // The kernel rounds that up to a page of them.
   return sys(SYS_io_submit, context, 1, &requests) == 1;
 }
 
@@ -34,22 +22,61 @@ bool may_poll() {
 
 }  // namespace
 
+void MemoryTie::start_with(std::span<const int> userfaultfds) {
+  count_ = userfaultfds.size();
+  for (size_t i = 0; i < files_.size(); ++i) files_[i] = i < count_ ? userfaultfds[i] : -1;
+  tied_ = 0;
+  tying_ = false;
+  ring_ = -1;
+  ring_page_ = context_ = 0;
+}
+
 // Many machines forbid io_uring, and a foreign filter may kill a program that tries it. The tie by poll slows
 // the process's end, so it is made only once data is about to leave.
-MaybeFailure MemoryTie::open(int userfaultfd, uint32_t own_filters) {
-  userfaultfd_ = userfaultfd;
-  context_ = 0;
-  ring_page_ = own_status_number("\nSeccomp_filters:") == own_filters ? tie_by_ring(userfaultfd) : 0;
-  made_ = ring_page_ != 0;
-  if (made_ || (needed_ ? holds() : may_poll())) return std::nullopt;
+MaybeFailure MemoryTie::open(uint32_t own_filters, bool more_to_come) {
+  if (own_status_number("\nSeccomp_filters:") == own_filters) tie_by_ring(more_to_come);
+  if (ring_page_ != 0 || (needed_ ? holds() : may_poll())) return std::nullopt;
   return Failure{FARFENCE_ERROR_SYSTEM, Message({"without io_uring, or under a seccomp filter, paging needs "
                                                  "io_setup and io_submit, which are refused"})};
 }
 
+// A mapping holds a ring that is never enabled, and the ring holds the files.
+void MemoryTie::tie_by_ring(bool more_to_come) {
+  io_uring_params parameters{.flags = IORING_SETUP_R_DISABLED};
+  const long ring = sys(SYS_io_uring_setup, 1, &parameters);
+  if (ring < 0) return;
+  long page =
+      sys(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &files_, more_to_come ? files_.size() : count_);
+  if (page == 0)
+    page = sys_mmap(0, kPageBytes, PROT_NONE, MAP_SHARED, static_cast<int>(ring), IORING_OFF_SQES);
+  if (page > 0 && sys(SYS_madvise, page, kPageBytes, MADV_DONTFORK) == 0) {
+    ring_page_ = page;
+    tied_ = count_;
+  }
+  if (ring_page_ != 0 && more_to_come) {
+    ring_ = ring;
+  } else {
+    sys(SYS_close, ring);
+  }
+}
+
+bool MemoryTie::add(int userfaultfd) {
+  if (ring_page_ != 0) {
+    const io_uring_files_update update{.offset = count_, .fds = reinterpret_cast<uintptr_t>(&userfaultfd)};
+    if (sys(SYS_io_uring_register, ring_, IORING_REGISTER_FILES_UPDATE, &update, 1) != 1) return false;
+    ++tied_;
+  }
+  files_[count_++] = userfaultfd;
+  return true;
+}
+
 bool MemoryTie::holds() {
-  needed_ = true;
-  if (!made_) made_ = tie_by_poll(userfaultfd_, context_);
-  return made_;
+  if (!needed_) needed_ = true;
+  if (tied_ == count_) return true;
+  while (tying_.exchange(true)) sys(SYS_sched_yield);
+  while (tied_ < count_ && tie_by_poll(files_[tied_], context_)) ++tied_;
+  tying_ = false;
+  return tied_ == count_;
 }
 
 void MemoryTie::close() const {

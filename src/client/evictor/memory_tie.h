@@ -5,27 +5,38 @@
 
 #include <linux/aio_abi.h>
 
+#include <span>
+
+#include "channel/striping.h"
 #include "client/os/failure.h"
 
 namespace farfence::client {
 
-// Used only by the evictor thread.
+// Used only by the evictor.
 class MemoryTie {
  public:
+  void start_with(std::span<const int> userfaultfds);
   // Before the thread is confined. A child of fork inherits this object, and the need, but not the tie.
   // `own_filters` counts the seccomp filters that farfence has installed by now.
-  MaybeFailure open(int userfaultfd, uint32_t own_filters);
-  // Whether data may leave.
+  MaybeFailure open(uint32_t own_filters, bool more_to_come);
+  [[nodiscard]] bool is_by_ring() const { return ring_page_ != 0; }
+  [[nodiscard]] bool add(int userfaultfd);
+  // Whether data may leave. Several threads may ask at once.
   bool holds();
   // After open, if the thread has failed: a child on a far stack must not wait for its pages.
   void close() const;
 
  private:
-  int userfaultfd_ = -1;
+  void tie_by_ring(bool more_to_come);
+
+  std::array<int, channel::kStripes> files_{};
+  uint32_t count_ = 0;
+  std::atomic<uint32_t> tied_ = 0;  // The first so many.
+  std::atomic<bool> tying_ = false;
+  long ring_ = -1;  // While more may come.
   uintptr_t ring_page_ = 0;
   aio_context_t context_ = 0;
-  bool needed_ = false;
-  bool made_ = false;
+  std::atomic<bool> needed_ = false;
 };
 
 }  // namespace farfence::client

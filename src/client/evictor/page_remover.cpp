@@ -64,10 +64,10 @@ void as_ordered(channel::Removals& removals, Word& removing, PageRange pages, Re
 
 }  // namespace
 
-MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters) {
+MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, uint32_t own_filters) {
   arena_ = arena_address;
   staging_ = 0;
-  userfaultfd_ = userfaultfd;
+  userfaults_ = &userfaults;
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   removing_ = 0;
@@ -80,14 +80,14 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, int userfaultfd, uint32_
   if (staging < 0) return kernel_failure("map the staging area", staging);
   staging_ = staging;
   if (auto failure = failure_if_negative("map the staging area", open_part(staging_))) return failure;
-  if (auto failure = tie_.open(userfaultfd, own_filters)) return failure;
+  if (auto failure = userfaults.tie(own_filters)) return failure;
   kernel_held_pages_.open();  // These two are last, as the thread can do without their descriptors.
   own_memory_ = open_in(AT_FDCWD, "/proc/thread-self/mem");
   return std::nullopt;
 }
 
 MaybeFailure PageRemover::register_staging(std::optional<int> new_userfaultfd) {
-  stagings_userfaultfd_ = new_userfaultfd.value_or(userfaultfd_);
+  stagings_userfaultfd_ = new_userfaultfd.value_or(userfaults_->of_stripe(0));
   uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
   if (const long result = new_userfaultfd ? sys(SYS_ioctl, *new_userfaultfd, UFFDIO_API, &api) : 0;
       result < 0)
@@ -101,11 +101,11 @@ MaybeFailure PageRemover::register_staging(std::optional<int> new_userfaultfd) {
 void PageRemover::close() {
   if (staging_ == 0) return;
   sys(SYS_munmap, staging_, bytes_of(kPlaces));
-  tie_.close();
+  userfaults_->untie();
 }
 
 bool PageRemover::prepare_for(uint32_t evictor) {
-  return tie_.holds() && open_part(staged_at(evictor * kPlacesEach)) == 0;
+  return userfaults_->are_tied() && open_part(staged_at(evictor * kPlacesEach)) == 0;
 }
 
 void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, uint32_t evictor) {
@@ -126,7 +126,7 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
       drops.outcomes[drops.count++] = pages.data();
       continue;
     }
-    if (step.action != Action::move || !tie_.holds()) {
+    if (step.action != Action::move || !userfaults_->are_tied()) {
       report(pages, Outcome::stayed);
       continue;
     }
@@ -186,7 +186,8 @@ Moved PageRemover::move_out(uintptr_t from, size_t index, size_t pages) const {
 // True only if the page is at its own address afterwards.
 bool PageRemover::move_back(size_t index) const {
   const uintptr_t address = address_of(staged_[index].page);
-  return move_to_far_pages(address, staged_at(index), 1, mover_for(userfaultfd_)).pages == 1;
+  return move_to_far_pages(address, staged_at(index), 1, mover_for(userfaults_->of(staged_[index].page)))
+             .pages == 1;
 }
 
 // One call for all the ranges and the staging area, and since Linux 6.16 one TLB flush. It stops at a range
@@ -245,7 +246,7 @@ void PageRemover::move(Page first, size_t first_staged, Pages pages) {
       next += marked;
       continue;
     }
-    const size_t count = std::min<size_t>(stride, free);
+    const size_t count = std::min<size_t>(stride, userfaults_->first_band({rest.first, free}).count);
     const auto [moved, result] = move_out(source + offset, index, count);
     report(pages.subspan(next, moved), Outcome::gone);
     for (Staged& staged : std::span(staged_).subspan(index, moved)) staged.moved = true;
@@ -310,11 +311,15 @@ bool PageRemover::read_page(uintptr_t to, uintptr_t from) const {
 }
 
 long PageRemover::set_write_protection(PageRange pages, uint64_t mode) const {
-  uffdio_writeprotect request{.range = {address_of(pages.first), bytes_of(pages.count)}, .mode = mode};
-  long result = 0;
-  while ((result = sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request)) == -EAGAIN)
-    sys(SYS_sched_yield);
-  return result;
+  long failure = 0;
+  userfaults_->for_each_band(pages, [&](PageRange band) {
+    uffdio_writeprotect request{.range = {address_of(band.first), bytes_of(band.count)}, .mode = mode};
+    long result = 0;
+    while ((result = sys(SYS_ioctl, userfaults_->of(band.first), UFFDIO_WRITEPROTECT, &request)) == -EAGAIN)
+      sys(SYS_sched_yield);
+    failure = std::min(failure, result);
+  });
+  return failure;
 }
 
 }  // namespace farfence::client

@@ -5,8 +5,8 @@
 #include <span>
 
 #include "client/evictor/held/kernel_held_pages.h"
-#include "client/evictor/memory_tie.h"
 #include "client/evictor/page_marks.h"
+#include "client/evictor/userfaults.h"
 #include "client/os/move_pages.h"
 
 namespace farfence::client {
@@ -15,7 +15,7 @@ namespace farfence::client {
 // Used only by the evictor thread, whose descriptors it opens, except that assistants carry out orders too.
 class PageRemover {
  public:
-  MaybeFailure open(uintptr_t arena_address, int userfaultfd, uint32_t own_filters);
+  MaybeFailure open(uintptr_t arena_address, Userfaults& userfaults, uint32_t own_filters);
   // Once the userfaultfd has been enabled. If that one reports removals, the staging area needs a new one.
   [[nodiscard]] MaybeFailure register_staging(std::optional<int> new_userfaultfd = {});
   // After open, if the thread has failed.
@@ -80,14 +80,13 @@ class PageRemover {
 
   uintptr_t arena_ = 0;
   uintptr_t staging_ = 0;  // Dirty pages stop here, to be copied once nothing can write them.
-  int userfaultfd_ = -1;
+  Userfaults* userfaults_ = nullptr;
   int stagings_userfaultfd_ = -1;
   long own_pidfd_ = -1;
   long own_memory_ = -1;
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
-  MemoryTie tie_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };

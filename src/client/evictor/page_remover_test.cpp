@@ -29,7 +29,8 @@ class PageRemoverTest : public testing::Test {
   void SetUp() override {
     uffdio_api api{.api = UFFD_API, .features = kernel::kUffdFeatureMove};
     ASSERT_EQ(ioctl(userfaultfd_.get(), UFFDIO_API, &api), 0);
-    ASSERT_FALSE(remover_.open(reinterpret_cast<uintptr_t>(page(0)), userfaultfd_.get(), 0));
+    userfaults_.start_with(channel::only(0), std::array{userfaultfd_.get()}, /*device=*/-1);
+    ASSERT_FALSE(remover_.open(reinterpret_cast<uintptr_t>(page(0)), userfaults_, 0));
     ASSERT_FALSE(remover_.register_staging());
     for (Page i = 0; i < kPages; ++i) std::memset(page(i), 'a' + static_cast<int>(i), kPageBytes);
   }
@@ -90,6 +91,7 @@ class PageRemoverTest : public testing::Test {
   }
 
   Fd userfaultfd_{static_cast<int>(sys(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY))};
+  Userfaults userfaults_;
   PageRemover remover_;
 
  private:

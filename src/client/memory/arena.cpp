@@ -53,7 +53,7 @@ MaybeFailure Arena::take_random_place() {
 }
 
 MaybeFailure Arena::serve_faults() {
-  return failure_if_negative("register far memory", enrol(base_, kArenaBytes));
+  return failure_if_negative("register far memory", enrol(base_, kArenaBytes, 0));
 }
 
 farfence_error Arena::map(PageRange pages, int protection, Contents contents) {
@@ -105,9 +105,11 @@ void Arena::unmap(PageRange pages) {
 // With no mapping to spare, a touch of freed pages can still be made to raise SIGBUS.
 void Arena::poison(PageRange pages) {
   has_poison_ = true;
+  commitment_.keep_bands();
   for (Page first = pages.first; first < pages.end();) {
-    kernel::UffdioPoison request{.range = {address_of(first), bytes_of(pages.end() - first)}};
-    const long result = host_.evictor.control(kernel::kUffdioPoison, request);
+    const PageRange band = userfaults().first_band({first, pages.end() - first});
+    kernel::UffdioPoison request{.range = {address_of(first), bytes_of(band.count)}};
+    const long result = host_.evictor.control(userfaults().stripe_of(first), kernel::kUffdioPoison, request);
     if (request.updated <= 0 && result != -EEXIST) return;
     first += request.updated > 0 ? request.updated / kPageBytes : 1;  // An earlier hole has poison already.
   }
@@ -260,10 +262,11 @@ uint32_t Arena::move(PageRange from, Page to) {
 void Arena::fill(PageRange pages, uintptr_t local_contents) {
   const size_t bytes = bytes_of(pages.count);
   for (size_t done = 0, most = bytes; done < bytes;) {
-    uffdio_copy request{.dst = address_of(pages.first) + done,
+    const PageRange band = userfaults().first_band(*pages_at(address_of(pages.first) + done, bytes - done));
+    uffdio_copy request{.dst = address_of(band.first),
                         .src = local_contents + done,
-                        .len = std::min(most, bytes - done)};
-    const long result = host_.evictor.control(UFFDIO_COPY, request);
+                        .len = std::min(most, bytes_of(band.count))};
+    const long result = host_.evictor.control(userfaults().stripe_of(band.first), UFFDIO_COPY, request);
     if (request.copy > 0) {
       done += request.copy;
     } else if (result == -ENOENT && request.len > kPageBytes) {
@@ -352,7 +355,8 @@ void Arena::replace(PageRange pages, Usage usage) {
       if (has_poison_) commitment_.unpoison(old.pages);
       held_anything = true;  // After a late fault there, the daemon would take the mark for a page.
     }
-    if (old.usage.is_foreign()) take_back(old.pages, usage.protection);
+    if (old.usage.is_foreign())
+      userfaults().for_each_band(old.pages, [&](PageRange band) { take_back(band, usage.protection); });
     was_foreign |= old.usage.is_foreign();
   });
   regions_.assign(pages, usage);
@@ -386,19 +390,20 @@ bool Arena::prepare_to_take_back(PageRange pages, int protection) const {
   });
 }
 
-// Puts empty far pages in place of foreign ones. The kernel waits for the daemon to learn of a move.
+// Puts empty far pages in place of foreign ones, within one band. The kernel waits for the daemon to learn of
+// a move.
 void Arena::take_back(PageRange pages, int protection) {
   const uintptr_t address = address_of(pages.first);
   const size_t bytes = bytes_of(pages.count);
   const long made = map_replacement(pages, protection);
-  long result = made < 0 ? made : enrol(made, bytes);
+  long result = made < 0 ? made : enrol(made, bytes, userfaults().stripe_of(pages.first));
   if (result == 0 && protection != PROT_NONE)
     result = sys(SYS_mremap, made, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   if (result < 0) stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
   set_bits(host_.evictor.channel().foreign, pages, false);
 }
 
-long Arena::enrol(uintptr_t address, size_t bytes) {
+long Arena::enrol(uintptr_t address, size_t bytes, Stripe stripe) {
   const auto advise = [&](int advice) { return sys(SYS_madvise, address, bytes, advice); };
   advise(MADV_NOHUGEPAGE);
   advise(MADV_DONTDUMP);  // A core file would show absent pages as zeros.
@@ -407,7 +412,7 @@ long Arena::enrol(uintptr_t address, size_t bytes) {
   if (const long result = advise(MADV_DONTFORK); result < 0) return result;
   uffdio_register request{.range = {address, bytes},
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
-  return host_.evictor.control(UFFDIO_REGISTER, request);
+  return host_.evictor.control(stripe, UFFDIO_REGISTER, request);
 }
 
 // Tells the daemon and the evictor what the regions allow. What they forbid has been unmarked already.

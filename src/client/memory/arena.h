@@ -130,7 +130,8 @@ class Arena {
   void stop_filling(PageRange pages);
   [[nodiscard]] long map_replacement(PageRange pages, int protection) const;
   void take_back(PageRange pages, int protection);
-  long enrol(uintptr_t address, size_t bytes);
+  long enrol(uintptr_t address, size_t bytes, Stripe stripe);
+  [[nodiscard]] const Userfaults& userfaults() const { return host_.evictor.userfaults(); }
   [[nodiscard]] long change_protection(PageRange pages, int protection) const;
   void prepare_for_no_writing(PageRange pages, int protection);
   void write_back_as_read_only(const Region& region);

@@ -1,6 +1,7 @@
 #include "client/memory/commitment.h"
 
 #include "client/memory/shortcuts.h"
+#include "client/os/pages.h"
 
 namespace farfence::client {
 namespace {
@@ -13,9 +14,29 @@ PageRange pages_of(Extent extent) { return {first_page_of(extent), kExtentPages}
 
 }  // namespace
 
+// While an extent changes stripes, a debugger's read may map a page there, which the daemon does not know of.
+void Commitment::move_unused(Extents extents, auto move) {
+  for (Extent first = extents.first, end = first; first < extents.end; first = ++end) {
+    while (end < extents.end && !committed_[end] && !needed(end)) ++end;
+    const PageRange pages{first_page_of(first), first_page_of(end - first)};
+    if (pages.count == 0 || !move(pages)) continue;
+    const uintptr_t address = host_.evictor.arena_address() + bytes_of(pages.first);
+    if (host_.evictor.channel().removals.reported ||
+        sys(SYS_madvise, address, bytes_of(pages.count), MADV_DONTNEED_LOCKED) < 0)
+      unpoison(pages);
+  }
+}
+
+void Commitment::stripe(Extents extents, uint32_t committed) {
+  if (bands_.are_too_many() && std::exchange(has_released_, false))
+    move_unused({0, kArenaExtents}, [&](PageRange pages) { return bands_.gather(pages); });
+  move_unused(extents, [&](PageRange pages) { return bands_.spread(pages, committed); });
+}
+
 farfence_error Commitment::back(PageRange pages) {
   const Extents extents = touched_by(pages);
-  if (count_committed(extents) != extents.end - extents.first) {
+  if (const uint32_t missing = extents.end - extents.first - count_committed(extents)) {
+    if (bands_may_change_) stripe(extents, committed_.count() + missing);
     if (const farfence_error error = host_.call(Call::commit, pages)) return error;
     set_committed(extents, true);
   }
@@ -78,6 +99,7 @@ bool Commitment::needed(Extent extent) const {
 }
 
 void Commitment::set_committed(Extents extents, bool committed) {
+  has_released_ |= !committed;
   for (Extent extent = extents.first; extent < extents.end; ++extent) committed_[extent] = committed;
 }
 

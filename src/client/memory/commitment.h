@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "client/evictor/host_link.h"
+#include "client/memory/bands.h"
 #include "client/memory/region_map.h"
 
 namespace farfence::client {
@@ -23,6 +23,8 @@ class Commitment {
   // Has the daemon itself discard the pages, so that nothing that it had begun there is still under way.
   void clear(PageRange pages);
   void unpoison(PageRange pages) { insist(channel::Call::unpoison, pages); }
+  // No extent changes stripes from now on, since that would clear the poison of free pages.
+  void keep_bands() { bands_may_change_ = false; }
 
  private:
   struct Extents {
@@ -38,9 +40,14 @@ class Commitment {
   void set_committed(Extents extents, bool committed);
   void insist(channel::Call call, PageRange pages);
   void keep_spare(Extents extents);
+  void stripe(Extents extents, uint32_t committed);
+  void move_unused(Extents extents, auto move);
 
   HostLink& host_;
   const RegionMap& regions_;
+  Bands bands_{host_};
+  bool bands_may_change_ = true;
+  bool has_released_ = false;  // Since unused extents were last gathered.
   std::bitset<kArenaExtents> committed_;
   Extents spare_;  // Freed last, and kept so that mapping and unmapping in a loop leaves the donors alone.
 };

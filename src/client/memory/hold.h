@@ -23,8 +23,7 @@ class Hold {
   static void wake_waiters(Evictor& evictor) {
     std::atomic<bool>& awaited = evictor.channel().holds.awaited;
     if (!awaited || !awaited.exchange(false)) return;
-    uffdio_range arena{evictor.arena_address(), kArenaBytes};
-    evictor.control(UFFDIO_WAKE, arena);
+    evictor.have_done([&evictor] { evictor.userfaults().wake_all(evictor.arena_address()); });
   }
 
   // In place of the pages that it held so far.

@@ -85,8 +85,11 @@ bool discard_alone(channel::Channel& channel, uintptr_t arena_address, PageRange
 
 uint32_t move_alone(Evictor& evictor, PageRange from, Page to) {
   const uintptr_t arena = evictor.arena_address();
+  // One move cannot span two mappings, and goes through the userfaultfd of its destination.
+  const Userfaults& userfaults = evictor.userfaults();
+  from.count = userfaults.first_band({to, userfaults.first_band(from).count}).count;
   const auto control = [&](kernel::UffdioMove& request) {
-    return evictor.control(kernel::kUffdioMove, request);
+    return evictor.control(userfaults.stripe_of(to), kernel::kUffdioMove, request);
   };
   return drop(evictor.channel(), arena, from, Wait::briefly, [&](uint32_t resident) {
     return static_cast<uint32_t>(

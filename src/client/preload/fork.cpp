@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <charconv>
 #include <mutex>
 #include <new>
 
@@ -53,7 +54,7 @@ void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
   invitation.hello.purpose = channel::Purpose::adopt;
   for (bool first = true;; first = false) {
     invitation.hello.ticket = birth.ticket;
-    MaybeFailure failure = first ? std::nullopt : inherit_again(attachment.arena, invitation);
+    MaybeFailure failure = first ? std::nullopt : inherit_again(attachment);
     if (!failure) failure = attachment.host.evictor.start(invitation, attachment.arena.address_of(0));
     if (!failure) break;
     birth.trouble = failure->reason;
@@ -107,11 +108,13 @@ void await_adoption(HostLink& host, long child, Birth& birth) {
 }
 
 // What would doom a child, as far as the parent can know. No other error proves that the socket is hidden.
-std::optional<Message> why_not_fork(const char* socket) {
-  constexpr rlim_t kEvictorsDescriptors = 6;
-  if (rlimit files{};
-      sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &files) == 0 && files.rlim_cur < kEvictorsDescriptors)
-    return Message({"a child needs 6 descriptors, and RLIMIT_NOFILE allows fewer"});
+std::optional<Message> why_not_fork(const char* socket, StripeSet stripes) {
+  const rlim_t needed = 5 + std::popcount(stripes);  // By its evictor.
+  if (rlimit files{}; sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &files) == 0 && files.rlim_cur < needed) {
+    std::array<char, 4> digits{};
+    std::to_chars(digits.begin(), digits.end() - 1, needed);
+    return Message({"a child needs ", digits.data(), " descriptors, and RLIMIT_NOFILE allows fewer"});
+  }
   struct stat unused{};
   const long result = sys(SYS_newfstatat, AT_FDCWD, socket, &unused, 0);
   if (result != -ENOENT && result != -ENOTDIR && result != -EACCES) return std::nullopt;
@@ -152,7 +155,8 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
     if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return std::nullopt;
     const uint64_t ticket = channel.mailbox.value;
     // A daemon that starts removes the socket for a moment, but has then lost the snapshot too.
-    const std::optional<Message> obstacle = why_not_fork(attachment.invitation.socket.sun_path);
+    const std::optional<Message> obstacle =
+        why_not_fork(attachment.invitation.socket.sun_path, host.evictor.userfaults().stripes());
     dirty_own_words(attachment.arena, arguments);
     channel.holds.forking = true;
     if (host.call(channel::Call::fork_confirm) != FARFENCE_OK || channel.mailbox.value != ticket) continue;

@@ -5,8 +5,8 @@
 // 2. The parent holds all writes and orders, which every later daemon honours. fork_confirm says that the
 //    snapshot still stands, or else the fork begins again.
 // 3. The real fork, the only time at which children inherit the arena. The kernel hands the child's
-//    userfaultfd to the daemon alone, which serves the child's faults from its first instruction.
-// 4. The child starts its evictor, which adopts the snapshot and so gets that descriptor. The parent waits.
+//    userfaultfds to the daemon alone, which serves the child's faults from its first instruction.
+// 4. The child starts its evictor, which adopts the snapshot and so gets them. The parent waits.
 // 5. The parent ends its hold, and calls fork_end.
 //
 // If the daemon dies in 3 or 4, or calls the fork off, the snapshot is gone. But under the hold no page of

@@ -1,7 +1,5 @@
 #include "client/preload/inheritance.h"
 
-#include <fcntl.h>
-
 #include "base/linux.h"
 
 namespace farfence::client {
@@ -29,13 +27,27 @@ long register_patiently(int userfaultfd, uffdio_range range) {
   }
 }
 
-long register_arena(const Arena& arena, int userfaultfd) {
+long register_stripe(Attachment& attachment, Stripe stripe, int userfaultfd) {
+  const Userfaults& userfaults = attachment.host.evictor.userfaults();
   long result = 0;
-  arena.for_each_own_range([&](PageRange pages) {
-    if (result == 0 && pages.count != 0)
-      result = register_patiently(userfaultfd, {arena.address_of(pages.first), bytes_of(pages.count)});
+  attachment.arena.for_each_own_range([&](PageRange pages) {
+    userfaults.for_each_band(pages, [&](PageRange band) {
+      if (result == 0 && userfaults.stripe_of(band.first) == stripe)
+        result =
+            register_patiently(userfaultfd, {attachment.arena.address_of(band.first), bytes_of(band.count)});
+    });
   });
   return result;
+}
+
+MaybeFailure inherit_stripe(Attachment& attachment, DaemonSocket& socket, int device, Stripe stripe) {
+  Descriptors<1> offered;
+  offered.numbers[0] = make_userfaultfd(device);
+  if (offered.numbers[0] < 0) return kernel_failure("make a userfaultfd", offered.numbers[0]);
+  socket.say_ready({.stripe = stripe}, offered.numbers);
+  Descriptors<1> given;
+  if (auto failure = socket.await_answer(given.numbers)) return failure;
+  return failure_if_negative("register far memory", register_stripe(attachment, stripe, given.numbers[0]));
 }
 
 // Clean pages have lost their protection, and an absent one that was read meanwhile has become zeros.
@@ -64,24 +76,21 @@ long drop_all_but(const Arena& arena, int list_of_kept) {
 
 }  // namespace
 
-MaybeFailure inherit_again(const Arena& arena, Invitation invitation) {
+MaybeFailure inherit_again(Attachment& attachment) {
+  Invitation invitation = attachment.invitation;
   invitation.hello.purpose = channel::Purpose::inherit;
   DaemonSocket socket;
-  Descriptors<1> device;
-  if (auto failure = socket.greet(invitation, device.numbers)) return failure;
-  Descriptors<1> offered;
-  offered.numbers[0] =
-      static_cast<int>(sys(SYS_ioctl, device.numbers[0], USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK));
-  if (offered.numbers[0] < 0) return kernel_failure("make a userfaultfd", offered.numbers[0]);
-  socket.say_ready({}, offered.numbers);
   Descriptors<2> given;
-  if (auto failure = socket.await_answer(given.numbers)) return failure;
-  const auto [userfaultfd, dirty_pages] = given.numbers;
+  MaybeFailure failure = socket.greet(invitation, given.numbers);
+  const int device = given.numbers[0];
+  const int dirty_pages = given.numbers[1];
   // In this order, so that no access can come between.
-  if (auto failure = failure_if_negative("register far memory", register_arena(arena, userfaultfd)))
-    return failure;
-  if (auto failure = failure_if_negative("drop clean pages", drop_all_but(arena, dirty_pages)))
-    return failure;
+  channel::for_each_stripe(attachment.host.evictor.userfaults().stripes(), [&](Stripe stripe) {
+    if (!failure) failure = inherit_stripe(attachment, socket, device, stripe);
+  });
+  if (!failure)
+    failure = failure_if_negative("drop clean pages", drop_all_but(attachment.arena, dirty_pages));
+  if (failure) return failure;
   socket.say_ready({}, {});
   return socket.await_answer();
 }

@@ -5,8 +5,8 @@
 
 namespace farfence::client {
 
-// Puts the arena under a userfaultfd that the daemon has, and drops every page but the dirty ones. The child
+// Puts the arena under userfaultfds that the daemon has, and drops every page but the dirty ones. The child
 // can then adopt the later snapshot that the invitation's ticket names. It touches no far memory.
-MaybeFailure inherit_again(const Arena& arena, Invitation invitation);
+MaybeFailure inherit_again(Attachment& attachment);
 
 }  // namespace farfence::client

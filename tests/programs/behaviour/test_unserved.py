@@ -77,6 +77,12 @@ def test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(clu
 
 
 @pytest.mark.parametrize("machine", [[], WITHOUT_RINGS], ids=["rings", "no rings"])
+def test_so_does_the_child_of_a_process_with_stripes(cluster, machine):
+    test_a_child_whose_parent_dies_unseen_waits_and_the_next_daemon_kills_it(
+        cluster, "clone", waits_already=False, machine=["env", "LARGE=1", *machine])
+
+
+@pytest.mark.parametrize("machine", [[], WITHOUT_RINGS], ids=["rings", "no rings"])
 def test_a_process_that_dies_unseen_writes_no_zeros(cluster, machine):
     for _ in range(5):
         program = cluster.start([*machine, UNSERVED, "threads"])

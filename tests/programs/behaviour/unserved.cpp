@@ -8,6 +8,7 @@
 //   unserved address no child; it prints the text's address, and waits
 //   unserved threads no child, but many threads that print the text, and may outlast the evictor
 //   unserved lookalike FILE  no far memory, but this file and a large range under a userfaultfd
+// With LARGE in the environment, the text is on one of many stripes.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -18,6 +19,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <string_view>
 #include <thread>
@@ -99,6 +101,7 @@ int look_like_an_orphan(const char* channel) {
 int main(int /*argc*/, char** argv) {
   using namespace behaviour;
   if (std::string_view(argv[1]) == "lookalike") return look_like_an_orphan(argv[2]);
+  if (std::getenv("LARGE") != nullptr) map(160 * kMiB);
   const Bytes page = map_apart(kPage);
   text = std::strcpy(reinterpret_cast<char*>(page.data()), "far");
   const Bytes other = map(kBeyondLimit);

@@ -60,7 +60,8 @@ class Trial {
   bool reports(Fault expected) {
     pollfd readable{.fd = space_.fd(), .events = POLLIN};
     std::vector<Fault> faults;
-    if (TEMP_FAILURE_RETRY(poll(&readable, 1, kPatienceMilliseconds)) > 0) space_.read_reports(faults);
+    if (TEMP_FAILURE_RETRY(poll(&readable, 1, kPatienceMilliseconds)) > 0)
+      space_.read_reports(faults, space_.stripes());
     return faults == std::vector{expected};
   }
   // Whether this is all that is mapped.

@@ -45,7 +45,40 @@ Result<> Userfault::enable(int fd, bool report_removals) {
   return {};
 }
 
+// Until then the kernel takes no other request, and does not look at its argument.
+bool Userfault::is_enabled(int fd) { return ioctl(fd, UFFDIO_WAKE, nullptr) != 0 && errno == EFAULT; }
+
+void Userfault::add(Stripe stripe, Fd descriptor) {
+  descriptors_[stripe] = std::move(descriptor);
+  stripes_ |= channel::only(stripe);
+}
+
+void Userfault::inherit_bands(const Userfault& parent) {
+  if (std::has_single_bit(parent.stripes())) return;
+  inherited_bands_.assign(parent.striping_->of_extent.begin(), parent.striping_->of_extent.end());
+}
+
+// Any stripe can change any page, but wakes only its own sleepers.
+Stripe Userfault::stripe_of(Extent extent) const {
+  const StripeSet all = stripes();
+  if (striping_ != nullptr && !std::has_single_bit(all) && extent < kArenaExtents) {
+    const Stripe named = striping_->of_extent[extent].load(std::memory_order_relaxed) % channel::kStripes;
+    if (has(named)) return named;
+  }
+  return static_cast<Stripe>(std::countr_zero(all));
+}
+
+PageRange Userfault::first_band(PageRange pages) const {
+  return channel::first_band(pages, [&](Extent extent) { return stripe_of(extent); });
+}
+
 void Userfault::set_channel(channel::Channel* channel) {
+  striping_ = channel != nullptr ? &channel->striping : nullptr;
+  const std::vector<Stripe> inherited = std::exchange(inherited_bands_, {});
+  for (Extent extent = 0; channel != nullptr && extent < inherited.size(); ++extent) {
+    if (const Stripe stripe = channel::in_child(inherited[extent], stripes()))
+      channel->striping.of_extent[extent].store(stripe, std::memory_order_relaxed);
+  }
   previews_ = channel != nullptr ? &channel->previews : nullptr;
   removals_.reset();
   if (channel != nullptr && channel->removals.reported) removals_.emplace(channel->removals, arena_);
@@ -53,27 +86,44 @@ void Userfault::set_channel(channel::Channel* channel) {
 
 // The kernel reports a fork or a move only when no fault is left to report, and takes no page until then. A
 // fault that is served meanwhile just comes back, so all are read before any is served.
-bool Userfault::read_reports(std::vector<Fault>& faults) {
+StripeSet Userfault::read_reports(std::vector<Fault>& faults, StripeSet stripes) {
+  constexpr size_t kEnough = 15;  // For one request.
   constexpr size_t kMostBeforeEvent = 1 << 16;
+  stripes &= this->stripes();
+  if (stripes == 0) return 0;
   const bool event_waits = expected_fork_ != 0 || (held_back_ && held_back_.exchange(false));
-  const size_t first = faults.size();
-  bool more = read_some_reports(faults);
-  while (more && event_waits && faults.size() < kMostBeforeEvent) more = read_some_reports(faults);
-  if (rounds_.on_read(std::span(faults).subspan(first), more)) wake({0, kArenaPages});
-  return more;
+  const size_t most = event_waits ? kMostBeforeEvent : faults.size() + kEnough;
+  Stripe stripe = next_to_read_.load(std::memory_order_relaxed);
+  StripeSet unread = stripes;
+  while (unread != 0 && faults.size() < most) {
+    stripe = (stripe + std::countr_zero(std::rotr(unread, stripe))) % channel::kStripes;
+    const bool more = read_some_reports(faults, stripe);
+    if (!more) stripes &= ~channel::only(stripe);
+    if (!more || !event_waits) unread &= ~channel::only(stripe);
+  }
+  if (unread != 0) next_to_read_.store((stripe + 1) % channel::kStripes, std::memory_order_relaxed);
+  return stripes;
 }
 
-bool Userfault::read_some_reports(std::vector<Fault>& faults) {
+StripeSet Userfault::with_reports() const {
+  StripeSet readable = 0;
+  channel::for_each_stripe(stripes(), [&](Stripe stripe) {
+    if (descriptors_[stripe].readable()) readable |= channel::only(stripe);
+  });
+  return readable;
+}
+
+bool Userfault::read_some_reports(std::vector<Fault>& faults, Stripe stripe) {
   const uint64_t ticket = expected_fork_;  // Afterwards it could be that of a later fork.
   std::array<uffd_msg, 8> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
   const auto read_messages = [&] {
-    const ssize_t size = read(fd_.get(), buffer.data(), sizeof buffer);
+    const ssize_t size = read(fd(stripe), buffer.data(), sizeof buffer);
     return std::span<const uffd_msg>(buffer).first(size > 0 ? size / sizeof(uffd_msg) : 0);
   };
   const auto messages = removals_ ? removals_->read_and_judge(read_messages) : read_messages();
   for (const uffd_msg& message : messages) {
     if (message.event == UFFD_EVENT_FORK)
-      on_fork_(std::make_shared<Userfault>(Fd(static_cast<int>(message.arg.fork.ufd)), arena_), ticket);
+      on_fork_(stripe, Fd(static_cast<int>(message.arg.fork.ufd)), ticket);
     const auto& fault = message.arg.pagefault;
     const uint64_t page = (fault.address - arena_) / kPageBytes;
     if (message.event != UFFD_EVENT_PAGEFAULT || page >= kArenaPages) continue;
@@ -87,9 +137,29 @@ bool Userfault::read_some_reports(std::vector<Fault>& faults) {
 
 // Private memory has no page cache to continue from, so this always fails: with EAGAIN during a fork, and
 // with ESRCH once the address space is gone.
-int Userfault::probe() const {
+int Userfault::probe(Stripe stripe) const {
   uffdio_continue request{.range = {arena_, kPageBytes}};
-  return ioctl(fd_.get(), UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
+  return ioctl(fd(stripe), UFFDIO_CONTINUE, &request) == 0 ? 0 : errno;
+}
+
+bool Userfault::address_space_lives() const { return probe(std::countr_zero(stripes())) != ESRCH; }
+
+bool Userfault::has_unread_event(StripeSet among) const {
+  bool found = false;
+  channel::for_each_stripe(among, [&](Stripe stripe) { found = found || probe(stripe) == EAGAIN; });
+  return found;
+}
+
+void Userfault::expect_fork(uint64_t ticket) {
+  expected_fork_ = ticket != 0 && has_unread_event(stripes()) ? 0 : ticket;
+  half_forked_ = false;
+}
+
+bool Userfault::await_rest_of_fork(StripeSet reported) {
+  const bool more = has_unread_event(stripes() & ~reported);
+  half_forked_ = more;
+  if (expected_fork_ == 0) half_forked_ = false;  // It has been called off meanwhile.
+  return more;
 }
 
 bool Userfault::read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const {
@@ -143,23 +213,20 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
   const RemovalWatch::Leave leave = removals_ ? removals_->leave_to_map() : RemovalWatch::Leave();
-  if (removals_ && !leave) return {.stop = Stop::refused};
+  if (half_forked_ || (removals_ && !leave)) return {.stop = Stop::refused};
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
-  const uint64_t round = rounds_.current();
-  const Installed installed = copy_in(
-      pages, contents, (writable ? 0 : UFFDIO_COPY_MODE_WP) | (round != 0 ? UFFDIO_COPY_MODE_DONTWAKE : 0));
-  if (round != 0 && round != rounds_.current()) wake(pages);  // It may have ended before they were mapped.
-  return installed;
+  return copy_in(pages, contents, writable ? 0 : UFFDIO_COPY_MODE_WP);
 }
 
 AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* contents, uint64_t mode) {
   uint32_t done = 0;
   for (uint32_t most = pages.count; done < pages.count;) {
-    uffdio_copy copy{.dst = address_of(pages.first + done),
+    const PageRange band = first_band({pages.first + done, std::min(most, pages.count - done)});
+    uffdio_copy copy{.dst = address_of(band.first),
                      .src = reinterpret_cast<uint64_t>(contents + size_t{done} * kPageBytes),
-                     .len = uint64_t{std::min(most, pages.count - done)} * kPageBytes,
+                     .len = uint64_t{band.count} * kPageBytes,
                      .mode = mode};
-    ioctl(fd_.get(), UFFDIO_COPY, &copy);
+    ioctl(fd_for(band.first), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       done += static_cast<uint32_t>(copy.copy / kPageBytes);
     } else if (errno == ENOENT && copy.len > kPageBytes) {
@@ -172,31 +239,36 @@ AddressSpace::Installed Userfault::copy_in(PageRange pages, const std::byte* con
   return {.pages = done};
 }
 
+int Userfault::set_protection(PageRange pages, uint64_t mode) const {
+  uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes},
+                              .mode = mode};
+  return ioctl(fd_for(pages.first), UFFDIO_WRITEPROTECT, &request) == 0 ? 0 : errno;
+}
+
+// In one call, whatever the stripes, so that a refusal has changed no page.
 bool Userfault::unprotect(PageRange pages) {
-  uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes}};
-  if (ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0) return true;
-  if (errno == EAGAIN) {
+  const int error = half_forked_ ? EAGAIN : set_protection(pages, 0);
+  if (error == EAGAIN) {
     held_back_ = true;
     return false;
   }
-  wake(pages);  // The mapping is gone, as the thread will find.
+  // After an error the mapping is gone, as the thread will find.
+  if (error != 0 || first_band(pages).count != pages.count) wake(pages);
   return true;
 }
 
-bool Userfault::protect(PageRange pages) {
-  uffdio_writeprotect request{.range = {address_of(pages.first), uint64_t{pages.count} * kPageBytes},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  return ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &request) == 0;
-}
+bool Userfault::protect(PageRange pages) { return set_protection(pages, UFFDIO_WRITEPROTECT_MODE_WP) == 0; }
 
 bool Userfault::poison(Page page) {
   kernel::UffdioPoison request{.range = {address_of(page), kPageBytes}};
-  return ioctl(fd_.get(), kernel::kUffdioPoison, &request) == 0;
+  return !half_forked_ && ioctl(fd_for(page), kernel::kUffdioPoison, &request) == 0;
 }
 
 void Userfault::wake(PageRange pages) {
   uffdio_range range{address_of(pages.first), uint64_t{pages.count} * kPageBytes};
-  ioctl(fd_.get(), UFFDIO_WAKE, &range);
+  const bool one_band = striping_ != nullptr && extent_of(pages.first) == extent_of(pages.end() - 1);
+  channel::for_each_stripe(one_band ? channel::only(stripe_of(extent_of(pages.first))) : stripes(),
+                           [&](Stripe stripe) { ioctl(fd(stripe), UFFDIO_WAKE, &range); });
 }
 
 }  // namespace farfence::host

@@ -6,14 +6,12 @@
 namespace farfence::host {
 namespace {
 
-constexpr size_t kMostDescriptors = 3;
-
 // A message of one part, with room for descriptors.
 struct Envelope {
   explicit Envelope(std::span<std::byte> body) : part{body.data(), body.size()} {}
 
   iovec part;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMostDescriptors * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(channel::kMostDescriptors * sizeof(int))> control{};
   msghdr header{
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
@@ -38,7 +36,7 @@ bool Connection::receive_bytes(std::span<std::byte> message, std::vector<Fd>& de
   return size == std::ssize(message);
 }
 
-void Connection::answer(channel::Answer message, std::initializer_list<int> descriptors) const {
+void Connection::answer(channel::Answer message, const std::vector<int>& descriptors) const {
   message.features = channel::kFeatures;
   Envelope envelope(std::as_writable_bytes(std::span(&message, 1)));
   cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);

@@ -24,7 +24,7 @@ class Connection {
   bool receive(Message& message, std::vector<Fd>& descriptors) const {
     return receive_bytes(std::as_writable_bytes(std::span(&message, 1)), descriptors);
   }
-  void answer(channel::Answer message, std::initializer_list<int> descriptors = {}) const;
+  void answer(channel::Answer message, const std::vector<int>& descriptors = {}) const;
   void refuse(channel::Refusal refusal, std::string_view reason) const;
 
  private:

@@ -101,7 +101,10 @@ Handshake::Outcome Handshake::adopt(const channel::Hello& hello) {
   const auto& origin = child->origin();
   host_.cgroups.take_in({connection_.pid(), cache_of(origin.run)});
   note_library(origin.link.channel().ends, hello);
-  connection_.answer({}, {origin.arena->fd(), origin.link.memory.get(), origin.link.doorbell.get()});
+  std::vector descriptors{device_, origin.link.memory.get(), origin.link.doorbell.get()};
+  const StripeSet stripes = origin.arena->stripes();
+  channel::for_each_stripe(stripes, [&](Stripe stripe) { descriptors.push_back(origin.arena->fd(stripe)); });
+  connection_.answer({.stripes = stripes}, descriptors);
   greeted_ = std::move(child);
   return {};
 }
@@ -109,30 +112,32 @@ Handshake::Outcome Handshake::adopt(const channel::Hello& hello) {
 Handshake::Outcome Handshake::inherit(uint64_t ticket) {
   auto heir = host_.processes.find_heir(ticket);
   if (!heir) return invalid("this daemon has no such snapshot");
-  connection_.answer({}, {device_});
-  greeted_ = Inheritor{std::move(heir)};
+  const auto dirty_pages = file_of(heir->birth.inheritance.resident).map_error(blame_host);
+  FARFENCE_TRY(dirty_pages);
+  connection_.answer({}, {device_, dirty_pages->get()});
+  greeted_ = std::move(heir);
   return {};
 }
 
-Handshake::Outcome Handshake::proceed(Inheritor inheritor) {
+Handshake::Outcome Handshake::proceed(Inheritor heir) {
   channel::Ready ready;
   std::vector<Fd> offered;
-  if (!connection_.receive(ready, offered) || offered.size() != (inheritor.has_arena ? 0 : 1))
+  Userfault& arena = *heir->birth.arena;
+  if (!connection_.receive(ready, offered) || ready.stripe >= channel::kStripes ||
+      (offered.empty() && !arena.has(0)))
     return invalid("the handshake broke off");
-  if (inheritor.has_arena) {
-    host_.processes.welcome(*inheritor.heir);
+  if (offered.empty()) {
+    host_.processes.welcome(*heir);
     return {};
   }
-  Nursery::Birth& birth = inheritor.heir->birth;
-  if (!birth.arena) {
+  const auto stripe = static_cast<Stripe>(ready.stripe);
+  if (!arena.has(stripe)) {
     FARFENCE_TRY(check_userfaultfd(offered[0].get()).map_error(blame_client));
     FARFENCE_TRY(Userfault::enable(offered[0].get(), /*report_removals=*/false).map_error(blame_host));
-    birth.arena = std::make_shared<Userfault>(std::move(offered[0]), inheritor.heir->arena_address);
+    arena.add(stripe, std::move(offered[0]));
   }
-  const auto dirty_pages = file_of(birth.inheritance.resident).map_error(blame_host);
-  FARFENCE_TRY(dirty_pages);
-  connection_.answer({}, {birth.arena->fd(), dirty_pages->get()});
-  greeted_ = Inheritor{std::move(inheritor.heir), /*has_arena=*/true};
+  connection_.answer({}, {arena.fd(stripe)});
+  greeted_ = std::move(heir);
   return {};
 }
 

@@ -39,10 +39,7 @@ class Handshake {
     ClientLink link;
   };
   using Child = std::shared_ptr<ServedProcess>;
-  struct Inheritor {
-    std::unique_ptr<Processes::Heir> heir;
-    bool has_arena = false;
-  };
+  using Inheritor = std::unique_ptr<Processes::Heir>;
   struct Readiness {
     channel::Ready ready;
     Fd userfaultfd;
@@ -52,7 +49,7 @@ class Handshake {
   Outcome proceed(std::monostate before_greeting);
   Outcome proceed(Newcomer newcomer);
   Outcome proceed(const Child& child);
-  Outcome proceed(Inheritor inheritor);
+  Outcome proceed(Inheritor heir);
   Outcome inherit(uint64_t ticket);
   Outcome admit(const channel::Hello& hello);
   Outcome adopt(const channel::Hello& hello);

@@ -39,6 +39,13 @@ bool is_channel(int fd) {
 // Linux 6.12 says EINVAL, and later ones ENOENT, if the number lives on as a group's, or names a thread.
 bool says_no_such_task(int error) { return error == ESRCH || error == EINVAL || error == ENOENT; }
 
+// Empty if it has no such descriptor, or is ending.
+Result<Fd> take_from(const Task& evictor, int number) {
+  Fd descriptor = take_descriptor(evictor.pidfd, number);
+  if (!descriptor && errno != EBADF && errno != ESRCH) return fail_errno("cannot take its descriptors");
+  return descriptor;
+}
+
 Result<ClientLink> map_link(Fd memory, Fd doorbell) {
   return Mapping::shared(memory.get(), sizeof(channel::Channel)).map([&](Mapping&& mapping) {
     return ClientLink{std::move(memory), std::move(doorbell), std::move(mapping)};
@@ -94,13 +101,22 @@ bool Task::ended() const { return pidfd.readable(); }
 
 bool Task::is_ending() const { return !take_descriptor(pidfd, -1) && errno == ESRCH; }
 
+Result<Fd> take_stripe(const Task& evictor, const channel::Channel& channel, Stripe stripe) {
+  auto taken = take_from(evictor, channel.striping.descriptors[stripe]);
+  FARFENCE_TRY(taken);
+  if (!check_userfaultfd(taken->get())) return Fd();
+  if (!Userfault::is_enabled(taken->get()))
+    FARFENCE_TRY(Userfault::enable(taken->get(), channel.removals.reported));
+  return taken;
+}
+
 Result<std::optional<RetakenClient>> retake(const Task& evictor, const channel::Ready& numbers) {
   std::vector<Fd> taken;
   for (const int number : {numbers.userfaultfd, numbers.channel, numbers.doorbell}) {
-    Fd descriptor = take_descriptor(evictor.pidfd, number);
-    if (!descriptor && (errno == EBADF || errno == ESRCH)) return std::nullopt;
-    if (!descriptor) return fail_errno("cannot take its descriptors");
-    taken.push_back(std::move(descriptor));
+    auto descriptor = take_from(evictor, number);
+    FARFENCE_TRY(descriptor);
+    if (!*descriptor) return std::nullopt;
+    taken.push_back(std::move(*descriptor));
   }
   if (!check_userfaultfd(taken[0].get()) || !is_channel(taken[1].get()) ||
       !check_kind(taken[2].get(), "eventfd")) {
@@ -108,7 +124,18 @@ Result<std::optional<RetakenClient>> retake(const Task& evictor, const channel::
   }
   auto link = map_link(std::move(taken[1]), std::move(taken[2]));
   FARFENCE_TRY(link);
-  return RetakenClient{std::move(taken[0]), std::move(*link)};
+  auto arena = std::make_shared<Userfault>(std::move(taken[0]), numbers.arena_address);
+  // A child of fork uses its stripes before any answer.
+  const channel::Striping& shared = link->channel().striping;
+  const StripeSet not_refused = shared.offered & (shared.taken | ~shared.answered);
+  for (Stripe stripe = 1; stripe < channel::kStripes; ++stripe) {
+    if ((not_refused & channel::only(stripe)) == 0) continue;
+    auto descriptor = take_stripe(evictor, link->channel(), stripe);
+    FARFENCE_TRY(descriptor);
+    if (!*descriptor) return std::nullopt;
+    arena->add(stripe, std::move(*descriptor));
+  }
+  return RetakenClient{std::move(arena), std::move(*link)};
 }
 
 }  // namespace farfence::host

@@ -5,6 +5,7 @@
 
 #include "base/fd.h"
 #include "base/mapping.h"
+#include "host/daemon/arena/userfault.h"
 #include "host/state/records.h"
 #include "host/state/run_file.h"
 
@@ -43,8 +44,11 @@ struct Task {
 
 Result<> check_userfaultfd(int fd);
 
+// An error proves nothing about the process. The descriptor is empty if the evictor has no such userfaultfd.
+Result<Fd> take_stripe(const Task& evictor, const channel::Channel& channel, channel::Stripe stripe);
+
 struct RetakenClient {
-  Fd userfaultfd;
+  std::shared_ptr<Userfault> arena;
   ClientLink link;
 };
 

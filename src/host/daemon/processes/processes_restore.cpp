@@ -141,7 +141,7 @@ Result<> Processes::take_over(Survivor survivor) {
     return {};
   }
 
-  auto arena = std::make_shared<Userfault>(std::move((*retaken)->userfaultfd), client.ready.arena_address);
+  auto arena = std::move((*retaken)->arena);
   auto resident = arena->resident(evictor.tid, replicas->map.open_extents());
   auto task = Task::process(client.pid);
   if (evictor.is_ending()) {

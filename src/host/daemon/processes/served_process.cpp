@@ -55,7 +55,8 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
 ServedProcess::~ServedProcess() {
   PoolThreads::withdraw(pooled_);
   partition_.reset();
-  host_.threads.stop_listening(origin_.arena->fd());
+  channel::for_each_stripe(origin_.arena->stripes(),
+                           [&](Stripe stripe) { host_.threads.stop_listening(origin_.arena->fd(stripe)); });
   host_.threads.stop_listening(origin_.link.doorbell.get());
   give_up_early_child();
   if (!ended_) return;
@@ -88,25 +89,54 @@ void ServedProcess::stop_expecting_child(uint64_t ticket) {
   host_.nursery.stop_expecting_child(ticket);
 }
 
-void ServedProcess::on_fork(std::shared_ptr<Userfault> child, uint64_t ticket) {
+void ServedProcess::on_fork(Stripe stripe, Fd childs, uint64_t ticket) {
+  std::unique_lock lock(early_child_mutex_);
+  if (early_child_ && early_child_->has(stripe)) host_.unserved.add(std::exchange(early_child_, nullptr));
+  if (!early_child_) early_child_ = std::make_shared<Userfault>(origin_.arena->address_of(0));
+  early_child_->add(stripe, std::move(childs));
+  const StripeSet reported = early_child_->stripes();
+  lock.unlock();
+  if (ticket != 0 && origin_.arena->await_rest_of_fork(reported)) return;
+
   auto inheritance = ticket != 0 ? partition_->on_fork() : std::nullopt;
-  if (inheritance && inheritance->record.ticket == ticket) {
+  if (auto child = inheritance && inheritance->record.ticket == ticket ? take_early_child() : nullptr) {
+    child->inherit_bands(*origin_.arena);
     return host_.nursery.on_birth(
         {.inheritance = std::move(*inheritance), .arena = std::move(child), .run = origin_.run});
   }
   if (inheritance) inheritance->record.replicas->release_all();
-  if (!origin_.link.channel().holds.forking) return host_.unserved.add(std::move(child));
-  give_up_early_child();
-  exchange_early_child(std::move(child));
+  if (!origin_.link.channel().holds.forking) give_up_early_child();
 }
 
-std::shared_ptr<Userfault> ServedProcess::exchange_early_child(std::shared_ptr<Userfault> child) {
+std::shared_ptr<Userfault> ServedProcess::take_early_child() {
   const std::lock_guard lock(early_child_mutex_);
-  return std::exchange(early_child_, std::move(child));
+  return std::exchange(early_child_, nullptr);
 }
 
 void ServedProcess::give_up_early_child() {
-  if (auto child = exchange_early_child(nullptr)) host_.unserved.add(std::move(child));
+  if (auto child = take_early_child()) host_.unserved.add(std::move(child));
+}
+
+// Stripes only make a process faster, so they get no descriptor that another process may need to attach.
+void ServedProcess::answer_offer_of_stripes() {
+  channel::Channel& channel = origin_.link.channel();
+  const std::unique_lock lock(answering_, std::try_to_lock);
+  const StripeSet offered = channel.striping.offered;
+  if (!lock || offered == channel.striping.answered) return;
+  Userfault& arena = *origin_.arena;
+  const StripeSet missing = offered & ~arena.stripes();
+  const auto evictor = missing != 0 ? Task::find_evictor(origin_.replicas->record.client) : std::nullopt;
+  channel::for_each_stripe(evictor && *evictor ? missing : 0, [&](Stripe stripe) {
+    auto descriptor = take_stripe(**evictor, channel, stripe);
+    if (!descriptor || !*descriptor || descriptor->get() > getdtablesize() / 4) return;
+    const std::lock_guard listening(listening_);
+    arena.add(stripe, std::move(*descriptor));
+    listen_to(channel::only(stripe));
+  });
+  channel.striping.taken = arena.stripes();
+  channel.striping.answered = offered;
+  wake_futex(channel.striping.answered);
+  wake_for_upkeep();  // Another worker may have passed over a further offer meanwhile.
 }
 
 std::optional<Nursery::Birth> ServedProcess::bequeath(uint64_t ticket) {
@@ -117,12 +147,15 @@ std::optional<Nursery::Birth> ServedProcess::bequeath(uint64_t ticket) {
     return std::nullopt;
   }
   inheritance->leave_out_clean_pages();
+  std::shared_ptr<Userfault> arena = take_early_child();
+  if (!arena) arena = std::make_shared<Userfault>(origin_.arena->address_of(0));
+  arena->inherit_bands(*origin_.arena);
   return Nursery::Birth{
-      .inheritance = std::move(*inheritance), .arena = exchange_early_child(nullptr), .run = origin_.run};
+      .inheritance = std::move(*inheritance), .arena = std::move(arena), .run = origin_.run};
 }
 
 Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) {
-  const Stripes more = signalled != 0 && origin_.arena->read_reports(faults) ? 1 : 0;
+  const Stripes more = origin_.arena->read_reports(faults, static_cast<StripeSet>(signalled));
   if (origin_.arena->saw_unordered_removal()) {
     partition_->kill(
         "it discarded far memory through io_uring: use farfence_discard, or `farfence run --heap local`",
@@ -138,6 +171,7 @@ Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled
 }
 
 void ServedProcess::maintain(Instant now) {
+  if (pid_ != 0) answer_offer_of_stripes();
   if (pid_ != 0) nudges_.maintain(pid_, now);
   if (!origin_.link.channel().holds.forking) give_up_early_child();
 }
@@ -150,8 +184,16 @@ void ServedProcess::set_watched(bool watched) {
 }
 
 void ServedProcess::signal_faults(const Pool& pool) {
-  host_.threads.stop_listening(origin_.arena->fd());
-  host_.threads.listen(pool, origin_.arena->fd(), pooled_.number());
+  const std::lock_guard lock(listening_);
+  signalled_pool_ = &pool;
+  listen_to(origin_.arena->stripes());
+}
+
+void ServedProcess::listen_to(StripeSet stripes) {
+  channel::for_each_stripe(stripes, [&](Stripe stripe) {
+    host_.threads.stop_listening(origin_.arena->fd(stripe));
+    host_.threads.listen(*signalled_pool_, origin_.arena->fd(stripe), pooled_.number(), stripe);
+  });
 }
 
 void ServedProcess::signal_upkeep(const Pool& pool) {

@@ -62,13 +62,13 @@ class ServedProcess final : private Surroundings, private FaultSource {
   // Once, when the process has shown its evictor.
   void set_process(int pid, Fd pidfd);
   // For a child that was forked before the snapshot with this ticket, which then has only the dirty pages as
-  // resident. It has no arena unless this daemon read the report of that fork.
+  // resident. Its arena has only the stripes whose reports of that fork this daemon read.
   std::optional<Nursery::Birth> bequeath(uint64_t ticket);
   void mark_ended() { ended_ = true; }
   void on_fleet_change() { wake_for_upkeep(); }
   // The report of a fork cannot be read while the daemon is out of descriptors, and is signalled only once.
   void read_leftover_reports() {
-    if (origin_.arena->has_reports()) pooled_.wake_for_faults(kAllStripes);
+    if (origin_.arena->with_reports() != 0) pooled_.wake_for_faults(kAllStripes);
   }
 
   [[nodiscard]] int pid() const { return pid_; }
@@ -80,9 +80,11 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
  private:
   ServedProcess(HostServices& host, Origin origin);
-  void on_fork(std::shared_ptr<Userfault> child, uint64_t ticket);
+  void on_fork(Stripe stripe, Fd childs, uint64_t ticket);
+  void answer_offer_of_stripes();
+  void listen_to(StripeSet stripes);  // Needs `listening_`.
 
-  std::shared_ptr<Userfault> exchange_early_child(std::shared_ptr<Userfault> child);
+  std::shared_ptr<Userfault> take_early_child();
   void give_up_early_child();
 
   Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) override;
@@ -111,7 +113,11 @@ class ServedProcess final : private Surroundings, private FaultSource {
   std::atomic<bool> ended_;
   std::atomic<uint64_t> expected_child_ = 0;
   std::mutex early_child_mutex_;
-  std::shared_ptr<Userfault> early_child_;  // Was forked while there was no snapshot.
+  // Was forked while there was no snapshot, or has been reported to only some of the stripes.
+  std::shared_ptr<Userfault> early_child_;
+  std::mutex answering_;
+  std::mutex listening_;
+  const Pool* signalled_pool_ = nullptr;
   Nudges nudges_{origin_.link.channel(), origin_.arena->address_of(0)};
   LastFaults last_faults_;
   PooledPartition pooled_{host_.threads.pools(), origin_.run->terms};

@@ -16,19 +16,21 @@ constexpr Duration kBetweenLooks = 5ms;
 // For the owner, which is not killed. In exec the kernel walks its robust mutexes, and would wait for ever.
 void refuse_faults(Userfault& arena) {
   std::vector<Fault> faults;
-  if (arena.has_reports()) arena.read_reports(faults);
+  arena.read_reports(faults, arena.with_reports());
   for (const Fault& fault : faults) {
-    if (!(fault.protection ? arena.unprotect({fault.page, 1}) : arena.poison(fault.page)))
-      arena.wake({fault.page, 1});
+    std::ignore = fault.protection ? arena.unprotect({fault.page, 1}) : arena.poison(fault.page);
+    arena.wake({fault.page, 1});  // Without the channel, those may have gone through another stripe.
   }
 }
 
 }  // namespace
 
 void UnservedArenas::add(std::shared_ptr<Userfault> arena, int owner) {
-  if (!arena->address_space_lives()) return;
+  if (arena->stripes() == 0 || !arena->address_space_lives()) return;
   arena->set_channel(nullptr);  // It has gone with the partition.
-  arena->set_fork_handler([this](std::shared_ptr<Userfault> child, uint64_t) { add(std::move(child)); });
+  arena->set_fork_handler([this, address = arena->address_of(0)](Stripe, Fd childs, uint64_t) {
+    add(std::make_shared<Userfault>(std::move(childs), address));
+  });
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
   added_.push_back({.arena = std::move(arena),
@@ -68,7 +70,8 @@ bool UnservedArenas::mark(Entry& entry) {
   constexpr size_t kMarks = 2;
   Userfault& arena = *entry.arena;
   // No page can be marked while a fork waits for its report to be read.
-  if (std::vector<Fault> unserved; arena.has_reports()) arena.read_reports(unserved);
+  std::vector<Fault> unserved;
+  arena.read_reports(unserved, arena.with_reports());
 
   // A child may have inherited only part of the arena.
   for (const Page random : random_value<std::array<Page, 1024>>()) {
