@@ -4,12 +4,13 @@ namespace farfence::host {
 
 void PageQueues::move(Page page, Place place, uint8_t note) {
   Tag& moved = tag(page);
-  if (is_queue(moved.place)) --lines_[index(moved.place)].size;
+  const Place from = moved.place;
   moved.place = Place::away;
+  if (is_queue(from)) --lines_[index(from)].size;
+  if (from > Place::ghost) shed_stale_entries(from);  // Stale ghosts expire with their neighbours.
   if (is_queue(place)) {
-    if (place != Place::ghost) shed_stale_entries(place);  // Stale ghosts expire with their neighbours.
     Line& line = lines_[index(place)];
-    line.entries.push_back({page, ++moved.generation});
+    line.rest.push_back({page, ++moved.generation});
     ++line.size;
   }
   moved.place = place;
@@ -17,8 +18,8 @@ void PageQueues::move(Page page, Place place, uint8_t note) {
 }
 
 void PageQueues::shuffle_newest(Place queue, Dice& dice) {
-  std::deque<Entry>& entries = lines_[index(queue)].entries;
-  std::swap(entries.back(), entries[dice.below(entries.size())]);
+  Line& line = lines_[index(queue)];
+  std::swap(line.at(line.length() - 1), line.at(dice.below(line.length())));
 }
 
 bool PageQueues::set_watched(Page page, bool watched) {
@@ -28,24 +29,25 @@ bool PageQueues::set_watched(Page page, bool watched) {
 }
 
 Page PageQueues::oldest(Place queue) {
-  std::deque<Entry>& entries = lines_[index(queue)].entries;
-  while (!is_current(entries.front(), queue)) entries.pop_front();
-  constexpr size_t kLookAhead = 8;
-  if (entries.size() > kLookAhead) anticipate(entries[kLookAhead].page);
-  return entries.front().page;
+  for (Line& line = lines_[index(queue)];;) {
+    std::deque<Entry>& entries = line.sifted.empty() ? line.rest : line.sifted;
+    if (entries.size() > kLookAhead) anticipate(entries[kLookAhead].page);
+    if (is_current(entries.front(), queue)) return entries.front().page;
+    entries.pop_front();
+  }
 }
 
 Page PageQueues::newest(Place queue) {
-  std::deque<Entry>& entries = lines_[index(queue)].entries;
-  while (!is_current(entries.back(), queue)) entries.pop_back();
-  return entries.back().page;
+  for (Line& line = lines_[index(queue)];;) {
+    std::deque<Entry>& entries = line.rest.empty() ? line.sifted : line.rest;
+    if (is_current(entries.back(), queue)) return entries.back().page;
+    entries.pop_back();
+  }
 }
 
 Page PageQueues::any(Place queue, Dice& dice) {
-  shed_stale_entries(queue);
-  const std::deque<Entry>& entries = lines_[index(queue)].entries;
-  while (true) {
-    const Entry entry = entries[dice.below(entries.size())];
+  for (Line& line = lines_[index(queue)];;) {
+    const Entry entry = line.at(dice.below(line.length()));
     if (is_current(entry, queue)) return entry.page;
   }
 }
@@ -54,16 +56,16 @@ bool PageQueues::is_current(Entry entry, Place queue) const {
   return tag(entry.page).place == queue && tag(entry.page).generation == entry.generation;
 }
 
+// Generations wrap, so one stale entry in sixteen may look current. A later pass gets it.
 void PageQueues::shed_stale_entries(Place queue) {
-  auto& [entries, size] = lines_[index(queue)];
-  if (entries.size() < 2 * size + 256) return;
-  // Generations wrap, so a page can have several entries that look current. Hiding it keeps just the first.
-  std::erase_if(entries, [&](Entry entry) {
-    if (!is_current(entry, queue)) return true;
-    tag(entry.page).place = Place::away;
-    return false;
-  });
-  for (const Entry entry : entries) tag(entry.page).place = queue;
+  constexpr int kSiftedAtOnce = 16;
+  auto& [sifted, rest, size] = lines_[index(queue)];
+  if (sifted.empty() && rest.size() < 2 * size + 256) return;
+  for (int step = 0; step < kSiftedAtOnce && !rest.empty(); ++step, rest.pop_front()) {
+    if (rest.size() > kLookAhead) anticipate(rest[kLookAhead].page);
+    if (is_current(rest.front(), queue)) sifted.push_back(rest.front());
+  }
+  if (rest.empty()) rest.swap(sifted);
 }
 
 }  // namespace farfence::host

@@ -23,13 +23,16 @@ enum class Place : uint8_t {
 // First-in-first-out queues over one arena; a page is in at most one. It costs two bytes for each page of
 // address space touched, and four to eight for each page queued.
 //
-// Taking a page from the middle leaves a stale entry behind, which the page's generation tells apart.
+// Taking a page from the middle leaves a stale entry behind, which the page's generation tells apart. Each
+// move sheds a few of those, so that no call walks a whole queue.
 class PageQueues {
  public:
   [[nodiscard]] Place place_of(Page page) const { return tag(page).place; }
   [[nodiscard]] bool is_resident(Page page) const { return place_of(page) > Place::ghost; }
   [[nodiscard]] uint8_t note_on(Page page) const { return tag(page).note; }
   [[nodiscard]] uint64_t size(Place queue) const { return lines_[index(queue)].size; }
+  // With the stale ones.
+  [[nodiscard]] uint64_t entries(Place queue) const { return lines_[index(queue)].length(); }
   void anticipate(Page page) const { __builtin_prefetch(&tag(page), 1); }
 
   // To the back of `place`, from wherever it is.
@@ -46,6 +49,7 @@ class PageQueues {
 
  private:
   static constexpr unsigned kGenerationBits = 4;
+  static constexpr size_t kLookAhead = 8;
 
   struct Tag {
     Place place : 3;
@@ -59,7 +63,11 @@ class PageQueues {
   };
   static_assert(sizeof(Tag) == 2 && kArenaPages <= 1U << (32 - kGenerationBits));
   struct Line {
-    std::deque<Entry> entries;
+    [[nodiscard]] size_t length() const { return sifted.size() + rest.size(); }
+    Entry& at(size_t index) { return index < sifted.size() ? sifted[index] : rest[index - sifted.size()]; }
+
+    std::deque<Entry> sifted;  // The oldest entries, while a pass that sheds stale ones is under way.
+    std::deque<Entry> rest;
     uint64_t size = 0;
   };
 

@@ -28,6 +28,22 @@ TEST(PageQueues, AgreeWithAModel) {
   }
 }
 
+TEST(PageQueues, ShedStaleEntriesAFewAtATime) {
+  constexpr Page kPages = 100'000;
+  PageQueues queues;
+  for (Page page = 0; page < kPages; ++page) queues.move(page, Place::main);
+  for (Page page = kPages; page-- != 0;) {
+    const uint64_t before = queues.entries(Place::main);
+    if (page % 100 != 0) queues.move(page, Place::away);
+    ASSERT_LE(before - queues.entries(Place::main), 16);
+    ASSERT_LE(queues.entries(Place::main), 3 * queues.size(Place::main) + 512);
+  }
+  for (Page page = 0; page < kPages; page += 100) {
+    ASSERT_EQ(queues.oldest(Place::main), page);
+    queues.move(page, Place::away);
+  }
+}
+
 TEST(PageQueues, APageThatMovesLosesItsTurn) {
   PageQueues queues;
   for (const Page page : {1, 2, 3, 1}) queues.move(page, Place::main);
