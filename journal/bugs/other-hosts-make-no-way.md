@@ -1,4 +1,4 @@
-# Other hosts do not make way for a stuck repair (open)
+# Other hosts do not make way for a stuck repair
 
 **Found by:** A model, testing [the fix for one host](repair-sticks-beside-room.md).
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. That room is in the surviving copies' rack, and the copies that could move there are other hosts'. A host moves copies out of the way only for its own repairs.
 
-**Still open.** Hosts would have to learn of each other's stuck repairs. That was not built. Another donor ends the wait.
+**Fix.** Donors tell each host how many unsafe extents [the others have](../fleet-table.md), and it makes way for those as for its own.
 
-**Test.** `test_so_do_those_of_other_hosts` in `tests/faults/repair/test_room_for_repair.py`, expected to fail.
+**Test.** `test_so_do_those_of_other_hosts` in `tests/faults/repair/test_room_for_repair.py`.

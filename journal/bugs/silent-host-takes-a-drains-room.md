@@ -1,11 +1,12 @@
 # A host that does not answer a drain can take the room for repair
 
-**Open.** Found by a model, by reading.
+Found by a model, by reading.
 
 **How it shows.** A host is cut off from a donor, and paused while that donor's drain is accepted. It then grants memory that it would have refused, had it heard of the drain.
 
 **Cause.** Hosts learn of a drain only from the draining donor, and [`drain` waits](allocation-as-a-drain-begins.md) only for those that answer.
 
-**Not tried.** `drain` could refuse while any host is silent, but one dead host would then block every drain. Other donors could pass the news on, which changes the protocol.
+**Fix.** Donors [pass the news on](../fleet-table.md), and put off the grants of a host that has not heard it. `drain` waits until they know, and counts a silent host's memory by its copies.
+Refusing a drain while any host is silent was not tried: one dead host would block every drain.
 
-**Test.** `test_nor_are_they_if_the_host_does_not_answer_the_drain` in `tests/faults/repair/test_room_for_repair.py` is expected to fail.
+**Test.** `test_nor_are_they_if_the_host_does_not_answer_the_drain` in `tests/faults/repair/test_room_for_repair.py`.

@@ -23,8 +23,8 @@ add_library(farfence_operator STATIC
   settings/settings.cpp
   terminal.cpp)
 target_link_libraries(farfence_operator
-  PUBLIC farfence_admin absl::strings PkgConfig::prometheus
-  PRIVATE farfence_pager tomlplusplus::tomlplusplus)
+  PUBLIC farfence_admin farfence_room absl::strings PkgConfig::prometheus
+  PRIVATE farfence_cache tomlplusplus::tomlplusplus)
 
 farfence_unit_test(cli_test SOURCES fleet/health_test.cpp fleet/named_runs_test.cpp terminal_test.cpp
   LIBRARIES farfence_operator)

@@ -9,7 +9,7 @@ target_link_libraries(farfence_donor
   PRIVATE absl::inlined_vector ${XXHASH_LIBRARY})
 
 farfence_unit_test(donor_test
-  SOURCES copier_test.cpp credit_test.cpp donor_test.cpp long_directory_test.cpp rescue_test.cpp
+  SOURCES copier_test.cpp credit_test.cpp donor_test.cpp directory_test.cpp rescue_test.cpp
     in_place_test.cpp readers_test.cpp
     store/migration_test.cpp store/loss_log_test.cpp store/store_test.cpp store/tmpfs_medium_test.cpp
   LIBRARIES farfence_donor)

@@ -25,8 +25,8 @@ Json status(const Donor& donor, Instant now) {
   Store& store = donor.store();
   const DonorReport report = donor.report();
   Json donors = Json::array();
-  for (const auto& [address, name] : report.donors) {
-    donors.push_back({{"name", name.view()}, {"address", net::to_string(address)}});
+  for (const auto& [address, name, draining] : report.donors) {
+    donors.push_back({{"name", name.view()}, {"address", net::to_string(address)}, {"draining", draining}});
   }
   Json hosts = Json::array();
   for (const HostReport& host : report.hosts) hosts.push_back(describe(host, now));
@@ -44,6 +44,7 @@ Json status(const Donor& donor, Instant now) {
           {"identity", fmt::format("{:016x}", store.identity())},
           {"failure_domain", donor.config().failure_domain.view()},
           {"state", store.draining() ? "draining" : "up"},
+          {"keeps_room_for_domain", donor.config().keeps_room_for_domain},
           {"capacity_bytes", store.capacity_extents() * kExtentBytes},
           {"committed_bytes", store.committed_extents() * kExtentBytes},
           {"set_aside_bytes", store.extents_with_memory() * kExtentBytes},

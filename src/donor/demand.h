@@ -8,27 +8,38 @@
 
 namespace farfence::donor {
 
-// How many extents each host last said that it has in the whole fleet. When copies have been lost, this shows
-// the room that hosts will need, even while they are paused. Safe for any thread.
+// What each host last said of its extents in the whole fleet. When copies have been lost, this shows the room
+// that hosts will need, even while they are paused. Safe for any thread.
 class Demand {
  public:
-  // Returns the other hosts' total.
-  uint64_t note(const CallerId& host, uint64_t extents) {
+  struct Extents {
+    uint64_t committed = 0;
+    uint64_t unsafe = 0;
+  };
+
+  // Returns the other hosts' totals.
+  Extents note(const CallerId& host, const wire::Heartbeat& beat) {
     const std::lock_guard lock(mutex_);
-    uint64_t& known = hosts_[host];
-    if (extents != wire::kNotCounted) total_ += extents - std::exchange(known, extents);
-    return total_ - known;
+    Extents& known = hosts_[host];
+    if (beat.extents != wire::kNotCounted) replace(known, {beat.extents, beat.unsafe_extents});
+    return {total_.committed - known.committed, total_.unsafe - known.unsafe};
   }
 
   void forget(const CallerId& host) {
     const std::lock_guard lock(mutex_);
-    if (const auto known = hosts_.extract(host)) total_ -= known.mapped();
+    if (const auto known = hosts_.extract(host)) replace(known.mapped(), {});
   }
 
  private:
+  void replace(Extents& known, const Extents& told) {
+    total_.committed += told.committed - known.committed;
+    total_.unsafe += told.unsafe - known.unsafe;
+    known = told;
+  }
+
   std::mutex mutex_;
-  std::map<CallerId, uint64_t> hosts_;
-  uint64_t total_ = 0;
+  std::map<CallerId, Extents> hosts_;
+  Extents total_;
 };
 
 }  // namespace farfence::donor

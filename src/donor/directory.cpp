@@ -14,6 +14,8 @@ constexpr Duration kSeedInterval = 1s;  // How soon a seed that restarts has its
 constexpr Duration kPeerInterval = 10s;
 constexpr Duration kFirstRetry = 50ms;
 constexpr uint32_t kHearsayAttempts = 6;
+// In a larger fleet, only about so many of the other donors are asked for their lists, besides the seeds.
+constexpr uint64_t kListsAsked = 16;
 
 }  // namespace
 
@@ -23,110 +25,128 @@ Directory::Directory(Address self, std::span<const Address> seeds, Members& memb
     if (Peer* peer = find_or_add(address)) peer->remembered = true;
   }
   for (const Address seed : seeds) add_seed(seed);
-  update_listing();
+  count(self_, own_, +1);
 }
 
 void Directory::add_seed(Address address) {
   const std::lock_guard lock(mutex_);
   if (Peer* peer = find_or_add(address)) peer->seed = true;
-  next_due_ = {};
 }
 
 Directory::Listing Directory::listing(uint64_t known_digest) const {
   const std::lock_guard lock(mutex_);
   // A page's digest is the list's, plus the number of donors up to the page's end.
-  const size_t total = listing_.addresses.size();
-  const size_t first = known_digest - listing_.digest <= total ? known_digest - listing_.digest : 0;
-  const size_t end = std::min(first + wire::kMaxDonorsPerMessage, total);
-  return {listing_.digest + end,
-          {listing_.addresses.begin() + first, listing_.addresses.begin() + end},
-          {listing_.sizes.begin() + first, listing_.sizes.begin() + end},
-          end != total};
+  const size_t first = known_digest - digest_ <= rows_ ? known_digest - digest_ : 0;
+  const size_t end = std::min(first + wire::kMaxDonorsPerMessage, rows_);
+  Listing page{.digest = digest_ + end, .more = end != rows_};
+  if (first == end) return page;
+  size_t place = 0;
+  const auto add = [&](Address address, const wire::DonorRow& row) {
+    if (address.ip.is_any() || ++place <= first || place > end) return;
+    page.addresses.push_back(address);
+    page.rows.push_back(row);
+  };
+  const auto add_peer = [&](const auto& entry) {
+    if (entry.second.listed) add(entry.first, entry.second.row);
+  };
+  const auto after_self = peers_.upper_bound(self_);
+  std::for_each(peers_.begin(), after_self, add_peer);
+  add(self_, own_);
+  std::for_each(after_self, peers_.end(), add_peer);
+  return page;
 }
 
 std::vector<Directory::Entry> Directory::entries() const {
   const std::lock_guard lock(mutex_);
   std::vector<Entry> entries;
   for (const auto& [address, peer] : peers_) {
-    if (peer.listed) entries.push_back({address, peer.name});
+    if (peer.listed) entries.push_back({address, peer.name, peer.row.drain != wire::Drain::none});
   }
   return entries;
 }
 
-bool Directory::on_introduction(Address address) {
+void Directory::on_introduction(Address address) {
   const std::lock_guard lock(mutex_);
-  if (peers_.contains(address) || find_or_add(address) == nullptr) return false;
-  next_due_ = {};
-  return true;
+  find_or_add(address);
 }
 
-void Directory::on_heartbeat(const Entry& from, Instant now) {
+uint64_t Directory::describe_self(wire::DonorRow row, Instant now) {
+  const std::lock_guard lock(mutex_);
+  row.version = own_.version;
+  if (row != own_) raise_own_version(row, own_.version, now);
+  return own_.version;
+}
+
+void Directory::on_heartbeat(const Entry& from, uint64_t row_version, Instant now) {
   const std::lock_guard lock(mutex_);
   Peer* peer = find_or_add(from.address);
   if (peer == nullptr) return;
   peer->name = from.name;
-  if (peer->listed) return;
-  list(*peer);
-  if (!peer->seed) peer->due = now + kSeedInterval;
-  next_due_ = std::min(next_due_, peer->due);
+  if (!peer->listed) {
+    list(*peer, {});
+    if (!peer->seed) call_at(*peer, now + kSeedInterval);
+  }
+  // Two that lose all replies would otherwise call each other back without end.
+  if (row_version > peer->row.version && peer->unanswered <= 1) call_by(*peer, now);
 }
 
-void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> hearsay,
-                         Instant now) {
+void Directory::on_reply(Address from, const wire::DonorInfo& info, std::span<const Address> addresses,
+                         std::span<const wire::DonorRow> rows, Instant now) {
   const std::lock_guard lock(mutex_);
   const auto found = peers_.find(from);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   peer.name = info.name;
   const bool was_silent = std::exchange(peer.unanswered, 0) > 1;
-  if (std::exchange(peer.identity, info.identity) != info.identity || was_silent) {
-    note_arrival(peer);
+  const bool is_new = peer.row.identity != info.identity;
+  if (is_new || was_silent) {
+    note_arrival(from, info.identity);
     members_.note_heard(wire::Role::donor, from, info.name.view(), fmt::format("{:016x}", info.identity));
   }
+  if (is_new || info.row_version >= peer.row.version) list(peer, wire::row_of(info));
   peer.digest = info.directory_digest;
   // Whole seconds, so that an idle donor wakes once for many heartbeats.
-  peer.due = std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval));
-  const wire::DonorSize size{info.configured_extents, wire::digest_of(info.failure_domain.view())};
-  if (std::exchange(peer.size, size) != size || !peer.listed) list(peer);
+  call_at(peer,
+          std::chrono::ceil<std::chrono::seconds>(now + (peer.seed ? kSeedInterval / 2 : kPeerInterval)));
+  if (info.lists_more != 0) call_by(peer, now + kFirstRetry);
 
-  const size_t known = peers_.size();
-  for (const Address address : hearsay) find_or_add(address);
-  next_due_ = std::min(next_due_, peers_.size() > known ? now : peer.due);
+  for (const Address address : addresses) find_or_add(address);
+  for (size_t index = 0; index < rows.size(); ++index) take_hearsay(addresses[index], rows[index], now);
 }
 
 bool Directory::forget(Address address) {
   const std::lock_guard lock(mutex_);
   members_.forget(wire::Role::donor, address);
   const auto peer = peers_.extract(address);
-  if (peer && peer.mapped().seed) peers_[address].seed = true;
-  update_listing();
-  return !peer.empty();
+  if (!peer) return false;
+  calls_.erase({peer.mapped().due, address});
+  if (peer.mapped().listed) count(address, peer.mapped().row, -1);
+  if (peer.mapped().seed) find_or_add(address)->seed = true;
+  return true;
 }
 
 std::vector<Directory::Call> Directory::take_due(Instant now) {
   const std::lock_guard lock(mutex_);
   std::vector<Call> calls;
-  if (now < next_due_) return calls;
-  std::erase_if(peers_, [&](const auto& entry) {
-    const Peer& peer = entry.second;
-    return !peer.seed && !peer.listed && !peer.remembered && peer.unanswered >= kHearsayAttempts &&
-           peer.due <= now;
-  });
-  next_due_ = kNever;
-  for (auto& [address, peer] : peers_) {
-    if (peer.due <= now) {
-      calls.push_back({address, peer.digest});
-      const Duration backoff = kFirstRetry * (1 << std::min(peer.unanswered++, 10U));
-      peer.due = now + std::min(backoff, peer.seed ? kSeedInterval : kPeerInterval);
+  while (!calls_.empty() && calls_.begin()->first <= now) {
+    const Address address = calls_.begin()->second;
+    Peer& peer = peers_.at(address);
+    if (!peer.seed && !peer.listed && !peer.remembered && peer.unanswered >= kHearsayAttempts) {
+      calls_.erase(calls_.begin());
+      peers_.erase(address);
+      continue;
     }
-    next_due_ = std::min(next_due_, peer.due);
+    const uint64_t lot = scramble(address.digest() ^ scramble(self_.digest())) % peers_.size();
+    calls.push_back({address, peer.digest, own_.version, peer.seed || lot < kListsAsked});
+    const Duration backoff = kFirstRetry * (1 << std::min(peer.unanswered++, 10U));
+    call_at(peer, now + std::min(backoff, peer.seed ? kSeedInterval : kPeerInterval));
   }
   return calls;
 }
 
 Instant Directory::next_due() const {
   const std::lock_guard lock(mutex_);
-  return next_due_;
+  return calls_.empty() ? kNever : calls_.begin()->first;
 }
 
 Directory::Peer* Directory::find_or_add(Address address) {
@@ -134,40 +154,53 @@ Directory::Peer* Directory::find_or_add(Address address) {
   if (!reachable || address == self_ || (peers_.size() >= kMaxDonors && !peers_.contains(address))) {
     return nullptr;
   }
-  return &peers_[address];
+  const auto [entry, is_new] = peers_.try_emplace(address, Peer{.address = address});
+  if (is_new) call_at(entry->second, {});
+  return &entry->second;
 }
 
 // Hosts would keep room for a store once for each address that it has had.
-void Directory::note_arrival(const Peer& peer) {
-  bool moved = false;
-  for (auto& [address, other] : peers_) {
-    if (&other != &peer && other.identity == peer.identity)
-      moved |= std::exchange(other.size.configured_extents, 0) != 0;
-  }
-  if (moved || peer.listed) update_listing();
+void Directory::note_arrival(Address address, uint64_t identity) {
+  const auto left = peers_.find(std::exchange(by_identity_[identity], address));
+  if (left == peers_.end() || left->first == address || left->second.row.identity != identity) return;
+  list(left->second, {.identity = identity, .domain_digest = left->second.row.domain_digest});
 }
 
-void Directory::list(Peer& peer) {
-  peer.listed = true;
-  update_listing();
+void Directory::take_hearsay(Address address, const wire::DonorRow& row, Instant now) {
+  if (address == self_) {
+    // Its versions began again when it restarted, so what it said before may still be going round.
+    if (row.identity == own_.identity && row.version >= own_.version && row != own_)
+      raise_own_version(own_, row.version, now);
+    return;
+  }
+  Peer* peer = find_or_add(address);
+  if (peer == nullptr || peer->row.configured_extents == 0) return;  // It was never heard, or has moved.
+  if (row.identity == peer->row.identity && row.version > peer->row.version) list(*peer, row);
 }
 
-void Directory::update_listing() {
-  auto& addresses = listing_.addresses;
-  addresses.clear();
-  if (!self_.ip.is_any()) addresses.push_back(self_);
-  for (const auto& [address, peer] : peers_) {
-    if (peer.listed) addresses.push_back(address);
-  }
-  std::ranges::sort(addresses);
-  auto& sizes = listing_.sizes;
-  sizes.clear();
-  for (const Address address : addresses)
-    sizes.push_back(address == self_ ? wire::DonorSize() : peers_.at(address).size);
-  uint64_t seed = XXH3_64bits(sizes.data(), std::span(sizes).size_bytes());
-  // So that hosts look again at an address that has another store.
-  for (const auto& [address, peer] : peers_) seed += peer.listed ? peer.identity : 0;
-  listing_.digest = XXH3_64bits_withSeed(addresses.data(), std::span(addresses).size_bytes(), seed) | 1;
+void Directory::raise_own_version(wire::DonorRow row, uint64_t beyond, Instant now) {
+  row.version = beyond + 1;
+  count(self_, std::exchange(own_, row), -1);
+  count(self_, own_, +1);
+  for (auto& [address, peer] : peers_) call_by(peer, now);
+}
+
+void Directory::list(Peer& peer, const wire::DonorRow& row) {
+  count(peer.address, row, +1);
+  if (std::exchange(peer.listed, true)) count(peer.address, peer.row, -1);
+  peer.row = row;
+}
+
+void Directory::count(Address address, const wire::DonorRow& row, int sign) {
+  if (address.ip.is_any()) return;
+  rows_ += sign;
+  digest_ += sign * XXH3_64bits_withSeed(&row, sizeof row, address.digest());
+  if (row.drain != wire::Drain::none) drains_ += sign * scramble(row.identity);
+}
+
+void Directory::call_at(Peer& peer, Instant due) {
+  calls_.erase({std::exchange(peer.due, due), peer.address});
+  calls_.emplace(due, peer.address);
 }
 
 }  // namespace farfence::donor

@@ -138,7 +138,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
   const CallerId& caller = exchange.request.caller;
   const Address address = exchange.address_of(beat->listens_at);
 
-  uint64_t others_extents = 0;
+  Demand::Extents others;
   if (beat->role == wire::Role::host) {
     const auto last = sightings_.find(caller);
     const bool may_run = !(last && last->leaving) && !is_silent(caller, exchange.now);
@@ -150,39 +150,52 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
     config_.members->note_heard(wire::Role::host, address, beat->name.view(), net::identity_of(caller));
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
-    others_extents = demand_.note(caller, beat->extents);
-    exchange.wants_tick = directory_.on_introduction(beat->other_donor);
+    others = demand_.note(caller, *beat);
+    directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
-    directory_.on_heartbeat({address, beat->name}, exchange.now);
+    directory_.on_heartbeat({address, beat->name}, beat->row_version, exchange.now);
   } else {
     return Status::malformed;
   }
 
-  const Directory::Listing listing = directory_.listing(beat->directory_digest);
-  const wire::DonorInfo info{.name = config_.name,
-                             .failure_domain = config_.failure_domain,
-                             .listens_at = config_.address,
-                             .identity = store_.identity(),
-                             .directory_digest = listing.digest,
-                             .capacity_extents = store_.capacity_extents(),
-                             .configured_extents = store_.size_extents(),
-                             .coming_extents = store_.coming_extents(),
-                             .lists_more = listing.more ? 1U : 0U,
-                             .committed_extents = store_.committed_extents(),
-                             .callers_copies = store_.count_copies(caller),
-                             .draining = store_.draining() ? 1U : 0U,
-                             .busy = busy_ ? 1U : 0U,
-                             .callers_rescues = store_.rescues_entered(caller),
-                             .others_extents = others_extents,
-                             .clock = exchange.now,
-                             .uptime = progress_.listened_for(exchange.now),
-                             .date = config_.date(),
-                             .ended_extents = ended_extents_,
-                             .losses = store_.losses(caller)};
+  wire::DonorInfo info = describe_self(exchange.now);
+  info.drains = directory_.drains();  // Before the listing, which then shows them all.
+  const Directory::Listing listing =
+      beat->wants_no_list != 0 ? Directory::Listing() : directory_.listing(beat->directory_digest);
+  if (listing.more) info.drains = 0;
+  info.directory_digest = listing.digest;
+  info.lists_more = listing.more ? 1U : 0U;
+  info.callers_copies = store_.count_copies(caller);
+  info.callers_rescues = store_.rescues_entered(caller);
+  info.losses = store_.losses(caller);
+  info.others_extents = others.committed;
+  info.others_unsafe_extents = others.unsafe;
+  exchange.wants_tick = directory_.next_due() <= exchange.now;
   return exchange.send(exchange.begin_reply(listing.addresses.size())
                            .put(info)
                            .put_all<Address>(listing.addresses)
-                           .put_all<wire::DonorSize>(listing.sizes));
+                           .put_all<wire::DonorRow>(listing.rows));
+}
+
+// What it tells every caller alike. This also keeps its row in the table up to date.
+wire::DonorInfo Donor::describe_self(Instant now) {
+  wire::DonorInfo info{.name = config_.name,
+                       .failure_domain = config_.failure_domain,
+                       .listens_at = config_.address,
+                       .identity = store_.identity(),
+                       .capacity_extents = store_.capacity_extents(),
+                       .configured_extents = store_.size_extents(),
+                       .coming_extents = store_.coming_extents(),
+                       .committed_extents = store_.committed_extents(),
+                       .draining = store_.draining() ? 1U : 0U,
+                       .busy = busy_ ? 1U : 0U,
+                       .clock = now,
+                       .uptime = progress_.listened_for(now),
+                       .date = config_.date(),
+                       .ended_extents = ended_extents_,
+                       .keeps_room_for_domain = config_.keeps_room_for_domain ? 1U : 0U};
+  info.row_version = directory_.describe_self(wire::row_of(info), now);
+  return info;
 }
 
 Status Donor::serve_grant(Exchange& exchange) {
@@ -190,7 +203,12 @@ Status Donor::serve_grant(Exchange& exchange) {
   const auto asked = exchange.take_counted<wire::GrantItem>(wire::kMaxCopiesPerMessage);
   if (grant == nullptr || grant->ticket == 0 || !asked || !exchange.at_end()) return Status::malformed;
   std::vector<wire::GrantItem> items(asked->begin(), asked->end());
-  frees_.grant(exchange.request.caller, exchange.header, *grant, items);
+  if (const uint64_t drains = directory_.drains();
+      drains != 0 && drains != grant->drains_heard && grant->ceiling_millionths < wire::kFullCeiling) {
+    for (wire::GrantItem& item : items) item.status = Status::drain_unheard;
+  } else {
+    frees_.grant(exchange.request.caller, exchange.header, *grant, items);
+  }
   grants_refused_ += count_with(items, Status::no_room);
   return exchange.send(exchange.begin_reply(items.size()).put_all<wire::GrantItem>(items));
 }
@@ -314,12 +332,14 @@ void Donor::on_reply(Address from, Bytes message, Instant now) {
   if (header->kind == Kind::offer) rescuer_.on_offer_answered(from, reader, now);
   if (header->kind == Kind::heartbeat && header->status == Status::ok) {
     if (const auto* info = reader.take<wire::DonorInfo>()) {
-      directory_.on_reply(from, *info, reader.take<Address>(header->count), now);
+      const auto addresses = reader.take<Address>(header->count);
+      directory_.on_reply(from, *info, addresses, reader.take<wire::DonorRow>(addresses.size()), now);
     }
   }
 }
 
 Instant Donor::tick(Instant now, Sender& sender, Responder& responder) {
+  if (now >= upkeep_due_) describe_self(now);
   send_heartbeats(now, sender);
   progress_.listen_from(now);
   const Instant rescue_due = rescuer_.tick(now, sender);
@@ -335,7 +355,9 @@ void Donor::send_heartbeats(Instant now, Sender& sender) {
     writer.put(wire::Heartbeat{.name = config_.name,
                                .listens_at = config_.address,
                                .role = wire::Role::donor,
-                               .directory_digest = call.their_digest});
+                               .directory_digest = call.their_digest,
+                               .row_version = call.own_version,
+                               .wants_no_list = call.wants_list ? 0U : 1U});
     sender.send(call.to, Traffic::control, writer.bytes(), {});
   }
 }

@@ -19,6 +19,9 @@ struct DonorConfig {
   // Gives a crashed host's room back with no operator. It is off because a twin of a machine whose daemon is
   // away would then destroy that one's pages. Turn it on where machines are fenced: journal/host-identity.md.
   bool frees_ended_boots = false;
+  // The fleet can then repair the loss of a whole failure domain. It is off because that takes a tenth of the
+  // room of ten racks. Turn it on where racks fail: journal/fleet-table.md.
+  bool keeps_room_for_domain = false;
   std::shared_ptr<Members> members = std::make_shared<Members>();
 };
 
@@ -97,6 +100,7 @@ class Donor {
 
   void send_pages(Exchange& exchange, Flow flow, std::span<const wire::PageItem> items,
                   std::span<const Bytes> parts);
+  wire::DonorInfo describe_self(Instant now);
   [[nodiscard]] bool hears(const CallerId& host, Instant now) const;
   [[nodiscard]] bool is_silent(const CallerId& host, Instant now) const;
   void review_ended_boots(Instant now);

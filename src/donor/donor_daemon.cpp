@@ -55,6 +55,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
                .link_bits_per_second = static_cast<uint64_t>(8 * gauge->rate()),
                .date = date_now,
                .frees_ended_boots = options.frees_ended_boots,
+               .keeps_room_for_domain = options.keeps_room_for_domain,
                .members = members},
               store);
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });

@@ -29,6 +29,7 @@ struct DonorOptions {
   net::LinkInjection injection;
   bool polls = false;  // Whether its urgent thread spins while reads keep coming.
   bool frees_ended_boots = false;
+  bool keeps_room_for_domain = false;
   bool unbacked = false;  // For tests: memory is taken only as pages are written.
 };
 

@@ -47,7 +47,7 @@ add_library(farfence_pager STATIC
   replicas/repair.cpp
   state/records.cpp)
 target_link_libraries(farfence_pager PUBLIC
-  farfence_cache farfence_crypto farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
+  farfence_cache farfence_crypto farfence_room farfence_wire absl::btree absl::flat_hash_map absl::inlined_vector
   absl::node_hash_map)
 farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp state/recorded_address_test.cpp
   LIBRARIES farfence_pager)

@@ -50,8 +50,10 @@ void Members::note_heard(wire::Role role, Address address, std::string_view name
     heard.version = known->second.version + (known->second.forgotten ? 1 : 0);
     if (heard == known->second) return;
   }
-  for (const auto& [key, other] : entries_) {
-    if (other.role == role && other.address != address && other.identity == identity) put(forgotten(other));
+  if (identities_.contains(identity)) {
+    for (const auto& [key, other] : entries_) {
+      if (other.role == role && other.address != address && other.identity == identity) put(forgotten(other));
+    }
   }
   put(heard);
 }
@@ -131,6 +133,8 @@ void Members::put(const Member& member) {
   const std::pair key(member.role, member.address);
   const auto known = entries_.find(key);
   if (known == entries_.end() ? entries_.size() >= kMaxMembers : known->second == member) return;
+  if (known != entries_.end()) identities_.erase(identities_.find(known->second.identity));
+  identities_.insert(member.identity);
   entries_[key] = member;
   ++revision_;
   changed_.notify_all();

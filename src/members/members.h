@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <vector>
 
@@ -58,6 +59,7 @@ class Members {
   mutable std::mutex mutex_;
   mutable std::condition_variable_any changed_;
   std::map<std::pair<wire::Role, Address>, Member> entries_;
+  std::multiset<std::string, std::less<>> identities_;  // The entries'.
   uint64_t revision_ = 0;
   std::string trouble_;
 };

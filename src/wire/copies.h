@@ -36,6 +36,9 @@ struct Grant {
   uint32_t ceiling_millionths = 0;  // Refuse a copy that would commit more than this part of the capacity.
   // Nonzero if the host has heard that this donor drains. If it does, it puts off the grants of other hosts.
   uint32_t knows_of_drain = 0;
+  // DonorInfo::drains, as the host last heard it. The ceiling must allow for every drain, so unless this
+  // matches, only repairs are granted.
+  uint64_t drains_heard = 0;
 };
 
 // Granting a copy that exists changes nothing, and is ok.

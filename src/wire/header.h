@@ -7,7 +7,7 @@
 namespace farfence::wire {
 
 enum class Kind : uint8_t {
-  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorSize[count]
+  heartbeat = 1,  // Heartbeat                  -> DonorInfo, Address[count], DonorRow[count]
   grant,          // Grant, GrantItem[count]    -> GrantItem[count]
   free,           // FreeItem[count]            -> nothing
   list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.
@@ -31,7 +31,7 @@ enum class Status : uint8_t {
   bad_checksum,   // write
   working,        // sync: under way or put off. Ask again, with the same id.
   other_home,     // heartbeat: a daemon of this boot may still run at another address.
-  drain_unheard,  // grant: put off until the host has heard that the donor drains.
+  drain_unheard,  // grant: put off until the host has heard of every drain that the donor knows of.
   unknown_kind,   // The request is of a later release. Any status of a later release is a plain refusal.
 };
 

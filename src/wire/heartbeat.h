@@ -31,6 +31,8 @@ struct Heartbeat {
   uint64_t copies_repaired = 0;    // Since the daemon started.
   uint64_t directory_digest = 0;   // From the last reply. While it matches, the addresses are left out.
   Address other_donor;             // Hosts: one that is up, if any. It counts as hearsay.
+  uint64_t row_version = 0;        // Donors: if it has risen, the other calls back for the row.
+  uint64_t wants_no_list = 0;      // Donors: not zero if the addresses are to be left out in any case.
 };
 
 struct DonorInfo {
@@ -52,8 +54,12 @@ struct DonorInfo {
   Instant clock;                 // The donor's own.
   Duration uptime{};             // Its list of donors goes back no further.
   Duration date{};
-  uint64_t ended_extents = 0;  // The part of what is committed that hosts' ended boots have.
-  Losses losses;               // Of the caller's copies.
+  uint64_t ended_extents = 0;          // The part of what is committed that hosts' ended boots have.
+  Losses losses;                       // Of the caller's copies.
+  uint64_t row_version = 0;            // See DonorRow.
+  uint64_t keeps_room_for_domain = 0;  // Not zero if it asks the whole fleet to.
+  uint64_t drains = 0;                 // A digest of the donors that drain, by its table. Zero if none does.
+  uint64_t others_unsafe_extents = 0;  // As others_extents.
 };
 
 constexpr uint32_t digest_of(std::string_view failure_domain) {
@@ -62,15 +68,32 @@ constexpr uint32_t digest_of(std::string_view failure_domain) {
   return static_cast<uint32_t>(digest);
 }
 
-// So that a host can keep room back for a donor that it has never heard.
-struct DonorSize {
-  uint32_t configured_extents = 0;  // Zero if the store has moved to another address.
-  uint32_t domain_digest = 0;       // Both are zero if they are not known.
+enum class Drain : uint32_t { none, under_way, done };
 
-  bool operator==(const DonorSize&) const = default;
+// What donors pass on of each other, so that a node knows it without hearing that donor. Only the donor
+// itself changes its row, and raises the version. All zeros if nothing is known.
+struct DonorRow {
+  uint64_t identity = 0;
+  uint64_t version = 0;
+  uint32_t configured_extents = 0;  // Zero if the store has moved to another address.
+  uint32_t domain_digest = 0;
+  Drain drain = Drain::none;
+  uint32_t keeps_room_for_domain = 0;
+
+  bool operator==(const DonorRow&) const = default;
 };
 
+inline DonorRow row_of(const DonorInfo& info) {
+  const Drain drain = info.committed_extents != 0 ? Drain::under_way : Drain::done;
+  return {.identity = info.identity,
+          .version = info.row_version,
+          .configured_extents = info.configured_extents,
+          .domain_digest = digest_of(info.failure_domain.view()),
+          .drain = info.draining != 0 ? drain : Drain::none,
+          .keeps_room_for_domain = info.keeps_room_for_domain != 0 ? 1U : 0U};
+}
+
 // A longer list of donors comes in pages. Each has its own digest, which asks for the next.
-inline constexpr size_t kMaxDonorsPerMessage = 1024;
+inline constexpr size_t kMaxDonorsPerMessage = 512;
 
 }  // namespace farfence::wire

@@ -77,18 +77,34 @@ Result<> check_room_to_drain(const Survey& survey, const Node& donor) {
   return fail("cannot drain {}: {}; add a donor first", donor.name, fmt::join(objections, ", and "));
 }
 
+// Asks the nodes that have answered so far, until none is unaware, or for a while. Returns their last
+// answers.
+std::vector<Node> await_awareness(Fleet& fleet, std::vector<Node> nodes, const auto& is_unaware) {
+  std::erase_if(nodes, [](const Node& node) { return !node.status; });
+  const Instant deadline = clock_now() + kDrainStall;
+  for (fleet.refresh(nodes); std::ranges::any_of(nodes, is_unaware) && clock_now() < deadline;
+       fleet.refresh(nodes))
+    std::this_thread::sleep_for(kDrainPoll);
+  return nodes;
+}
+
+// A donor that knows of a drain grants nothing to a host that does not. That holds back the silent hosts too.
+void await_donors(Fleet& fleet, const std::vector<Node>& donors, const Node& donor) {
+  const auto is_outdated = [address = net::to_string(donor.address)](const Json& row) {
+    return row.at("address") == address && row.at("draining") == false;
+  };
+  await_awareness(fleet, donors, [&](const Node& other) {
+    return std::ranges::any_of(list_of(other, "donors"), is_outdated);
+  });
+}
+
 // A host keeps no room for a drain until it has heard of it. This takes each one's far memory from after
 // that.
 void await_hosts(Fleet& fleet, std::vector<Node>& hosts, const Node& donor) {
   const auto answering = std::ranges::stable_partition(hosts, [](const Node& host) { return !host.status; });
-  std::vector latest(answering.begin(), answering.end());
-  const auto is_unaware = [&](const Node& host) {
-    return host.status && view_from(host, donor).value("state", "") != "draining";
-  };
-  const Instant deadline = clock_now() + kDrainStall;
-  for (fleet.refresh(latest); std::ranges::any_of(latest, is_unaware) && clock_now() < deadline;
-       fleet.refresh(latest))
-    std::this_thread::sleep_for(kDrainPoll);
+  std::vector<Node> latest = await_awareness(fleet, hosts, [&](const Node& host) {
+    return host.status && !view_from(host, donor).value("draining", false);
+  });
   fleet.refresh(latest);  // One may have heard of it while it was counting.
   for (size_t host = 0; host < latest.size(); ++host) {
     if (latest[host].status)
@@ -104,13 +120,15 @@ Result<> begin_drain(Fleet& fleet, Survey survey, size_t index) {
   if (donor.status->at("state") == "draining") return {};
   FARFENCE_TRY(check_room_to_drain(survey, donor));
   FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}}));
+  await_donors(fleet, survey.donors, donor);
   await_hosts(fleet, survey.hosts, donor);
   std::vector<Node> latest = survey.donors;
   fleet.refresh(latest);
-  // Only their states are taken, since the loads now include the copies that are on the move.
+  // Their loads now include the copies that are on the move, so they count only for the silent hosts.
   for (size_t other = 0; other < latest.size(); ++other) {
-    if (survey.donors[other].status && latest[other].status)
-      survey.donors[other].status->at("state") = latest[other].status->at("state");
+    if (!survey.donors[other].status || !latest[other].status) continue;
+    for (const char* key : {"state", "hosts"})
+      survey.donors[other].status->at(key) = latest[other].status->at(key);
   }
   Result<> room = check_room_to_drain(survey, donor);
   if (!room) FARFENCE_TRY(fleet.ask(donor, {{"command", "drain"}, {"cancel", true}}));

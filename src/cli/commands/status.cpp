@@ -49,6 +49,13 @@ std::string summary_of(const Survey& survey, const Json& report) {
                      size_of(report, "capacity_bytes"));
 }
 
+void print_repairable_loss(const Json& report) {
+  const Json& loss = report.at("repairable_loss");
+  if (loss == "domain") say("It can repair the loss of any one failure domain.");
+  if (loss == "donor") say("It can repair the loss of any one donor, but not of every whole failure domain.");
+  if (loss == "nothing") say("It may be unable to repair the loss of a further donor.");
+}
+
 void print_problems(const Json& report) {
   for (const Json& problem : report.at("problems")) {
     say("");
@@ -138,6 +145,7 @@ Result<int> status(const Invocation& call) {
     return 0;
   }
   say(absl::AsciiStrToUpper(text_of(report, "health")) + ": " + summary_of(survey, report));
+  print_repairable_loss(report);
   print_problems(report);
   print_nodes(report);
   print_releases(report);

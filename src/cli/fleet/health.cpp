@@ -425,6 +425,9 @@ Json report_on(const Survey& survey) {
       {"donors", Json::array()},
   };
   report.update(totals_of(survey));
+  constexpr std::array kLosses{"nothing", "donor", "domain"};
+  report["repairable_loss"] =
+      any_answers(survey.donors) ? Json(kLosses[static_cast<size_t>(bearable_loss(survey))]) : Json();
   for (const Node& host : survey.hosts)
     report["hosts"].push_back(describe(host, {{"partitions", Json::array()}}));
   for (const Node& donor : survey.donors) {

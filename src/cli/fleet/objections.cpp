@@ -1,11 +1,10 @@
 #include "cli/fleet/objections.h"
 
-#include <functional>
-#include <map>
+#include <algorithm>
 
 #include "base/geometry.h"
 #include "base/units.h"
-#include "host/fleet/placement.h"
+#include "wire/heartbeat.h"
 
 namespace farfence::cli {
 namespace {
@@ -35,132 +34,125 @@ void object_to_ailing_partners(const Survey& survey, const Node& donor,
   }
 }
 
-using RoomByDomain = std::map<std::string, uint64_t>;
-using RoomOn = std::function<uint64_t(const Node&)>;
-
-uint64_t capacity_of(const Node& donor) { return count_of(donor, "capacity_bytes"); }
-
-uint64_t free_on(const Node& donor) {
-  return capacity_of(donor) - std::min(capacity_of(donor), count_of(donor, "committed_bytes"));
+uint32_t domain_of(const Node& donor) {
+  return wire::digest_of(donor.status->at("failure_domain").get<std::string>());
 }
 
-RoomByDomain room_by_domain(const std::vector<Node>& donors, const RoomOn& room_on) {
-  RoomByDomain domains;
-  for (const Node& donor : donors) domains[donor.status->at("failure_domain")] += room_on(donor);
-  return domains;
+// In the survey's order. The far memory is counted with what draining donors hold and dead ones held.
+FleetTable table_of(const Survey& survey) {
+  uint64_t of_hosts = 0;
+  for (const Node& host : survey.hosts)
+    of_hosts += host.status ? count_of(host, "committed_bytes") : bytes_kept_for(survey, host);
+  const uint64_t copies = total_of(survey.donors, "committed_bytes") / kExtentBytes;
+  FleetTable table{.extents = std::max((copies + 1) / 2, of_hosts / kExtentBytes)};
+  for (const Node& donor : survey.donors) {
+    if (!donor.status) {
+      table.donors.push_back({.health = Health::gone});
+      continue;
+    }
+    table.keeps_room_for_domain |= donor.status->value("keeps_room_for_domain", false);
+    table.donors.push_back({.domain = domain_of(donor),
+                            .draining = donor.status->at("state") != "up",
+                            .capacity = count_of(donor, "capacity_bytes") / kExtentBytes,
+                            .copies = count_of(donor, "committed_bytes") / kExtentBytes});
+  }
+  return table;
 }
 
-// For two copies of `bytes`. A failure domain takes only one of the two.
-uint64_t room_lacking(const RoomByDomain& domains, uint64_t bytes) {
-  uint64_t lacking = 2 * bytes;
-  for (const auto& [name, room] : domains) lacking -= std::min({lacking, room, bytes});
-  return lacking;
+// Donors' loads include third copies that are about to go, so the hosts' word is better if all give it.
+Room room_for_status(const Survey& survey) {
+  FleetTable table = table_of(survey);
+  if (silent_among(survey.hosts).empty())
+    table.extents = (total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)) / kExtentBytes;
+  return Room(std::move(table));
 }
 
-// Why `donors` cannot hold two copies of `bytes`, if they cannot.
-std::optional<std::string> shortage_among(const std::vector<Node>& donors, uint64_t bytes,
-                                          const RoomOn& room_on) {
-  if (failure_domains_of(donors) < 2) return "are in fewer than two failure domains";
-  const uint64_t lacking = room_lacking(room_by_domain(donors, room_on), bytes);
-  if (lacking == 0) return std::nullopt;
-  return fmt::format("are {} short of room for its copies", format_size(lacking));
+// Copies leave an ailing donor, as they do a draining one.
+FleetTable table_as_it_leaves(const Survey& survey, const Node& donor) {
+  FleetTable table = table_of(survey);
+  for (size_t index = 0; index < table.donors.size(); ++index) {
+    const Node& other = survey.donors[index];
+    table.donors[index].draining |= &other == &donor || ailment_of(survey, other).has_value();
+  }
+  return table;
 }
 
-std::optional<std::string> shortage_for(const Node& host, std::vector<Node> donors) {
-  const auto is_cut_off = [&](const Node& donor) {
-    return view_from(host, donor).value("state", "down") == "down";
-  };
-  if (std::erase_if(donors, is_cut_off) == 0) return std::nullopt;
-  return shortage_among(donors, count_of(host, "committed_bytes"), [&](const Node& donor) {
-    return free_on(donor) + view_from(host, donor).value("copies", uint64_t{0}) * kExtentBytes;
-  });
+// The part of the fleet that one host reaches, and that other hosts leave it. Nothing if it reaches all.
+std::optional<FleetTable> part_within_reach(const Survey& survey, FleetTable table, const Node& host) {
+  bool reaches_all = true;
+  table.extents = count_of(host, "committed_bytes") / kExtentBytes;
+  for (size_t index = 0; index < table.donors.size(); ++index) {
+    FleetTable::Donor& donor = table.donors[index];
+    if (!donor.stays()) continue;
+    const Json view = view_from(host, survey.donors[index]);
+    donor.capacity -= std::min(donor.capacity, donor.copies);
+    donor.capacity += donor.copies = view.value("copies", uint64_t{0});
+    if (view.value("state", "down") == "down") donor.health = Health::down;
+    reaches_all &= donor.stays();
+  }
+  return reaches_all ? std::nullopt : std::optional(table);
 }
 
-std::vector<Node> takers_besides(const Survey& survey, const Node& donor) {
-  auto others = accepting_donors(survey, &donor);
-  std::erase_if(others, [&](const Node& other) { return ailment_of(survey, other).has_value(); });
-  return others;
-}
-
-// Counted once, and with what draining donors hold and dead ones held.
-uint64_t far_memory_in(const Survey& survey) {
-  return std::max(total_of(survey.donors, "committed_bytes") / 2, total_of(survey.hosts, "committed_bytes"));
+std::string describe(const Survey& survey, const Shortage& shortage, std::string_view donors) {
+  if (shortage.what == Shortage::Of::domains)
+    return fmt::format("{} are in fewer than two failure domains", donors);
+  const std::string size = format_size(shortage.copies * kExtentBytes);
+  if (shortage.what == Shortage::Of::room)
+    return fmt::format("{} are {} short of room for its copies", donors, size);
+  const Node& member = *std::ranges::find_if(
+      survey.donors, [&](const Node& donor) { return donor.status && domain_of(donor) == shortage.domain; });
+  return fmt::format("its copies' partners may be in {}, and the donors outside that are {} short of room",
+                     member.status->at("failure_domain").get<std::string>(), size);
 }
 
 void object_to_lack_of_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
-  const auto others = takers_besides(survey, donor);
-  if (const auto shortage = shortage_among(others, far_memory_in(survey), capacity_of))
-    return objections.push_back("the other donors that take pages " + *shortage);
+  const FleetTable table = table_as_it_leaves(survey, donor);
+  if (const auto shortage = Room(table).shortage())
+    return objections.push_back(describe(survey, *shortage, "the other donors that take pages"));
   for (const Node& host : survey.hosts) {
     if (view_from(host, donor).value("copies", 0) == 0) continue;
-    if (const auto shortage = shortage_for(host, others))
-      objections.push_back(fmt::format("the other donors that {} reaches {}", host.name, *shortage));
+    const auto part = part_within_reach(survey, table, host);
+    if (const auto shortage = part ? Room(*part).shortage() : std::nullopt)
+      objections.push_back(
+          describe(survey, *shortage, fmt::format("the other donors that {} reaches", host.name)));
   }
 }
 
-uint64_t held_in(const Survey& survey, const std::string& domain) {
-  uint64_t bytes = 0;
-  for (const Node& donor : survey.donors) {
-    if (donor.status && donor.status->at("failure_domain") == domain)
-      bytes += count_of(donor, "committed_bytes");
-  }
-  return bytes;
-}
-
-// Repair moves no other copy out of its way, so room is of no use in the domain that has the surviving
-// copies. With only two domains left, any room that is enough for everything is in the right place.
+// Other copies would have to make way first, and pages would be single meanwhile.
 void object_to_misplaced_room(const Survey& survey, const Node& donor, std::vector<std::string>& objections) {
-  RoomByDomain free = room_by_domain(takers_besides(survey, donor), free_on);
-  if (!donor.status || free.size() <= 2) return;
-  uint64_t total = 0;
-  for (const auto& [domain, room] : free) total += room;
-  free.erase(donor.status->at("failure_domain").get<std::string>());
-  for (const auto& [domain, room] : free) {
-    const uint64_t partners = std::min(count_of(donor, "committed_bytes"), held_in(survey, domain));
-    if (partners <= total - room) continue;
-    return objections.push_back(
-        fmt::format("its copies' partners may be in {}, and the donors outside that are {} short of room",
-                    domain, format_size(partners - (total - room))));
-  }
+  const auto shortages = Room(table_as_it_leaves(survey, donor)).shortage_without_each();
+  if (const auto& shortage = shortages.at(&donor - survey.donors.data()))
+    objections.push_back(describe(survey, *shortage, "the other donors"));
 }
 
 // A drained donor does not come back, so the rest must stay within the ceiling that hosts would give them.
 void object_to_spending_repair_room(const Survey& survey, const Node& donor,
                                     std::vector<std::string>& objections) {
-  host::FleetView rest;
-  for (const Node& other : takers_besides(survey, donor)) {
-    rest.push_back(
-        {.domain = wire::digest_of(other.status->at("failure_domain").get<std::string>()),
-         .health = host::Health::up,
-         .capacity_extents = static_cast<uint32_t>(count_of(other, "capacity_bytes") / kExtentBytes)});
-  }
-  const uint64_t safe = host::extents_within_ceiling(rest) * kExtentBytes;
-  if (const uint64_t bytes = far_memory_in(survey); bytes > safe) {
-    objections.push_back(
-        fmt::format("the other donors could repair the loss of one of them for only {} of the {} in use",
-                    format_size(safe), format_size(bytes)));
+  FleetTable rest = table_as_it_leaves(survey, donor);
+  std::erase_if(rest.donors, std::not_fn(&FleetTable::Donor::stays));
+  if (const uint64_t excess = Room(rest).excess(); excess != 0) {
+    objections.push_back(fmt::format(
+        "the other donors could repair the loss of {} for only {} of the {} in use",
+        rest.keeps_room_for_domain ? "a failure domain" : "one of them",
+        format_size((rest.extents - excess) * kExtentBytes), format_size(rest.extents * kExtentBytes)));
   }
 }
 
 }  // namespace
 
-// Donors' loads include third copies that are about to go, so the hosts' word is better if all give it.
 std::vector<std::string> irreplaceable_donors(const Survey& survey) {
-  const uint64_t bytes = silent_among(survey.hosts).empty()
-                             ? total_of(survey.hosts, "committed_bytes") + bytes_of_ended_boots(survey)
-                             : far_memory_in(survey);
-  const auto donors = accepting_donors(survey);
-  const RoomByDomain all = room_by_domain(donors, capacity_of);
   std::vector<std::string> names;
-  for (const Node& donor : donors) {
-    RoomByDomain rest = all;
-    const auto own = rest.find(donor.status->at("failure_domain"));
-    if ((own->second -= capacity_of(donor)) == 0) rest.erase(own);
-    if (const uint64_t lacking = room_lacking(rest, bytes); lacking != 0 && rest.size() >= 2)
-      names.push_back(fmt::format("{} ({} short)", donor.name, format_size(lacking)));
+  for (auto donor = survey.donors.begin();
+       const auto& shortage : room_for_status(survey).shortage_without_each()) {
+    if (shortage && shortage->what == Shortage::Of::room)
+      names.push_back(
+          fmt::format("{} ({} short)", donor->name, format_size(shortage->copies * kExtentBytes)));
+    ++donor;
   }
   return names;
 }
+
+Bearable bearable_loss(const Survey& survey) { return room_for_status(survey).bearable_loss(); }
 
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor) {
   std::vector<std::string> objections;

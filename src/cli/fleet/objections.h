@@ -1,12 +1,15 @@
-// Whether a node may be taken out. A host that does not answer may depend on any donor.
+// Whether a node may be taken out. A host that does not answer may depend on any donor. The node
+// must be one of the survey's own.
 #pragma once
 
 #include "cli/fleet/survey.h"
+#include "members/room.h"
 
 namespace farfence::cli {
 
 // The donors after whose loss two failure domains would be left, but too little room for two copies.
 std::vector<std::string> irreplaceable_donors(const Survey& survey);
+Bearable bearable_loss(const Survey& survey);
 // Why stopping `donor` now would make pages unavailable or block writes. Empty if it would not.
 std::vector<std::string> objections_to_stopping(const Survey& survey, const Node& donor);
 // Why the other donors cannot take over the copies of `donor`.

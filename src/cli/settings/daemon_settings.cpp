@@ -173,6 +173,8 @@ Options donor_options() {
              {"store", Type::path, "The page store, on tmpfs", "/dev/shm/farfence-donor.store"},
              {"identity-dir", Type::path, "Where it remembers the fleet's members, on disk",
               "/var/lib/farfence"},
+             {"keep-room-for-domain", Type::flag,
+              "Have the whole fleet keep room to repair its largest failure domain, and not just a donor"},
              {"free-ended-boots", Type::flag,
               "Free a crashed host's pages unasked once it has restarted. Only where no machine can have a "
               "twin"},
@@ -212,6 +214,7 @@ Result<donor::DonorOptions> donor_from(const Settings& settings) {
   FARFENCE_TRY(domain);
   donor->failure_domain = *domain;
   donor->frees_ended_boots = settings.flag("free-ended-boots");
+  donor->keeps_room_for_domain = settings.flag("keep-room-for-domain");
   donor->unbacked = settings.flag("unbacked");
   donor->polls = settings.get_or<uint64_t>("polling-cores", cores_to_spin_on()) != 0;
   donor->store_path = settings.get("store");

@@ -54,6 +54,7 @@ Json describe(const DonorReport& donor, uint64_t sole_copies) {
           {"state", !donor.view.up()      ? "down"
                     : donor.view.draining ? "draining"
                                           : "up"},
+          {"draining", donor.view.draining},
           {"ailment", donor.view.ailing() ? Json(describe(donor.view.ailment)) : Json()},
           {"copies", donor.copies},
           {"sole_copies", sole_copies},

@@ -56,7 +56,7 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     const DonorView& donor = fleet[index];
     if (donor.ailing() && own_copies[index] != 0) {  // It would be a poor source for a repair.
       moves.insert(moves.end(), kMovesPerRound,
-                   {static_cast<DonorIndex>(index), ceiling_for(fleet, Claim::latency)});
+                   {static_cast<DonorIndex>(index), Room(table_of(fleet)).ceiling(Claim::latency)});
     }
     if (!takes_part(donor)) continue;
     // With two domains, every extent has a copy in each.
@@ -68,7 +68,8 @@ std::vector<Move> plan_moves(const FleetView& fleet, std::span<const size_t> own
     Ceiling ceiling = static_cast<uint32_t>(std::clamp(donor.fill() - gap, 0.0, mean) * wire::kFullCeiling);
     // One that is shrinking must lose its excess, even if that takes another above the mean.
     if (donor.fill() > 1)
-      ceiling = std::ranges::max(ceiling, ceiling_for(fleet, Claim::latency), {}, &Ceiling::millionths);
+      ceiling =
+          std::ranges::max(ceiling, Room(table_of(fleet)).ceiling(Claim::latency), {}, &Ceiling::millionths);
     if (donor.fill() <= mean || !has_room(*pool.emptiest, ceiling)) continue;
 
     const double share = kGain * (1 - mean / donor.fill()) * static_cast<double>(own_copies[index]);

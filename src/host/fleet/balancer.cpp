@@ -13,13 +13,20 @@ Instant Balancer::tick(Instant now) {
   std::vector<size_t> own_copies(state_.view.size());
   for (size_t donor = 0; donor < own_copies.size(); ++donor)
     own_copies[donor] = copies_.count_on(static_cast<DonorIndex>(donor));
-  if (state_.single_extents != 0) moves_ = moves_to_make_way(state_.view, own_copies, state_.random);
+  if (some_host_repairs()) moves_ = moves_to_make_way(state_.view, own_copies, state_.random);
   if (moves_.empty()) moves_ = plan_moves(state_.view, own_copies, state_.random);
   if (!moves_.empty()) {
     ++round_;
     ++state_.revision;
   }
   return next_round_;
+}
+
+bool Balancer::some_host_repairs() const {
+  for (size_t donor = 0; donor < state_.view.size(); ++donor) {
+    if (state_.view[donor].up() && state_.words[donor].others_repair) return true;
+  }
+  return state_.single_extents != 0;
 }
 
 std::vector<Move> Balancer::moves() const {

@@ -21,6 +21,8 @@ class Balancer {
   Instant tick(Instant now);
 
  private:
+  [[nodiscard]] bool some_host_repairs() const;
+
   FleetState& state_;
   const HostCopies& copies_;
   const RepairThrottle& repairs_;

@@ -94,21 +94,34 @@ Address Discovery::next_introduction(DonorIndex to) {
 
 void Discovery::on_directory(DonorIndex from, size_t count, wire::Reader reader, Instant now) {
   const auto addresses = reader.take<Address>(count);
-  const auto sizes = reader.take<wire::DonorSize>(addresses.size());
+  const auto rows = reader.take<wire::DonorRow>(addresses.size());
   for (size_t index = 0; index < addresses.size(); ++index) {
     const Address address = addresses[index];
     if (address == Address{}) continue;
     aliases_.erase(address);  // The list has changed, so another store may be there now.
     const auto donor = find(address) ? find(address) : add(address);
-    if (!donor || state_.record.donors[*donor].identity != 0 || sizes.empty() ||
-        sizes[index] == wire::DonorSize())
-      continue;
-    DonorView view = state_.view[*donor];
-    view.capacity_extents = sizes[index].configured_extents;
-    view.domain = sizes[index].domain_digest;
-    state_.update(*donor, view);
+    if (donor && !rows.empty()) take_hearsay(*donor, rows[index]);
   }
   if (count != 0) look_for_stranger(from, addresses, now);
+}
+
+// So that room is kept for a donor that this host has never heard, and for the drain of one that it no longer
+// hears.
+void Discovery::take_hearsay(DonorIndex donor, const wire::DonorRow& row) {
+  const uint64_t identity = state_.record.donors[donor].identity;
+  LastWord& word = state_.words[donor];
+  if (row.identity == 0 || (identity != 0 && (row.identity != identity || row.version <= word.row_version)))
+    return;
+  word.row_version = row.version;
+  word.has_copies_to_move = row.drain == wire::Drain::under_way;
+  DonorView view = state_.view[donor];
+  view.draining = row.drain != wire::Drain::none;
+  view.keeps_room_for_domain = row.keeps_room_for_domain != 0;
+  if (identity == 0) {
+    view.capacity_extents = row.configured_extents;
+    view.domain = row.domain_digest;
+  }
+  state_.update(donor, view);
 }
 
 std::optional<DonorIndex> Discovery::identify(DonorIndex asked, const wire::DonorInfo& info,
@@ -204,6 +217,7 @@ void Discovery::remember_size(DonorIndex donor, const wire::DonorInfo& info) {
   DonorView view = state_.view[donor];
   view.domain = wire::digest_of(info.failure_domain.view());
   view.capacity_extents = info.capacity_extents;
+  view.keeps_room_for_domain = info.keeps_room_for_domain != 0;
   state_.update(donor, view);
 }
 

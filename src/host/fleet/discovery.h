@@ -44,6 +44,7 @@ class Discovery {
   std::optional<DonorIndex> add(Address address);
   void move_to(DonorIndex donor, Address address);
   void give_up(DonorIndex donor);
+  void take_hearsay(DonorIndex donor, const wire::DonorRow& row);
   void try_aliases();
   Instant call_lost_seeds(Instant now);
   void look_for_stranger(DonorIndex to, std::span<const Address> listed, Instant now);

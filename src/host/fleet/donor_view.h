@@ -5,17 +5,11 @@
 #include <string_view>
 #include <vector>
 
+#include "members/table.h"
 #include "wire/losses.h"
 #include "wire/transport.h"
 
 namespace farfence::host {
-
-enum class Health : uint8_t {
-  up,
-  silent,  // Extents that need a write get a new copy.
-  down,    // Silent past the grace period: all its extents do.
-  gone,    // Only now are its copies given up while they may still be needed.
-};
 
 // What is wrong with a donor that answers heartbeats. It takes writes and new copies only if no other can.
 enum class Ailment : uint8_t {
@@ -46,6 +40,7 @@ struct DonorView {
   Ailment ailment = Ailment::none;
   bool late = false;  // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
   bool draining = false;
+  bool keeps_room_for_domain = false;  // It asks the whole fleet to.
   bool forged = false;  // In this generation it has served a page that fits its checksum, and does not open.
   uint32_t capacity_extents = 0;
   uint32_t coming_extents = 0;     // Further ones, for which it is still taking memory.

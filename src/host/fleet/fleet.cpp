@@ -112,9 +112,12 @@ void Fleet::on_heartbeat(DonorIndex asked, const wire::Header& header, wire::Rea
       .lists_more = info->lists_more != 0,
       .listens_at = info->listens_at,
       .others_extents = info->others_extents,
+      .others_repair = info->others_unsafe_extents != 0,
       .own_copies = info->callers_copies,
       .others_copies = info->committed_extents - std::min(info->callers_copies, info->committed_extents),
       .keeps_ended_boots = info->ended_extents != 0,
+      .drains = info->drains,
+      .row_version = info->row_version,
       .has_copies_to_move = info->draining != 0 && info->committed_extents != 0};
   if (info->lists_more != 0) watch.pulse_of(asked).hurry(now);
   discovery.on_directory(asked, header.count, reader, now);

@@ -30,9 +30,13 @@ struct LastWord {
   bool lists_more = false;  // Donors, in its next answer.
   Address listens_at;       // This host may know it by an alias.
   uint64_t others_extents = 0;
+  bool others_repair = false;  // Other hosts have extents that lack two complete copies.
   uint32_t own_copies = 0;
   uint32_t others_copies = 0;
   bool keeps_ended_boots = false;
+  uint64_t drains = 0;
+  // These two may be by another donor's word.
+  uint64_t row_version = 0;
   bool has_copies_to_move = false;  // The load in the view also falls for copies that it never granted.
 };
 

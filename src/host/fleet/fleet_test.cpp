@@ -515,34 +515,16 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   EXPECT_EQ(jobs, 16);
 }
 
-TEST(Placement, OfTwoDomainsOneThatHasLostCopiesKeepsItsRoomForTheNextRepair) {
-  const auto donor = [](uint32_t domain, uint32_t capacity, uint32_t committed) {
-    return DonorView{
-        .domain = domain, .health = Health::up, .capacity_extents = capacity, .committed_extents = committed};
-  };
-  EXPECT_TRUE(has_room_for_partners({donor(0, 8, 1), donor(0, 6, 2), donor(1, 12, 3), donor(1, 11, 3)}));
-  EXPECT_FALSE(has_room_for_partners({donor(0, 8, 2), donor(0, 6, 2), donor(1, 12, 4), donor(1, 11, 3)}));
-}
-
-TEST(Placement, AFarLargerDonorDoesNotLowerWhatIsAdmitted) {
-  for (const size_t equals : {2, 3, 4, 40}) {
-    FleetView fleet;
-    const auto add = [&](uint32_t capacity) {
-      fleet.push_back({.domain = static_cast<uint32_t>(fleet.size()),
-                       .health = Health::up,
-                       .capacity_extents = capacity});
-    };
-    while (fleet.size() < equals) add(120);
-    const uint64_t before = extents_within_ceiling(fleet);
-    add(12000);
-    EXPECT_GE(extents_within_ceiling(fleet), before) << equals;
-    uint64_t copies = 0;
-    for (const DonorView& donor : fleet) copies += extents_allowed(donor, ceiling_for(fleet, Claim::latency));
-    EXPECT_LE(
-        std::min(copies, 2 * (copies - extents_allowed(fleet.back(), ceiling_for(fleet, Claim::latency)))),
-        equals * 120)
-        << "the others could not take its copies";
+TEST_F(FleetTest, AForgottenHostTakesNoRoomThatIsLeftOnOneDonorOfAFullFleet) {
+  Commitment commitment = commit(8);
+  ASSERT_EQ(verdict_within(commitment, 1s), channel::Refusal::none);
+  donors_ = {{{.committed = 32}, {.committed = 32}, {.committed = 28}}};  // Of the 32 that each may grant.
+  run_for(7s);
+  for (Extent extent = 0; extent < 8; ++extent) {
+    for (const Copy& copy : replicas_.map.copies(extent)) replicas_.map.remove(extent, copy.id());
   }
+  run_for(2s);
+  for (Extent extent = 0; extent < 8; ++extent) EXPECT_EQ(replicas_.map.copies(extent).size(), 0);
 }
 
 TEST(Balance, ALateDonorStartsNoMoveAmongTheOthers) {

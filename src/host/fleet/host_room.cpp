@@ -6,7 +6,7 @@ namespace farfence::host {
 
 Ceiling HostRoom::ceiling(Claim claim) const {
   const std::lock_guard lock(state_.mutex);
-  return ceiling_for(state_.view, claim);
+  return Room(table()).ceiling(claim);
 }
 
 // Copies that were lost with a store show in no donor's load, and those on a draining donor under no ceiling.
@@ -14,11 +14,21 @@ Ceiling HostRoom::ceiling(Claim claim) const {
 // freed, so they count only after such a loss, and during a drain.
 bool HostRoom::leaves_room_for_repair(size_t extents) const {
   const std::lock_guard lock(state_.mutex);
-  if (!has_room_for_partners(state_.view)) return false;
   bool copies_are_due = state_.last_tick < repairs_due_;
   for (size_t donor = 0; donor < state_.view.size(); ++donor)
     copies_are_due |= state_.view[donor].health != Health::gone && state_.words[donor].has_copies_to_move;
-  return !copies_are_due || extents_of_all_hosts() + extents <= extents_within_ceiling(state_.view);
+  FleetTable with_them = table();
+  with_them.extents += extents;
+  const Room room(std::move(with_them));
+  return room.has_room_for_partners() && (!copies_are_due || room.excess() == 0);
+}
+
+bool HostRoom::may_fit_later(size_t extents) const {
+  const std::lock_guard lock(state_.mutex);
+  const auto grows = [](const DonorView& donor) {
+    return donor.up() && !donor.draining && donor.coming_extents != 0;
+  };
+  return std::ranges::any_of(state_.view, grows) && extents <= Room(table()).at_its_best().extents_admitted();
 }
 
 // The hosts' counts lag behind their grants, so the copies are counted too.
@@ -28,8 +38,7 @@ bool HostRoom::is_overcommitted() const {
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
     if (state_.view[donor].up()) others_copies += state_.words[donor].others_copies;
   }
-  return std::max(extents_of_all_hosts(), (others_copies / 2) + state_.committed_extents) >
-         most_extents_admitted();
+  return std::max(table().extents, (others_copies / 2) + state_.committed_extents) > most_extents_admitted();
 }
 
 bool HostRoom::has_ended_boots() const {
@@ -40,18 +49,25 @@ bool HostRoom::has_ended_boots() const {
   return false;
 }
 
+uint64_t HostRoom::drains_heard_from(DonorIndex donor) const {
+  const std::lock_guard lock(state_.mutex);
+  return state_.words[donor].drains;
+}
+
 // By the fleet as it is, or as it was before a recent loss of a store.
 uint64_t HostRoom::most_extents_admitted() const {
-  const uint64_t admitted = extents_within_ceiling(at_its_best(state_.view));
+  const uint64_t admitted = Room(table()).at_its_best().extents_admitted();
   return state_.last_tick < repairs_due_ ? std::max(admitted, admitted_before_loss_) : admitted;
 }
 
-uint64_t HostRoom::extents_of_all_hosts() const {
+FleetTable HostRoom::table() const {
   uint64_t others = 0;
   for (size_t donor = 0; donor < state_.view.size(); ++donor) {
     if (state_.view[donor].up()) others = std::max(others, state_.words[donor].others_extents);
   }
-  return others + state_.committed_extents;
+  FleetTable table = table_of(state_.view);
+  table.extents = others + state_.committed_extents;
+  return table;
 }
 
 void HostRoom::note_loss_of_store() {

@@ -13,16 +13,21 @@ class HostRoom {
   [[nodiscard]] Ceiling ceiling(Claim claim) const;
   // Whether committing so many more extents, whose copies are placed, leaves every host's repairs their room.
   [[nodiscard]] bool leaves_room_for_repair(size_t extents) const;
+  // Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
+  // no more stops saying that it takes any.
+  [[nodiscard]] bool may_fit_later(size_t extents) const;
   // As when a host has returned whose room was given to others, because it was forgotten.
   [[nodiscard]] bool is_overcommitted() const;
   // Whether donors keep pages of any host's ended boot.
   [[nodiscard]] bool has_ended_boots() const;
+  // See wire::Grant.
+  [[nodiscard]] uint64_t drains_heard_from(DonorIndex donor) const;
 
   // Under the fleet's lock, just before the donor is gone from the view.
   void note_loss_of_store();
 
  private:
-  [[nodiscard]] uint64_t extents_of_all_hosts() const;
+  [[nodiscard]] FleetTable table() const;
   [[nodiscard]] uint64_t most_extents_admitted() const;
 
   FleetState& state_;

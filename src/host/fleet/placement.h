@@ -1,4 +1,4 @@
-// Where a new copy goes, and how full it may make a donor.
+// Where a new copy goes.
 #pragma once
 
 #include <optional>
@@ -9,39 +9,22 @@
 #include "channel/channel.h"
 #include "host/fleet/donor_view.h"
 #include "host/state/records.h"
+#include "members/room.h"
 
 namespace farfence::host {
 
-enum class Claim : uint8_t { batch, latency, repair };
+// Without the hosts' extents.
+[[nodiscard]] FleetTable table_of(const FleetView& fleet);
 
-// How far a grant may fill each donor.
-struct Ceiling {
-  // NOLINTNEXTLINE(google-explicit-constructor): most ceilings are just a part.
-  Ceiling(uint32_t part = 0, uint32_t largest = UINT32_MAX) : millionths(part), largest_size(largest) {}
-
-  // In millionths of its whole capacity.
-  [[nodiscard]] uint32_t on(const DonorView& donor) const;
-
-  uint32_t millionths;
-  uint32_t largest_size;  // In extents. A donor's room beyond this does not count.
-};
-
-// The part of each donor that this claim may fill. Repair may fill it all; the others leave
-// room to absorb the largest donor; batch work also leaves the last tenth to the latency class.
-Ceiling ceiling_for(const FleetView& fleet, Claim claim);
-// How many extents, at two copies each, the latency class's ceiling admits to a fleet that is evenly filled.
-[[nodiscard]] uint64_t extents_within_ceiling(const FleetView& fleet);
-// With every donor that may yet return up, staying, and in possession of its memory.
-[[nodiscard]] FleetView at_its_best(FleetView fleet);
-// Whether donors are still taking memory, and would then be large enough for so many extents. One that gets
-// no more stops saying that it takes any.
-[[nodiscard]] bool may_fit_later(const FleetView& fleet, size_t extents);
-[[nodiscard]] uint32_t extents_allowed(const DonorView& donor, Ceiling ceiling);
-[[nodiscard]] bool has_room(const DonorView& donor, Ceiling ceiling);
-
-// Whether each domain's copies could all have partners in the others. A donor that has come back empty seems
-// to have room, which other hosts' repairs may be about to need.
-[[nodiscard]] bool has_room_for_partners(const FleetView& fleet);
+[[nodiscard]] inline uint32_t extents_allowed(const DonorView& donor, Ceiling ceiling) {
+  return ceiling.extents_of(donor.capacity_extents);
+}
+[[nodiscard]] inline uint32_t room_on(const DonorView& donor, Ceiling ceiling) {
+  return std::max(extents_allowed(donor, ceiling), donor.committed_extents) - donor.committed_extents;
+}
+[[nodiscard]] inline bool has_room(const DonorView& donor, Ceiling ceiling) {
+  return room_on(donor, ceiling) != 0;
+}
 
 struct PlacementRequest {
   Ceiling ceiling;

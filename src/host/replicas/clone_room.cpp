@@ -37,7 +37,7 @@ std::optional<Refusal> CloneRoom::step(Instant now) {
     enter(Stage::moving, now);
     return std::nullopt;
   }
-  if (may_fit_later(fleet_.view(), map_.open_extents().size())) {
+  if (fleet_.room.may_fit_later(map_.open_extents().size())) {
     enter(Stage::asking, now + Commitment::kRestWhileDonorsGrow);
     return std::nullopt;
   }

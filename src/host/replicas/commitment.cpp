@@ -29,7 +29,7 @@ std::optional<Refusal> Commitment::step(Instant now) {
   }
   if (const Refusal refusal = place_missing(now); refusal != Refusal::none) {
     abandon();
-    if (refusal == Refusal::capacity && may_fit_later(map_.view(), extents_.size())) {
+    if (refusal == Refusal::capacity && fleet_.room.may_fit_later(extents_.size())) {
       refused_at_ = now + kRestWhileDonorsGrow;
       informed_ = false;
       patient_since_ = now;

@@ -67,7 +67,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
     if (now < grant.due) continue;
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
-    batches[{grant.donor, grant.ceiling.on(map_.view()[grant.donor])}].push_back(grant.item);
+    batches[{grant.donor, grant.ceiling.on(map_.view()[grant.donor].capacity_extents)}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
   for (const auto& [key, items] : batches) {
@@ -78,7 +78,8 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
       outgoing.add(map_.view()[donor].address, Traffic::bulk, header)
           .put(wire::Grant{.ticket = map_.first_ticket(),
                            .ceiling_millionths = ceiling,
-                           .knows_of_drain = map_.view()[donor].draining ? 1U : 0U})
+                           .knows_of_drain = map_.view()[donor].draining ? 1U : 0U,
+                           .drains_heard = fleet_.room.drains_heard_from(donor)})
           .put_all(batch);
       rest = rest.subspan(batch.size());
     }
@@ -90,8 +91,8 @@ void Grants::on_reply(const wire::Header& header, wire::Reader reader) {
   for (const wire::GrantItem& answer : reader.take<wire::GrantItem>(header.count)) {
     const auto found = pending_.find(answer.copy);
     if (found == pending_.end() || !map_.is_current(found->second.donor, header)) continue;
-    if (answer.status == wire::Status::drain_unheard) fleet_.watch.ask_for_news(found->second.donor);
     if (answer.status == wire::Status::drain_unheard) {
+      fleet_.watch.ask_for_news(found->second.donor);
       found->second.sendings = {};
       found->second.put_off = true;
       continue;

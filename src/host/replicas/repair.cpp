@@ -144,10 +144,10 @@ void Repair::relieve(Extent extent, Instant now) {
 }
 
 // A host that was forgotten has nothing left to repair, and must not take the room that is kept for that.
+// It gets none at all, since a first copy would give it a claim to repair.
 Ceiling Repair::ceiling_without_source() {
   if (!ceiling_without_source_)
-    ceiling_without_source_ =
-        fleet_.room.ceiling(fleet_.room.is_overcommitted() ? Claim::latency : Claim::repair);
+    ceiling_without_source_ = fleet_.room.is_overcommitted() ? 0 : wire::kFullCeiling;
   return *ceiling_without_source_;
 }
 

@@ -158,7 +158,6 @@ def test_a_drain_and_an_allocation_whose_host_has_not_heard_of_it_are_not_both_a
     rig.wait_for(lambda status: rig.entry(status, "donor0")["state"] == ("up" if drain.returncode else "draining"))
 
 
-@pytest.mark.known_bug("silent-host-takes-a-drains-room", shows="both were accepted")
 def test_nor_are_they_if_the_host_does_not_answer_the_drain(make_rig):
     rig = make_rig(donors=4, donor_mib=256)
     program = rig.start([sys.executable, "-c", GROWER], limit="16M", **{"class": "latency"})
@@ -199,7 +198,6 @@ def test_safe_copies_make_way_when_the_only_room_is_in_the_survivors_rack(make_r
     assert ask(program, "check") == "right"
 
 
-@pytest.mark.known_bug("other-hosts-make-no-way", shows="other hosts to make way", depends_on_timing=True)
 def test_so_do_those_of_other_hosts(make_rig):
     rig = make_rig(donors=6, hosts=4, donor_mib=64, domains="abcabc", cache="16M")
     for host in range(4):
@@ -284,10 +282,7 @@ def test_a_paused_host_finds_its_room_for_repair_untaken(make_rig, loss):
     await_repair(rig)
 
 
-@pytest.mark.parametrize("when", [
-    "to the same stores", "before the other has told its count",
-    pytest.param("after a reboot", marks=pytest.mark.known_bug("forgotten-host-takes-a-little-room",
-                                                               shows="no room for repair", depends_on_timing=True))])
+@pytest.mark.parametrize("when", ["to the same stores", "before the other has told its count", "after a reboot"])
 def test_a_forgotten_host_that_returns_leaves_the_others_their_room_for_repair(make_rig, when):
     rig = make_rig(donors=3, hosts=2, donor_mib=96)
     assert next_line(rig.start([sys.executable, "-c", HOARDER])) == "refused"

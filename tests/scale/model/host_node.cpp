@@ -41,7 +41,7 @@ void Process::commit(Instant now) {
   if (!commitment_) {
     std::vector<Extent> all(extents_);
     std::iota(all.begin(), all.end(), 0);
-    commitment_.emplace(map(), replicas_.grants, fleet_, std::move(all), host::Claim::latency);
+    commitment_.emplace(map(), replicas_.grants, fleet_, std::move(all), Claim::latency);
   }
   const auto verdict = commitment_->step(now);
   if (!verdict) return;

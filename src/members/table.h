@@ -1,0 +1,35 @@
+// The fleet in numbers: all that its room depends on. A host fills the table in from heartbeats, and a
+// command from the nodes' status.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace farfence {
+
+enum class Health : uint8_t {
+  up,
+  silent,  // Extents that need a write get a new copy.
+  down,    // Silent past the grace period: all its extents do.
+  gone,    // Only now are its copies given up while they may still be needed.
+};
+
+struct FleetTable {
+  struct Donor {
+    uint32_t domain = 0;
+    Health health = Health::up;
+    bool draining = false;
+    uint64_t capacity = 0;  // In extents.
+    uint64_t coming = 0;    // Further ones, for which it is still taking memory.
+    uint64_t copies = 0;
+
+    // One that is down or draining may leave for good, or may return.
+    [[nodiscard]] bool stays() const { return health <= Health::silent && !draining; }
+  };
+
+  std::vector<Donor> donors;
+  uint64_t extents = 0;                // That hosts have committed, whether or not their copies exist.
+  bool keeps_room_for_domain = false;  // Otherwise for one donor.
+};
+
+}  // namespace farfence
