@@ -13,6 +13,7 @@
 
 #include "base/proc_files.h"
 #include "base/process.h"
+#include "base/scheduling.h"
 
 namespace farfence::host {
 namespace {
@@ -57,7 +58,15 @@ SpinAllowance::Reading read_use(int pid, const CpuQuota& quota) {
           .periods_throttled = number_in(quota.cgroup / "cpu.stat", "nr_throttled")};
 }
 
+unsigned host_cores() {
+  static const unsigned kCores = usable_cores();
+  return kCores;
+}
+
 }  // namespace
+
+Nudges::Nudges(channel::Channel& channel, uint64_t arena_address)
+    : channel_(channel), arena_(arena_address), crowding_(host_cores()) {}
 
 uint64_t Nudges::head_of(size_t index) const {
   return __atomic_load_n(&reinterpret_cast<const perf_event_mmap_page*>(ring(index))->data_head,
@@ -71,12 +80,12 @@ uint64_t Nudges::mark() const {
 }
 
 void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
-  if (count_ == 0) return;
-  const std::lock_guard lock(mutex_);
-  for (size_t index = 0; index < count_; ++index) {
-    Counter& counter = counters_[index];
+  for (size_t index = 0, count = count_; index < count; ++index) {
+    if (head_of(index) == heads_[index].load(std::memory_order_relaxed)) continue;
+    const std::lock_guard lock(seats_[index].mutex);
+    Counter& counter = seats_[index].counter;
     const uint64_t head = head_of(index);
-    if (!counter.fd || std::exchange(counter.head, head) == head) continue;
+    if (heads_[index].exchange(head) == head || !counter.fd) continue;
     // Only the latest matters, since the thread has got past the others.
     const auto word_before_head = [&](uint64_t back) {
       uint64_t word = 0;
@@ -90,6 +99,7 @@ void Nudges::read_faults(std::vector<Fault>& faults, Instant now) {
     if (counter.muted) continue;
     channel_.nudges.answers[counter.slot].word.store(answer, std::memory_order_release);
     if (answer == channel::kNothingToAwait) continue;
+    crowding_.note_fault(counter.tid, now);
     faults.push_back({.page = (answer & ~channel::kHintForWrite) - 1,
                       .write = (answer & channel::kHintForWrite) != 0,
                       .nudged = true,
@@ -114,7 +124,9 @@ void Nudges::judge(Counter& counter, uint64_t address, uint32_t answer, Instant 
   counter.used_at = now;
   counter.credit = std::min(counter.credit + (answer != channel::kNothingToAwait ? 1 : -1), kMostCredit);
   if (counter.credit < 0) counter.muted_until = now + kMutedForLocalFaults;
-  if (again || counter.credit < 0 || channel_.nudges.threads[counter.slot] != counter.tid) mute(counter);
+  if (again || counter.credit < 0 || !crowding_.fits(now) ||
+      channel_.nudges.threads[counter.slot] != counter.tid)
+    mute(counter);
 }
 
 void Nudges::mute(Counter& counter) {
@@ -130,24 +142,33 @@ void Nudges::set_watched(bool watched) {
 }
 
 void Nudges::mute_all() {
-  for (Counter& counter : std::span(counters_).first(count_)) mute(counter);
+  for (Seat& seat : std::span(seats_).first(count_)) {
+    const std::lock_guard lock(seat.mutex);
+    mute(seat.counter);
+  }
+}
+
+void Nudges::unmute(Counter& counter, Instant now) {
+  counter.used_at = now;
+  ask_for_review(now);
+  if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid)) return;
+  counter.muted = false;
+  counter.credit = std::max(counter.credit, kMostCredit / 4);
+  channel_.nudges.answers[counter.slot].word = 0;
+  ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
 }
 
 void Nudges::on_sleeping_fault(int tid, Instant now) {
-  const std::lock_guard lock(mutex_);
   if (!watched_ || tid == 0) return;
+  crowding_.note_fault(tid, now);
+  if (!crowding_.fits(now)) return;
+  const std::unique_lock lock(mutex_, std::try_to_lock);  // The thread's next fault will do as well.
+  if (!lock || !watched_) return;
   const auto& threads = channel_.nudges.threads;
-  for (Counter& counter : std::span(counters_).first(count_)) {
-    if (counter.tid != tid || threads[counter.slot] != tid) continue;
-    counter.used_at = now;
-    ask_for_review(now);
-    if (!counter.muted || now < counter.muted_until || !affordable_ || is_real_time(counter.outer_tid))
-      return;
-    counter.muted = false;
-    counter.credit = std::max(counter.credit, kMostCredit / 4);
-    channel_.nudges.answers[counter.slot].word = 0;
-    ioctl(counter.fd.get(), PERF_EVENT_IOC_ENABLE, 0);
-    return;
+  for (Seat& seat : std::span(seats_).first(count_)) {
+    if (seat.counter.tid != tid || threads[seat.counter.slot] != tid) continue;
+    const std::lock_guard seat_lock(seat.mutex);
+    return unmute(seat.counter, now);
   }
   if (++uncounted_faults_ < kFaultsPerCounter || now < next_attempt_) return;
   uncounted_faults_ = 0;
@@ -157,17 +178,18 @@ void Nudges::on_sleeping_fault(int tid, Instant now) {
   upkeep_wanted_ = true;
 }
 
-std::optional<size_t> Nudges::free_counter(Instant now) const {
+std::optional<size_t> Nudges::free_counter(Instant now) {
+  std::pair<Instant, size_t> idlest{now, 0};
   for (size_t index = 0; index < count_; ++index) {
-    const Counter& counter = counters_[index];
+    const std::lock_guard lock(seats_[index].mutex);
+    const Counter& counter = seats_[index].counter;
     if (channel_.nudges.threads[counter.slot] != counter.tid || !counter.fd) return index;
+    idlest = std::min(idlest, {counter.used_at, index});
   }
   // More spinning threads than its CPU quota has cores could spend it all between two reviews.
   if (count_ < kMostCounters && static_cast<double>(count_) < quota_.cores) return count_;
-  const auto counters = std::span(counters_).first(count_);
-  const auto idlest = std::ranges::min_element(counters, {}, &Counter::used_at);
   const Duration enough = count_ < kMostCounters ? kIdleScarceCounter : kIdleCounter;
-  return now - idlest->used_at > enough ? std::optional(idlest - counters.begin()) : std::nullopt;
+  return now - idlest.first > enough ? std::optional(idlest.second) : std::nullopt;
 }
 
 void Nudges::maintain(int pid, Instant now) {
@@ -176,7 +198,7 @@ void Nudges::maintain(int pid, Instant now) {
 }
 
 void Nudges::ask_for_review(Instant now) {
-  if (now < next_review_) return;
+  if (now < next_review_.load()) return;
   next_review_ = kNever;
   review_wanted_ = upkeep_wanted_ = true;
 }
@@ -204,11 +226,15 @@ void Nudges::add_counter(int pid, Instant now) {
     review_wanted_ = true;
   }
   const std::optional<size_t> index = free_counter(now);
-  const bool has_one =
-      std::ranges::any_of(counters_, [&](auto& one) { return one.tid == tid && one.slot == slot; });
+  const bool has_one = std::ranges::any_of(
+      seats_, [&](const Seat& one) { return one.counter.tid == tid && one.counter.slot == slot; });
   if (!index || has_one || std::exchange(adding_, true)) return;
-  mute(counters_[*index]);
-  const Counter replaced = std::exchange(counters_[*index], {});
+  const auto replace = [&](Counter counter) {
+    const std::lock_guard seat_lock(seats_[*index].mutex);
+    mute(seats_[*index].counter);
+    return std::exchange(seats_[*index].counter, std::move(counter));
+  };
+  const Counter replaced = replace({});
   lock.unlock();
 
   const int outer = outer_tid(pid, tid);
@@ -224,7 +250,7 @@ void Nudges::add_counter(int pid, Instant now) {
     static std::once_flag warned;
     std::call_once(warned, [&] { spdlog::warn("threads will sleep through their misses: {}", fd.error()); });
   } else if (*fd) {
-    counters_[*index] = {.fd = std::move(*fd), .tid = tid, .outer_tid = outer, .slot = slot, .used_at = now};
+    replace({.fd = std::move(*fd), .tid = tid, .outer_tid = outer, .slot = slot, .used_at = now});
     count_ = std::max<size_t>(count_, *index + 1);
   }
   lock.unlock();

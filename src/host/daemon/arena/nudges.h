@@ -8,6 +8,7 @@
 #include "base/fd.h"
 #include "base/mapping.h"
 #include "base/spinning_mutex.h"
+#include "host/daemon/arena/crowding.h"
 #include "host/daemon/arena/spin_allowance.h"
 #include "host/paging/process.h"
 
@@ -17,11 +18,11 @@ namespace farfence::host {
 // Nothing here is needed for a right answer. Safe for any thread.
 //
 // A counter is *muted* whenever its thread had better sleep: no worker polls, the page is slow to come, the
-// faults are not ours, or its CPU quota runs short. The thread's next report to the userfaultfd turns it on
-// again.
+// faults are not ours, the threads outnumber the cores, or its CPU quota runs short. The thread's next report
+// to the userfaultfd turns it on again.
 class Nudges {
  public:
-  Nudges(channel::Channel& channel, uint64_t arena_address) : channel_(channel), arena_(arena_address) {}
+  Nudges(channel::Channel& channel, uint64_t arena_address);
 
   // Changes with each counted fault. Takes no lock.
   [[nodiscard]] uint64_t mark() const;
@@ -48,11 +49,16 @@ class Nudges {
     uint32_t slot = 0;
     bool muted = true;
     int credit = 0;  // Faults that were ours, less those that were not.
-    uint64_t head = 0;
     uint64_t last_address = 0;
     uint32_t last_answer = 0;
     Instant used_at{};
     Instant muted_until{};
+  };
+
+  // Workers that serve different threads share no lock.
+  struct alignas(64) Seat {
+    SpinningMutex mutex;  // Taken after `mutex_`.
+    Counter counter;      // It is replaced only under both.
   };
 
   [[nodiscard]] std::byte* ring(size_t index) const { return rings_.bytes().data() + index * kRingBytes; }
@@ -60,8 +66,9 @@ class Nudges {
   [[nodiscard]] uint32_t answer_for(uint64_t address) const;
   void judge(Counter& counter, uint64_t address, uint32_t answer, Instant now);
   void mute(Counter& counter);
+  void unmute(Counter& counter, Instant now);
   void mute_all();
-  [[nodiscard]] std::optional<size_t> free_counter(Instant now) const;
+  [[nodiscard]] std::optional<size_t> free_counter(Instant now);
   void add_counter(int pid, Instant now);
   void ask_for_review(Instant now);
   void review_quota(int pid, Instant now);
@@ -74,17 +81,19 @@ class Nudges {
   std::atomic<uint32_t> wanted_slot_ = kNoSlot;
   std::atomic<bool> review_wanted_ = false;
   std::atomic<bool> upkeep_wanted_ = false;
+  std::atomic<bool> watched_ = false;
+  std::atomic<Instant> next_review_ = kNever;
 
   alignas(64) SpinningMutex mutex_;
-  bool watched_ = false;
   bool adding_ = false;
   unsigned uncounted_faults_ = 0;
   Instant next_attempt_{};
   CpuQuota quota_;  // As it was when a counter was last wanted.
   std::optional<SpinAllowance> allowance_;
-  Instant next_review_ = kNever;
   bool affordable_ = true;
-  std::array<Counter, kMostCounters> counters_;
+  std::array<Seat, kMostCounters> seats_;
+  std::array<std::atomic<uint64_t>, kMostCounters> heads_{};  // How far each ring has been read.
+  alignas(64) Crowding crowding_;
 };
 
 }  // namespace farfence::host

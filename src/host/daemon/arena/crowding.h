@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+
+#include "base/time.h"
+
+namespace farfence::host {
+
+// Whether a process's threads would leave cores for the workers, if each spun through its misses.
+// Safe for any thread.
+class Crowding {
+ public:
+  explicit Crowding(unsigned cores) : cores_(cores) {}
+
+  void note_fault(int tid, Instant now) {
+    faults_.fetch_add(1, std::memory_order_relaxed);
+    const auto id = static_cast<unsigned>(tid);
+    std::atomic<uint64_t>& word = threads_[id / 64 % threads_.size()];
+    if (const uint64_t bit = uint64_t{1} << id % 64; (word & bit) == 0) word |= bit;
+    if (Instant since = since_; now - since >= kWindow && since_.compare_exchange_strong(since, now))
+      close_window(now - since, now);
+  }
+  [[nodiscard]] bool fits(Instant now) const { return now >= crowded_until_.load(); }
+
+ private:
+  static constexpr Duration kWindow = 20ms;
+  static constexpr Duration kMemory = 100ms;
+  // Threads of a crowd also queue, so they spin for longer than a lone miss takes.
+  static constexpr Duration kSpinForEachFault = 100us;
+  static constexpr Duration kWorkForEachFault = 15us;
+
+  void close_window(Duration length, Instant now) {
+    double threads = 0;
+    for (std::atomic<uint64_t>& word : threads_) threads += std::popcount(word.exchange(0));
+    const double rate = faults_.exchange(0) / to_seconds(length);
+    const double spinners = std::min(threads, rate * to_seconds(kSpinForEachFault));
+    if (spinners + rate * to_seconds(kWorkForEachFault) > cores_) crowded_until_ = now + kMemory;
+  }
+
+  const unsigned cores_;
+  std::atomic<Instant> since_{};
+  std::atomic<Instant> crowded_until_{};
+  std::atomic<unsigned> faults_ = 0;
+  std::array<std::atomic<uint64_t>, 4> threads_{};  // A bit for each that has faulted in this window.
+};
+
+}  // namespace farfence::host
