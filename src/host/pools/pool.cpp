@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kWatchIdleFor = 1s;
 constexpr Duration kInUseFor = 100ms;
+constexpr Duration kExpectReplyFor = 300us;
 constexpr Duration kHelpFor = 1ms;
 constexpr Duration kRetireAfter = 3s;  // Off duty.
 // While polling. Asking for signals takes a microsecond, in which hints go unseen.
@@ -36,17 +37,33 @@ bool Pool::step(Worker& worker) {
   }
 
   // 3. A process with a hint, a fault or a timer gets a turn.
-  if (take_turn(worker, look_for_work(worker, now), now)) return true;
+  if (!leaves_turns_to_another(worker, now) && take_turn(worker, look_for_work(worker, now), now))
+    return true;
 
   // 4. With nothing of its own to do, it maps pages that another worker has asked for.
   return help_out(worker, now);
 }
 
-// The pages of a short batch come faster than one worker maps them, and its reader waits for them all.
+// A poller that expects a reply keeps itself free for it, if another has nothing to do.
+bool Pool::leaves_turns_to_another(Worker& worker, Instant now) const {
+  if (worker.unanswered_ == 0) return false;
+  if (now - worker.asked_at_ > kExpectReplyFor) {
+    const std::lock_guard socket(worker.socket_mutex_);
+    worker.unanswered_ = 0;
+    return false;
+  }
+  return worker.polling_ && std::ranges::any_of(roster_.workers(), [](const Worker* other) {
+           return other->polling_ && other->visiting_ == 0 && other->unanswered_ == 0;
+         });
+}
+
+// A reply would otherwise wait for the end of the other's visit. And the pages of a short batch come faster
+// than one worker maps them.
 bool Pool::help_out(Worker& worker, Instant now) {
   return std::ranges::any_of(roster_.workers(), [&](Worker* other) {
-    return now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor &&
-           other->visiting_ != 0 && take_reply(worker, *other, now);
+    const bool expects_reply = (worker.polling_ && other->unanswered_ != 0) ||
+                               now - other->lane_.began_batch_at.load(std::memory_order_relaxed) < kHelpFor;
+    return expects_reply && other->visiting_ != 0 && take_reply(worker, *other, now);
   });
 }
 
@@ -63,6 +80,7 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
   std::unique_lock socket(socket_owner.socket_mutex_, std::try_to_lock);
   const std::optional<Bytes> reply = socket ? socket_owner.receive() : std::nullopt;
   if (!reply) return false;
+  if (socket_owner.unanswered_ != 0) --socket_owner.unanswered_;
   const uint32_t number = asker_of(*reply);
   PoolMember* member = enter_at_once(worker, number);
   if (member == nullptr) {

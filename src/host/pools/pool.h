@@ -92,6 +92,7 @@ class Pool {
   void report_for_work(Worker& worker, Instant now);
   bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
   bool help_out(Worker& worker, Instant now);
+  bool leaves_turns_to_another(Worker& worker, Instant now) const;
   Signals look_for_work(Worker& worker, Instant now);
   bool take_turn(Worker& worker, const Signals& found, Instant now);
   PoolMember* enter_at_once(Worker& worker, uint32_t number);

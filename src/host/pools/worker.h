@@ -28,7 +28,7 @@ class Worker : private Sender {
   // Whether the thread waits for something other than a core.
   [[nodiscard]] virtual bool is_blocked() const { return true; }
 
-  SpinningMutex socket_mutex_;  // Others read the socket while this thread is held up, or maps a run.
+  SpinningMutex socket_mutex_;  // Others read the socket while this thread is busy or held up.
 
  private:
   friend class Pool;
@@ -37,19 +37,26 @@ class Worker : private Sender {
   void send(Address to, Traffic traffic, Bytes head, Bytes payload) final {
     const std::lock_guard lock(socket_mutex_);
     transmit(to, traffic, head, payload);
+    ++unanswered_;
+    asked_at_ = seen_at_.load(std::memory_order_relaxed);
   }
 
   // For its own thread.
   Lane lane_;
   Instant worked_at_{};
   Instant listened_at_{};
+  Instant asked_at_{};
   size_t scan_from_ = 0;
   absl::flat_hash_map<uint32_t, PoolMember*> known_;  // Valid until the pool closes another member.
   uint64_t known_closings_ = 0;
 
   // By its own thread, at each step.
   alignas(64) std::atomic<Instant> seen_at_{};
-  std::atomic<uint32_t> scans_ = 0;     // Odd while it looks at the watched members.
+  std::atomic<uint32_t> scans_ = 0;  // Odd while it looks at the watched members.
+
+  // At each visit.
+  alignas(64) std::atomic<unsigned> unanswered_ =
+      0;                                // Recent requests on its socket, under whose lock it changes.
   std::atomic<uint32_t> visiting_ = 0;  // The number of the member that it is in, or about to enter.
   std::atomic<Duration> busy_{};
   std::atomic<uint64_t> visits_ = 0;
