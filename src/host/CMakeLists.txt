@@ -93,5 +93,5 @@ target_link_libraries(farfence_host PUBLIC farfence_pager farfence_members farfe
 farfence_unit_test(refusal_log_test SOURCES daemon/refusal_log_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(ended_counts_test SOURCES daemon/processes/ended_counts_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(memory_cgroups_test SOURCES daemon/processes/memory_cgroups_test.cpp LIBRARIES farfence_host)
-farfence_unit_test(spin_allowance_test SOURCES daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
+farfence_unit_test(spin_allowance_test SOURCES daemon/arena/crowding_test.cpp daemon/arena/spin_allowance_test.cpp LIBRARIES farfence_host)
 farfence_unit_test(tender_test SOURCES daemon/processes/tender_test.cpp LIBRARIES farfence_host)
