@@ -23,6 +23,8 @@ add_library(farfence_pager STATIC
   paging/calls/snapshot.cpp
   paging/evicting/eviction.cpp
   paging/evicting/outbox.cpp
+  paging/evicting/outbox_packing.cpp
+  paging/evicting/shipment.cpp
   paging/fetching/delivery.cpp
   paging/fetching/faults.cpp
   paging/fetching/first_writes.cpp

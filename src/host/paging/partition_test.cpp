@@ -50,15 +50,15 @@ class PartitionTest : public TestHost, Sender {
   Lane lane_{*this, 1};
 };
 
-TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyShareTheirDonors) {
+TEST_F(PartitionTest, ScatteredDirtyPagesShareAMessageIfTheyShareADonor) {
   std::vector<ResidentRun> dirty;
   for (Extent extent = 0; extent < kExtents; ++extent)
     dirty.push_back({.pages = {first_page_of(extent), 1}, .dirty = true});
   Partition partition(parts_, dirty, false, now_);
   flush(partition, kExtents);
 
-  ASSERT_EQ(writes_.size(), 2 * kDonors);  // Each message goes to two.
-  for (const Request& write : writes_) EXPECT_EQ(write.items.size(), kExtents / kDonors);
+  ASSERT_EQ(writes_.size(), kDonors);
+  for (const Request& write : writes_) EXPECT_EQ(write.items.size(), 2 * kExtents / kDonors);
 }
 
 TEST_F(PartitionTest, AWriteThatWentToARescueGoesToANewCopyWithoutATimeout) {

@@ -1,7 +1,5 @@
 #include "host/paging/evicting/eviction.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -73,7 +71,7 @@ bool Eviction::settle(Instant now) {
 
 void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   const size_t pinned_before = pinned_.size();
-  std::vector<Victim> moved;
+  std::vector<Page> made_clean;
   std::vector<Page> dropped;
   dropped.reserve(books.victims.size());
   for (size_t index = 0; index < books.victims.size(); ++index) {
@@ -83,12 +81,12 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
       set_aside(page, dirty || context_.table.version(page) == kLostVersion, pinned_);
       retry_pinned_at_ = std::min(retry_pinned_at_, now + kRetryPinned);
     } else if (dirty) {
-      moved.push_back(books.victims[index]);
+      outbox_.fill(slot, page, now);
+      if (flushed) made_clean.push_back(page);
     } else {
       dropped.push_back(page);
     }
   }
-  fill_outbox(moved, now);
   if (!books.victims.empty()) {
     in_vain_ = pinned_.size() - pinned_before == books.victims.size();
     if (in_vain_) retry_pinned_at_ = now + kRetryPinned;
@@ -99,9 +97,7 @@ void Eviction::settle(channel::Order& order, OrderBooks& books, Instant now) {
   --busy_;
   // No page may be mapped again sooner: a new daemon would settle the order again, and take it for unmapped.
   for (const Page page : dropped) context_.table.set_state(page, PageState::absent);
-  for (const Victim& victim : moved) {
-    if (victim.flushed) show_if_reserved(victim.page);
-  }
+  for (const Page page : made_clean) show_if_reserved(page);
 }
 
 bool Eviction::awaits_process() const {
@@ -120,18 +116,6 @@ bool Eviction::may_order() const {
 
 size_t Eviction::free_order() const {
   return std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
-}
-
-// Pages share a message only if they follow each other in the outbox, and go to the same donors.
-void Eviction::fill_outbox(std::span<const Victim> moved, Instant now) {
-  absl::btree_multimap<uint64_t, Victim> by_donors;
-  for (const Victim& victim : moved) {
-    uint64_t donors = 0;
-    for (const Copy& copy : context_.map.copies(extent_of(victim.page)))
-      donors |= uint64_t{1} << (copy.donor() % 64);
-    by_donors.emplace(donors, victim);
-  }
-  for (const auto& [donors, victim] : by_donors) outbox_.fill(victim.slot, victim.page, now);
 }
 
 // A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.

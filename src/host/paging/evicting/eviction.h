@@ -74,7 +74,6 @@ class Eviction {
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
-  void fill_outbox(std::span<const Victim> moved, Instant now);
   void show_if_reserved(Page page);
   void follow_quota();
   [[nodiscard]] bool must_stay(Page page) const;

@@ -9,14 +9,6 @@ namespace {
 constexpr Duration kStalledAfter = 2ms;
 constexpr Duration kRedirectAfter = 5ms;  // A change of the map. By then nearly all pages have been stored.
 
-bool is_zeros(std::span<const std::byte, kPageBytes> page) {
-  return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
-}
-
-bool same_donors(const Copies& one, const Copies& other) {
-  return std::ranges::is_permutation(one, other, {}, &Copy::donor, &Copy::donor);
-}
-
 }  // namespace
 
 Outbox::Outbox(Context& context)
@@ -42,7 +34,7 @@ void Outbox::fill(uint32_t slot, Page page, Instant now) {
   context_.table.set_state(page, PageState::outbox);
   slots_[slot].page = page;
   slot_of_[page] = slot;
-  post(queued_, slot, Slot::Stage::queued, now);
+  enqueue(slot, now);
 }
 
 void Outbox::hand_back(uint32_t slot) {
@@ -74,6 +66,7 @@ void Outbox::free_frame(uint32_t slot) {
 void Outbox::set_stage(uint32_t slot, Slot::Stage stage) {
   const Slot::Stage before = std::exchange(slots_[slot].stage, stage);
   slots_[slot].posting = ++last_posting_;
+  if (std::exchange(slots_[slot].partly_sent, false)) --partly_sent_;
   in_flight_ += int{stage == Slot::Stage::sent} - int{before == Slot::Stage::sent};
   if (before == Slot::Stage::blocked) blocked_.erase(slot);
   if (stage == Slot::Stage::blocked) blocked_.insert(slot);
@@ -126,15 +119,17 @@ Copies Outbox::settle(uint32_t index) {
 
 bool Outbox::overtaken(const Slot& slot, const Copies& missing) const {
   return std::ranges::all_of(missing, [&](const Copy& copy) {
-    const auto latest = acknowledged_up_to_.find(std::pair(copy.donor(), slot.socket));
-    return latest != acknowledged_up_to_.end() && latest->second > slot.sent_at;
+    const Sending* sent = slot.sent_to(copy.id());
+    if (sent == nullptr) return false;
+    const auto latest = acknowledged_up_to_.find(std::pair(copy.donor(), sent->socket));
+    return latest != acknowledged_up_to_.end() && latest->second > sent->at;
   });
 }
 
 Instant Outbox::review(Instant now) {
   if (std::exchange(acknowledged_, false)) waiting_since_ = now;
   if (std::exchange(map_revision_, context_.map.revision()) != map_revision_) {
-    while (!blocked_.empty()) post(queued_, *blocked_.begin(), Slot::Stage::queued, now);
+    while (!blocked_.empty()) enqueue(*blocked_.begin(), now);
     if (in_flight_ != 0) redirect_at_ = std::min(redirect_at_, now + kRedirectAfter);
   }
   if (now >= redirect_at_) redirect(now);
@@ -155,7 +150,7 @@ Instant Outbox::review(Instant now) {
       for (const Copy& copy : missing) context_.fleet.note_unanswered(copy.donor(), slots_[slot].sendings);
       goes_first = !std::exchange(timed_out, true);
     }
-    post(queued_, slot, Slot::Stage::queued, now);
+    enqueue(slot, now);
     // A donor is judged by repeats of one page, and a shrunken window takes seconds to get round all of them.
     if (goes_first) {
       queued_.push_front(queued_.back());
@@ -177,89 +172,8 @@ void Outbox::redirect(Instant now) {
     const Slot& slot = slots_[posting.slot];
     if (!is_live(posting)) continue;
     if (now - slot.sent_at < kRedirectAfter) break;
-    if (slot.has_new_target(settle(posting.slot))) post(queued_, posting.slot, Slot::Stage::queued, now);
+    if (slot.has_new_target(settle(posting.slot))) enqueue(posting.slot, now);
   }
-}
-
-Shipment Outbox::claim(const Lane& lane, Instant now) {
-  Shipment shipment;
-  const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
-  if (!context_.link.has_come(turn_, rank, now)) return shipment;
-  const size_t longest = context_.link.pages_per_message(Direction::out, now);
-  size_t most = longest;
-  for (size_t index = 0; index < std::min(most, queued_.size()); ++index) {
-    __builtin_prefetch(&slots_[queued_[index].slot]);
-    __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
-  }
-  for (; !queued_.empty() && shipment.items.size() < most; queued_.pop_front()) {
-    if (!is_live(queued_.front())) continue;
-    const uint32_t index = queued_.front().slot;
-    Slot& slot = slots_[index];
-    if (slot.version == 0 && is_zeros(context_.channel.outbox[index])) {
-      context_.table.set_version(slot.page, 0);
-      free_frame(index);
-      continue;
-    }
-    Copies missing = settle(index);
-    if (missing.empty()) continue;
-    if (!shipment.items.empty() && !same_donors(missing, shipment.items.front().to)) break;
-    if (slot.has_new_target(missing)) slot.sendings = {};
-    most = std::min(most, slot.sendings.next_pages(longest));
-    if (shipment.items.size() >= most) break;
-
-    if (slot.version == 0) {
-      slot.version = context_.fleet.next_version();
-      context_.table.set_version(slot.page, slot.version);
-    }
-    round_trip_ = {};
-    for (const Copy& copy : missing)
-      round_trip_ = std::max(round_trip_, context_.fleet.round_trip(copy.donor()));
-    slot.resent = slot.first_sent_at != kNever;
-    if (in_flight_ == 0 && !slot.resent) waiting_since_ = now;
-    slot.first_sent_at = std::min(slot.first_sent_at, now);
-    slot.sent_at = now;
-    slot.socket = &lane.sender;
-    slot.sendings.add(now);
-    slot.targets = {};
-    std::ranges::transform(missing, slot.targets.begin(), &Copy::id);
-    ++slot.readers;
-    post(sent_, index, Slot::Stage::sent,
-         now + resend_write_again_after(now - slot.first_sent_at, round_trip_));
-    shipment.items.push_back(
-        {.slot = index, .page = slot.page, .version = slot.version, .to = std::move(missing)});
-  }
-  if (shipment.items.empty()) return shipment;
-  Duration least_round_trip{};
-  absl::InlinedVector<DonorIndex, kMaxCopies> donors;
-  for (const Copy& copy : shipment.items.front().to) {
-    least_round_trip = std::max(least_round_trip, context_.fleet.least_round_trip(copy.donor()));
-    shipment.destinations.push_back({copy.donor(), context_.map.view()[copy.donor()].address});
-    donors.push_back(copy.donor());
-  }
-  context_.link.book(turn_, {Direction::out, rank, shipment.items.size(), donors}, now);
-  window_.on_sent(context_.link, least_round_trip);
-  return shipment;
-}
-
-void Outbox::send(const Shipment& shipment, Lane& lane) const {
-  lane.sealed.resize(wire::kMaxPagesPerMessage);
-  const auto sealed = std::span(lane.sealed).first(shipment.items.size());
-  for (size_t index = 0; index < sealed.size(); ++index) {
-    const Shipment::Item& item = shipment.items[index];
-    context_.sealer.seal(item.page, item.version, context_.channel.outbox[item.slot].data(), sealed[index]);
-  }
-  for (const auto& [donor, address] : shipment.destinations) {
-    const wire::Header header{
-        .kind = wire::Kind::write, .count = static_cast<uint16_t>(sealed.size()), .id = donor};
-    wire::Writer& writer = lane.outgoing.add(address, Traffic::bulk, header, std::as_bytes(sealed));
-    for (const Shipment::Item& item : shipment.items) {
-      writer.put(wire::PageItem{.copy = std::ranges::find(item.to, donor, &Copy::donor)->id(),
-                                .version = item.version,
-                                .tag = item.slot,
-                                .offset = static_cast<uint16_t>(item.page % kExtentPages)});
-    }
-  }
-  lane.outgoing.flush(lane.sender);
 }
 
 void Outbox::finish(const Shipment& shipment) {
@@ -289,8 +203,10 @@ void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
     } else if (item.status == wire::Status::ok) {
       slot.acknowledgements.at(context_.map.slot_of(extent, item.copy)) = {item.copy, header.stamp};
       // Of a page that was sent twice, either sending may have been answered.
-      if (Instant& latest = acknowledged_up_to_[{copy->donor(), slot.socket}]; !slot.resent)
-        latest = std::max(latest, slot.sent_at);
+      if (const Sending* sent = slot.sent_to(item.copy); sent != nullptr && !slot.resent) {
+        Instant& latest = acknowledged_up_to_[{copy->donor(), sent->socket}];
+        latest = std::max(latest, sent->at);
+      }
       settle(item.tag);
     }
   }

@@ -6,28 +6,15 @@
 
 #include "host/link/retries.h"
 #include "host/paging/context.h"
-#include "host/paging/lane.h"
+#include "host/paging/evicting/shipment.h"
 
 namespace farfence::host {
 
-// Pages that a worker has claimed, and seals and sends outside the lock.
-struct Shipment {
-  struct Item {
-    uint32_t slot = 0;
-    Page page = 0;
-    wire::Version version = 0;
-    Copies to;
-  };
-  struct Destination {
-    DonorIndex donor;
-    Address address;
-  };
-  absl::InlinedVector<Item, wire::kMaxPagesPerMessage> items;  // All bound for the same donors.
-  absl::InlinedVector<Destination, kMaxCopies> destinations;
-};
-
 // Writes dirty pages back. A page's frame is freed only when its extent's write targets, as they are at that
 // moment, have all acknowledged its version; until then the slot holds it, for the next daemon too.
+//
+// Messages are filled by donor, since scattered pages seldom have both donors in common. So a page may leave
+// for one donor before the other. It stays queued until it has left for all.
 class Outbox {
  public:
   explicit Outbox(Context& context);
@@ -55,7 +42,9 @@ class Outbox {
   [[nodiscard]] Instant next_turn() const;
   // claim, then send outside the lock, then finish.
   Shipment claim(const Lane& lane, Instant now);
-  void send(const Shipment& shipment, Lane& lane) const;
+  void send(const Shipment& shipment, Lane& lane) const {
+    shipment.send(context_.channel, context_.sealer, lane);
+  }
   void finish(const Shipment& shipment);
   void on_reply(const wire::Header& header, wire::Reader reader);
 
@@ -72,30 +61,50 @@ class Outbox {
     wire::CopyId copy;
     uint64_t generation;  // It stands only as long as the donor's generation does.
   };
+  struct Sending {
+    wire::CopyId copy;
+    Instant at;
+    const Sender* socket;
+  };
   struct Slot {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
     bool shown = false;
+    bool partly_sent = false;
     Page page = 0;
     wire::Version version = 0;  // Zero until first sent.
     Instant first_sent_at = kNever;
     Instant sent_at{};
-    Sendings sendings;  // Since it last got a new target.
-    const Sender* socket = nullptr;
-    std::array<wire::CopyId, kMaxCopies> targets{};  // Of its last sending.
-    uint64_t posting = 0;                            // Tells its current place in a queue from earlier ones.
+    Sendings sendings;                       // Since it last got a new target.
+    std::array<Sending, kMaxCopies> sent{};  // The last time round, in the order of the extent's copies.
+    uint64_t posting = 0;                    // Tells its current place in a queue from earlier ones.
     std::array<Acknowledgement, kMaxCopies> acknowledgements{};  // In the order of the extent's copies.
 
+    [[nodiscard]] const Sending* sent_to(wire::CopyId copy) const {
+      const auto* found = std::ranges::find(sent, copy, &Sending::copy);
+      return found == sent.end() ? nullptr : found;
+    }
     [[nodiscard]] bool has_new_target(const Copies& missing) const {
-      return std::ranges::any_of(
-          missing, [&](const Copy& copy) { return std::ranges::count(targets, copy.id()) == 0; });
+      return std::ranges::any_of(missing, [&](const Copy& copy) { return sent_to(copy.id()) == nullptr; });
     }
   };
   struct Posting {
     uint32_t slot;
     uint64_t posting;
     Instant due;
+  };
+  struct Candidate : Posting {
+    uint64_t donors;  // A hash of all those that its extent had.
+  };
+  // The messages to one page's donors, as they are filled.
+  struct Packing {
+    Shipment& shipment;
+    std::span<Shipment::Message> messages;
+    const Sender* socket;
+    Instant now;
+    size_t longest;  // That the link allows.
+    size_t most;     // That their pages allow.
   };
 
   void set_stage(uint32_t slot, Slot::Stage stage);
@@ -107,6 +116,15 @@ class Outbox {
   // Whether each donor that has yet to acknowledge it has acknowledged a later one.
   [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
   void redirect(Instant now);
+  void enqueue(uint32_t slot, Instant now);
+  // Adds messages for the first page of the queue, and fills them with others. False if there is none.
+  bool pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now);
+  // For a queued page: the targets that it has yet to leave for. If there is none, it is no longer queued.
+  Copies unsent(uint32_t slot, Instant now);
+  // False if the page needs one of the messages, and must wait for another turn.
+  bool add_to(Packing& packing, uint32_t slot, const Copies& targets);
+  void begin_sending(uint32_t slot, Instant now);
+  void finish_sending(uint32_t slot, Instant now);
   void free_frame(uint32_t slot);
 
   Context& context_;
@@ -114,11 +132,13 @@ class Outbox {
   std::vector<uint32_t> free_;  // Last in, first out, so that few are ever touched.
   absl::flat_hash_map<Page, uint32_t> slot_of_;
   std::deque<Posting> queued_;
+  absl::flat_hash_map<DonorIndex, std::deque<Candidate>> queued_for_;  // Only an aid to filling messages.
   std::deque<Posting> sent_;
   absl::btree_set<uint32_t> blocked_;
   // By the time of sending. Answers keep their order only on one socket.
   absl::flat_hash_map<std::pair<DonorIndex, const Sender*>, Instant> acknowledged_up_to_;
   size_t in_flight_ = 0;
+  size_t partly_sent_ = 0;
   WriteWindow window_;
   uint64_t last_posting_ = 0;
   uint64_t map_revision_ = 0;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "channel/channel.h"
+#include "crypto/page_seal.h"
+#include "host/paging/lane.h"
+
+namespace farfence::host {
+
+// Pages that a worker has claimed from the outbox, and seals and sends outside the lock.
+struct Shipment {
+  struct Item {
+    uint32_t slot = 0;
+    Page page = 0;
+    wire::Version version = 0;
+  };
+  struct Message {
+    DonorIndex donor = 0;
+    Address address;
+    absl::InlinedVector<uint32_t, wire::kMaxPagesPerMessage> items;  // By their places in the shipment.
+    absl::InlinedVector<wire::CopyId, wire::kMaxPagesPerMessage> copies;
+  };
+
+  void send(const channel::Channel& channel, const PageSealer& sealer, Lane& lane) const;
+
+  absl::InlinedVector<Item, 4 * wire::kMaxPagesPerMessage> items;
+  absl::InlinedVector<Message, 8> messages;
+};
+
+}  // namespace farfence::host
