@@ -4,6 +4,7 @@
 #include "host/link/link_scheduler.h"
 #include "host/paging/calls/drops.h"
 #include "host/paging/calls/fork_stage.h"
+#include "host/paging/evicting/write_habits.h"
 #include "host/paging/gate.h"
 #include "host/paging/kill_notice.h"
 #include "host/paging/miss_times.h"
@@ -69,6 +70,7 @@ struct Context : PartitionParts {
     table.anticipate(page);
     map.anticipate(extent_of(page));
     policy.anticipate(page);
+    habits.anticipate(page);
     for (const channel::PageBits* bits : {&channel.foreign, &channel.used})
       __builtin_prefetch(&bits->words[page / 64]);
   }
@@ -91,7 +93,10 @@ struct Context : PartitionParts {
     ++usage.total_admitted;
   }
 
-  void note_first_write(Page page) { log.add({.page = page, .kind = PageEvent::Kind::written}); }
+  void note_first_write(Page page) {
+    habits.on_first_write(page);
+    log.add({.page = page, .kind = PageEvent::Kind::written});
+  }
 
   // Takes note of what a reply to a read or write says of its donor, whose index is the low 16 bits of the
   // id. False if there is no such donor.
@@ -113,6 +118,7 @@ struct Context : PartitionParts {
   Drops drops{channel.drops, table, policy, gate};
   KillNotice kill_notice{channel.kill_notice, surroundings};
   RightOfWay right_of_way;
+  WriteHabits habits;
   FrameUsage usage;
   MissTimes miss_times;
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.

@@ -365,7 +365,7 @@ bool Eviction::take(Page page, PageState state) {
   FARFENCE_CHECK(is_mapped(state));  // One in the outbox would be dropped as clean.
   const bool dirty = is_mapped_dirty(state);
   if (!context_.table.change(page, state, dirty ? PageState::moving : PageState::dropping)) return false;
-  habits_.on_departure(page, dirty);
+  context_.habits.on_departure(page, dirty);
   victims_.push_back({.page = page, .dirty = dirty, .slot = dirty ? outbox_.lend() : 0});
   return true;
 }
@@ -422,7 +422,7 @@ PageRange Eviction::order_flush(PageRange pages) {
     if (is_mapped_dirty(state)) take(page, state);
   }
   for (Victim& victim : victims_) victim.flushed = true;
-  habits_.forget();  // A program that makes memory read-only has ended some phase of writing.
+  context_.habits.forget();  // A program that makes memory read-only has ended some phase of writing.
   if (!victims_.empty()) issue_victims();
   return {page, page < pages.end() ? pages.end() - page : 0};
 }

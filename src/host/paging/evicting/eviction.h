@@ -4,7 +4,6 @@
 
 #include "host/paging/evicting/outbox.h"
 #include "host/paging/evicting/turnover.h"
-#include "host/paging/evicting/write_habits.h"
 
 namespace farfence::host {
 
@@ -49,9 +48,6 @@ class Eviction {
   // help.
   void hasten_retry(Instant now);
   [[nodiscard]] bool short_of_replicas() const { return !unwritable_.empty() || outbox_.short_of_replicas(); }
-  // For a page that a read has missed: whether to map it writable. While dirty pages cannot leave, none is
-  // made dirty on a guess.
-  bool expects_write(Page page) { return !short_of_replicas() && habits_.expects_write(page); }
 
  private:
   struct Victim {
@@ -97,7 +93,6 @@ class Eviction {
 
   Context& context_;
   Outbox& outbox_;
-  WriteHabits habits_;
   Turnover turnover_;
   std::array<OrderBooks, channel::kOrders> orders_;
   uint32_t busy_ = 0;              // How many of those are.

@@ -67,5 +67,35 @@ TEST_F(WriteHabitsTest, StopsGuessingSoonAfterTheWritesStop) {
   EXPECT_LT(live([](Page) { return false; }).of_unwritten, 0.01);
 }
 
+class WriteSitesTest : public WriteHabitsTest {
+ protected:
+  static constexpr uint64_t kLookUp = 0x401000, kUpdate = 0x401200;
+
+  // Returns the share that was guessed at.
+  double miss(uint64_t site, double writes, int times) {
+    int guesses = 0;
+    for (int time = 0; time < times; ++time) {
+      const Page page = dice_.below(kPages);
+      const bool guessed = habits_.expects_write(page, site);
+      if (!guessed && dice_.chance(writes)) habits_.on_first_write(page);
+      guesses += guessed ? 1 : 0;
+    }
+    return static_cast<double>(guesses) / times;
+  }
+};
+
+TEST_F(WriteSitesTest, TellsSitesApartBeforeAnyPageHasLeft) {
+  EXPECT_GT(miss(kUpdate, 1, 1000), 0.9);
+  EXPECT_LT(miss(kLookUp, 0.3, 1000), 0.01);
+}
+
+TEST_F(WriteSitesTest, FollowsASiteThatChangesItsWays) {
+  miss(kUpdate, 1, 1000);
+  miss(kUpdate, 0, 1000);
+  EXPECT_EQ(miss(kUpdate, 0, 1000), 0);
+  miss(kUpdate, 1, 2000);
+  EXPECT_GT(miss(kUpdate, 1, 1000), 0.9);
+}
+
 }  // namespace
 }  // namespace farfence::host

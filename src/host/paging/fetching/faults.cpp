@@ -114,7 +114,6 @@ void Faults::study(const PageEvent& event, Instant now) {
                           : event.kind == Kind::touched ? Absence::fresh
                                                         : Absence::arriving;
   consult_policy(fault, absence, now);
-  if (event.kind == Kind::missed) guess_at_write(fault);
   prefetch_.start(ahead_);
 }
 
@@ -258,7 +257,6 @@ bool Faults::serve_absent(const Fault& fault, Instant now) {
     return true;
   }
   loader_.demand(fault, {.studied = true}, *errands_, now);
-  guess_at_write(fault);
   prefetch_.start(ahead_);
   return true;
 }
@@ -363,10 +361,6 @@ void Faults::judge_pins(Instant now) {
       "to call mbind, all its dirty pages count as pinned wherever the kernel may hold pages (NFS, Ceph, "
       "Lustre, FUSE)",
       now);
-}
-
-void Faults::guess_at_write(const Fault& miss) {
-  if (!miss.write && eviction_.expects_write(miss.page)) loader_.expect_write(miss.page);
 }
 
 void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {

@@ -64,7 +64,6 @@ class Faults {
   AddressSpace::Stop install(Page page, const std::byte* contents, bool writable);
   void refuse(Page page);
   void judge_pins(Instant now);
-  void guess_at_write(const Fault& miss);
   void consult_policy(const Fault& fault, Absence absence, Instant now);
 
   Context& context_;

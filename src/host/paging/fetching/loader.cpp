@@ -47,8 +47,16 @@ bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, In
       event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
     }
   }
+  if (event.kind == PageEvent::Kind::missed) guess_at_write(fault);
   context_.log.add(event);
   return true;
+}
+
+// While dirty pages cannot leave, none is made dirty on a guess.
+void Loader::guess_at_write(const Fault& miss) {
+  const uint64_t site = miss.instruction != 0 ? miss.instruction : miss.thread;
+  if (!miss.write && !context_.short_of_replicas && context_.habits.expects_write(miss.page, site))
+    expect_write(miss.page);
 }
 
 bool Loader::join(const Fault& fault) {

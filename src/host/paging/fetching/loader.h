@@ -78,6 +78,7 @@ class Loader final : private ReadAheadQueue::Loads {
   using Load = AwaitedLoads::Load;
 
   void want(Page page, const Load& load);
+  void guess_at_write(const Fault& miss);
   Instant retry(Page page, Load& load, Reads& reads, Instant now);
   void ask_with_neighbours(const Copy& copy, Page page, Reads& reads);
   [[nodiscard]] bool is_loading(Page page) const {
