@@ -47,6 +47,7 @@ class SyncSourceLink {
 
   // A short queue drops the tail of every long reply, so pulls are halved for as long as none is answered.
   void on_timeout(size_t pages, Instant sent_at) {
+    slack_ /= 2;  // A small socket may have no room for what a late source sends at once.
     if (unanswered_since_ > sent_at) return;
     pages_per_pull_ = std::clamp<size_t>(pages / 2, 1, pages_per_pull_);
     replies_ = 0;
@@ -69,6 +70,7 @@ class SyncSourceLink {
     credit_ = credit;
     unanswered_since_ = kNever;
     heard_ = true;
+    slack_ = std::min(slack_ + kSlackForReply, kMostSlack);
     if (++replies_ % kRepliesToGrow == 0) pages_per_pull_ = std::min(pages_per_pull_ + 1, kPagesPerPull);
   }
 
@@ -77,11 +79,13 @@ class SyncSourceLink {
   static constexpr Duration kLeastTimeout = 10ms;  // A busy machine keeps a thread waiting for about this.
   static constexpr Duration kPatience = 250ms;
   static constexpr unsigned kRepliesToGrow = 32;
+  static constexpr Duration kMostSlack = 3ms;
+  static constexpr Duration kSlackForReply = 2us;
 
-  // Twice what the credit moves in a round trip without queues.
+  // What the credit moves in two round trips without queues, and while a busy source waits for a core.
   [[nodiscard]] uint32_t window() const {
     if (!heard_) return 2;
-    const double messages = 2 * credit_ * to_seconds(least_round_trip_) / (kPagesPerPull * kPageBytes);
+    const double messages = credit_ * to_seconds(2 * least_round_trip_ + slack_) / (kPagesPerPull * kPageBytes);
     return static_cast<uint32_t>(std::clamp(messages, 8.0, 128.0));
   }
 
@@ -94,6 +98,7 @@ class SyncSourceLink {
   Duration round_trip_{};
   Duration least_round_trip_{};
   Duration deviation_{};
+  Duration slack_{};
   Instant unanswered_since_ = kNever;
 };
 
