@@ -26,7 +26,4 @@ A host that is further behind audits everything, as it does if the donor says no
 `tests/faults/stores/test_named_losses.py` counts a host's audited bytes. After one damaged page, 0.5.0 audited 40 MiB and this release 4 MiB. After `forget` of another host, 80 MiB and none.
 A host that ignores the names breaks a promise in 3 of the simulator's first 500 seeds.
 
-## Built, but not merged
-
-[`closed-stores.patch`](closed-stores.patch), on `4e3f732`, lets copies count at once after a donor's orderly restart, and audits them in the background. The simulators and the related fault tests passed with it.
-It has not been timed, or been through an independent soak. With it, seed 1823 of the simulator did not recover after several losses, and the cause was not found.
+A restart is [another matter](restarts-by-labels.md).

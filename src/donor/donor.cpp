@@ -125,6 +125,8 @@ Status Donor::serve(Exchange& exchange) {
       return if_joined(&Donor::serve_list);
     case Kind::write:
       return if_joined(&Donor::serve_write);
+    case Kind::audit:
+      return if_joined(&Donor::serve_audit);
     case Kind::sync:
       return if_joined(&Donor::serve_sync);
     default:
@@ -302,6 +304,17 @@ Status Donor::serve_write(Exchange& exchange) {
   pages_written_ += count_with(items, Status::ok);
   exchange.credit = inbound_.spend(exchange.request.caller, Flow::paging, pages->size_bytes(), exchange.now);
   return exchange.send(exchange.begin_reply(items.size()).put_all<PageItem>(items));
+}
+
+Status Donor::serve_audit(Exchange& exchange) {
+  const auto* audit = exchange.rest.take<wire::Audit>();
+  const auto items = exchange.take_counted<wire::AuditItem>(wire::kMaxAuditsPerMessage);
+  if (audit == nullptr || !items || !exchange.at_end()) return Status::malformed;
+  const net::Request& request = exchange.request;
+  exchange.wants_tick = audit->depth != wire::Depth::labels;
+  return auditor_.on_request(
+      {request.caller, exchange.header.id, request.path, *audit, {items->begin(), items->end()}},
+      exchange.responder);
 }
 
 Status Donor::serve_sync(Exchange& exchange) {

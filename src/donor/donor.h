@@ -1,6 +1,7 @@
 // Everything that a donor decides, without sockets, threads or a clock. It serves wire/messages.h.
 #pragma once
 
+#include "donor/auditor.h"
 #include "donor/demand.h"
 #include "donor/frees.h"
 #include "donor/refused_hosts.h"
@@ -64,7 +65,8 @@ class Donor {
   void on_reply(Address from, Bytes message, Instant now);
   Instant tick(Instant now, Sender& sender, Responder& responder);
   Instant pull(Instant now, Sender& sender, Responder& responder) {
-    return syncer_.tick(now, sender, responder);
+    const Instant sync_due = syncer_.tick(now, sender, responder);
+    return std::min(sync_due, auditor_.tick(/*give_way=*/syncer_.pending() != 0, now, responder));
   }
 
   // For operators, on any thread.
@@ -95,6 +97,7 @@ class Donor {
   wire::Status serve_offer(Exchange& exchange);
   wire::Status serve_read(Exchange& exchange);
   wire::Status serve_write(Exchange& exchange);
+  wire::Status serve_audit(Exchange& exchange);
   wire::Status serve_sync(Exchange& exchange);
   wire::Status serve_trial(Exchange& exchange);
 
@@ -113,6 +116,7 @@ class Donor {
   CreditPool outbound_;
   Directory directory_;
   Syncer syncer_;
+  Auditor auditor_{store_};
   Frees frees_{store_};
   Sightings sightings_;
   RefusedHosts refused_hosts_;

@@ -69,8 +69,10 @@ class Session : Sender, Responder {
 
   // Well formed, and about a few copies, so that requests meet. Otherwise no page would pass its checksum.
   Bytes make_request() {
-    const wire::Header header{
-        .kind = static_cast<Kind>(small(12)), .count = small(), .id = small(), .stamp = small()};
+    const wire::Header header{.kind = static_cast<Kind>(small(static_cast<uint8_t>(Kind::audit))),
+                              .count = small(),
+                              .id = small(),
+                              .stamp = small()};
     writer_.clear().put(header);
     const auto repeat = [&](auto make) {
       for (int i = 0; i < header.count; ++i) writer_.put(make());
@@ -96,6 +98,9 @@ class Session : Sender, Responder {
                              .rank = static_cast<wire::SyncRank>(small(4)),
                              .sources = {{{{1, 2}, small()}, {{1, 3}, small()}}},
                              .wanted = {small(), small(), small()}});
+    } else if (header.kind == Kind::audit) {
+      writer_.put(wire::Audit{small(), wire::Depth{small(2)}});
+      repeat([&] { return wire::AuditItem{small(9), {small(15)}}; });
     } else if (header.kind == Kind::offer) {
       writer_.put(wire::Absentee{.id = {static_cast<uint8_t>(small())}, .home = small()});
       writer_.put(wire::Offer{{1, 2}, small(), small(), small(1), {small(), small(), small()}});

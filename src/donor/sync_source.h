@@ -85,7 +85,8 @@ class SyncSourceLink {
   // What the credit moves in two round trips without queues, and while a busy source waits for a core.
   [[nodiscard]] uint32_t window() const {
     if (!heard_) return 2;
-    const double messages = credit_ * to_seconds(2 * least_round_trip_ + slack_) / (kPagesPerPull * kPageBytes);
+    const double messages =
+        credit_ * to_seconds(2 * least_round_trip_ + slack_) / (kPagesPerPull * kPageBytes);
     return static_cast<uint32_t>(std::clamp(messages, 8.0, 128.0));
   }
 

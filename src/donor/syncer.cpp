@@ -39,14 +39,13 @@ bool has_source(const wire::Sync& sync) {
 
 wire::PageBits bits_of(const PageSet& pages) {
   wire::PageBits bits{};
-  for (const uint16_t offset : offsets_in(pages)) bits[offset / 64] |= uint64_t{1} << offset % 64;
+  for (const uint16_t offset : offsets_in(pages)) wire::set_bit(bits, offset);
   return bits;
 }
 
 PageSet pages_in(const wire::PageBits& bits) {
   PageSet pages;
-  for (size_t offset = 0; offset < kExtentPages; ++offset)
-    pages[offset] = (bits[offset / 64] >> offset % 64 & 1) != 0;
+  for (size_t offset = 0; offset < kExtentPages; ++offset) pages[offset] = wire::has_bit(bits, offset);
   return pages;
 }
 
@@ -61,7 +60,7 @@ void Syncer::Outcome::send(const net::ReturnPath& path, Responder& responder) co
 Syncer::Outcome Syncer::outcome_of(const CopyKey& key, uint64_t id, const wire::Sync& sync,
                                    const PageSet& denied) const {
   Outcome outcome = working(key.owner, id);
-  const auto lacking = store_.lacking(key, sync.wanted);
+  const auto lacking = store_.lacking(key, sync.wanted, sync.depth);
   outcome.header.status = lacking ? Status::ok : Status::no_such_copy;
   if (!lacking) return outcome;
   outcome.result.lacking = bits_of(*lacking);
@@ -163,8 +162,8 @@ Instant Syncer::tick(Instant now, Sender& sender, Responder& responder) {
   return more_audits ? now : due;
 }
 
-// After a restart an audit reads the whole copy, and every host asks at once. So it is done here and outside
-// the lock, where no write waits behind it. Returns whether more are waiting.
+// Finding what a copy lacks may take reading all of it. So it is done here and outside the lock, where no
+// write waits behind it. Returns whether more are waiting.
 bool Syncer::audit_next(Responder& responder) {
   const auto first_waiting = [&] {
     return std::ranges::find_if(unaudited_, [](const auto& queue) { return !queue.empty(); });
@@ -236,7 +235,7 @@ bool Syncer::choose_source(Job& job) {
   for (job.source = {}; job.source.copy == 0; job.source = job.sync.sources[job.sources_tried++]) {
     if (job.sources_tried == wire::kMaxSources) return false;
   }
-  const PageSet lacking = store_.lacking(job.key, job.sync.wanted).value_or(PageSet());
+  const PageSet lacking = store_.lacking(job.key, job.sync.wanted, job.sync.depth).value_or(PageSet());
   job.unasked = offsets_in(lacking);
   if (lacking.none()) job.denied_by_all.reset();  // The sources left were not asked.
   job.sources_asked += lacking.any() ? 1 : 0;

@@ -41,6 +41,7 @@ add_library(farfence_pager STATIC
   pools/pools.cpp
   pools/roster.cpp
   pools/turn_queue.cpp
+  replicas/audits.cpp
   replicas/clone_room.cpp
   replicas/commitment.cpp
   replicas/extent_map.cpp

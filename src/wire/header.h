@@ -19,6 +19,7 @@ enum class Kind : uint8_t {
   offer,          // Absentee, Offer            -> OfferAnswer
   trial,          // Any part of kTrialLoad     -> the same
   farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
+  audit,          // Audit, AuditItem[count]    -> AuditResult[count]
 };
 
 enum class Status : uint8_t {

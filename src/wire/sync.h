@@ -1,7 +1,7 @@
-// How a copy is filled from others, or audited.
+// How a copy is filled from others.
 #pragma once
 
-#include "wire/pages.h"
+#include "wire/audit.h"
 
 namespace farfence::wire {
 
@@ -23,13 +23,13 @@ enum class SyncRank : uint32_t {
 inline constexpr size_t kSyncRanks = 4;
 
 // Makes `copy` hold an intact page of at least the wanted version at every offset, by pulling what it lacks
-// from the sources in turn. With nothing lacking it is only an audit. The donor answers `working` at once,
+// from the sources in turn. The donor answers `working` at once,
 // and sends the result by itself when it is done.
 struct Sync {
   CopyId copy = 0;
   uint64_t ticket = 0;
   SyncRank rank = SyncRank::repair;  // A repeat may change it.
-  uint32_t unused = 0;
+  Depth depth = Depth::pages;
   std::array<SyncSource, kMaxSources> sources{};
   Version last_version = 0;  // The host's, when it noted `wanted`. Zero in a donor's own sync.
   std::array<Version, kExtentPages> wanted{};

@@ -34,7 +34,8 @@ def spells(samples):
 
 def has_two_copies(status):
     """A status that found no host has nothing to count, and proves nothing."""
-    return bool(status["hosts"]) and status["single_copy_bytes"] == 0
+    return bool(status["hosts"]) and status["single_copy_bytes"] == 0 and not any(
+        host.get("unchecked_bytes") for host in status["hosts"])
 
 
 def read_lines(path):

@@ -43,6 +43,7 @@ void live_with_a_forger(World& world, Mischief& mischief) {
   // Any donor can be handed a forgery, so only the last right copy is promised.
   world.promises.damaged.set();
   world.promises.one_loss_at_a_time = true;
+  world.promises.damage_needs_checks = true;
   const bool busy = stage.dice.chance(0.5);  // Idle programs read no page, so nothing warns their host.
   for (uint32_t rounds = stage.between(2, 6); rounds > 0; --rounds) {
     strike(world, mischief);

@@ -22,8 +22,8 @@ void name_the_seed(int signal) {
 
 // Items read cCOPY+OFFSET@VERSION=STATUS, and cCOPY/eEXTENT<cORIGINAL=STATUS.
 std::string describe(Bytes message, bool is_reply) {
-  constexpr std::array kKinds{"",     "heartbeat", "grant",  "free",  "list",  "read",    "write",
-                              "sync", "admin",     "survey", "offer", "trial", "farewell"};
+  constexpr std::array kKinds{"",     "heartbeat", "grant",  "free",  "list",  "read",     "write",
+                              "sync", "admin",     "survey", "offer", "trial", "farewell", "audit"};
   wire::Reader reader(message);
   const wire::Header header = *reader.take<wire::Header>();
   std::string text = fmt::format("{} {}", kKinds.at(static_cast<size_t>(header.kind)),

@@ -136,12 +136,15 @@ void Mischief::damage(DonorNode& donor) {
 
   mark_damaged(donor);
   if (donor.has_snapshot()) {
-    stage_.note(donor.name(), "a donor restarts with old pages");
+    const bool whole = stage_.dice.chance(0.5);
+    stage_.note(donor.name(),
+                whole ? "a donor restarts with old pages" : "a donor restarts with a torn copy of its store");
     restart_donor(donor);
-    donor.roll_back();
+    whole ? donor.roll_back() : donor.roll_back_some_bodies();
   } else if (choice == 1 && donor.store() != nullptr) {
     stage_.note(donor.name(), "pages rot in a running donor");
     donor.corrupt_pages();
+    world_.promises.damage_needs_checks = true;
     later(stage_.draw(1ms, Conditions::kLongestDelay - 10ms), [&donor] {
       for (uint32_t left = kLargestCapacity; left > 0 && donor.store() != nullptr; --left)
         donor.store()->scrub_next();
@@ -150,6 +153,7 @@ void Mischief::damage(DonorNode& donor) {
     stage_.note(donor.name(), "a donor restarts with a corrupted store");
     restart_donor(donor);
     donor.corrupt_anything();
+    world_.promises.damage_needs_checks = true;
   } else {
     return destroy(donor, choice == 3);
   }
@@ -178,6 +182,7 @@ void Mischief::review_damage() {
     return;
   stage_.note("all", "hosts report two copies again");
   promises.damaged.reset();
+  promises.damage_needs_checks = false;
   promises.check_everything();
 }
 

@@ -62,6 +62,10 @@ BUGS = {
         Edit("src/host/replicas/extent_map.cpp", "if (!written(extent)) return fleet_.copies.release(copy);",
              "if (committed(extent)) return fleet_.copies.release(copy);"),
     ],
+    "a host takes a restarted donor's word for its copies": [
+        Edit("src/host/replicas/audits.cpp", "|| digest != result.digest)",
+             "|| (depth == Depth::pages && digest != result.digest))"),
+    ],
     "donors stand back for any host that they hear": [
         Edit("src/donor/host_progress.h", "if (unsafe_extents == 0 ||", "if (true ||"),
     ],

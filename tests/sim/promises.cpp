@@ -21,10 +21,10 @@ bool holds(const DonorNode& donor, const donor::layout::CopyRecord& copy, const 
   if (body == nullptr) return false;
   const donor::layout::PageLabel& label = body->labels[page % kExtentPages];
   if (label.version == 0 || label.version != process.record->versions[page]) return false;
-  const wire::SealedPage sealed{body->pages[page % kExtentPages], label.seal,
-                                label.placed_checksum - page % kExtentPages - copy.tenancy().salt};
+  const wire::SealedPage sealed{body->pages[page % kExtentPages], label.seal};
+  const uint64_t salt = label.placed_checksum - page % kExtentPages - page_checksum(sealed, label.version);
   std::array<std::byte, kPageBytes> plain;
-  return page_checksum(sealed, label.version) == sealed.checksum &&
+  return (salt == copy.tenancy().salt || salt == copy.tenancy().former_salt) &&
          sealer.open(page, label.version, sealed, plain.data()) &&
          word_in(plain.data()) == process.latest[page];
 }
@@ -155,8 +155,26 @@ void Promises::after_daemon_step(const Service& service) {
     for (const host::Copy& spare : process.map->spares(extent)) spares.insert(spare.id());
     dropped_a_copy |= spares.size() < spares_before;
     if (dropped_a_copy) check_extent(process, extent);
+    if (!damage_needs_checks) check_labels_are_right(process, extent);
   }
   check_reservation(service, watch);
+}
+
+void Promises::check_labels_are_right(const Process& process, Extent extent) const {
+  for (const host::Copy& copy : process.map->copies(extent)) {
+    if (!copy.complete || !copy.unchecked) continue;
+    const auto donor = std::ranges::find_if(donors_, [&](const DonorNode& node) {
+      return node.store() != nullptr && node.store()->generation(stage_.network.caller_of(process.host)) ==
+                                            process.map->view()[copy.donor()].generation;
+    });
+    if (donor == donors_.end()) continue;
+    ++stage_.tally["a copy counts before it is checked"];
+    for (const auto& [page, holders] : holders_of(process, extent)) {
+      require(holders[donor->plan().id] || process.record->versions[page] >= host::kLostMark,
+              "two copies: {} counts by its labels, and lacks page {} of {}", donor->name(), page,
+              process.name);
+    }
+  }
 }
 
 // A donor takes something away only by freeing a copy or by writing over a page.
@@ -287,8 +305,10 @@ bool Promises::hosts_claim_two_copies() {
   return std::ranges::all_of(hosts_, [&](const HostNode& host) {
     const Daemon* daemon = host.daemon();
     return daemon != nullptr && !daemon->is_doomed() &&
-           std::ranges::all_of(daemon->services(), [](const Service& service) {
-             return service.report().single_copy_extents == 0;
+           std::ranges::all_of(daemon->services(), [&](const Service& service) {
+             const host::PartitionReport report = service.report();
+             return report.single_copy_extents == 0 &&
+                    (report.unchecked_extents == 0 || !damage_needs_checks);
            });
   });
 }

@@ -41,6 +41,8 @@ class Promises {
   bool hosts_claim_two_copies();
 
   DonorSet damaged;
+  // Only reading the pages can find it. An old, copied or empty store must not count even before that.
+  bool damage_needs_checks = false;
   // Data is destroyed only while every page is in two failure domains, so none may ever be lost.
   bool one_loss_at_a_time = false;
   // A process whose channel is scribbled on is promised nothing, and if donors lie, nobody is.
@@ -65,6 +67,7 @@ class Promises {
   [[nodiscard]] static DonorSet holders_among(const NamedCopies& copies, const PageSealer& sealer,
                                               const Process& process, Page page);
   void check_stored(Process& process, PageRange pages, const NamedCopies& copies);
+  void check_labels_are_right(const Process& process, Extent extent) const;
   void check_freed_frames(Process& process);
   void check_reservation(const Service& service, Watch& watch);
   [[nodiscard]] bool has_noticed_damage(const Daemon& daemon) const;

@@ -150,6 +150,12 @@ TEST_F(Health, NorDoesASeedThatIsCutOffFromTheOtherDonors) {
   EXPECT_TRUE(report_on(survey).at("single_copy_bytes").is_null());
 }
 
+TEST_F(Health, NoDonorMayStopWhileCopiesAreUnchecked) {
+  EXPECT_TRUE(objections_to_stopping(survey, survey.donors[0]).empty());
+  host()["unchecked_bytes"] = kExtentBytes;
+  EXPECT_EQ(objections_to_stopping(survey, survey.donors[0]).size(), 1);
+}
+
 TEST_F(Health, ARefusalIsAProblemForAMinute) {
   host()["recent_refusals"] = {{{"name", "scan"}, {"reason", "no room"}, {"seconds_ago", 59.0}}};
   EXPECT_EQ(verdict(), "warn REFUSED");

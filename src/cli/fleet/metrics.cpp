@@ -36,6 +36,8 @@ constexpr auto kHostMetrics = std::to_array<Metric>({
     {"cache_bytes", "host_cache_bytes", "Size of the local cache."},
     {"committed_bytes", "host_committed_bytes", "Far memory allocated."},
     {"single_copy_bytes", "host_single_copy_bytes", "Far memory without two live copies."},
+    {"unchecked_bytes", "host_unchecked_bytes",
+     "Far memory with a copy whose donor has yet to check its pages."},
     {"lost_bytes_total", "host_lost_bytes_total", "Far memory lost since the host booted."},
     {"repaired_bytes_total", "host_repaired_bytes_total", "Far memory given a new copy."},
 });

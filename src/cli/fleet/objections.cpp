@@ -162,6 +162,8 @@ std::vector<std::string> objections_to_stopping(const Survey& survey, const Node
   if (objections.empty()) object_to_misplaced_room(survey, donor, objections);
   const uint64_t single = total_of(survey.hosts, "single_copy_bytes");
   if (single > 0 && donor.status) objections.push_back(format_size(single) + " is still being repaired");
+  if (const uint64_t unchecked = total_of(survey.hosts, "unchecked_bytes"); unchecked > 0 && donor.status)
+    objections.push_back(format_size(unchecked) + " is still being checked, as it is after a restart");
   return objections;
 }
 

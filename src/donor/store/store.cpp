@@ -347,39 +347,6 @@ void Store::take_over_body(const CopyKey& key, Body& body) {
   body.begin_tenancy(salt);
 }
 
-std::optional<PageSet> Store::lacking(const CopyKey& key,
-                                      std::span<const wire::Version, kExtentPages> wanted) const {
-  while (true) {
-    const Binding binding = binding_of(key);
-    if (!binding.exists) return std::nullopt;
-    // Every place is looked at, wanted or not. What a backup later puts in one would otherwise pass for its
-    // own, and damage would set off every host's audits again when the scrub came by.
-    PageSet lacking;
-    for (uint32_t offset = 0; offset < kExtentPages; ++offset)
-      lacking[offset] = (binding.body ? binding.body->version(offset) : 0) < wanted[offset];
-    if (binding_of(key).body == binding.body) return lacking;
-  }
-}
-
-void Store::forget_foreign_pages(const CallerId& owner, const wire::Sync& sync) {
-  const CopyKey key{owner, sync.copy};
-  for (uint32_t offset = 0; offset < kExtentPages;) {
-    {
-      const std::shared_lock lock(catalog_mutex_);
-      const auto* copy = catalog_.find(key);
-      if (copy == nullptr || copy->ticket != sync.ticket || !copy->body) return;
-      const wire::Version held = copy->body->labelled_version(offset);
-      const bool foreign = sync.is_foreign(offset, held);
-      if (!foreign || copy->body->copies == 1) {
-        if (foreign) copy->body->forget(offset, held);
-        ++offset;
-        continue;
-      }
-    }
-    separate(key);  // It may be a clone's page.
-  }
-}
-
 std::array<wire::Version, kExtentPages> Store::versions(const CopyKey& key) const {
   std::array<wire::Version, kExtentPages> versions{};
   if (const auto body = binding_of(key).body) {

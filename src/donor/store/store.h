@@ -98,7 +98,10 @@ class Store {
   void separate(const CopyKey& key);
   // The offsets without an intact page of the wanted version or later. Nothing if there is no such copy.
   [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
-                                               std::span<const wire::Version, kExtentPages> wanted) const;
+                                               std::span<const wire::Version, kExtentPages> wanted,
+                                               wire::Depth depth = wire::Depth::pages) const;
+  [[nodiscard]] wire::AuditResult audit(const CallerId& owner, const wire::Audit& audit,
+                                        const wire::AuditItem& item) const;
 
   // Forgets the pages that the sync shows to be another copy's.
   void forget_foreign_pages(const CallerId& owner, const wire::Sync& sync);

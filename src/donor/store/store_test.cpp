@@ -114,6 +114,22 @@ class TmpfsTest : public testing::Test {
   std::filesystem::path directory = fmt::format("/dev/shm/farfence-store-test-{}", getpid());
 };
 
+TEST_F(StoreTest, AnAuditOfLabelsReadsOnlyTheFirstAndLastPagesUnlessOneIsDamaged) {
+  const auto digest = [&](wire::Depth depth) {
+    return rig.store->audit(kHost, {.last_version = 3, .depth = depth}, {.copy = 1, .wanted = {0b111}})
+        .digest;
+  };
+  ASSERT_EQ(rig.grant(1), Status::ok);
+  for (const uint16_t torn : {0, 1, 2}) {
+    for (const uint16_t offset : {0, 1, 2}) rig.write(1, offset, offset + 1);
+    const uint64_t whole = digest(wire::Depth::pages);
+    view.body(view.copy(0).tenancy().body).pages[torn][0] ^= std::byte{1};
+    rig.restart();
+    EXPECT_EQ(digest(wire::Depth::labels) == whole, torn == 1);
+    EXPECT_NE(digest(wire::Depth::pages), whole);
+  }
+}
+
 TEST_F(StoreTest, KeepsTheNewestVersion) {
   rig.grant(1);
   EXPECT_EQ(rig.write(1, 3, 20), Status::ok);

@@ -117,6 +117,7 @@ void add_to(PartitionReport& total, PartitionReport& report, bool donors_heard) 
   if (!donors_heard) report.single_copy_extents = report.committed_extents;  // None is known to have two.
   total.committed_extents += report.committed_extents;
   total.single_copy_extents += report.single_copy_extents;
+  total.unchecked_extents += report.unchecked_extents;
   total.sourceless_extents += report.sourceless_extents;
   total.pages_in_doubt |= report.pages_in_doubt;
   total.reads_blocked |= report.reads_blocked;
@@ -237,6 +238,7 @@ Json Commands::status() const {
   }
   status["committed_bytes"] = total.committed_extents * kExtentBytes;
   status["single_copy_bytes"] = total.single_copy_extents * kExtentBytes;
+  status["unchecked_bytes"] = total.unchecked_extents * kExtentBytes;
   status["lost_bytes"] = total.lost_pages * kPageBytes;
   const std::vector<DonorReport> donors = fleet_.report();
   status["blocked_reason"] = why_blocked(total, donors, fleet_.copies.may_have_unknown_donors());

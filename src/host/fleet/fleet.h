@@ -73,6 +73,7 @@ class Fleet {
     if (change < 0) state_.wake();
   }
   void count_single(int64_t change) { state_.single_extents += change; }
+  void count_unchecked(int64_t change) { state_.unchecked_extents += change; }
 
   wire::Version next_version() { return ++state_.record.last_version; }
   [[nodiscard]] uint64_t last_fork() const { return state_.record.last_fork; }

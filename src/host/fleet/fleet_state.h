@@ -53,6 +53,7 @@ struct FleetState {
   std::atomic<uint64_t> revision = 1;
   std::atomic<int64_t> committed_extents = 0;
   std::atomic<int64_t> single_extents = 0;
+  std::atomic<int64_t> unchecked_extents = 0;
   Outgoing outgoing{options.incarnation};  // For the fleet's own thread.
 
   mutable std::mutex mutex;  // For the rest, and for the parts' own state.

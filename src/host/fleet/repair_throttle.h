@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <vector>
 
@@ -19,13 +20,17 @@ class RepairThrottle {
   [[nodiscard]] bool idle() const { return under_way_ == 0; }
   [[nodiscard]] bool at_bound() const { return under_way_ >= kAtOnce; }
 
-  // A request for a sync is as large as two pages, and every host has some for a donor that has restarted.
-  // So each leaves only one unanswered there, until `overdue`. False if it has one already.
-  [[nodiscard]] bool begin_asking(DonorIndex donor, Instant now, Instant overdue) {
-    Instant next = next_sync_[donor];
-    return now >= next && next_sync_[donor].compare_exchange_strong(next, overdue);
+  // Whether the donor answers at once.
+  enum class Asking : uint8_t { prompt, queued };
+
+  // A sync or an audit is as large as two pages, and every host has some for a donor that has restarted. So
+  // each leaves only one of either sort unanswered there, until `overdue`. False if it has one already.
+  [[nodiscard]] bool begin_asking(DonorIndex donor, Asking asking, Instant now, Instant overdue) {
+    std::atomic<Instant>& turn = turn_of(donor, asking);
+    Instant next = turn;
+    return now >= next && turn.compare_exchange_strong(next, overdue);
   }
-  void end_asking(DonorIndex donor) { next_sync_[donor] = Instant(); }
+  void end_asking(DonorIndex donor, Asking asking) { turn_of(donor, asking) = Instant(); }
 
   void count_copy() { ++copies_repaired_; }
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
@@ -33,9 +38,13 @@ class RepairThrottle {
  private:
   static constexpr unsigned kAtOnce = 16;
 
+  std::atomic<Instant>& turn_of(DonorIndex donor, Asking asking) {
+    return turns_[donor][static_cast<size_t>(asking)];
+  }
+
   std::atomic<unsigned> under_way_ = 0;
   std::atomic<uint64_t> copies_repaired_ = 0;
-  std::vector<std::atomic<Instant>> next_sync_{kMaxDonors};
+  std::vector<std::array<std::atomic<Instant>, 2>> turns_{kMaxDonors};
 };
 
 }  // namespace farfence::host

@@ -297,7 +297,7 @@ void Partition::take_answer(const Lane& lane, Instant now) {
   } else if (header.kind == wire::Kind::grant) {
     context_.replicas.grants.on_reply(header, reader);
     if (Snapshot* snapshot = calls_.snapshot()) snapshot->on_grant_reply(header, reader);
-  } else if (header.kind == wire::Kind::sync) {
+  } else if (header.kind == wire::Kind::sync || header.kind == wire::Kind::audit) {
     repair_.on_reply(header, reader, now);
   }
 }
@@ -396,6 +396,7 @@ PartitionReport Partition::report() {
   report.committed_extents = map.totals().committed;
   const auto add_risks = [&](const ExtentTotals& totals) {
     report.single_copy_extents += totals.single_copy;
+    report.unchecked_extents += totals.unchecked;
     report.sourceless_extents += totals.sourceless;
     for (const auto& [donor, count] : totals.sole_copies) report.sole_copies[donor] += count;
   };

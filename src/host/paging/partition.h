@@ -17,6 +17,7 @@ struct PartitionReport {
   uint64_t reserved_pages = 0;
   uint64_t committed_extents = 0;
   uint64_t single_copy_extents = 0;
+  uint64_t unchecked_extents = 0;
   uint64_t sourceless_extents = 0;  // With no complete copy up.
   uint64_t lost_pages = 0;
   uint64_t misses = 0;

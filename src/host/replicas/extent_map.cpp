@@ -33,7 +33,8 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
         stored.copies[slot] = CopyRef{};
         continue;
       }
-      states()[extent].copies[slot] = {.ref = copy, .granted = true, .complete = false, .all_unread = true};
+      states()[extent].copies[slot] = {
+          .ref = copy, .granted = true, .complete = false, .doubted = stored.written, .all_unread = true};
       fleet.copies.restore(copy);
     }
     note_change(extent);
@@ -44,6 +45,7 @@ ExtentMap::ExtentMap(PartitionRecord& record, Fleet& fleet) : record_(record), f
 ExtentMap::~ExtentMap() {
   fleet_.count_committed(-static_cast<int64_t>(totals_.committed));
   fleet_.count_single(-static_cast<int64_t>(totals_.single_copy));
+  fleet_.count_unchecked(-static_cast<int64_t>(totals_.unchecked));
 }
 
 bool ExtentMap::refresh() {
@@ -61,7 +63,7 @@ bool ExtentMap::refresh() {
       if (is.health == Health::gone || (!is.up() && !copy.granted)) {
         remove(extent, copy.id());
       } else if (may_have_lost_pages(extent, was, is)) {
-        set_complete(extent, copy.id(), false);
+        doubt(extent, copy.id());
       } else if (is.health != was.health || is.ailment != was.ailment || is.late != was.late ||
                  is.draining != was.draining || is.domain != was.domain) {
         rely_on_all(extent);
@@ -89,6 +91,13 @@ bool ExtentMap::may_share_pages(Extent extent, uint64_t ticket) const {
   const uint64_t eldest = first_ticket() - record_.fork * wire::kTicketsOfProcess;
   const uint64_t beyond = ticket - wire::ticket_of(eldest, extent);
   return beyond % wire::kTicketsOfProcess == 0 && beyond / wire::kTicketsOfProcess <= fleet_.last_fork();
+}
+
+void ExtentMap::doubt(Extent extent, wire::CopyId id) {
+  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
+  const bool missed_nothing = copy.complete || copy.doubted;
+  set_complete(extent, id, false);
+  copy.doubted = missed_nothing && written(extent);
 }
 
 bool ExtentMap::take_strays() {
@@ -153,7 +162,7 @@ bool ExtentMap::give_up_stranded(Extent extent) {
   const Copies up = copies_up(extent);
   const auto stranded =
       std::ranges::find_if(up, [](const Copy& copy) { return copy.dispensable && copy.failed_pulls != 0; });
-  const auto source = std::ranges::find(up, true, &Copy::complete);
+  const auto source = std::ranges::find(up, true, &Copy::checked);
   if (stranded == up.end() || source == up.end()) return false;
   const auto second = std::ranges::find_if(
       up, [&](const Copy& copy) { return copy.id() != stranded->id() && span_two_domains({*source, copy}); });
@@ -167,6 +176,7 @@ bool ExtentMap::keep_only(Extent extent, const Copy& one, const Copy& other) {
   std::ranges::copy_if(copies(extent), std::back_inserter(rest),
                        [&](const Copy& copy) { return copy.ref != one.ref && copy.ref != other.ref; });
   if (rest.empty()) return true;
+  if (!one.checked() || !other.checked()) return false;
   const Copy& doubtful = unread(extent, one.id()).any() ? one : other;
   const bool proven = !written(extent) || unread(extent, doubtful.id()).none();
   if (!proven && std::ranges::any_of(rest, [&](const Copy& copy) { return view_[copy.donor()].up(); })) {
@@ -324,8 +334,8 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
   states()[extent].setbacks[slot] = copy.granted ? ++last_setback_ : 0;  // A spare may have been here before.
 }
 
-void ExtentMap::add(Extent extent, CopyRef copy) {
-  enter(extent, {.ref = copy, .granted = false, .complete = false, .dispensable = true, .unfilled = true});
+void ExtentMap::add(Extent extent, CopyRef copy, bool unchecked) {
+  enter(extent, {.ref = copy, .dispensable = true, .unfilled = true, .unchecked = unchecked});
   refresh();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
@@ -357,6 +367,7 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
   copy.complete = !record_.extents[extent].written || (cloned && setbacks(extent, id) == 0);
   copy.dispensable &= !copy.complete && !cloned;
   copy.unfilled &= !copy.complete;
+  copy.unchecked &= copy.complete;
   copy.all_unread |= cloned && copies(extent).size() > 2;  // The parent may be reading its own back.
   note_change(extent);
   ++revision_;
@@ -364,12 +375,23 @@ void ExtentMap::set_granted(Extent extent, wire::CopyId id, bool cloned) {
 
 void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
   const size_t slot = slot_of(extent, id);
-  states()[extent].copies.at(slot).complete = complete;
-  if (complete) states()[extent].copies[slot].failed_pulls = 0;
-  if (complete) states()[extent].copies[slot].unfilled = false;
-  if (!complete) states()[extent].setbacks[slot] = ++last_setback_;
+  Copy& copy = states()[extent].copies.at(slot);
+  copy.complete = complete;
+  copy.doubted = false;
+  if (complete) {
+    copy.failed_pulls = 0;
+    copy.unfilled = false;
+  } else {
+    copy.unchecked = false;
+    states()[extent].setbacks[slot] = ++last_setback_;
+  }
   rely_on_all(extent);
   note_change(extent);
+}
+
+void ExtentMap::set_audited(Extent extent, wire::CopyId id, wire::Depth depth) {
+  states()[extent].copies.at(slot_of(extent, id)).unchecked = depth == wire::Depth::labels;
+  set_complete(extent, id, true);
 }
 
 uint16_t ExtentMap::count_failed_pull(Extent extent, wire::CopyId id) {
@@ -391,7 +413,9 @@ void ExtentMap::note_write(Page page, const Copies& targets) {
     }
     state.setbacks[slot] = ++last_setback_;
     note_unread(extent, copy.id(), PageSet().set(page % kExtentPages));  // It will have to pull that.
-    if (std::exchange(copy.complete, false)) note_change(extent);
+    if (!copy.complete && !copy.doubted) continue;
+    copy.complete = copy.doubted = copy.unchecked = false;
+    note_change(extent);
   }
 }
 
@@ -467,12 +491,13 @@ std::optional<Extent> ExtentMap::take_changed() {
 
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
+  exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (!exposure.single) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const auto& copies = states()[extent].copies;
   for (const Copy& copy : copies) {
     const auto stands_in = [&](const Copy& other) {
-      return other.complete && other.donor() != copy.donor() && view_[other.donor()].up();
+      return other.checked() && other.donor() != copy.donor() && view_[other.donor()].up();
     };
     if (copy.granted && std::ranges::none_of(copies, stands_in))
       exposure.sole[exposure.sole_count++] = copy.donor();
@@ -484,8 +509,10 @@ void ExtentMap::count(const Exposure& exposure, int sign) {
   totals_.committed += exposure.committed ? sign : 0;
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
+  totals_.unchecked += exposure.unchecked ? sign : 0;
   if (exposure.committed) fleet_.count_committed(sign);
   if (exposure.single) fleet_.count_single(sign);
+  if (exposure.unchecked) fleet_.count_unchecked(sign);
   for (const DonorIndex donor : std::span(exposure.sole).first(exposure.sole_count)) {
     if ((totals_.sole_copies[donor] += sign) == 0) totals_.sole_copies.erase(donor);
   }

@@ -27,11 +27,14 @@ struct Copy {
   uint16_t failed_pulls;  // Syncs since it was last complete in which a source did not answer its donor.
   bool dispensable;       // It is new, and every write that it took went to two other failure domains too.
   bool unfilled;          // It is new, and has never been complete.
+  bool doubted;           // A restart or a loss may have cost it pages, but it has missed no write.
+  bool unchecked;         // It is complete by its labels. Its donor has yet to read its pages.
   bool all_unread;
   Forgery forgery;
 
   [[nodiscard]] DonorIndex donor() const { return ref.donor; }
   [[nodiscard]] wire::CopyId id() const { return ref.id; }
+  [[nodiscard]] bool checked() const { return complete && !unchecked; }
 };
 
 using Copies = absl::InlinedVector<Copy, kMaxCopies>;
@@ -41,6 +44,7 @@ struct ExtentTotals {
   uint64_t committed = 0;
   uint64_t single_copy = 0;  // Committed, and not safe.
   uint64_t sourceless = 0;   // Those of them with no complete copy up. Any absent donor may have a stray.
+  uint64_t unchecked = 0;    // With such a copy on a donor that is up.
   std::map<DonorIndex, uint64_t> sole_copies;  // Those that are known to depend on this donor.
 };
 
@@ -105,16 +109,18 @@ class ExtentMap {
   // Sees to it that a slot is free, and leaves `keeper` in its own. No page has fewer copies for that.
   void make_way(Extent extent, const Copy* keeper);
   // Gives up the other copies and the spares. These two must be complete. False if that has to wait until
-  // they have been read back.
+  // they have been checked and read back.
   bool keep_only(Extent extent, const Copy& one, const Copy& other);
 
-  void add(Extent extent, CopyRef copy);
+  // A clone is `unchecked` if its original is.
+  void add(Extent extent, CopyRef copy, bool unchecked = false);
   // For a copy that has no page that is wanted, or that no longer exists.
   void remove(Extent extent, wire::CopyId id);
   // For one that was never granted, and whose name its donor may use for a stray.
   void withdraw(Extent extent, wire::CopyId id);
   void set_granted(Extent extent, wire::CopyId id, bool cloned);
   void set_complete(Extent extent, wire::CopyId id, bool complete);
+  void set_audited(Extent extent, wire::CopyId id, wire::Depth depth);  // And found complete.
   uint16_t count_failed_pull(Extent extent, wire::CopyId id);
   // A write counted, which only `targets` have.
   void note_write(Page page, const Copies& targets);
@@ -153,6 +159,7 @@ class ExtentMap {
     bool committed;
     bool single;
     bool sourceless;
+    bool unchecked;
     uint8_t sole_count;
     std::array<DonorIndex, kMaxCopies> sole;
   };
@@ -176,6 +183,7 @@ class ExtentMap {
   void count(const Exposure& exposure, int sign);
   [[nodiscard]] bool may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const;
   [[nodiscard]] bool may_share_pages(Extent extent, uint64_t ticket) const;
+  void doubt(Extent extent, wire::CopyId id);
   bool take_strays();
   void enter(Extent extent, const Copy& copy);
   CopyRef vacate(Extent extent, wire::CopyId id);

@@ -22,16 +22,16 @@ channel::Refusal Grants::place(Extent extent, const Copy* partner, PlacementRequ
   const auto placed = fleet_.placer.place_copy(request, now);
   if (!placed) return placed.error();
   map_.make_way(extent, partner);
-  ask(extent, *placed, request.ceiling, 0);
+  ask(extent, *placed, request.ceiling);
   return channel::Refusal::none;
 }
 
 void Grants::add_copy_on(Extent extent, DonorIndex donor, Ceiling ceiling) {
-  ask(extent, fleet_.copies.add_on(donor), ceiling, 0);
+  ask(extent, fleet_.copies.add_on(donor), ceiling);
 }
 
 void Grants::add_clone(Extent extent, const Copy& original, Ceiling ceiling) {
-  ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original.id());
+  ask(extent, fleet_.copies.add_on(original.donor()), ceiling, original);
 }
 
 void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
@@ -42,9 +42,9 @@ void Grants::confirm(Extent extent, const Copy& copy, Ceiling ceiling) {
   due_ = {};
 }
 
-void Grants::ask(Extent extent, CopyRef copy, Ceiling ceiling, wire::CopyId clone_of) {
-  map_.add(extent, copy);
-  pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = clone_of, .tag = extent},
+void Grants::ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original) {
+  map_.add(extent, copy, original.unchecked);
+  pending_[copy.id] = {.item = {.copy = copy.id, .clone_of = original.id(), .tag = extent},
                        .donor = static_cast<DonorIndex>(copy.donor),
                        .ceiling = ceiling};
   due_ = {};

@@ -41,7 +41,7 @@ class Grants {
   };
 
   channel::Refusal place(Extent extent, const Copy* partner, PlacementRequest request, Instant now);
-  void ask(Extent extent, CopyRef copy, Ceiling ceiling, wire::CopyId clone_of);
+  void ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& original = {});
 
   ExtentMap& map_;
   Fleet& fleet_;

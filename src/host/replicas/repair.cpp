@@ -6,6 +6,7 @@ namespace farfence::host {
 namespace {
 
 using channel::Refusal;
+using Asking = RepairThrottle::Asking;
 using Waiter = ExtentMap::Waiter;
 
 constexpr ptrdiff_t kJobsAtOnce = 8;
@@ -48,7 +49,7 @@ Instant Repair::run(Outgoing& outgoing, Instant now) {
     regrant(queued_unwritten_.extract(queued_unwritten_.begin()).value(), now);
   start_jobs(now);
   if (std::exchange(balance_round_, fleet_.balancer.round()) != balance_round_) start_moves(now);
-  const Instant next = std::min(retry_at_, send_syncs(outgoing, now));
+  const Instant next = std::min({retry_at_, audits_.send(outgoing, now), send_syncs(outgoing, now)});
   if (map_.has_changed() || (room_for_grants && !queued_unwritten_.empty())) return now;
   return queued_.empty() && queued_unwritten_.empty() ? next : std::min(next, now + kQueuePoll);
 }
@@ -70,7 +71,7 @@ Copies Repair::keepers(Extent extent) const {
   const wire::CopyId leaving = map_.leaving(extent);
   std::ranges::sort(candidates, {}, [&](const Copy& copy) {
     return std::tuple(map_.view()[copy.donor()].avoided(), copy.id() == leaving, !copy.complete,
-                      copy.failed_pulls, copy.id());
+                      !copy.doubted, copy.unchecked, copy.failed_pulls, copy.id());
   });
   Copies kept;
   for (const Copy& copy : candidates) {
@@ -96,6 +97,7 @@ void Repair::reconcile(Extent extent, Instant now) {
   }
   map_.adopt_spares(extent);
   relieve(extent, now);
+  audits_.consider(extent);
   const Copies copies = map_.copies(extent);
   const Copies kept = keepers(extent);
   if (std::ranges::count(kept, true, &Copy::complete) == 2) {
@@ -118,7 +120,7 @@ void Repair::reconcile(Extent extent, Instant now) {
     const DonorView& donor = map_.view()[copy.donor()];
     return donor.health == Health::silent || (donor.up() && donor.late);
   });
-  if (in_grace && !urgent) return end_job(extent);
+  if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) return end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);
   (map_.written(extent) ? queued_ : queued_unwritten_).insert(extent);
 }
@@ -220,6 +222,7 @@ void Repair::start_sync(Extent extent, const Copy& target, Job& job, Instant now
   Sync& sync = *job.sync;
   sync.request.copy = target.id();
   sync.request.ticket = wire::ticket_of(map_.first_ticket(), extent);
+  sync.request.depth = target.unfilled ? wire::Depth::pages : wire::Depth::labels;
   pages_.relied_on(extent, sync.request.wanted);
   sync.question = inquest_.question_for(extent, target, turn_);
   if (target.unfilled &&
@@ -256,7 +259,7 @@ Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant n
   const Duration round_trip = fleet_.round_trip(sync.donor());
   sync.request.rank = rank_of(extent);
   if (sync.request.rank != wire::SyncRank::awaited &&
-      !fleet_.repairs.begin_asking(sync.donor(), now, now + kSyncPatience + 4 * round_trip)) {
+      !fleet_.repairs.begin_asking(sync.donor(), Asking::prompt, now, now + kSyncPatience + 4 * round_trip)) {
     return now + std::max(round_trip, kTurnPoll);
   }
   if (sync.unanswered.count != 0) fleet_.note_unanswered(sync.donor(), sync.unanswered);
@@ -267,12 +270,14 @@ Instant Repair::ask_for(Extent extent, Sync& sync, Outgoing& outgoing, Instant n
 }
 
 void Repair::on_reply(const wire::Header& header, wire::Reader reader, Instant now) {
+  if (header.kind == wire::Kind::audit) return audits_.on_reply(header, reader);
   const auto found = std::ranges::find_if(
       jobs_, [&](const auto& entry) { return entry.second.sync && entry.second.sync->id == header.id; });
   if (found == jobs_.end()) return;
   const Extent extent = found->first;
   std::unique_ptr<Sync>& sync = found->second.sync;
-  if (std::exchange(sync->unanswered, {}).count != 0) fleet_.repairs.end_asking(sync->donor());
+  if (std::exchange(sync->unanswered, {}).count != 0)
+    fleet_.repairs.end_asking(sync->donor(), Asking::prompt);
   if (map_.find(extent, sync->request.copy) == nullptr || !map_.is_current(sync->donor(), header)) return;
 
   if (header.status == wire::Status::no_such_copy) {
@@ -288,8 +293,7 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
   const auto& wanted = sync.request.wanted;
   std::vector<uint32_t> lacking;
   for (uint32_t offset = 0; offset < kExtentPages; ++offset) {
-    if (wanted[offset] != 0 && ((result.lacking[offset / 64] >> (offset % 64)) & 1) != 0)
-      lacking.push_back(offset);
+    if (wanted[offset] != 0 && wire::has_bit(result.lacking, offset)) lacking.push_back(offset);
   }
   const bool undisturbed = map_.setbacks(extent, target) == sync.question.setbacks;
   const Copy copy = *map_.find(extent, target);
@@ -297,7 +301,7 @@ void Repair::finish_sync(Extent extent, const Sync& sync, const wire::SyncResult
   if (undisturbed && lacking.empty() && copy.forgery == Forgery::none) {
     if (!sync.question.sources.empty()) fleet_.repairs.count_copy();
     inquest_.close(extent);
-    return map_.set_complete(extent, target, true);
+    return map_.set_audited(extent, target, sync.request.depth);
   }
   // Other processes poll for a job. One whose syncs keep failing would never leave them any.
   if (fleet_.repairs.at_bound()) rest_until_ = now + 2 * kQueuePoll;

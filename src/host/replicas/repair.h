@@ -3,28 +3,15 @@
 #include <map>
 #include <memory>
 
+#include "host/replicas/audits.h"
 #include "host/replicas/grants.h"
 #include "host/replicas/inquest.h"
 
 namespace farfence::host {
 
-using ExtentVersions = std::array<wire::Version, kExtentPages>;
-
-// What repair needs to know of pages.
-class StoredPages {
- public:
-  virtual ~StoredPages() = default;
-  // The version that the donors must hold of each page. Zero where the host relies on none.
-  virtual void relied_on(Extent extent, ExtentVersions& versions) const = 0;
-  // Every donor that could hold this version says that it does not.
-  virtual void lose(Page page, wire::Version version) = 0;
-  // Another holder has turned up. Returns whether lost pages are relied on again.
-  virtual bool revive(Extent /*extent*/) { return false; }
-};
-
 // Closes the gap between the copies that each committed extent has and the two that it should have.
 // A failure only changes the map; this loop sees the shortfall, so a second failure needs no special path.
-// No copy is given up before two others are complete.
+// No copy is given up before two others are complete and checked.
 class Repair {
  public:
   Repair(ExtentMap& map, Grants& grants, Fleet& fleet, StoredPages& pages)
@@ -83,6 +70,7 @@ class Repair {
   Fleet& fleet_;
   StoredPages& pages_;
   Inquest inquest_{map_, fleet_};
+  Audits audits_{map_, fleet_, pages_};
 
   std::map<Extent, Job> jobs_;
   absl::btree_set<Extent> queued_;            // For a job.

@@ -178,6 +178,20 @@ void DonorNode::roll_back() {
   }
 }
 
+void DonorNode::roll_back_some_bodies() {
+  for (uint32_t slot = 0; slot < view_.slots(); ++slot) {
+    const layout::CopyRecord& copy = view_.copy(slot);
+    if (copy.check == 0 || body_of(copy) == nullptr || stage_.dice.chance(0.5)) continue;
+    layout::Body& body = view_.body(copy.tenancy().body);
+    body.labels = {};
+    const std::byte* const first = layout::bytes_of(body).data();
+    for (const auto& [page, contents] : snapshot_) {
+      if (page >= first && page < first + sizeof body) std::memcpy(page, contents.data(), kPageBytes);
+    }
+  }
+  snapshot_.clear();
+}
+
 template <typename Test>
 DonorNode::Records DonorNode::find_records(NodeId host, Test test) const {
   Records found;

@@ -49,8 +49,9 @@ class DonorNode final : private donor::Responder {
   // Damage. All but the last are for a donor that is down.
   void wipe();
   void corrupt_anything();
-  void forge_pages();  // Their checksums still fit.
-  void roll_back();    // To the last snapshot.
+  void forge_pages();            // Their checksums still fit.
+  void roll_back();              // To the last snapshot.
+  void roll_back_some_bodies();  // As in a copy that was made while the store was in use.
   void corrupt_pages();
   void take_snapshot();
   [[nodiscard]] bool has_snapshot() const { return !snapshot_.empty(); }

@@ -121,14 +121,19 @@ class Store {
     }
   }
 
-  [[nodiscard]] std::optional<PageSet> lacking(
-      const CopyKey& key, std::span<const wire::Version, kExtentPages> /*wanted*/) const {
+  [[nodiscard]] std::optional<PageSet> lacking(const CopyKey& key,
+                                               std::span<const wire::Version, kExtentPages> /*wanted*/,
+                                               wire::Depth /*depth*/ = {}) const {
     if (!exists(key)) return std::nullopt;
     const PageSet* present = filling(key);
     return present == nullptr ? PageSet() : ~*present;
   }
 
-  // No operator, no upkeep and no absent host are modelled.
+  // No operator, no upkeep, no restart and no absent host are modelled.
+  static wire::AuditResult audit(const CallerId& /*owner*/, const wire::Audit& /*audit*/,
+                                 const wire::AuditItem& /*item*/) {
+    return {};
+  }
   static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
