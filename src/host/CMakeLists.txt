@@ -54,6 +54,7 @@ target_link_libraries(farfence_pager PUBLIC
   absl::node_hash_map)
 farfence_unit_test(fleet_test SOURCES fleet/fleet_test.cpp fleet/pulse_test.cpp state/recorded_address_test.cpp
   LIBRARIES farfence_pager)
+farfence_unit_test(extent_map_test SOURCES replicas/extent_map_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(pool_test SOURCES pools/pool_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(link_test SOURCES link/link_scheduler_test.cpp LIBRARIES farfence_pager)
 farfence_unit_test(partition_test SOURCES paging/partition_test.cpp LIBRARIES farfence_pager)

@@ -5,6 +5,19 @@
 namespace farfence::host {
 namespace {
 
+constexpr size_t kExtentsAtOnce = 256;
+
+bool same_health(const DonorView& one, const DonorView& other) {
+  const auto health = [](const DonorView& donor) {
+    return std::tuple(donor.health, donor.ailment, donor.late, donor.draining, donor.domain);
+  };
+  return health(one) == health(other);
+}
+
+bool same_for_copies(const DonorView& one, const DonorView& other) {
+  return same_health(one, other) && one.generation == other.generation && one.forged == other.forged;
+}
+
 bool same_but_for_load(DonorView one, const DonorView& other) {
   one.committed_extents = other.committed_extents;
   return one == other;
@@ -49,33 +62,59 @@ ExtentMap::~ExtentMap() {
 }
 
 bool ExtentMap::refresh() {
+  const bool changed = take_view() || !walks_.empty();
+  for (size_t left = kExtentsAtOnce; left != 0 && !walks_.empty(); --left) {
+    Walk& walk = walks_.front();
+    if (const auto next = open_.lower_bound(walk.next); next != open_.end()) {
+      walk.next = *next + 1;
+      catch_up(*next, walk.before);
+    } else {
+      walks_.pop_front();
+    }
+  }
+  return changed;
+}
+
+bool ExtentMap::take_view() {
   const uint64_t fleet_revision = fleet_.revision();
   if (std::exchange(fleet_revision_, fleet_revision) == fleet_revision) return false;
   const bool found_strays = take_strays();  // First, so that the view has their donors.
   FleetView before = std::exchange(view_, fleet_.view());
   before.resize(view_.size());
+  for (Walk& walk : walks_) walk.before.resize(view_.size());
   if (std::ranges::equal(before, view_, same_but_for_load)) return found_strays;
-  for (const Extent extent : open_) {
-    for (const Copy& copy : copies(extent)) {
-      const DonorView& was = before[copy.donor()];
-      const DonorView& is = view_[copy.donor()];
-      if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
-      if (is.health == Health::gone || (!is.up() && !copy.granted)) {
-        remove(extent, copy.id());
-      } else if (may_have_lost_pages(extent, was, is)) {
-        doubt(extent, copy.id());
-      } else if (is.health != was.health || is.ailment != was.ailment || is.late != was.late ||
-                 is.draining != was.draining || is.domain != was.domain) {
-        rely_on_all(extent);
-        note_change(extent);
-      }
-    }
-  }
-  for (const auto& [extent, spare] : spares_) {
-    if (view_[spare.donor].health != before[spare.donor].health) note_change(extent);
-  }
+  if (!std::ranges::equal(before, view_, same_for_copies)) walks_.push_back({std::move(before)});
   ++revision_;
   return true;
+}
+
+void ExtentMap::catch_up(Extent extent, const FleetView& before) {
+  for (const Copy& copy : copies(extent)) {
+    const DonorView& was = before[copy.donor()];
+    const DonorView& is = view_[copy.donor()];
+    if (is.forged && !was.forged && copy.granted && written(extent)) suspect_forgery(extent, copy.id());
+    if (is.health == Health::gone || (!is.up() && !copy.granted)) {
+      remove(extent, copy.id());
+    } else if (may_have_lost_pages(extent, was, is)) {
+      doubt(extent, copy.id());
+    } else if (!same_health(was, is)) {
+      rely_on_all(extent);
+      note_change(extent);
+    }
+  }
+  for (const Copy& spare : spares(extent)) {
+    if (view_[spare.donor()].health != before[spare.donor()].health) note_change(extent);
+  }
+}
+
+// Whether a walk that has yet to come to it will find that it is not complete.
+bool ExtentMap::is_undermined(Extent extent, const Copy& copy) const {
+  return std::ranges::any_of(walks_, [&](const Walk& walk) {
+    const DonorView& was = walk.before[copy.donor()];
+    const DonorView& is = view_[copy.donor()];
+    return extent >= walk.next &&
+           ((is.forged && !was.forged && written(extent)) || may_have_lost_pages(extent, was, is));
+  });
 }
 
 bool ExtentMap::may_have_lost_pages(Extent extent, const DonorView& was, const DonorView& is) const {
@@ -159,6 +198,7 @@ void ExtentMap::make_way(Extent extent, const Copy* keeper) {
 
 // Spares take room. Without this, an extent whose source no donor can reach would leave one on every donor.
 bool ExtentMap::give_up_stranded(Extent extent) {
+  if (!walks_.empty()) return false;  // It may be dispensable no longer.
   const Copies up = copies_up(extent);
   const auto stranded =
       std::ranges::find_if(up, [](const Copy& copy) { return copy.dispensable && copy.failed_pulls != 0; });
@@ -241,7 +281,7 @@ void ExtentMap::close(Extent extent) {
 Copies ExtentMap::copies(Extent extent) const {
   Copies found;
   for (const Copy& copy : states()[extent].copies) {
-    if (copy.id() != 0) found.push_back(copy);
+    if (copy.id() != 0) found.emplace_back(copy).complete &= !is_undermined(extent, copy);
   }
   return found;
 }
@@ -260,7 +300,8 @@ const Copy* ExtentMap::find(Extent extent, wire::CopyId id) const {
 Copies ExtentMap::copies_up(Extent extent) const {
   Copies found;
   for (const Copy& copy : states()[extent].copies) {
-    if (copy.granted && view_[copy.donor()].up()) found.push_back(copy);
+    if (copy.granted && view_[copy.donor()].up())
+      found.emplace_back(copy).complete &= !is_undermined(extent, copy);
   }
   return found;
 }
@@ -336,7 +377,7 @@ void ExtentMap::enter(Extent extent, const Copy& copy) {
 
 void ExtentMap::add(Extent extent, CopyRef copy, bool unchecked) {
   enter(extent, {.ref = copy, .dispensable = true, .unfilled = true, .unchecked = unchecked});
-  refresh();  // The fleet chose the donor from a view that may be newer than this one.
+  take_view();  // The fleet chose the donor from a view that may be newer than this one.
 }
 
 CopyRef ExtentMap::vacate(Extent extent, wire::CopyId id) {
@@ -489,17 +530,23 @@ std::optional<Extent> ExtentMap::take_changed() {
   return std::nullopt;
 }
 
+ExtentTotals ExtentMap::totals() const {
+  ExtentTotals totals = totals_;
+  if (!walks_.empty()) totals.unchecked = totals.committed;  // The other counts may be behind.
+  return totals;
+}
+
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
   if (!exposure.single) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
-  const auto& copies = states()[extent].copies;
-  for (const Copy& copy : copies) {
+  const Copies held = copies(extent);
+  for (const Copy& copy : held) {
     const auto stands_in = [&](const Copy& other) {
       return other.checked() && other.donor() != copy.donor() && view_[other.donor()].up();
     };
-    if (copy.granted && std::ranges::none_of(copies, stands_in))
+    if (copy.granted && std::ranges::none_of(held, stands_in))
       exposure.sole[exposure.sole_count++] = copy.donor();
   }
   return exposure;

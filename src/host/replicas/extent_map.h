@@ -63,7 +63,9 @@ class ExtentMap {
   ExtentMap(const ExtentMap&) = delete;
   ~ExtentMap();
 
-  // Catches up with the fleet. Returns whether anything changed.
+  // Catches up with the fleet. Returns whether anything changed. Faults may wait meanwhile, so each call
+  // brings only some extents in line with the view. But no copy that the view casts doubt on passes for
+  // complete.
   bool refresh();
   [[nodiscard]] const FleetView& view() const { return view_; }
   // Rises with every change that may let a waiting write go ahead.
@@ -78,7 +80,7 @@ class ExtentMap {
   [[nodiscard]] const absl::btree_set<Extent>& open_extents() const { return open_; }
   [[nodiscard]] bool committed(Extent extent) const { return states()[extent].committed; }
   [[nodiscard]] bool written(Extent extent) const { return record_.extents[extent].written; }
-  [[nodiscard]] const ExtentTotals& totals() const { return totals_; }
+  [[nodiscard]] ExtentTotals totals() const;
   void open(Extent extent);
   void commit(Extent extent);
   void close(Extent extent);  // Its versions must be zero, or all be set again before it is used.
@@ -150,7 +152,7 @@ class ExtentMap {
   void note_change(Extent extent);
   // Those that somebody waits for come first.
   std::optional<Extent> take_changed();
-  [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
+  [[nodiscard]] bool has_changed() const { return !changed_.empty() || !walks_.empty(); }
   [[nodiscard]] bool wants_read_back() const { return !to_read_back_.empty(); }
 
  private:
@@ -175,7 +177,16 @@ class ExtentMap {
     uint8_t waiters;
   };
 
+  // The extents from `next` on were last judged by this view, or by an earlier one.
+  struct Walk {
+    FleetView before;
+    Extent next = 0;
+  };
+
   [[nodiscard]] State* states() const { return states_.as<State>(); }
+  bool take_view();
+  void catch_up(Extent extent, const FleetView& before);
+  [[nodiscard]] bool is_undermined(Extent extent, const Copy& copy) const;
   [[nodiscard]] Copies copies_up(Extent extent) const;
   [[nodiscard]] int penalty_for_reading(const Copy& copy) const;
   void publish_best(Extent extent);
@@ -201,6 +212,7 @@ class ExtentMap {
   std::map<CopyOfExtent, PageSet> unread_;  // Of copies that have some, but not all.
   absl::btree_set<CopyOfExtent> to_read_back_;
   FleetView view_;
+  std::deque<Walk> walks_;
   uint64_t fleet_revision_ = 0;
   uint64_t revision_ = 0;
   uint64_t last_setback_ = 0;

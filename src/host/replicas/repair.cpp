@@ -11,7 +11,7 @@ using Waiter = ExtentMap::Waiter;
 
 constexpr ptrdiff_t kJobsAtOnce = 8;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
-constexpr size_t kChangesAtOnce = 256;       // Likewise.
+constexpr size_t kChangesAtOnce = 128;       // Likewise.
 constexpr size_t kGrantsAtOnce = 512;        // For unwritten extents.
 constexpr unsigned kFailedPullsForDetour = 2;
 constexpr Duration kQueuePoll = 10ms;
