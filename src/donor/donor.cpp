@@ -152,6 +152,7 @@ Status Donor::serve_heartbeat(Exchange& exchange) {
     sightings_.note(caller, {address, exchange.now, exchange.request.path, beat->leaving != 0});
     config_.members->note_heard(wire::Role::host, address, beat->name.view(), net::identity_of(caller));
     progress_.note(caller, beat->unsafe_extents, beat->copies_repaired, exchange.now);
+    if (beat->awaits_donor != 0) progress_.note_waiting(caller, exchange.now);
     others = demand_.note(caller, *beat);
     directory_.on_introduction(beat->other_donor);
   } else if (beat->role == wire::Role::donor) {
@@ -330,9 +331,10 @@ Status Donor::serve_trial(Exchange& exchange) {
 }
 
 void Donor::say_farewell(Responder& responder) const {
+  const wire::Farewell words{.back_within = store_.draining() ? Duration() : wire::kLongestRestart};
   for (const auto& [host, sighting] : sightings_.all()) {
     const wire::Header farewell{.kind = Kind::farewell, .stamp = store_.generation(host)};
-    responder.reply(sighting.path, wire::Writer().put(farewell).bytes(), {});
+    responder.reply(sighting.path, wire::Writer().put(farewell).put(words).bytes(), {});
   }
 }
 

@@ -43,6 +43,13 @@ class HostProgress {
     }
   }
 
+  // It puts its repairs off for a donor that has said that it will be back. That excuses it only so long.
+  void note_waiting(const CallerId& id, Instant now) {
+    const std::lock_guard lock(mutex_);
+    Host& host = hosts_[id];
+    if (now < host.trouble_known_at + wire::kLongestRestart) host.copes_until = now + wire::kHostAwayAfter;
+  }
+
   // It passes for coping until the other donors have been told too, or their offers would bring it back.
   void forget(const CallerId& id, Instant now) {
     const std::lock_guard lock(mutex_);

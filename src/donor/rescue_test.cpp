@@ -213,6 +213,19 @@ TEST_F(HostProgressTest, DoingTheSameWorkAgainIsNoProgress) {
   EXPECT_EQ(after({39}), HostState::coping);
 }
 
+TEST_F(HostProgressTest, WaitingForADonorIsAnExcuseForOneRestartsTime) {
+  const auto after_waiting = [&](int seconds) {
+    for (; seconds != 0; --seconds) {
+      after({90});
+      progress.note_waiting({}, now);
+    }
+    return after({});
+  };
+  after({0}, 20);
+  EXPECT_EQ(after_waiting(20), HostState::coping);
+  EXPECT_EQ(after_waiting(10), HostState::stalled);
+}
+
 TEST_F(HostProgressTest, FreesAreNoProgress) {
   after({0}, 20);
   repairs_a_second = 0;

@@ -18,7 +18,7 @@ enum class Kind : uint8_t {
   survey,         // Absentee, ticket[count]    -> Surveyed, Holding[count]
   offer,          // Absentee, Offer            -> OfferAnswer
   trial,          // Any part of kTrialLoad     -> the same
-  farewell,       // Unasked, from a donor that is stopping, the way of its last reply to a heartbeat.
+  farewell,       // Farewell. Unasked, from a stopping donor, the way of its last reply to a heartbeat.
   audit,          // Audit, AuditItem[count]    -> AuditResult[count]
 };
 

@@ -9,8 +9,9 @@
 
 namespace farfence::wire {
 
-// A donor that is silent for this long has its copies made again elsewhere. An upgrade takes less.
+// A donor that is silent for this long has its copies made again elsewhere.
 inline constexpr Duration kDonorDownAfter = 3s;
+inline constexpr Duration kLongestRestart = 15s;  // The same, at most, for one that said it would be back.
 // Donors look after the copies of a host that has shown none of them progress for this long.
 inline constexpr Duration kHostAwayAfter = 10s;
 
@@ -33,6 +34,11 @@ struct Heartbeat {
   Address other_donor;             // Hosts: one that is up, if any. It counts as hearsay.
   uint64_t row_version = 0;        // Donors: if it has risen, the other calls back for the row.
   uint64_t wants_no_list = 0;      // Donors: not zero if the addresses are to be left out in any case.
+  uint64_t awaits_donor = 0;  // Hosts: not zero while repairs are put off for a donor that is to be back.
+};
+
+struct Farewell {
+  Duration back_within{};  // Zero if it is not worth waiting for.
 };
 
 struct DonorInfo {

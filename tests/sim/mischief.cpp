@@ -107,6 +107,7 @@ void Mischief::stop_a_process() {
 }
 
 void Mischief::restart_donor(DonorNode& donor, std::optional<Duration> absence) {
+  if (stage_.dice.chance(0.3)) donor.say_farewell();
   donor.kill();
   for_a_while(
       [this, &donor] {

@@ -39,7 +39,7 @@ std::string describe_stores(const Survey& survey) {
                       "repair it in full",
                       donor.name, format_size(small),
                       format_duration(kStopForGib * std::max<int64_t>(static_cast<int64_t>(small >> 30), 1)),
-                      format_duration(wire::kDonorDownAfter)));
+                      format_duration(wire::kLongestRestart)));
     }
   }
   return lines.empty() ? "no donor lacks memory or huge pages" : fmt::format("{}", fmt::join(lines, "; "));

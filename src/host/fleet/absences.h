@@ -17,6 +17,8 @@ class Absences {
     return std::max(earlier_ - kTolerated, Duration{}) + (now - since);
   }
 
+  [[nodiscard]] bool are_a_habit() const { return earlier_ > kTolerated; }
+
   void on_return(Instant now) {
     if (silent_since_ == kNever) return;
     const Duration spell = std::clamp<Duration>(now - silent_since_, {}, kMostForOne);

@@ -277,6 +277,7 @@ void Discovery::give_up(DonorIndex donor) {
   move_to(donor, {});
   DonorView view = state_.view[donor];
   view.health = Health::gone;
+  view.expected = false;
   state_.update(donor, view);
 }
 

@@ -38,7 +38,8 @@ struct DonorView {
   uint32_t domain = 0;
   Health health = Health::silent;
   Ailment ailment = Ailment::none;
-  bool late = false;  // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
+  bool late = false;      // Its trial is going badly. Work goes around it meanwhile, but no copy is moved.
+  bool expected = false;  // It has stopped, and said that it would soon be back. No copy is moved meanwhile.
   bool draining = false;
   bool keeps_room_for_domain = false;  // It asks the whole fleet to.
   bool forged = false;  // In this generation it has served a page that fits its checksum, and does not open.

@@ -62,6 +62,7 @@ void DonorWatch::judge_silence(DonorIndex index, Instant now) {
   const bool past_grace = donor.absences.on_silence(std::max(silent_since, cut_off_at_), now) > grace;
   DonorView view = state_.view[index];
   view.health = past_grace ? Health::down : Health::silent;
+  view.expected = now < donor.expected_until && !donor.absences.are_a_habit();
   // One that died short of memory would otherwise hold the whole fleet's ceiling down until it returned.
   if (past_grace && donor.pulse.silent(now) && state_.record.donors[index].identity != 0) {
     view.capacity_extents = state_.record.donors[index].capacity_extents;
@@ -82,6 +83,7 @@ void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uin
   view.forged &= view.generation == generation;
   view.generation = generation;
   view.losses = info.losses;
+  view.expected = false;
   if (trials_.silent_from(index) > now) view.health = Health::up;
   state_.update(index, view);
 
@@ -91,15 +93,19 @@ void DonorWatch::on_heartbeat(DonorIndex index, const wire::DonorInfo& info, uin
   signals_[index].suspected = false;
   if (view.up()) donor.absences.on_return(now);
   donor.refuses = false;
+  donor.expected_until = {};
 }
 
 void DonorWatch::on_trial(DonorIndex donor, const wire::Header& header, wire::Reader reader, Instant now) {
   trials_.on_answer(donor, header, reader.rest().size() / kPageBytes, now);
 }
 
-void DonorWatch::on_farewell(DonorIndex donor, wire::Reader /*reader*/, Instant now) {
+void DonorWatch::on_farewell(DonorIndex donor, wire::Reader reader, Instant now) {
   spdlog::info("donor {} is stopping", state_.name_of(donor));
   donors_[donor].pulse.on_farewell(now);
+  suspect(donor);  // Reads avoid it even before their partitions have looked at the view.
+  if (const auto* farewell = reader.take<wire::Farewell>())
+    donors_[donor].expected_until = now + std::clamp(farewell->back_within, {}, wire::kLongestRestart);
 }
 
 void DonorWatch::on_refusal(DonorIndex donor, wire::Status status) {

@@ -61,6 +61,7 @@ class DonorWatch final : private Trials::Surroundings {
   struct Donor {
     Pulse pulse;
     Absences absences;
+    Instant expected_until;
     bool refuses = false;  // This host, by its last answer.
   };
   struct Signals {

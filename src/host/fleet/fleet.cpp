@@ -62,7 +62,8 @@ void Fleet::send_heartbeat(DonorIndex donor, uint64_t request) {
                            .extents = restoring_ ? wire::kNotCounted : extents,
                            .copies_repaired = repairs.copies_repaired(),
                            .directory_digest = state_.words[donor].directory_digest,
-                           .other_donor = discovery.next_introduction(donor)});
+                           .other_donor = discovery.next_introduction(donor),
+                           .awaits_donor = std::ranges::any_of(state_.view, &DonorView::expected) ? 1U : 0U});
 }
 
 void Fleet::on_reply(Address from, Bytes message, Instant now) {

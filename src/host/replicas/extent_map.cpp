@@ -9,7 +9,7 @@ constexpr size_t kExtentsAtOnce = 256;
 
 bool same_health(const DonorView& one, const DonorView& other) {
   const auto health = [](const DonorView& donor) {
-    return std::tuple(donor.health, donor.ailment, donor.late, donor.draining, donor.domain);
+    return std::tuple(donor.health, donor.ailment, donor.late, donor.expected, donor.draining, donor.domain);
   };
   return health(one) == health(other);
 }

@@ -118,7 +118,7 @@ void Repair::reconcile(Extent extent, Instant now) {
   const bool urgent = map_.waited_for(extent, Waiter::read);
   const bool in_grace = std::ranges::any_of(copies, [&](const Copy& copy) {
     const DonorView& donor = map_.view()[copy.donor()];
-    return donor.health == Health::silent || (donor.up() && donor.late);
+    return donor.health == Health::silent || donor.expected || (donor.up() && donor.late);
   });
   if ((in_grace || std::ranges::any_of(kept, &Copy::doubted)) && !urgent) return end_job(extent);
   if (urgent || jobs_.contains(extent)) return advance(extent, jobs_[extent], now);

@@ -34,6 +34,9 @@ class DonorNode final : private donor::Responder {
   [[nodiscard]] bool knows_an_earlier_boot() const;
 
   void start();
+  void say_farewell() {
+    if (running_) running_->donor.say_farewell(*this);
+  }
   void kill() { running_.reset(); }
   void forget(const DonorNode& dead) {
     if (running_) running_->donor.forget_donor(dead.address());
