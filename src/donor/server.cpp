@@ -4,6 +4,7 @@
 #include "base/spinner.h"
 #include "base/thread_room.h"
 #include "donor/commands.h"
+#include "donor/streams.h"
 #include "net/waiter.h"
 
 namespace farfence::donor {
@@ -86,6 +87,7 @@ void Server::serve_bulk(size_t index) {
   const auto port = listener_.open_port(Traffic::bulk);
   BulkThread& self = bulk_[index];
   Instant busy_since = kNever;
+  Streams streams;
   Spinner spinner;
   Crowding::Watch watch(crowding_);
   while (!stopping_) {
@@ -94,22 +96,25 @@ void Server::serve_bulk(size_t index) {
       net::wait_readable({stopped_.fd()}, held);
       continue;
     }
-    const auto request = port->receive();
+    auto request = streams.take(clock_now());
+    if (!request) request = port->receive();
     const Instant now = clock_now();
     if (request) {
       watch.look(now);
       busy_since = std::min(busy_since, now);
       if (now - busy_since > kBacklog && index + 1 < bulk_limit_) summon(index + 1);
       if (polls_ && index == 0 && holds_up_scan(request->message)) spinner.spin_for(kSpinForScan, now);
-      if (!copier_.defer(*request)) dispatch(*port, *request, Traffic::bulk, now);
+      if (!streams.add(*request, now) && !copier_.defer(*request))
+        dispatch(*port, *request, Traffic::bulk, now);
       continue;
     }
     busy_since = kNever;
     if (spinner.spin_once()) continue;
+    const Instant due = std::min(port->next_due(), streams.next_due());
     if (index == 0) {  // Each datagram would wake every thread that slept on the socket.
-      net::wait_readable({port->fd(), stopped_.fd()}, port->next_due());
-    } else if (port->next_due() != kNever) {
-      net::wait_readable({stopped_.fd()}, port->next_due());
+      net::wait_readable({port->fd(), stopped_.fd()}, due);
+    } else if (due != kNever) {
+      net::wait_readable({stopped_.fd()}, due);
     } else {
       std::unique_lock lock(summons_mutex_);
       self.summoned.wait(lock, [&] { return stopping_ || std::exchange(self.wanted, false); });

@@ -61,8 +61,8 @@ void LinkGauge::on_request_received(PathRate& path, uint64_t peer, QueueEcho ech
 }
 
 void LinkGauge::on_reply_sent(PathRate& path, size_t bytes) {
-  link_.count(0, bytes);
-  path.count(0, bytes);
+  link_.count_reply(bytes);
+  path.count_reply(bytes);
 }
 
 void LinkGauge::observe(uint64_t peer, Duration queue, Instant now) {

@@ -56,9 +56,17 @@ RateFinder::Volume RateFinder::Counter::take() {
 }
 
 void RateFinder::count(size_t received, size_t sent) {
-  constexpr auto kRelaxed = std::memory_order_relaxed;
-  (received != 0 ? received_ : sent_).add(received + sent);
-  if (received + sent > largest_.load(kRelaxed)) largest_.store(received + sent, kRelaxed);
+  (received != 0 ? received_ : sent_).add(received + sent, 1);
+  note_size(received + sent);
+}
+
+void RateFinder::count_reply(size_t sent) {
+  sent_.add(sent, 0);
+  note_size(sent);
+}
+
+void RateFinder::note_size(size_t bytes) {
+  if (bytes > largest_.load(std::memory_order_relaxed)) largest_.store(bytes, std::memory_order_relaxed);
 }
 
 void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {

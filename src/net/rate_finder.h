@@ -26,6 +26,7 @@ class RateFinder {
 
   // Bytes that have just come off the link, and that are just going into it.
   void count(size_t received, size_t sent);
+  void count_reply(size_t sent);  // Nothing answers it.
   void observe(uint64_t peer, Duration queue, Instant now);
 
  private:
@@ -40,7 +41,9 @@ class RateFinder {
   // Since the spell began.
   class Counter {
    public:
-    void add(size_t bytes) { packed_.fetch_add(bytes << kMessageBits | 1, std::memory_order_relaxed); }
+    void add(size_t bytes, size_t messages) {
+      packed_.fetch_add(bytes << kMessageBits | messages, std::memory_order_relaxed);
+    }
     Volume take();
 
    private:
@@ -62,6 +65,7 @@ class RateFinder {
     Duration least;
   };
 
+  void note_size(size_t bytes);
   void begin_spell(Instant now);
   void judge(Instant now);
   void probe(bool troubled, Instant now);

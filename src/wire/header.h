@@ -11,7 +11,7 @@ enum class Kind : uint8_t {
   grant,          // Grant, GrantItem[count]    -> GrantItem[count]
   free,           // FreeItem[count]            -> nothing
   list,           // List                       -> Holding[count], ascending. Voids any free with a lower id.
-  read,           // Read, PageItem[count]      -> PageItem[count], a SealedPage for each that is ok
+  read,           // Read, PageItem[count], any Pace -> PageItem[count], a SealedPage for each that is ok
   write,          // PageItem[count], SealedPage[count] -> PageItem[count]
   sync,           // Sync                       -> SyncResult
   admin,          // An operator's query or command; see src/admin.

@@ -11,6 +11,7 @@ using Version = uint64_t;  // Unique on its host, and rising. Zero means "no pag
 using PageBits = std::array<uint64_t, kExtentPages / 64>;  // One for each offset.
 
 inline constexpr size_t kMaxPagesPerMessage = 15;
+inline constexpr size_t kMaxPagesPerStream = 240;
 
 // A donor that pulls names the copy's owner and shows its ticket. A host leaves both zero.
 struct Read {
@@ -32,6 +33,13 @@ struct PageItem {
   uint16_t offset = 0;
   Status status = Status::ok;
   uint8_t unused = 0;
+};
+
+// Makes a bulk read a *stream*: it may name up to kMaxPagesPerStream, and gets several replies, in order.
+struct Pace {
+  uint64_t pages_per_reply = 0;
+  uint32_t delay_ns = 0;  // From the request's arrival until the first reply.
+  uint32_t gap_ns = 0;    // From each reply until the next.
 };
 
 struct SealedPage {

@@ -92,6 +92,8 @@ void DonorNode::receive_at(Instant when, const net::Request& request, Traffic tr
 void DonorNode::receive(const net::Request& request, Traffic traffic) {
   if (!running_) return;
   if (stage_.now() < paused_until) return receive_at(paused_until, request, traffic);
+  if (traffic == Traffic::bulk && running_->streams.add(request, stage_.now()))
+    return running_->keeper.wake();
   if (running_->donor.handle(request, traffic, stage_.now(), *this)) running_->keeper.wake();
   wire::Reader reader(request.message);
   const wire::Header& header = *reader.take<wire::Header>();
@@ -103,7 +105,9 @@ Instant DonorNode::keep() {
   for (const auto& [from, message] : running_->port.take_replies()) {
     running_->donor.on_reply(from, message, stage_.now());
   }
-  return running_->donor.tick(stage_.now(), running_->port, *this);
+  while (const auto read = running_->streams.take(stage_.now()))
+    running_->donor.handle(*read, Traffic::bulk, stage_.now(), *this);
+  return std::min(running_->donor.tick(stage_.now(), running_->port, *this), running_->streams.next_due());
 }
 
 void DonorNode::reply(const net::ReturnPath& path, Bytes head, Bytes payload) {

@@ -4,6 +4,7 @@
 
 #include "donor/donor.h"
 #include "donor/store/memory_medium.h"
+#include "donor/streams.h"
 #include "sim/engine/stage.h"
 
 namespace farfence::sim {
@@ -71,6 +72,7 @@ class DonorNode final : private donor::Responder {
 
     std::unique_ptr<donor::Store> store;
     donor::Donor donor;
+    donor::Streams streams;
     Actor keeper;
     Port port;
   };

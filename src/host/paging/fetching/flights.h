@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <deque>
 #include <optional>
 #include <ranges>
@@ -11,17 +9,19 @@
 
 namespace farfence::host {
 
-// One message of read-ahead that has been asked for.
+// One request for read-ahead.
 struct Flight {
   const Sender* socket = nullptr;
   DonorIndex donor = 0;
-  Instant sent_at;
+  Instant ends_at;  // When its donor is to send the last reply.
   Instant due;
-  bool overtaken = false;  // Its donor has answered a later one on the same socket.
-  absl::InlinedVector<Page, wire::kMaxPagesPerMessage> pages;
+  // What is missing is probably lost: the last reply has come, or that of a later flight on the same path.
+  bool overtaken = false;
+  std::vector<Page> pages;
+  size_t unanswered = 0;
 };
 
-// The flights that have had no answer, in the order of their sending.
+// The flights that are not wholly answered, in the order of their sending.
 class Flights {
  public:
   using Number = uint16_t;
@@ -36,29 +36,32 @@ class Flights {
 
   // Returns the flight's number. It must have pages.
   Number add(Flight flight) {
-    pages_ += flight.pages.size();
+    flight.unanswered = flight.pages.size();
+    pages_ += flight.unanswered;
     flights_.emplace_back(std::move(flight));
     return first_number_ + flights_.size() - 1;
   }
 
-  std::optional<Flight> remove(Number number) {
+  // Counts one reply, and removes the flight if that completes it. So does a refusal, which has no items.
+  std::optional<Flight> answer(Number number, std::span<const OpenedReply::Item> items) {
     const Number index = number - first_number_;
-    if (index >= flights_.size()) return std::nullopt;
-    std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
-    if (!flight) return std::nullopt;
-    pages_ -= flight->pages.size();
-    for (std::optional<Flight>& earlier : flights_ | std::views::take(index)) {
-      if (earlier && earlier->donor == flight->donor && earlier->socket == flight->socket)
-        earlier->overtaken = true;
+    if (index >= flights_.size() || !flights_[index]) return std::nullopt;
+    Flight& flight = *flights_[index];
+    if (!items.empty() && items.size() < flight.unanswered) {
+      flight.unanswered -= items.size();
+      pages_ -= items.size();
+      flight.overtaken = items.back().tag == flight.pages.back();
+      if (flight.overtaken) overtake_those_before(index);
+      return std::nullopt;
     }
-    for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
-    return flight;
+    overtake_those_before(index);
+    return remove_at(index);
   }
 
   [[nodiscard]] bool numbers_left() const { return flights_.size() < UINT16_MAX / 2; }
   [[nodiscard]] size_t pages() const { return pages_; }
   [[nodiscard]] const Flight* oldest() const { return flights_.empty() ? nullptr : &*flights_.front(); }
-  std::optional<Flight> remove_oldest() { return remove(first_number_); }
+  std::optional<Flight> remove_oldest() { return flights_.empty() ? std::nullopt : remove_at(0); }
 
   [[nodiscard]] const Flight* carrying(Page page) const {
     for (const std::optional<Flight>& flight : flights_) {
@@ -68,6 +71,23 @@ class Flights {
   }
 
  private:
+  void overtake_those_before(size_t index) {
+    const Flight& flight = *flights_[index];
+    for (std::optional<Flight>& earlier : flights_ | std::views::take(index)) {
+      if (earlier && earlier->donor == flight.donor && earlier->socket == flight.socket &&
+          earlier->ends_at <= flight.ends_at) {
+        earlier->overtaken = true;
+      }
+    }
+  }
+
+  std::optional<Flight> remove_at(size_t index) {
+    std::optional<Flight> flight = std::exchange(flights_[index], std::nullopt);
+    pages_ -= flight->unanswered;
+    for (; !flights_.empty() && !flights_.front(); ++first_number_) flights_.pop_front();
+    return flight;
+  }
+
   std::deque<std::optional<Flight>> flights_;  // The first is never empty.
   Number first_number_ = 0;
   size_t pages_ = 0;

@@ -60,7 +60,8 @@ class ReadAheadQueue {
   [[nodiscard]] Rank rank() const { return rank_of(context_.run.latency_class, false); }
   [[nodiscard]] Instant overdue_at(const Flight& flight) const;
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
-  size_t ask_next(Lane& lane, Instant now);
+  void ask_next(LinkScheduler::Slot& slot, Lane& lane, Instant now);
+  void send(Flight flight, const LinkScheduler::Slot& slot, Lane& lane);
 
   Context& context_;
   Loads& loads_;
