@@ -50,6 +50,7 @@ void add_link_options(CLI::App& app, ClusterOptions& cluster) {
   add_quantity<uint64_t>(app, "--link", cluster.link_bits_per_second, "Each node's rate", parse_rate,
                          format_rate, 1'000'000, 10'000'000'000'000)
       ->type_name("RATE");
+  app.add_flag("--two-classes", cluster.two_classes, "The link lets marked packets pass the others");
   app.add_option("--mtu", cluster.mtu,
                  "Also send real frames of this size, in a network namespace; needs root")
       ->check(CLI::Range(1280, 65535));

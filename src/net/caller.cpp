@@ -27,7 +27,8 @@ constexpr Duration kStepRetry = 50ms;
 constexpr Duration kProbeAfter = 3ms;
 
 bool is_for_a_caller(Purpose purpose) {
-  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::path_echo;
+  return purpose == Purpose::reply || purpose == Purpose::sealed_reply || purpose == Purpose::path_echo ||
+         purpose == Purpose::ping_echo;
 }
 
 struct WaitingRequest {
@@ -153,10 +154,10 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   std::optional<Reply> receive() override {
-    if (const std::optional<Delivery> got = inbox_.receive(*this)) {
+    while (const std::optional<Delivery> got = inbox_.receive(*this)) {
       if (traffic_of(got->lane) != Traffic::bulk) return Reply{got->from, got->message};
       measure(*got);
-      return Reply{got->from, got->message, got->arrived};
+      if (got->purpose != Purpose::ping_echo) return Reply{got->from, got->message, got->arrived};
     }
     if (chase_at_ != kNever && clock_now() >= chase_at_) chase_silent_listeners();
     return std::nullopt;
@@ -211,7 +212,19 @@ class UdpCallerPort final : public CallerPort, Gate {
       chase_at_ = std::min(chase_at_, route.probe_at);
     }
     if (probing) probe_path(route);
+    if (traffic == Traffic::bulk) ping_if_due(route, to);
     caller_.note_path(*route.session);
+  }
+
+  void ping_if_due(Route& route, Address to) {
+    const std::optional<MarkFinder::Pair> pair = caller_.gauge().marks().take_pair(clock_now());
+    if (!pair) return;
+    for (const MarkFinder::Ping& ping : *pair) {
+      Outbound message = next_message(route, Traffic::bulk, to, Purpose::ping, bytes_of(ping), {});
+      message.marked_alone = ping.marked != 0;
+      message.stamp_ns = stamp_of(clock_now());
+      transmit(socket_, link_, *route.session, message);
+    }
   }
 
   void stamp(Outbound& request, Route& route) {
@@ -227,6 +240,8 @@ class UdpCallerPort final : public CallerPort, Gate {
     const auto found = seat_.by_session.find(reply.session);
     const Duration transit(static_cast<int32_t>(stamp_of(reply.arrived) - reply.stamp_ns));
     if (found == seat_.by_session.end() || transit < Duration::zero()) return;
+    if (reply.purpose == Purpose::ping_echo)
+      return caller_.gauge().marks().on_echo(wire::resized<MarkFinder::Ping>(reply.message), transit);
     CallerSession& session = *found->second->session;
     caller_.gauge().on_reply_received(session.transits, reply.session, transit,
                                       wire_bytes(reply.message.size(), session.path.usable_bytes()),

@@ -18,6 +18,7 @@ namespace farfence::net {
 struct LinkInjection {
   Duration latency{};
   uint64_t bits_per_second = 0;
+  bool obeys_marks = false;
 };
 
 class InjectedLink;

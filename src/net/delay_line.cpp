@@ -7,12 +7,17 @@ constexpr size_t kMaxSpareBuffers = 64;
 
 }  // namespace
 
+// Only a mark lets a message pass one from its own sender.
+bool DelayLine::may_pass(const Delivery& later, const Delivery& earlier) const {
+  return later.session != earlier.session ||
+         (link_ != nullptr && link_->obeys_marks() && later.is_marked() && !earlier.is_marked());
+}
+
 void DelayLine::hold(const Delivery& delivery, Buffer& buffer, Instant lands_at) {
   if (in_flight_.size() + queued_.size() >= kMaxMessages) return;
-  // It may pass other nodes' messages, but never one from its own sender.
   auto position = in_flight_.end();
   for (; position != in_flight_.begin() && std::prev(position)->delivery.due > lands_at; --position) {
-    if (std::prev(position)->delivery.session == delivery.session) {
+    if (!may_pass(delivery, std::prev(position)->delivery)) {
       lands_at = std::prev(position)->delivery.due;
       break;
     }
@@ -28,13 +33,15 @@ void DelayLine::hold(const Delivery& delivery, Buffer& buffer, Instant lands_at)
 std::optional<Delivery> DelayLine::release(Instant now) {
   while (!in_flight_.empty() && in_flight_.front().delivery.due <= now) {
     Held& held = in_flight_.front();
-    const auto through = link_ != nullptr
-                             ? link_->arrive(held.delivery.message.size(), held.delivery.due, now)
-                             : held.delivery.due;
+    const auto through = link_ != nullptr ? link_->arrive(held.delivery.message.size(), held.delivery.due,
+                                                          now, held.delivery.is_marked())
+                                          : held.delivery.due;
     if (through) {
       held.delivery.arrived += std::max(*through, now) - now;
       held.delivery.due = *through;
-      queued_.splice(queued_.end(), in_flight_, in_flight_.begin());
+      auto position = queued_.end();
+      while (position != queued_.begin() && std::prev(position)->delivery.due > *through) --position;
+      queued_.splice(position, in_flight_, in_flight_.begin());
     } else {
       recycle_front(in_flight_);
     }

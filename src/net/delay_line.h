@@ -5,8 +5,8 @@
 #include <list>
 
 #include "net/buffer.h"
+#include "net/envelope.h"
 #include "net/injected_link.h"
-#include "net/link_gauge.h"
 
 namespace farfence::net {
 
@@ -18,10 +18,16 @@ struct Delivery {
   uint16_t lane = 0;
   CallerId caller{};  // Requests only.
   Instant due{};      // While it is held: when it leaves its present stage.
+  Purpose purpose{};
   // Bulk only.
   Instant arrived{};  // Off the link, however much later a thread took it.
   uint32_t stamp_ns = 0;
   QueueEcho echo;
+
+  [[nodiscard]] bool is_marked() const {
+    const bool is_ping = purpose == Purpose::ping || purpose == Purpose::ping_echo;
+    return is_ping ? wire::resized<MarkFinder::Ping>(message).marked != 0 : goes_first(traffic_of(lane));
+  }
 };
 
 class DelayLine {
@@ -46,6 +52,7 @@ class DelayLine {
   };
   using List = std::list<Held>;
 
+  [[nodiscard]] bool may_pass(const Delivery& later, const Delivery& earlier) const;
   void recycle_front(List& list);
 
   InjectedLink* link_;

@@ -34,6 +34,9 @@ enum class Purpose : uint8_t {
   narrow_request,  // From now on, replies are to come in small datagrams too.
   path_probe,      // As large as the caller's datagrams may be.
   path_echo,       // As large as the listener's.
+  // See mark_finder.h. Both travel on a bulk lane.
+  ping,
+  ping_echo,  // Marked if the ping says so.
 };
 
 // Every version keeps magic, version, purpose and token in place, keeps wrong_version, and sends no datagram

@@ -37,6 +37,7 @@ std::optional<Delivery> Inbox::examine(const Piece& piece, Gate& gate) {
   std::optional<Delivery> delivery = gate.admit(piece, message, from_);
   if (!delivery) return std::nullopt;
   delivery->arrived = arrived_ + Duration(piece.envelope.delay_ns);
+  delivery->purpose = piece.envelope.purpose;
   delivery->stamp_ns = piece.envelope.stamp_ns;
   delivery->echo = piece.envelope.echo;
   if (!has_link_ && piece.envelope.delay_ns == 0) return delivery;

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <optional>
 
+#include "net/mark_finder.h"
 #include "net/rate_finder.h"
 
 namespace farfence::net {
@@ -54,6 +55,7 @@ class LinkGauge {
   // `follower` is told the link's rate in bytes a second: now, and at each change. It must not block.
   void report_to(std::function<void(double)> follower);
   [[nodiscard]] double rate() const { return link_.rate(); }
+  MarkFinder& marks() { return marks_; }
 
   QueueEcho on_request_sent(Transits& path, size_t bytes, Instant now);
   void on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now);
@@ -66,6 +68,7 @@ class LinkGauge {
 
   std::mutex mutex_;
   RateFinder link_;
+  MarkFinder marks_;
   std::function<void(double)> follower_;
 };
 

@@ -42,7 +42,8 @@ ListenersPorts ports_with(const UdpSocket& bulk) {
 }
 
 bool is_from_a_caller(Purpose purpose) {
-  return purpose == Purpose::request || purpose == Purpose::narrow_request || purpose == Purpose::path_probe;
+  return purpose == Purpose::request || purpose == Purpose::narrow_request ||
+         purpose == Purpose::path_probe || purpose == Purpose::ping;
 }
 
 Purpose purpose_of(const ReturnPath& path) {
@@ -60,7 +61,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
         inbox_(entrance.socket, entrance.reassembly, link) {}
 
   std::optional<Request> receive() override {
-    const std::optional<Delivery> got = inbox_.receive(*this);
+    std::optional<Delivery> got;
+    while ((got = inbox_.receive(*this)) && got->purpose == Purpose::ping) echo(*got);
     if (!got) return std::nullopt;
     Request request{got->caller, {got->session, got->lane, got->from}, got->message};
     ListenerSession* session = find(got->session);
@@ -97,6 +99,11 @@ class UdpListenerPort final : public ListenerPort, Gate {
       gauge_.on_reply_sent(session->path_rate, wire_bytes(message.size(), session->path.usable_bytes()));
     }
     transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session, message);
+  }
+
+  void echo(const Delivery& ping) {
+    if (ListenerSession* session = find(ping.session))
+      transmit(entrance_.socket, link_, *session, echo_of(ping, ++lane_in(*session, ping.lane).replies));
   }
 
   // Never answers an answer, so that two listeners cannot be set on each other.
@@ -137,7 +144,9 @@ class UdpListenerPort final : public ListenerPort, Gate {
       return std::nullopt;
     }
     std::atomic<bool>& narrow = screened_->path.narrow;
-    if (const bool wanted = envelope.purpose == Purpose::narrow_request; narrow != wanted) narrow = wanted;
+    if (const bool wanted = envelope.purpose == Purpose::narrow_request;
+        narrow != wanted && envelope.purpose != Purpose::ping)
+      narrow = wanted;
     return Delivery{message, from, envelope.token, envelope.lane, screened_->caller};
   }
 

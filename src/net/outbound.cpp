@@ -41,7 +41,7 @@ class Batch {
     const auto segment_bytes = static_cast<uint16_t>(datagrams_ > 1 ? datagram_bytes : 0);
     const std::span parts(parts_.data(), part_count_);
     datagrams_ = part_count_ = bytes_ = 0;
-    return socket.send(message_.to, parts, segment_bytes);
+    return socket.send(message_.to, parts, segment_bytes, message_.marked_alone);
   }
 
  private:
@@ -102,6 +102,17 @@ bool adapt(Path& path, Sent refusal, const UdpSocket& socket, Address to) {
 
 }  // namespace
 
+Outbound echo_of(const Delivery& ping, uint64_t counter) {
+  return {.to = ping.from,
+          .purpose = Purpose::ping_echo,
+          .lane = ping.lane,
+          .counter = counter,
+          .callers_port = ping.from.port,
+          .head = ping.message,
+          .stamp_ns = ping.stamp_ns + stamp_of(clock_now()) - stamp_of(ping.arrived),
+          .marked_alone = ping.is_marked()};
+}
+
 size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes) {
   constexpr size_t kEthernetBytes = 38;  // Preamble, header, checksum and gap.
   const size_t datagrams = 1 + message_bytes / (datagram_bytes - sizeof(Envelope));
@@ -130,7 +141,8 @@ void transmit(const UdpSocket& socket, InjectedLink* link, Session& session, con
                     .stamp_ns = message.stamp_ns,
                     .echo = message.echo};
   if (link != nullptr) {
-    const std::optional<Duration> delay = link->depart(size, clock_now());
+    const std::optional<Duration> delay =
+        link->depart(size, clock_now(), message.marked_alone || goes_first(traffic_of(message.lane)));
     if (!delay) return;
     envelope.delay_ns = static_cast<uint32_t>(std::min<int64_t>(delay->count(), UINT32_MAX));
   }

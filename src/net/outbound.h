@@ -1,7 +1,7 @@
 // The way out for a session's messages: through the injected link, signed, and cut to fit the path.
 #pragma once
 
-#include "net/injected_link.h"
+#include "net/delay_line.h"
 #include "net/session.h"
 #include "net/udp_socket.h"
 
@@ -22,6 +22,7 @@ struct Outbound {
   // Follows `payload`, from up to kMaxScatteredParts places. Only for a purpose whose tag leaves the payload
   // out.
   std::span<const Bytes> scattered;
+  bool marked_alone = false;  // It bears the mark, though its class does not.
 
   [[nodiscard]] size_t size() const {
     size_t bytes = head.size() + payload.size();
@@ -29,6 +30,8 @@ struct Outbound {
     return bytes;
   }
 };
+
+Outbound echo_of(const Delivery& ping, uint64_t counter);
 
 // What an Ethernet carries for a message of this size.
 size_t wire_bytes(size_t message_bytes, uint32_t datagram_bytes);

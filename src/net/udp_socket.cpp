@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/pkt_sched.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
@@ -19,6 +20,8 @@ namespace {
 constexpr int kSocketBufferBytes = 32 << 20;
 // Up to a page and its headers, copying the parts together costs less than having the kernel gather them.
 constexpr size_t kJoinedBytes = 4352;
+// DSCP AF22, of the standard class for low-latency data. Linux reads the same bits as "low delay".
+constexpr int kMark = IPTOS_DSCP_AF22;
 
 bool set_option(const Fd& fd, int level, int option, int value) {
   return setsockopt(fd.get(), level, option, &value, sizeof value) == 0;
@@ -82,14 +85,18 @@ class Controls {
     add(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = to_in6(ip)});
   }
 
+  void add_mark(Ip to) {
+    to.is_v4() ? add(IPPROTO_IP, IP_TOS, kMark) : add(IPPROTO_IPV6, IPV6_TCLASS, kMark);
+  }
+
   void attach_to(msghdr& message) {
     message.msg_control = bytes_.data();
     message.msg_controllen = size_;
   }
 
  private:
-  alignas(
-      cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes_{};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof kMark) +
+                                             CMSG_SPACE(sizeof(in6_pktinfo))> bytes_{};
   size_t size_ = 0;
 };
 
@@ -142,6 +149,9 @@ Address UdpSocket::self() const { return {address_.ip.is_any() ? kLoopbackIp : a
 
 void UdpSocket::set_class(Traffic traffic) {
   if (goes_first(std::exchange(class_, traffic)) == goes_first(traffic)) return;
+  const int mark = goes_first(traffic) ? kMark : 0;
+  FARFENCE_CHECK(set_option(fd_, IPPROTO_IP, IP_TOS, mark));
+  if (is_dual_ || !address_.ip.is_v4()) FARFENCE_CHECK(set_option(fd_, IPPROTO_IPV6, IPV6_TCLASS, mark));
   FARFENCE_CHECK(set_option(fd_, SOL_SOCKET, SO_PRIORITY,
                             goes_first(traffic) ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT));
 }
@@ -161,11 +171,13 @@ std::span<std::byte> UdpSocket::receive(std::span<std::byte> buffer, Address& fr
   return buffer.first(received);
 }
 
-UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const {
+UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t segment_bytes,
+                                bool marked_alone) const {
   SocketAddress name(to);
   size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
-  if (segment_bytes == 0 && size <= kJoinedBytes && !names_source(to)) return send_joined(fd(), name, parts);
+  if (segment_bytes == 0 && size <= kJoinedBytes && !names_source(to) && !marked_alone)
+    return send_joined(fd(), name, parts);
 
   msghdr message{.msg_name = name.get(),
                  .msg_namelen = SocketAddress::kSize,
@@ -174,6 +186,7 @@ UdpSocket::Sent UdpSocket::send(Address to, std::span<iovec> parts, uint16_t seg
   Controls controls;
   if (segment_bytes != 0) controls.add(SOL_UDP, UDP_SEGMENT, segment_bytes);
   if (names_source(to)) controls.add_source(address_.ip);
+  if (marked_alone) controls.add_mark(to.ip);
   controls.attach_to(message);
   return outcome(sendmsg(fd(), &message, 0));
 }

@@ -41,8 +41,8 @@ class UdpSocket {
   // Where it reaches itself.
   [[nodiscard]] Address self() const;
 
-  // Lets urgent datagrams pass others in this machine's own sending queue, if that has bands. Bulk is the
-  // default.
+  // Marks the datagrams of a class that goes first, for switches and for this machine's own sending queue.
+  // Bulk is the default.
   void set_class(Traffic traffic);
 
   // From now on, receive says when the kernel took each datagram. Not while another thread receives.
@@ -51,7 +51,7 @@ class UdpSocket {
   std::span<std::byte> receive(std::span<std::byte> buffer, Address& from, Instant* arrived = nullptr) const;
 
   // Sends the parts joined together, and cut into datagrams of `segment_bytes` unless that is zero.
-  Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes) const;
+  Sent send(Address to, std::span<iovec> parts, uint16_t segment_bytes, bool marked_alone = false) const;
   void send(Address to, Bytes datagram) const;
 
   // The largest datagram that the kernel would now send there.

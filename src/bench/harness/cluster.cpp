@@ -57,6 +57,7 @@ void Cluster::start() const {
                                        fmt::format("--cache={}", options_.cache_bytes),
                                        fmt::format("--latency={}ns", options_.latency.count()),
                                        fmt::format("--link={}bit", options_.link_bits_per_second)};
+  if (options_.two_classes) up.emplace_back("--two-classes");
   if (!options_.fence) up.emplace_back("--no-fence");
   if (!options_.damping) up.emplace_back("--no-damping");
   if (!options_.donors_poll) up.emplace_back("--donor-option=polling-cores=0");

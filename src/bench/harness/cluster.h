@@ -20,6 +20,7 @@ struct ClusterOptions {
   uint64_t cache_bytes = 128 * kMiB;
   Duration latency = 3us;
   uint64_t link_bits_per_second = 25'000'000'000;
+  bool two_classes = false;
   bool fence = true;
   bool damping = true;
   bool donors_poll = true;

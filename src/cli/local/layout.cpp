@@ -49,6 +49,7 @@ class NodeFlags {
   Result<std::vector<std::string>> finish(std::string_view extras, const auto& check) {
     FARFENCE_TRY(deal("inject-latency", "latency", 0));
     FARFENCE_TRY(deal("inject-link", "link", 0));
+    FARFENCE_TRY(deal("inject-two-classes", "two-classes", 0));
     FARFENCE_TRY(copy("unbacked"));
     if (up_.get<uint64_t>("link") != 0) FARFENCE_TRY(copy("link"));
     for (const std::string& extra : up_.all(extras)) {
@@ -124,6 +125,7 @@ Options layout_options() {
        "The first node's address; the rest take the next ports (default: on loopback)"},
       {"latency", Type::duration, "Injected each way", "3us"},
       {"link", Type::rate, "Injected cap on each node, or 0 for none", "25Gbit"},
+      {"two-classes", Type::flag, "The injected link lets marked packets pass the others"},
       {"reservations", Type::reservation, "Standing reservations on every host", "", Form::list},
       {"no-fence", Type::flag, "For comparison: one shared queue, and an unscheduled link"},
       {"no-damping", Type::flag, "For comparison: quotas follow each epoch's miss curves at once"},

@@ -24,6 +24,7 @@ Options node_options() {
       {"link", Type::rate, "Use no more of this machine's link (default: what it is found to carry)"},
       {"inject-latency", Type::duration, "For tests: delay every message by this much", "0"},
       {"inject-link", Type::rate, "For tests: cap the sending and receiving rate", "0"},
+      {"inject-two-classes", Type::flag, "For tests: marked packets pass the others on that link"},
       {"unbacked", Type::flag, "For tests: promise more memory than there is, and be killed if it is used"},
   };
 }
@@ -80,7 +81,8 @@ Result<NodeOptions> node_from(const Settings& settings) {
   node.seed_names = seeds.names;
   node.operators_file = beside_cluster_key(settings, "operators-file", "operators");
   if (settings.has("link")) node.link_bits_per_second = settings.get<uint64_t>("link");
-  node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link")};
+  node.injection = {settings.get<Duration>("inject-latency"), settings.get<uint64_t>("inject-link"),
+                    settings.flag("inject-two-classes")};
   return node;
 }
 

@@ -211,6 +211,7 @@ Json Commands::status() const {
               {"pid", getpid()},
               {"cache_bytes", options_.cache.bytes},
               {"link_bytes_per_second", static_cast<uint64_t>(caller_.gauge().rate())},
+              {"marks_work", caller_.gauge().marks().marks_work()},
               {"repaired_bytes_total", fleet_.repairs.copies_repaired() * kExtentBytes},
               {"members", members_.to_json()},
               {"partitions", Json::array()},

@@ -126,6 +126,8 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
         while (const auto reply = (*port)->receive())
           fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());
+        caller.gauge().marks().set_wanted(link.urgent_reads_about(clock_now()));
+        link.set_marks_work(caller.gauge().marks().marks_work());
         const Instant due = fleet.tick(**port, clock_now());
         if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
           processes.on_fleet_change();

@@ -6,21 +6,6 @@
 namespace farfence::host {
 namespace {
 
-struct Pace {
-  double share;    // Of the link.
-  Duration burst;  // A flow that overslept may catch up by this much.
-  size_t pages_per_read;
-  size_t pages_per_write;
-};
-
-constexpr Pace kAlone{.share = 0.97,
-                      .burst = 200us,
-                      .pages_per_read = wire::kMaxPagesPerMessage,
-                      .pages_per_write = wire::kMaxPagesPerMessage};
-// A demand read queues behind bulk messages, chiefly on its way in. Shorter ones cost the scans processor
-// time: journal/miss-timeline.md.
-constexpr Pace kBesideUrgentReads{.share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8};
-
 constexpr Duration kLongestQueue = 1ms;     // The workers' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
 constexpr size_t kFewestPagesPerMessage = 4;
@@ -47,6 +32,25 @@ Instant join(std::atomic<Instant>& paid_at, Duration cost, Instant earliest) {
 
 }  // namespace
 
+struct LinkScheduler::Pace {
+  double share;    // Of the link.
+  Duration burst;  // A flow that overslept may catch up by this much.
+  size_t pages_per_read = wire::kMaxPagesPerMessage;
+  size_t pages_per_write = wire::kMaxPagesPerMessage;
+  bool spreads_streams = false;  // They come at `share`, one after another. Otherwise at the link's rate.
+};
+
+const LinkScheduler::Pace& LinkScheduler::pace_at(Instant now) const {
+  static constexpr Pace kAlone{.share = 0.97, .burst = 200us};
+  static constexpr Pace kBehindUrgentReads{.share = 0.9, .burst = 100us};
+  // A service's read queues behind bulk messages, chiefly on its way in. Shorter ones cost the scans
+  // processor time: journal/streams.md.
+  static constexpr Pace kAmongUrgentReads{
+      .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .spreads_streams = true};
+  if (!urgent_reads_about(now)) return kAlone;
+  return marks_work_.load(std::memory_order_relaxed) ? kBehindUrgentReads : kAmongUrgentReads;
+}
+
 LinkScheduler::LinkScheduler(uint64_t bits_per_second)
     : bytes_per_second_(static_cast<double>(bits_per_second) / 8) {}
 
@@ -55,7 +59,7 @@ double LinkScheduler::bytes_of(size_t pages) const {
 }
 
 WeightedQueue& LinkScheduler::link_queue(Side& side, Instant now) const {
-  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  const Pace& pace = pace_at(now);
   side.link.advance(bytes_per_second_ * pace.share, pace.burst, now);
   // Nobody waits for these, so what the link cannot pay for soon is forgiven.
   const size_t pages = std::min(side.unbooked_pages.exchange(0), pages_in(kLongestQueue));
@@ -68,8 +72,7 @@ WeightedQueue& LinkScheduler::link_queue(Side& side, Instant now) const {
 WeightedQueue& LinkScheduler::credit_queue(Side& side, DonorIndex donor, Instant now) const {
   const uint32_t credit = side.donors[donor].kib_per_second.load(std::memory_order_relaxed);
   WeightedQueue& queue = side.credits[donor];
-  queue.advance(credit != 0 ? credit * 1024.0 : INFINITY,
-                (urgent_reads_about(now) ? kBesideUrgentReads : kAlone).burst, now);
+  queue.advance(credit != 0 ? credit * 1024.0 : INFINITY, pace_at(now).burst, now);
   return queue;
 }
 
@@ -134,10 +137,11 @@ std::optional<LinkScheduler::Slot> LinkScheduler::take_slot(Turn& turn, Rank ran
 LinkScheduler::Slot LinkScheduler::begin_slot(size_t pages, Instant now) {
   const size_t others = std::exchange(sides_[static_cast<size_t>(Direction::in)].pages_between_slots, 0);
   const size_t message = pages_per_message(Direction::in, now);
-  if (!urgent_reads_about(now)) return {pages, message, {}, time_for(bytes_of(1), bytes_per_second_)};
+  const Pace& pace = pace_at(now);
+  if (!pace.spreads_streams) return {pages, message, {}, time_for(bytes_of(1), bytes_per_second_)};
   // Batch runs' misses are likely to go on, so the stream leaves gaps for as many as there have been.
-  const Duration length = time_for(bytes_of(pages + std::min(others, 2 * pages)),
-                                   bytes_per_second_ * kBesideUrgentReads.share * kCatchUp);
+  const Duration length =
+      time_for(bytes_of(pages + std::min(others, 2 * pages)), bytes_per_second_ * pace.share * kCatchUp);
   const Instant begins = std::max(streams_end_, now);
   streams_end_ = begins + length;
   return {pages, message, pages > message ? begins - now : Duration{}, length / pages};
@@ -164,7 +168,7 @@ Instant LinkScheduler::book_batch_miss(DonorIndex donor, Instant now) {
   if (bytes_per_second_ == 0) return now;
   note_scans_miss();
   Side& side = sides_[static_cast<size_t>(Direction::in)];
-  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  const Pace& pace = pace_at(now);
   const bool beside_read_ahead = now - side.booked_at.load(std::memory_order_relaxed) < kReadAheadMemory;
   const double rate = bytes_per_second_ * pace.share * (beside_read_ahead ? kShareBesideReadAhead : 1);
   Instant due = join(misses_paid_at_, time_for(bytes_of(1), rate), now - pace.burst);
@@ -194,7 +198,7 @@ bool LinkScheduler::urgent_reads_about(Instant now) const {
 
 size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const {
   if (bytes_per_second_ == 0) return wire::kMaxPagesPerMessage;
-  const Pace& pace = urgent_reads_about(now) ? kBesideUrgentReads : kAlone;
+  const Pace& pace = pace_at(now);
   return std::clamp(pages_in(kLongestMessage), kFewestPagesPerMessage,
                     direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
 }

@@ -82,6 +82,8 @@ class LinkScheduler {
   void set_rate(double bytes_per_second) { bytes_per_second_ = bytes_per_second; }
   // The bytes on the wire for each byte of a message.
   void set_framing(double factor) { framing_.store(factor, std::memory_order_relaxed); }
+  // Whether services' reads pass bulk traffic on the network, which then need leave them little room.
+  void set_marks_work(bool work) { marks_work_.store(work, std::memory_order_relaxed); }
   void set_credit(Direction direction, DonorIndex donor, uint32_t kib_per_second);
 
   // A thread that is not scanning waits for a donor. For a while, bulk traffic leaves it more room.
@@ -102,6 +104,7 @@ class LinkScheduler {
   [[nodiscard]] size_t most_in_flight(Duration least_round_trip) const;
 
  private:
+  struct Pace;
   struct DonorShare {
     std::atomic<Instant> free_at{};
     std::atomic<Instant> misses_paid_at{};
@@ -117,6 +120,7 @@ class LinkScheduler {
     alignas(64) std::atomic<size_t> unbooked_pages = 0;
   };
 
+  [[nodiscard]] const Pace& pace_at(Instant now) const;
   [[nodiscard]] double bytes_of(size_t pages) const;
   // These bring a queue up to date, under its side's lock.
   WeightedQueue& link_queue(Side& side, Instant now) const;
@@ -128,6 +132,7 @@ class LinkScheduler {
 
   std::atomic<double> bytes_per_second_;
   std::atomic<double> framing_ = 1;
+  std::atomic<bool> marks_work_ = false;
   std::array<Side, 2> sides_;
   Instant streams_end_{};  // Of those asked for. Under the inward side's lock.
   alignas(64) std::atomic<Instant> misses_paid_at_{};
