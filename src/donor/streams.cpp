@@ -4,9 +4,7 @@ namespace farfence::donor {
 namespace {
 
 constexpr size_t kMostStreams = 1024;
-constexpr Duration kLongestWait = 2ms;  // For any one reply.
-
-Duration bounded(uint32_t nanoseconds) { return std::min(Duration(nanoseconds), kLongestWait); }
+constexpr Duration kLongestGap = 1ms;
 
 }  // namespace
 
@@ -21,16 +19,14 @@ bool Streams::add(const net::Request& request, Instant now) {
       pace->pages_per_reply == 0 || by_due_.size() == kMostStreams) {
     return false;
   }
-  // The time that this thread took to wake counts towards the delay, but is not made up for.
-  const Instant first = std::max(std::min(request.arrived, now) + bounded(pace->delay_ns), now);
   by_due_.emplace(
-      first, Stream{.request = request,
-                    .header = *header,
-                    .read = *read,
-                    .items = {items.begin(), items.end()},
-                    .pages_per_reply = std::min<size_t>(pace->pages_per_reply, wire::kMaxPagesPerMessage),
-                    .gap = bounded(pace->gap_ns),
-                    .planned_at = first});
+      now, Stream{.request = request,
+                  .header = *header,
+                  .read = *read,
+                  .items = {items.begin(), items.end()},
+                  .pages_per_reply = std::min<size_t>(pace->pages_per_reply, wire::kMaxPagesPerMessage),
+                  .gap = std::min(Duration(pace->gap_ns), kLongestGap),
+                  .planned_at = now});
   return true;
 }
 

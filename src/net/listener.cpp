@@ -70,7 +70,6 @@ class UdpListenerPort final : public ListenerPort, Gate {
     request.features = session->other_end().shared_features();
     request.path_rate = session->path_rate.rate();
     if (entrance_.is_bulk) {
-      request.arrived = got->arrived;
       request.path.callers_clock_ahead_ns = got->stamp_ns - stamp_of(got->arrived);
       gauge_.on_request_received(session->path_rate, got->session, got->echo,
                                  wire_bytes(got->message.size(), session->path.usable_bytes()), got->arrived);

@@ -29,7 +29,6 @@ struct Request {
   Bytes message;                // Aligned to 8 bytes. Valid until the next receive.
   double path_rate = INFINITY;  // In bytes a second: what the way to the caller has been found to carry.
   wire::Features features = 0;  // That both ends have.
-  Instant arrived{};            // Bulk only: off the link, however much later a thread took it.
 };
 
 // Sends replies, each being `head` followed by `payload`.

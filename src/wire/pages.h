@@ -37,9 +37,8 @@ struct PageItem {
 
 // Makes a bulk read a *stream*: it may name up to kMaxPagesPerStream, and gets several replies, in order.
 struct Pace {
-  uint64_t pages_per_reply = 0;
-  uint32_t delay_ns = 0;  // From the request's arrival until the first reply.
-  uint32_t gap_ns = 0;    // From each reply until the next.
+  uint32_t pages_per_reply = 0;
+  uint32_t gap_ns = 0;  // From each reply until the next.
 };
 
 struct SealedPage {

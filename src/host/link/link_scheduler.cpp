@@ -10,12 +10,9 @@ constexpr Duration kLongestQueue = 1ms;     // The workers' own included.
 constexpr Duration kLongestMessage = 25us;  // Other hosts' demand reads wait behind it at the donor.
 constexpr size_t kFewestPagesPerMessage = 4;
 // At the link's full rate. Longer ones cost fewer wake-ups, at both ends.
-constexpr Duration kLongestSlot = 170us;
-constexpr Duration kLongestShortSlot = 100us;
-constexpr size_t kMostPagesPerShortSlot = 4 * wire::kMaxPagesPerMessage;
-// Beside services. A stream is asked for this early, so that it starts on time though threads wake late.
-constexpr Duration kLead = 60us;
-constexpr double kCatchUp = 1.03;            // After one that was late even so.
+constexpr Duration kLongestTurn = 170us;
+constexpr Duration kLongestShortTurn = 100us;
+constexpr size_t kMostPagesPerShortTurn = 4 * wire::kMaxPagesPerMessage;
 constexpr Duration kNotWorthWaiting = 20us;  // For a turn that is put off: it takes a timer and a wake-up.
 constexpr Duration kUrgentReadMemory = 20ms;
 constexpr size_t kBytesPerPage = sizeof(wire::PageItem) + sizeof(wire::SealedPage);
@@ -37,16 +34,16 @@ struct LinkScheduler::Pace {
   Duration burst;  // A flow that overslept may catch up by this much.
   size_t pages_per_read = wire::kMaxPagesPerMessage;
   size_t pages_per_write = wire::kMaxPagesPerMessage;
-  bool spreads_streams = false;  // They come at `share`, one after another. Otherwise at the link's rate.
+  bool streams = true;
 };
 
 const LinkScheduler::Pace& LinkScheduler::pace_at(Instant now) const {
   static constexpr Pace kAlone{.share = 0.97, .burst = 200us};
   static constexpr Pace kBehindUrgentReads{.share = 0.9, .burst = 100us};
-  // A service's read queues behind bulk messages, chiefly on its way in. Shorter ones cost the scans
-  // processor time: journal/streams.md.
+  // A service's read queues behind bulk messages. Shorter ones cost the scans processor time, and streams
+  // overlap whenever a donor is late: journal/streams.md.
   static constexpr Pace kAmongUrgentReads{
-      .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .spreads_streams = true};
+      .share = 0.6, .burst = 20us, .pages_per_read = 5, .pages_per_write = 8, .streams = false};
   if (!urgent_reads_about(now)) return kAlone;
   return marks_work_.load(std::memory_order_relaxed) ? kBehindUrgentReads : kAmongUrgentReads;
 }
@@ -63,7 +60,6 @@ WeightedQueue& LinkScheduler::link_queue(Side& side, Instant now) const {
   side.link.advance(bytes_per_second_ * pace.share, pace.burst, now);
   // Nobody waits for these, so what the link cannot pay for soon is forgiven.
   const size_t pages = std::min(side.unbooked_pages.exchange(0), pages_in(kLongestQueue));
-  side.pages_between_slots += pages;
   if (pages != 0 && side.link.passes_at(side.link.end_of(Rank::awaited)) < now + kLongestQueue)
     side.link.add(Rank::awaited, bytes_of(pages));
   return side.link;
@@ -88,70 +84,23 @@ Instant LinkScheduler::forecast(Side& side, const Turn& turn, Instant now) const
 
 void LinkScheduler::book(Turn& turn, const Message& message, Instant now) {
   if (bytes_per_second_ == 0) return;
+  const double bytes = bytes_of(message.pages);
   Side& side = sides_[static_cast<size_t>(message.direction)];
   const std::lock_guard lock(side.mutex);
   side.booked_at.store(now, std::memory_order_relaxed);
   turn.direction_ = message.direction;
   turn.credits_.clear();
-  turn.on_link_ = link_queue(side, now).add(message.rank, bytes_of(message.pages * message.donors.size()));
-  add_to_credits(side, turn, message, now);
-  turn.pages_ += message.pages;
-  if (turn.pages_ >= pages_per_message(message.direction, now)) turn.pages_ = 0;
-  turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
-}
-
-void LinkScheduler::add_to_credits(Side& side, Turn& turn, const Message& message, Instant now) const {
+  turn.on_link_ = link_queue(side, now).add(message.rank, bytes * static_cast<double>(message.donors.size()));
   for (const DonorIndex donor : message.donors) {
     WeightedQueue& queue = credit_queue(side, donor, now);
-    turn.credits_.push_back({donor, queue.add(message.rank, bytes_of(message.pages))});
+    turn.credits_.push_back({donor, queue.add(message.rank, bytes)});
     side.donors[donor].free_at.store(queue.empty_at(), std::memory_order_relaxed);
   }
   turn.instead_.reset();
   if (const auto donor = message.or_next) turn.instead_ = {*donor, side.credits[*donor].end_of(message.rank)};
-}
-
-std::optional<LinkScheduler::Slot> LinkScheduler::take_slot(Turn& turn, Rank rank, size_t pages,
-                                                            Instant now) {
-  pages = std::min(pages, whole_messages_in(kLongestSlot, wire::kMaxPagesPerStream, now));
-  if (bytes_per_second_ == 0) return Slot{pages, wire::kMaxPagesPerMessage};
-  Side& side = sides_[static_cast<size_t>(Direction::in)];
-  const std::lock_guard lock(side.mutex);
-  if (turn.slot_pages_ == 0) {
-    turn.earliest_ = forecast(side, turn, now);
-    if (turn.earliest_ > now + kNotWorthWaiting) return std::nullopt;
-    WeightedQueue& link = link_queue(side, now);
-    turn.credits_.clear();
-    turn.instead_.reset();
-    turn.slot_pages_ = pages;
-    turn.on_link_ = link.end_of(rank);
-    link.add(rank, bytes_of(pages));
-    side.booked_at.store(now, std::memory_order_relaxed);
-  }
-  turn.earliest_ = std::max(forecast(side, turn, now) - kLead, streams_end_ - kLongestQueue);
-  if (turn.earliest_ > now + kNotWorthWaiting) return std::nullopt;
-  turn.earliest_ = {};
-  turn.on_link_ = {};
-  return begin_slot(std::exchange(turn.slot_pages_, 0), now);
-}
-
-LinkScheduler::Slot LinkScheduler::begin_slot(size_t pages, Instant now) {
-  const size_t others = std::exchange(sides_[static_cast<size_t>(Direction::in)].pages_between_slots, 0);
-  const size_t message = pages_per_message(Direction::in, now);
-  const Pace& pace = pace_at(now);
-  if (!pace.spreads_streams) return {pages, message, {}, time_for(bytes_of(1), bytes_per_second_)};
-  // Batch runs' misses are likely to go on, so the stream leaves gaps for as many as there have been.
-  const Duration length =
-      time_for(bytes_of(pages + std::min(others, 2 * pages)), bytes_per_second_ * pace.share * kCatchUp);
-  const Instant begins = std::max(streams_end_, now);
-  streams_end_ = begins + length;
-  return {pages, message, pages > message ? begins - now : Duration{}, length / pages};
-}
-
-void LinkScheduler::book_credit(Turn& turn, const Message& message, Instant now) {
-  if (bytes_per_second_ == 0) return;
-  Side& side = sides_[static_cast<size_t>(message.direction)];
-  const std::lock_guard lock(side.mutex);
-  add_to_credits(side, turn, message, now);
+  turn.pages_ += message.pages;
+  if (turn.pages_ >= pages_per_message(message.direction, now)) turn.pages_ = 0;
+  turn.earliest_ = turn.pages_ == 0 ? forecast(side, turn, now) : Instant{};
 }
 
 bool LinkScheduler::has_come(Turn& turn, Rank rank, Instant now) {
@@ -203,13 +152,22 @@ size_t LinkScheduler::pages_per_message(Direction direction, Instant now) const 
                     direction == Direction::in ? pace.pages_per_read : pace.pages_per_write);
 }
 
-size_t LinkScheduler::pages_per_short_slot(Instant now) const {
-  return whole_messages_in(kLongestShortSlot, kMostPagesPerShortSlot, now);
+size_t LinkScheduler::pages_per_turn(Instant now) const {
+  return whole_messages_in(kLongestTurn, wire::kMaxPagesPerStream, now);
+}
+
+size_t LinkScheduler::pages_per_short_turn(Instant now) const {
+  return whole_messages_in(kLongestShortTurn, kMostPagesPerShortTurn, now);
+}
+
+Duration LinkScheduler::time_of(size_t pages) const {
+  return bytes_per_second_ == 0 ? Duration{} : time_for(bytes_of(pages), bytes_per_second_);
 }
 
 size_t LinkScheduler::whole_messages_in(Duration time, size_t most_pages, Instant now) const {
   if (bytes_per_second_ == 0) return most_pages;
   const size_t message = pages_per_message(Direction::in, now);
+  if (!pace_at(now).streams) return message;
   return message * std::max<size_t>(std::min(pages_in(time), most_pages) / message, 1);
 }
 

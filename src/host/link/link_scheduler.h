@@ -22,9 +22,6 @@ enum class Direction : uint8_t { in, out };
 //
 // A flow sends one message, books it, and sends the next once the link and the credit have paid for that one.
 // So flows of one rank take turns, ranks share by weight, and nobody is ever more than a message in debt.
-//
-// Read-ahead comes in *streams* of many messages, which their donors space evenly. Two at once would make a
-// queue, so a reader books a *slot* on the link first, and asks when that begins.
 class LinkScheduler {
  public:
   // What a flow waits for. A new one has come already.
@@ -41,8 +38,7 @@ class LinkScheduler {
     };
 
     Instant earliest_{};
-    size_t slot_pages_ = 0;  // Booked, and yet to be asked for. The slot begins at on_link_.
-    size_t pages_ = 0;       // Sent since it last had to wait.
+    size_t pages_ = 0;  // Sent since it last had to wait.
     Direction direction_{};
     WeightedQueue::Place on_link_;
     absl::InlinedVector<Credit, kMaxCopies> credits_;
@@ -57,13 +53,6 @@ class LinkScheduler {
     std::optional<DonorIndex> or_next;   // The flow may go on as soon as this donor has credit instead.
   };
 
-  struct Slot {
-    size_t pages;
-    size_t pages_per_message;
-    Duration delay;  // From now.
-    Duration per_page;
-  };
-
   // A rate of zero schedules nothing.
   explicit LinkScheduler(uint64_t bits_per_second);
 
@@ -71,10 +60,6 @@ class LinkScheduler {
   void book(Turn& turn, const Message& message, Instant now);
   // If it has not, other ranks have come in between, and it is put off. A flow whose rank has risen goes on.
   [[nodiscard]] bool has_come(Turn& turn, Rank rank, Instant now);
-  // Books a slot for up to so many pages, unless the turn has one. Empty until the slot has come.
-  std::optional<Slot> take_slot(Turn& turn, Rank rank, size_t pages, Instant now);
-  // For each request that is made in a slot.
-  void book_credit(Turn& turn, const Message& message, Instant now);
   // When the donor's credit has paid for all that is booked.
   [[nodiscard]] Instant free_at(Direction direction, DonorIndex donor) const {
     return sides_[static_cast<size_t>(direction)].donors[donor].free_at.load(std::memory_order_relaxed);
@@ -95,8 +80,10 @@ class LinkScheduler {
   void note_scans_miss() { sides_[static_cast<size_t>(Direction::in)].unbooked_pages += 1; }
   [[nodiscard]] bool urgent_reads_about(Instant now) const;
   [[nodiscard]] size_t pages_per_message(Direction direction, Instant now) const;
-  // A slot that is short enough for a reader that waits for all of it.
-  [[nodiscard]] size_t pages_per_short_slot(Instant now) const;
+  // How many a reader may ask for at once. More than a message come as a *stream*, which the donor paces.
+  [[nodiscard]] size_t pages_per_turn(Instant now) const;
+  [[nodiscard]] size_t pages_per_short_turn(Instant now) const;
+  [[nodiscard]] Duration time_of(size_t pages) const;
   // How many pages the link carries in this time.
   [[nodiscard]] size_t pages_in(Duration time) const;
   // How many pages a flow may have unanswered. The pace alone would fill any queue in front of a link that is
@@ -115,7 +102,6 @@ class LinkScheduler {
     WeightedQueue link;
     absl::node_hash_map<DonorIndex, WeightedQueue> credits;
     std::vector<DonorShare> donors{kMaxDonors};
-    size_t pages_between_slots = 0;  // Of those that were unbooked, since a slot last began.
     std::atomic<Instant> booked_at{};
     alignas(64) std::atomic<size_t> unbooked_pages = 0;
   };
@@ -125,8 +111,6 @@ class LinkScheduler {
   // These bring a queue up to date, under its side's lock.
   WeightedQueue& link_queue(Side& side, Instant now) const;
   WeightedQueue& credit_queue(Side& side, DonorIndex donor, Instant now) const;
-  void add_to_credits(Side& side, Turn& turn, const Message& message, Instant now) const;
-  Slot begin_slot(size_t pages, Instant now);
   [[nodiscard]] size_t whole_messages_in(Duration time, size_t most_pages, Instant now) const;
   Instant forecast(Side& side, const Turn& turn, Instant now) const;
 
@@ -134,7 +118,6 @@ class LinkScheduler {
   std::atomic<double> framing_ = 1;
   std::atomic<bool> marks_work_ = false;
   std::array<Side, 2> sides_;
-  Instant streams_end_{};  // Of those asked for. Under the inward side's lock.
   alignas(64) std::atomic<Instant> misses_paid_at_{};
   alignas(64) std::atomic<Instant> last_urgent_read_{};
 };

@@ -6,13 +6,6 @@
 #include "host/paging/fetching/copy_choice.h"
 
 namespace farfence::host {
-namespace {
-
-bool is_stream(size_t pages, const LinkScheduler::Slot& slot) {
-  return pages > slot.pages_per_message || slot.delay != Duration{};
-}
-
-}  // namespace
 
 void ReadAheadQueue::add_after(Page last, Page page) {
   queued_.insert(std::ranges::find(queued_.rbegin(), queued_.rend(), last).base(), page);
@@ -32,16 +25,11 @@ Instant ReadAheadQueue::next_turn() const {
 }
 
 void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
-  while (!queued_.empty() && !loads_.wants_ahead(queued_.front())) queued_.pop_front();
-  if (queued_.empty()) return;
-  // One worker maps a whole stream. So the end of a batch, which its reader waits for, is shared among
-  // several.
-  const size_t tapered = std::max(queued_.size() / 3, context_.link.pages_per_short_slot(now));
-  const size_t wanted =
-      context_.link.urgent_reads_about(now) ? queued_.size() : std::min(queued_.size(), tapered);
-  std::optional<LinkScheduler::Slot> slot = context_.link.take_slot(turn_, rank(), wanted, now);
-  if (!slot) return;
-  while (slot->pages != 0 && !queued_.empty()) ask_next(*slot, lane, now);
+  if (!context_.link.has_come(turn_, rank(), now)) return;
+  // One worker maps a whole turn. So the end of a batch, which its reader waits for, is shared among several.
+  const size_t turn = std::min(std::max(queued_.size() / 3, context_.link.pages_per_short_turn(now)),
+                               context_.link.pages_per_turn(now));
+  for (size_t asked = 0; asked < turn && !queued_.empty();) asked += ask_next(turn - asked, lane, now);
   ++turns_;
   last_turn_ = now;
 }
@@ -51,7 +39,7 @@ void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
 void ReadAheadQueue::begin_batch(Lane& lane, Instant now) {
   constexpr size_t kMostTurns = 3;
   if (context_.link.urgent_reads_about(now)) return;
-  const bool is_short = queued_.size() <= kMostTurns * context_.link.pages_per_short_slot(now);
+  const bool is_short = queued_.size() <= kMostTurns * context_.link.pages_per_short_turn(now);
   if (queued_.empty() || (!is_short && flights_.pages() != 0)) return;
   lane.began_batch_at.store(now, std::memory_order_relaxed);
   holds_up_scan_ = is_short;
@@ -64,13 +52,13 @@ std::pair<const Copy&, const Copy&> ReadAheadQueue::choose_copies(const Copies& 
   return copies_for_turn(order, turns_, context_.map.view(), context_.fleet, context_.link, now);
 }
 
-// Asks one donor for the next pages, and takes them out of the slot.
-void ReadAheadQueue::ask_next(LinkScheduler::Slot& slot, Lane& lane, Instant now) {
+// Asks one donor for the next pages, and returns how many they were.
+size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
   Flight flight{.socket = &lane.sender};
-  flight.pages.reserve(slot.pages);
+  flight.pages.reserve(most);
   Copies order;
   items_.clear();
-  for (Extent extent = kArenaExtents; !queued_.empty() && items_.size() < slot.pages; queued_.pop_front()) {
+  for (Extent extent = kArenaExtents; !queued_.empty() && items_.size() < most; queued_.pop_front()) {
     const Page page = queued_.front();
     if (!loads_.wants_ahead(page)) continue;
     if (std::exchange(extent, extent_of(page)) != extent_of(page)) order = context_.map.read_order(extent);
@@ -87,23 +75,21 @@ void ReadAheadQueue::ask_next(LinkScheduler::Slot& slot, Lane& lane, Instant now
                       .tag = page,
                       .offset = static_cast<uint16_t>(page % kExtentPages)});
   }
-  if (items_.empty()) return;
+  if (items_.empty()) return 0;
+  const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
+  context_.link.book(turn_, {Direction::in, rank(), items_.size(), {&flight.donor, 1}, next}, now);
+  least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
+  send(std::move(flight), lane, now);
+  return items_.size();
+}
+
+void ReadAheadQueue::send(Flight flight, Lane& lane, Instant now) {
   const DonorIndex donor = flight.donor;
-  const Duration length = slot.per_page * std::ssize(items_);
-  flight.ends_at = now + (is_stream(items_.size(), slot) ? slot.delay + length : Duration{});
+  const size_t per_reply = std::min(context_.link.pages_per_message(Direction::in, now), items_.size());
+  flight.ends_at = now + context_.link.time_of(items_.size() - per_reply);
   flight.due = flight.ends_at + abandon_read_ahead_after(context_.fleet.round_trip(donor));
   for (const Instant overdue = overdue_at(flight); const Page page : flight.pages)
     loads_.on_asked(page, donor, overdue);
-  least_round_trip_ = context_.fleet.least_round_trip(donor);
-  const DonorIndex next = order.empty() ? donor : choose_copies(order, now).second.donor();
-  context_.link.book_credit(turn_, {Direction::in, rank(), items_.size(), {&donor, 1}, next}, now);
-  send(std::move(flight), slot, lane);
-  slot.pages -= items_.size();
-  slot.delay += length;
-}
-
-void ReadAheadQueue::send(Flight flight, const LinkScheduler::Slot& slot, Lane& lane) {
-  const DonorIndex donor = flight.donor;
   const wire::Header header{.kind = wire::Kind::read,
                             .count = static_cast<uint16_t>(items_.size()),
                             .id = Flights::id_of(donor, flights_.add(std::move(flight)))};
@@ -112,10 +98,9 @@ void ReadAheadQueue::send(Flight flight, const LinkScheduler::Slot& slot, Lane& 
   wire::Writer& request = lane.outgoing.add(address, Traffic::bulk, header)
                               .put(wire::Read{.holds_up_scan = holds_up_scan_ ? 1U : 0})
                               .put_all<wire::PageItem>(items_);
-  if (!is_stream(items_.size(), slot)) return;
-  request.put(wire::Pace{.pages_per_reply = slot.pages_per_message,
-                         .delay_ns = static_cast<uint32_t>(slot.delay.count()),
-                         .gap_ns = static_cast<uint32_t>(slot.per_page.count() * slot.pages_per_message)});
+  if (per_reply == items_.size()) return;
+  request.put(wire::Pace{.pages_per_reply = static_cast<uint32_t>(per_reply),
+                         .gap_ns = static_cast<uint32_t>(context_.link.time_of(per_reply).count())});
 }
 
 void ReadAheadQueue::on_reply(const Lane& lane) {

@@ -60,8 +60,8 @@ class ReadAheadQueue {
   [[nodiscard]] Rank rank() const { return rank_of(context_.run.latency_class, false); }
   [[nodiscard]] Instant overdue_at(const Flight& flight) const;
   [[nodiscard]] std::pair<const Copy&, const Copy&> choose_copies(const Copies& order, Instant now) const;
-  void ask_next(LinkScheduler::Slot& slot, Lane& lane, Instant now);
-  void send(Flight flight, const LinkScheduler::Slot& slot, Lane& lane);
+  size_t ask_next(size_t most, Lane& lane, Instant now);
+  void send(Flight flight, Lane& lane, Instant now);
 
   Context& context_;
   Loads& loads_;
