@@ -245,7 +245,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     CallerSession& session = *found->second->session;
     caller_.gauge().on_reply_received(session.transits, reply.session, transit,
                                       wire_bytes(reply.message.size(), session.path.usable_bytes()),
-                                      reply.arrived);
+                                      reply.arrived, reply.echo);
   }
 
   void probe_path(Route& route) {
@@ -320,6 +320,7 @@ class UdpCallerPort final : public CallerPort, Gate {
   std::optional<Delivery> admit(const Piece& last, Bytes message, Address /*from*/) override {
     const Envelope& envelope = last.envelope;
     ReplayWindow& window = screened_->lanes[traffic_of(envelope.lane)].received;
+    const uint64_t highest = window.highest();
     if (!screened_->session->verify(last, socket_.address().port, message) ||
         !window.admit(envelope.counter)) {
       return std::nullopt;
@@ -333,6 +334,7 @@ class UdpCallerPort final : public CallerPort, Gate {
     if (session.path.narrow) session.probes.on_narrow_reply();
     if (traffic_of(envelope.lane) == Traffic::bulk) {
       screened_->bulk_flow.on_reply();
+      session.transits.losses.on_message(envelope.counter, highest);
       session.bulk_answered_at.store(clock_now(), std::memory_order_relaxed);
     } else {
       screened_->bulk_flow.on_urgent_reply();

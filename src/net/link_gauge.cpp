@@ -27,6 +27,19 @@ std::optional<Duration> Transits::take_latest(Instant now) {
   return latest_.load(std::memory_order_relaxed);
 }
 
+void Losses::on_message(uint64_t counter, uint64_t highest_before) {
+  if (counter == highest_before + 1) return;
+  const int lost = counter < highest_before
+                       ? -1
+                       : static_cast<int>(std::min<uint64_t>(counter - highest_before - 1, INT8_MAX));
+  uncounted_ += lost;
+  unechoed_ += lost;
+}
+
+int8_t Losses::take_for_echo() {
+  return static_cast<int8_t>(unechoed_ == 0 ? 0 : std::clamp(unechoed_.exchange(0), INT8_MIN, INT8_MAX));
+}
+
 void LinkGauge::report_to(std::function<void(double)> follower) {
   const std::lock_guard lock(mutex_);
   follower_ = std::move(follower);
@@ -36,16 +49,20 @@ void LinkGauge::report_to(std::function<void(double)> follower) {
 QueueEcho LinkGauge::on_request_sent(Transits& path, size_t bytes, Instant now) {
   link_.count(0, bytes);
   const std::optional<Duration> queue = path.take_latest(now);
-  if (!queue) return {};
+  const int8_t lost = path.losses.take_for_echo();
+  if (!queue) return {.callers_link_drops = link_.drops(), .lost = lost};
   return {
       .queue = static_cast<uint16_t>(std::min<int64_t>(*queue / QueueEcho::kUnit, QueueEcho::kUnknown - 1)),
-      .callers_link_is_full = link_.full()};
+      .callers_link_is_full = link_.full(),
+      .callers_link_drops = link_.drops(),
+      .lost = lost};
 }
 
-void LinkGauge::on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes,
-                                  Instant now) {
+void LinkGauge::on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now,
+                                  QueueEcho echo) {
   link_.count(bytes, 0);
   const std::lock_guard lock(mutex_);
+  link_.count_lost(peer, path.losses.take_for_own_gauge() + echo.lost);
   observe(peer, path.add(transit, now), now);
 }
 
@@ -53,16 +70,20 @@ void LinkGauge::on_request_received(PathRate& path, uint64_t peer, QueueEcho ech
                                     Instant now) {
   link_.count(bytes, 0);
   path.count(bytes, 0);
+  const std::lock_guard lock(mutex_);
+  const int lost = path.losses.take_for_own_gauge() + echo.lost;
+  link_.count_lost(peer, lost);
+  if (echo.callers_link_drops == 0 && !link_.drops()) path.count_lost(peer, lost);
   if (echo.queue == QueueEcho::kUnknown) return;
   const Duration queue = echo.queue * QueueEcho::kUnit;
-  const std::lock_guard lock(mutex_);
   observe(peer, queue, now);
   path.observe(peer, echo.callers_link_is_full != 0 || link_.full() ? Duration{} : queue, now);
 }
 
-void LinkGauge::on_reply_sent(PathRate& path, size_t bytes) {
+QueueEcho LinkGauge::on_reply_sent(PathRate& path, size_t bytes) {
   link_.count_reply(bytes);
   path.count_reply(bytes);
+  return {.lost = path.losses.take_for_echo()};
 }
 
 void LinkGauge::observe(uint64_t peer, Duration queue, Instant now) {

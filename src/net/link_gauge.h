@@ -16,13 +16,28 @@
 
 namespace farfence::net {
 
-// What a bulk request tells of its path.
+// What a bulk message tells of its path. A reply has only `lost`.
 struct QueueEcho {
   static constexpr uint16_t kUnknown = UINT16_MAX;
   static constexpr Duration kUnit = 8us;
 
   uint16_t queue = kUnknown;
-  uint16_t callers_link_is_full = 0;
+  uint8_t callers_link_is_full : 4 = 0;
+  uint8_t callers_link_drops : 4 = 0;
+  int8_t lost = 0;  // On the way to this message's sender, since it last told.
+};
+
+// The bulk messages that have not come on one path, by the gaps in their counters. One that turns up late
+// counts as minus one. Safe for any thread.
+class Losses {
+ public:
+  void on_message(uint64_t counter, uint64_t highest_before);
+  int take_for_own_gauge() { return uncounted_ == 0 ? 0 : uncounted_.exchange(0); }
+  int8_t take_for_echo();
+
+ private:
+  std::atomic<int> uncounted_ = 0;
+  std::atomic<int> unechoed_ = 0;
 };
 
 // A caller's record of one path's transits.
@@ -32,6 +47,8 @@ class Transits {
   Duration add(Duration transit, Instant now);
   // The latest queue, unless it is old or has been taken. Safe for any thread.
   std::optional<Duration> take_latest(Instant now);
+
+  Losses losses;
 
  private:
   std::array<Duration, 2> least_{Duration::max(), Duration::max()};  // In this period, and in the last.
@@ -43,6 +60,8 @@ class Transits {
 // A listener's record of one path.
 struct PathRate : RateFinder {
   PathRate() : RateFinder(1) {}
+
+  Losses losses;
 };
 
 // One for a node, shared by its caller and its listener. Sizes are of the wire. Safe for any thread.
@@ -58,10 +77,11 @@ class LinkGauge {
   MarkFinder& marks() { return marks_; }
 
   QueueEcho on_request_sent(Transits& path, size_t bytes, Instant now);
-  void on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now);
+  void on_reply_received(Transits& path, uint64_t peer, Duration transit, size_t bytes, Instant now,
+                         QueueEcho echo = {});
 
   void on_request_received(PathRate& path, uint64_t peer, QueueEcho echo, size_t bytes, Instant now);
-  void on_reply_sent(PathRate& path, size_t bytes);
+  QueueEcho on_reply_sent(PathRate& path, size_t bytes);
 
  private:
   void observe(uint64_t peer, Duration queue, Instant now);

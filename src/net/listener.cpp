@@ -95,7 +95,8 @@ class UdpListenerPort final : public ListenerPort, Gate {
     message.scattered = parts;
     if (traffic_of(lane) == Traffic::bulk) {
       message.stamp_ns = stamp_of(clock_now()) + path.callers_clock_ahead_ns;
-      gauge_.on_reply_sent(session->path_rate, wire_bytes(message.size(), session->path.usable_bytes()));
+      message.echo =
+          gauge_.on_reply_sent(session->path_rate, wire_bytes(message.size(), session->path.usable_bytes()));
     }
     transmit(entrance_.socket, path.rehearsal ? nullptr : link_, *session, message);
   }
@@ -131,12 +132,14 @@ class UdpListenerPort final : public ListenerPort, Gate {
 
   std::optional<Delivery> admit(const Piece& last, Bytes message, Address from) override {
     const Envelope& envelope = last.envelope;
-    if (!screened_->verify(last, from.port, message) || envelope.purpose == Purpose::rehearsal ||
-        !screened_->admit(lane_in(*screened_, envelope.lane), envelope.counter)) {
+    if (!screened_->verify(last, from.port, message) || envelope.purpose == Purpose::rehearsal)
       return std::nullopt;
-    }
+    ListenerSession::Lane& lane = lane_in(*screened_, envelope.lane);
+    const uint64_t highest = lane.requests.highest();
+    if (!screened_->admit(lane, envelope.counter)) return std::nullopt;
+    if (entrance_.is_bulk) screened_->path_rate.losses.on_message(envelope.counter, highest);
     if (envelope.purpose == Purpose::path_probe) {
-      const uint64_t counter = ++lane_in(*screened_, envelope.lane).replies;
+      const uint64_t counter = ++lane.replies;
       transmit(
           entrance_.socket, nullptr, *screened_,
           {from, Purpose::path_echo, envelope.lane, counter, from.port, {}, padding_for(screened_->path)});

@@ -47,7 +47,8 @@ Duration time_for(double bytes, double rate) { return Duration(std::llround(1e9 
 RateFinder::RateFinder(unsigned least_peers, double ceiling)
     : least_peers_(least_peers),
       ceiling_(ceiling != 0 ? ceiling : INFINITY),
-      rate_(ceiling != 0 ? ceiling : kFirstRate),
+      unqueued_(ceiling != 0 ? ceiling : kFirstRate),
+      loss_limit_(kLeastRate),
       carried_(ceiling) {}
 
 RateFinder::Volume RateFinder::Counter::take() {
@@ -62,6 +63,7 @@ void RateFinder::count(size_t received, size_t sent) {
 
 void RateFinder::count_reply(size_t sent) {
   sent_.add(sent, 0);
+  replies_.fetch_add(1, std::memory_order_relaxed);
   note_size(sent);
 }
 
@@ -69,13 +71,19 @@ void RateFinder::note_size(size_t bytes) {
   if (bytes > largest_.load(std::memory_order_relaxed)) largest_.store(bytes, std::memory_order_relaxed);
 }
 
+void RateFinder::count_lost(uint64_t peer, int messages) {
+  constexpr unsigned kLossesOfOnePath = 8;
+  if (messages == 0) return;
+  losses_in_a_row_ = std::exchange(last_loser_, peer) == peer ? losses_in_a_row_ + 1 : 0;
+  if (least_peers_ == 1 || losses_in_a_row_ < kLossesOfOnePath) spell_.lost += messages;
+}
+
 void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {
   now = std::max(now, observed_at_);
   if (now - std::exchange(observed_at_, now) > kIdleAfter + queue + harmless_queue()) {
     full_spells_ = 0;
     recent_.clear();
-    received_.take();
-    sent_.take();
+    end_spell(now);
     return begin_spell(now);
   }
   auto known = std::ranges::find(queues_, peer, &PeerQueue::peer);
@@ -87,15 +95,26 @@ void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {
   const auto quartile = queues_.begin() + std::ssize(queues_) / 4;
   std::ranges::nth_element(queues_, quartile, {}, &PeerQueue::least);
   spell_.queue = quartile->least;
-  spell_.received = received_.take();
-  spell_.sent = sent_.take();
+  end_spell(now);
   recent_.push_back(spell_);
   if (recent_.size() > kSpellsOfALastingQueue) recent_.pop_front();
   judge(now);
   begin_spell(now);
 }
 
+void RateFinder::end_spell(Instant now) {
+  const Volume in = spell_.received = received_.take();
+  const Volume out = spell_.sent = sent_.take();
+  const double lost = spell_.lost;
+  // A stream has many replies, of which a listener hears only if they are lost.
+  const double messages = std::max(in.messages, static_cast<double>(replies_.exchange(0)) - lost);
+  const double through = lost > 0 ? messages / (messages + lost) : 1;
+  loss_limit_.add({std::max(in.bytes, out.bytes * through), messages, lost}, unqueued_, now);
+}
+
 void RateFinder::begin_spell(Instant now) {
+  rate_.store(std::min(unqueued_, loss_limit_.limit()), std::memory_order_relaxed);
+  drops_.store(loss_limit_.limit() < unqueued_, std::memory_order_relaxed);
   spell_ = {.began = now};
   queues_.clear();
   largest_ = 0;
@@ -107,7 +126,7 @@ void RateFinder::judge(Instant now) {
   if (full_ && full_spells_++ == 0) full_since_ = spell_.began;
   if (spell_.queue <= harmless_queue()) full_spells_ = 0;
   if (full_spells_ == 0 && recent_.size() == kSpellsOfALastingQueue)
-    carried_ = std::max(carried_, passed(now) > kBusy * rate() ? rate() : passed(now));
+    carried_ = std::max(carried_, passed(now) > kBusy * unqueued_ ? unqueued_ : passed(now));
 
   // Delays that are none of this node's making come and go. If each lowered the rate to what happened to
   // pass, it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
@@ -115,15 +134,15 @@ void RateFinder::judge(Instant now) {
   if (full_ && full_spells_ >= kSpellsOfALastingQueue &&
       recent_.front().queue - spell_.queue < (now - recent_.front().began) / 16) {
     const double its_own = kMessagesOfItsOwn * static_cast<double>(largest_) / to_seconds(spell_.queue);
-    const double found = std::min(std::max({passed(now), kLeastRate, its_own}), rate());
+    const double found = std::min(std::max({passed(now), kLeastRate, its_own}), unqueued_);
     if (spell_.began - full_since_ >= kLongestHoldUp) return fall_back(carried_ = found, now);
-    if (const double least = std::max({found, carried_, kDeepestCut * rate()}); least < rate())
+    if (const double least = std::max({found, carried_, kDeepestCut * unqueued_}); least < unqueued_)
       return fall_back(least, now);
   }
   // Word of a queue comes late, so the first sign of one is heeded.
   const bool troubled = spell_.queue > harmless_queue() / 2;
   if (phase_ == Phase::draining && !troubled) {
-    rate_ = found_;
+    unqueued_ = found_;
     phase_ = Phase::holding;
   } else if (phase_ == Phase::holding) {
     hold(troubled && of_this_link, now);
@@ -134,7 +153,7 @@ void RateFinder::judge(Instant now) {
 
 void RateFinder::hold(bool troubled, Instant now) {
   usual_trouble_ += ((troubled ? 1 : 0) - usual_trouble_) / kSpellsRemembered;
-  const bool spares_reads = hold_ > kLongestHold / 2 && passed(now) < kLeavesRoom * rate();
+  const bool spares_reads = hold_ > kLongestHold / 2 && passed(now) < kLeavesRoom * unqueued_;
   if (now < held_until_ + (spares_reads ? kFurtherHolds * hold_ : Duration{})) return;
   phase_ = Phase::probing;
   held_until_ = now;
@@ -142,14 +161,14 @@ void RateFinder::hold(bool troubled, Instant now) {
 }
 
 void RateFinder::probe(bool troubled, Instant now) {
-  if (rate() == ceiling_) proven_ = 0;
+  if (unqueued_ == ceiling_) proven_ = 0;
   if (proven_ != 0 && recent_.size() == kSpellsOfALastingQueue)
-    proven_ = std::clamp(passed(now), proven_, std::max(proven_, rate()));
+    proven_ = std::clamp(passed(now), proven_, std::max(proven_, unqueued_));
   extra_trouble_ = std::max(extra_trouble_ + (troubled ? 1 : 0) - usual_trouble_ - kTroubleByChance, 0.0);
   if (proven_ != 0 && extra_trouble_ > kLeastTrouble + kMostTrouble * usual_trouble_) {
     fall_back(proven_, now);
-  } else if (!troubled && passed(now) > kBusy * rate()) {
-    rate_ = std::min(rate() * (rate() < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
+  } else if (!troubled && passed(now) > kBusy * unqueued_) {
+    unqueued_ = std::min(unqueued_ * (unqueued_ < 2 * found_ ? kRiseNearKnownRate : kRise), ceiling_);
   }
 }
 
@@ -160,7 +179,7 @@ void RateFinder::fall_back(double found, Instant now) {
     hold_ = now - held_until_ > kLongestProbe ? kShortestHold : std::min(8 * hold_, kLongestHold);
   }
   found_ = proven_ = found;
-  rate_ = std::max(kWhileDraining * found, std::min(kLeastRate, found));
+  unqueued_ = std::max(kWhileDraining * found, std::min(kLeastRate, found));
   phase_ = Phase::draining;
   held_until_ = now + hold_;
   full_spells_ = 0;

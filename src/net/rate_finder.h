@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "base/time.h"
+#include "net/loss_limit.h"
 
 namespace farfence::net {
 
@@ -13,7 +13,7 @@ namespace farfence::net {
 // A queue that does not empty for a while means that the link is full, so what passes meanwhile is its rate.
 // That rate is held, and traffic that is paced below it meets no queue. Then a *probe* raises it until queues
 // are more frequent than they were. Each time that finds the same rate, it is held for longer.
-// journal/link-rate.md has the figures.
+// A link that drops instead is left to a LossLimit. journal/link-rate.md has the figures.
 //
 // Calls of `observe` must not overlap. The rest is safe for any thread.
 class RateFinder {
@@ -23,10 +23,15 @@ class RateFinder {
 
   [[nodiscard]] double rate() const { return rate_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool full() const { return full_.load(std::memory_order_relaxed); }
+  // Losses limit its rate.
+  [[nodiscard]] bool drops() const { return drops_.load(std::memory_order_relaxed); }
 
   // Bytes that have just come off the link, and that are just going into it.
   void count(size_t received, size_t sent);
   void count_reply(size_t sent);  // Nothing answers it.
+  // Messages that either end has found missing, less those that have turned up late. Like `observe`, which
+  // must follow.
+  void count_lost(uint64_t peer, int messages);
   void observe(uint64_t peer, Duration queue, Instant now);
 
  private:
@@ -58,6 +63,7 @@ class RateFinder {
     Duration queue{};  // That every message of three peers in four met.
     Volume received;
     Volume sent;
+    int lost = 0;
   };
 
   struct PeerQueue {
@@ -66,6 +72,7 @@ class RateFinder {
   };
 
   void note_size(size_t bytes);
+  void end_spell(Instant now);
   void begin_spell(Instant now);
   void judge(Instant now);
   void probe(bool troubled, Instant now);
@@ -77,10 +84,16 @@ class RateFinder {
 
   const unsigned least_peers_;
   const double ceiling_;
-  std::atomic<double> rate_;
+  double unqueued_;  // The rate at which no queue forms.
+  std::atomic<double> rate_ = unqueued_;
+  LossLimit loss_limit_;
+  uint64_t last_loser_ = 0;
+  unsigned losses_in_a_row_ = 0;  // Of that peer.
   std::atomic<bool> full_ = false;
+  std::atomic<bool> drops_ = false;
   Counter received_;
   Counter sent_;
+  std::atomic<size_t> replies_ = 0;
   std::atomic<size_t> largest_ = 0;  // Message, in this spell.
 
   std::vector<PeerQueue> queues_;  // In this spell.

@@ -142,5 +142,66 @@ TEST_F(Bottleneck, NeitherLateThreadsNorOneSlowPeerLowerTheRate) {
   EXPECT_GT(run(finder, 25 * kGbit, 1s).used, 0.96);
 }
 
+// Messages from two peers, paced as above, through a token bucket that has no queue.
+class Policer : public testing::Test {
+ protected:
+  struct Outcome {
+    double passed = 0;   // In bytes a second.
+    double policed = 0;  // The part of the messages.
+  };
+
+  Outcome run(double capacity, Duration time) {
+    double messages = 0;
+    double policed = 0;
+    for (const Instant end = now + time; now < end; ++messages) {
+      const double seconds = kMessageBytes / (share * finder.rate());
+      now += Duration(static_cast<int64_t>(1e9 * seconds));
+      tokens = std::min(tokens + seconds * capacity, 1.5e6);
+      const uint64_t peer = dice.below(2);
+      const bool fits = tokens >= kMessageBytes;
+      (fits ? tokens : policed) += fits ? -double{kMessageBytes} : 1;
+      if (!fits || dice.chance(random_loss[peer])) {
+        finder.count_lost(peer, 1);
+      } else {
+        finder.count(kMessageBytes, 0);
+        finder.observe(peer, {}, now);
+      }
+    }
+    return {(messages - policed) * kMessageBytes / to_seconds(time), policed / messages};
+  }
+
+  RateFinder finder{2, 4 * kGbit};
+  double share = 0.97;
+  std::array<double, 2> random_loss{};
+  Dice dice{1};
+  Instant now{1h};
+  double tokens = 0;
+};
+
+TEST_F(Policer, ItsRateIsFollowedDownAndUpWithFewLosses) {
+  for (const double part : {0.97, 0.6}) {
+    for (const double capacity : {0.4 * kGbit, 2 * kGbit, 0.2 * kGbit, 4 * kGbit}) {
+      share = part;
+      run(capacity, 12s);
+      const Outcome outcome = run(capacity, 20s);
+      EXPECT_GT(outcome.passed, 0.8 * share * capacity) << capacity / kGbit;
+      EXPECT_LT(outcome.policed, 0.01) << capacity / kGbit;
+    }
+  }
+}
+
+TEST_F(Policer, RandomLossesCostLittleOfTheRate) {
+  for (const double loss : {0.01, 0.03, 0.05, 0.3}) {
+    random_loss = {loss, loss};
+    EXPECT_GT(run(4 * kGbit, 20s).passed, 0.9 * 4 * kGbit) << loss;
+  }
+}
+
+TEST_F(Policer, ItIsFoundAmidRandomLosses) {
+  random_loss = {0.02, 0.02};
+  run(0.4 * kGbit, 5s);
+  EXPECT_LT(run(0.4 * kGbit, 20s).policed, 0.02);
+}
+
 }  // namespace
 }  // namespace farfence::net

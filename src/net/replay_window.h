@@ -12,6 +12,8 @@ class ReplayWindow {
  public:
   static constexpr uint64_t kSize = 512;
 
+  [[nodiscard]] uint64_t highest() { return std::atomic_ref(highest_).load(std::memory_order_relaxed); }
+
   // Only for a message that has been authenticated.
   bool admit(uint64_t counter) {
     const std::atomic_ref highest(highest_);
