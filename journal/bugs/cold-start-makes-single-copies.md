@@ -15,4 +15,6 @@
 That nearly cures it, but was not kept. The rate rises only under load, so every node on a fast link would begin its first scan or repair at a 250th of its speed, and neither that cost nor the other tests were run.
 It is the next thing to try. Counting the pages that donors pulled showed nothing: they pulled more with fewer silences, probably to rebalance.
 
+Giving heartbeats [a queue of their own in the donor](../donor-threads.md) did not cure it, since the queue that delays them is the link's.
+
 **Test.** `test_a_cold_start_on_slow_links_leaves_no_copy_out` in `tests/faults/network/test_unknown_link_rates.py`, expected to fail.

@@ -26,7 +26,8 @@ constexpr std::string_view describe(Ailment ailment) {
       "losing writes, though it passes trials: check its link for errors, a short queue or a dead bond "
       "member",
       "restarting again and again: read its log",
-      "deaf to pages, though it answers heartbeats: check its link, and the firewall for its bulk port"};
+      "deaf to pages, though it answers heartbeats: check its link, its processor, and the firewall for its "
+      "bulk port"};
   return kWords[static_cast<size_t>(ailment)];
 }
 

@@ -276,6 +276,13 @@ TEST_F(FleetTest, NoDonorIsCalledSlowBesideSlowOnesWhateverTheirBurstsAndQueues)
   }
 }
 
+TEST_F(FleetTest, DonorsThatAllLeaveRequestsUnreadAreBlamedOnlyIfItLasts) {
+  run_for(1s);
+  for (FakeDonor& donor : donors_) donor = {.firewalled = true, .busy = true};
+  EXPECT_FALSE(comes_to_pass(&DonorView::ailing, 25s));
+  EXPECT_TRUE(comes_to_pass(&DonorView::ailing, 20s));
+}
+
 TEST_F(FleetTest, ASpellInWhichNoDonorWorksIsNamedSoonAndWaitedOutForLong) {
   run_for(1s);
   for (FakeDonor& donor : donors_) donor.firewalled = true;

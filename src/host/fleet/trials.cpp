@@ -20,8 +20,9 @@ constexpr Duration kOvertakenAfter = 100ms;
 
 // In rounds.
 constexpr int kFailuresToAil = 2;
-constexpr int kFailuresToBeSlow = 8;  // It has been late since the second, and so relieved of our load.
-constexpr int kFailuresOfMany = 24;   // Six seconds.
+constexpr int kFailuresToBeSlow = 8;     // It has been late since the second, and so relieved of our load.
+constexpr int kFailuresOfMany = 24;      // Six seconds.
+constexpr int kFailuresOfStarved = 120;  // After half a minute it is more likely stuck.
 // While no donor does any work, the fault is more likely a passing one of this host's, and worth waiting for.
 constexpr Duration kLongestSpell = 30s;
 
@@ -222,7 +223,10 @@ void Trials::judge_silence(DonorIndex index, DonorTrial& trial, Instant now) {
   const auto others = std::ranges::count_if(view_, &DonorView::sound) - int{view_[index].sound()};
   const bool stands_out = std::min(++trial.silences, trial.outrun) >= kFailuresToAil && others >= 2 &&
                           others > std::ranges::count(view_, Ailment::mute, &DonorView::ailment);
-  if (++trial.failures < kFailuresOfMany && !stands_out && view_[index].ailment != Ailment::mute)
+  // If its requests wait unread and its witness does no better, nothing is in the way: the fleet lacks cores.
+  const int patience =
+      donors_[index].busy && trial.outrun < kFailuresToAil ? kFailuresOfStarved : kFailuresOfMany;
+  if (++trial.failures < patience && !stands_out && view_[index].ailment != Ailment::mute)
     return begin_round(index, now);
   const bool alone = trial.of_witness.tally().laps() >= kFewLaps;
   Instant& silent_from = donors_[index].silent_from;

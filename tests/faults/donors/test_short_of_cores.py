@@ -35,7 +35,6 @@ def test_no_access_waits_a_second_beside_a_firewalled_donor(quota, rig):
     assert longest < LONGEST_STALL, f"an access waited {longest:.1f} s"
 
 
-@pytest.mark.known_bug("starved-donors-are-blamed", shows="sound donors were blamed", depends_on_timing=True)
 def test_donors_whose_bulk_threads_all_lack_a_core_are_not_blamed(rig):
     """Those have a donor's lowest priority, and so starve first. Here they are stopped."""
     recorder = rig.recorder(size=8 * MiB)
