@@ -1,9 +1,12 @@
+#include "donor/readers.h"
+
 #include <gtest/gtest.h>
 
 #include <map>
 
 #include "donor/backlog.h"
 #include "donor/thread_count.h"
+#include "net/test_cluster.h"
 #include "wire/codec.h"
 
 namespace farfence::donor {
@@ -46,6 +49,43 @@ TEST(Backlog, AFloodLosesOnlyItsOwnRequests) {
   auto pages = take_pages(backlog);
   EXPECT_LE(pages[1], Backlog::kMostBytesOfHost / sizeof(wire::Header));
   EXPECT_EQ(pages[2], 1U);
+}
+
+TEST(Readers, AQuietHostDoesNotWaitBehindAFlood) {
+  constexpr uint64_t kFlood = 150;
+  const auto listener =
+      net::Listener::create(
+          {.cluster_keys = net::kTestClusterKey, .address = {net::kLoopbackIp, 0}, .urgent_sockets = 1})
+          .value();
+  const auto control = listener->open_port(Traffic::control);
+  net::TestCaller flooder;
+  net::TestCaller quiet;
+  const auto send = [&](net::TestCaller& host, Traffic traffic, uint64_t id) {
+    host.port->send(listener->address(), traffic, wire::Writer().put(wire::Header{.id = id}).bytes(), {});
+  };
+  for (net::TestCaller* host : {&flooder, &quiet}) {
+    send(*host, Traffic::control, 0);
+    ASSERT_TRUE(net::eventually([&] {
+      host->collect();
+      return control->receive().has_value();
+    }));
+  }
+  for (uint64_t id = 1; id <= kFlood; ++id) send(flooder, Traffic::urgent, id);
+  send(quiet, Traffic::urgent, 0);
+
+  std::atomic<uint64_t> served = 0;
+  std::atomic<uint64_t> quiet_hosts_place = 0;
+  const Crowding crowding;
+  const Event count_changed;
+  const Readers readers({Traffic::urgent, "reader", Precedence::ordinary, 1}, *listener, crowding,
+                        count_changed,
+                        [&](net::ListenerPort&, const net::Request& request, Traffic, Instant) {
+                          ++served;
+                          if (wire::header_of(request.message).id == 0) quiet_hosts_place = served.load();
+                          return wire::Kind::read;
+                        });
+  ASSERT_TRUE(net::eventually([&] { return quiet_hosts_place != 0 && served == kFlood + 1; }));
+  EXPECT_LT(quiet_hosts_place, kFlood / 2);
 }
 
 class Counting : public testing::Test {
