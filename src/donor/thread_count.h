@@ -26,7 +26,8 @@ class ThreadCount {
 
   size_t wanted(Instant now) {
     constexpr double kMargin = 0.8;  // So that a steady load keeps a steady count.
-    if (now - short_.began >= kShortWindow) {
+    const bool has_seen_enough = short_.work >= 1ms * static_cast<int64_t>(wanted_);
+    if (has_seen_enough || now - short_.began >= kShortWindow) {
       if (const size_t needed = close(short_, most_busy_, now); needed > wanted_) {
         wanted_ = needed;
         long_ = {now};
@@ -47,7 +48,7 @@ class ThreadCount {
   };
 
   size_t close(Window& window, double busy, Instant now) const {
-    const double cores = to_seconds(window.work) / to_seconds(now - window.began);
+    const double cores = to_seconds(window.work) / to_seconds(std::max<Duration>(now - window.began, 1us));
     window = {now};
     return std::clamp<size_t>(static_cast<size_t>(std::ceil(cores / busy)), 1, most_);
   }
