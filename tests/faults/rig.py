@@ -34,7 +34,7 @@ class Rig(Cluster):
         self._options, self._wrappers, self._daemons = {}, {}, {}
         self._seeds = itertools.count(1)
         self._sampler = self._room_sampler = None
-        self._paused, self._cut_off = set(), set()
+        self._paused, self._cut_off, self._killed = set(), set(), set()
         super().__init__(**options)
 
     def up(self, donors=3, hosts=1, donor_mib=512, domains=None, cache="64M", link="25Gbit", latency="3us",
@@ -177,6 +177,7 @@ class Rig(Cluster):
 
     def kill(self, *names, signal_number=signal.SIGKILL):
         for name in names:
+            self._killed.add(self._daemons[name])
             os.kill(self.pid(name), signal_number)
         for name in names:
             self.await_exit(name)
@@ -292,9 +293,9 @@ class Rig(Cluster):
     # Observing.
 
     def status(self):
-        """Fails if a daemon has ended that was not killed."""
-        for name in self.alive():
-            self.pid(name)
+        """Fails if a daemon has ended that was not killed. Another thread may be killing one."""
+        for name, daemon in list(self._daemons.items()):
+            assert daemon.poll() is None or daemon in self._killed, f"{name} ended with status {daemon.returncode}"
         return super().status()
 
     def status_of_all_donors(self):
