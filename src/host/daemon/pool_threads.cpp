@@ -17,7 +17,7 @@ constexpr Duration kOfferCoreAfter = 30us;  // Until then a reply is likely to b
 
 // Each look costs the standby a wake-up. So it looks about once in every few visits, within these bounds.
 constexpr Duration kLeastGap = 100us;
-constexpr Duration kGapBesidePollers = 1ms;  // Two of them look after each other, and after the rest.
+constexpr Duration kGapBesidePollers = 1ms;  // Of two, one looks after the more urgent.
 constexpr Duration kLongestGap = 8ms;
 constexpr Duration kGapForOneProcess = 50ms;  // A worker that it blocks keeps no other process waiting.
 constexpr uint64_t kVisitsPerLook = 4;
@@ -79,17 +79,21 @@ class PoolThreads::Thread final : public Worker {
   }
 
   void run(const std::stop_token& stop) {
-    const ThreadKind& kind = kThreadKinds[static_cast<size_t>(owner_.pools_.job_of(pool_))];
+    const auto rank = static_cast<size_t>(owner_.pools_.job_of(pool_));
+    const ThreadKind& kind = kThreadKinds[rank];
     begin_thread(kind.name);
     set_precedence(kind.precedence);
     const std::stop_callback wake(stop, [&] { ring(); });
     Spinner spinner;
     for (Instant idle_since = kNever; !stop.stop_requested();) {
-      if (pool_.step(*this)) {
+      const bool worked = pool_.step(*this);
+      const Instant now = clock_now();
+      // A relief takes as long as a miss, so it is left to those whose own work is no more urgent.
+      for (const Job job : std::span(kJobs).first(rank)) owner_.pools_[job].supervise(now);
+      if (worked) {
         idle_since = kNever;
         continue;
       }
-      const Instant now = clock_now();
       idle_since = std::min(idle_since, now);
       spinner.spin_for(1s, now);
       const Pool::Rest rest = pool_.rest(*this, spinner.spinning(now) && owner_.has_spare_core_);
@@ -97,7 +101,6 @@ class PoolThreads::Thread final : public Worker {
       if (rest.sleep) {
         sleep(rest);
       } else if (now - idle_since > kOfferCoreAfter) {
-        for (const Job job : kJobs) owner_.pools_[job].supervise(now);
         spinner.spin_once();
       }
     }
