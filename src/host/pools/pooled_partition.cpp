@@ -49,6 +49,11 @@ void PooledPartition::Side::take_turn(Lane& lane, Stripes signalled, Instant now
     owner_.partition_->maintain(lane, now);
     owner_.source_->maintain(now);
   }
+  // After a move during this visit, the new pool's timer may not have what the visit made due.
+  if (owner_.jobs_.load() != jobs) {
+    owner_.wake_for_faults();
+    owner_.wake_for_upkeep();
+  }
   owner_.choose_pools(now);
 }
 
