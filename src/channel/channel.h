@@ -83,6 +83,7 @@ enum class Call : uint32_t {
   fork_look_again,  // Is refused as fork_begin would be, had that been waiting since the first look.
   unpoison,         // A discard that also clears poison which the process has put there itself.
   fork_confirm,     // The answer's value is the ticket, if orders have been stopped ever since fork_begin.
+  fork_try,         // As fork_begin, but it answers with no ticket rather than wait long for repair.
 };
 
 enum class Refusal : uint32_t {
@@ -250,6 +251,19 @@ struct PageBits {
     const uint64_t bit = uint64_t{1} << (page % 64);
     value ? words[page / 64] |= bit : words[page / 64] &= ~bit;
   }
+  void set(PageRange pages, bool value) {
+    for (Page page = pages.first; page < pages.end();) {
+      const uint32_t count = std::min(64 - (page % 64), pages.end() - page);
+      const uint64_t bits = (~uint64_t{0} >> (64 - count)) << (page % 64);
+      std::atomic<uint64_t>& word = words[page / 64];
+      if (count == 64) {
+        word.store(value ? bits : 0, std::memory_order_release);
+      } else {
+        value ? word |= bits : word &= ~bits;
+      }
+      page += count;
+    }
+  }
 };
 
 // A feature is used only while both ends have it. A process keeps its library, but its daemon may be replaced
@@ -285,6 +299,9 @@ struct Channel {
   alignas(kPartBytes) Members members;
   alignas(kPartBytes) Statistics statistics;
   alignas(kPartBytes) Striping striping;
+  // By the process, just before it forks: its child gets no mapped page here. They rise, and the rest are
+  // empty.
+  alignas(kPartBytes) std::array<PageRange, 64> left_out_of_fork;
   alignas(kPartBytes) std::atomic<uint64_t> version_changes;  // By the daemon, once its record has them.
   // By the daemon: (page + 1) while the slot holds the only copy of that page's latest contents.
   std::array<std::atomic<uint32_t>, kOutboxSlots> outbox_pages;

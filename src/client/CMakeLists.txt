@@ -5,11 +5,11 @@ function(farfence_loaded_code target)
                                            -fvisibility=hidden -fvisibility-inlines-hidden -ffunction-sections)
 endfunction()
 
-function(farfence_loaded_library target)
+function(farfence_loaded_library target exports)
   add_library(${target} SHARED ${ARGN} $<TARGET_OBJECTS:farfence_client> $<TARGET_OBJECTS:farfence_door>)
   farfence_loaded_code(${target})
   target_link_options(${target} PRIVATE -fno-sanitize=all -static-libstdc++ -static-libgcc
-    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+    LINKER:-z,now,-z,nodelete,-z,defs,--gc-sections,--as-needed,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/${exports})
 endfunction()
 
 # What all of the library, the preload and the launcher need.
@@ -25,7 +25,7 @@ add_library(farfence_client OBJECT
   os/message.cpp os/mutex.cpp)
 farfence_loaded_code(farfence_client)
 
-farfence_loaded_library(farfence)
+farfence_loaded_library(farfence exports.map)
 target_include_directories(farfence PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 add_library(farfence_static STATIC $<TARGET_OBJECTS:farfence_client> $<TARGET_OBJECTS:farfence_door>)
@@ -39,11 +39,12 @@ add_library(farfence_detours OBJECT os/instructions.cpp os/libc_detours.cpp os/l
   traps/programs_filter.cpp)
 farfence_loaded_code(farfence_detours)
 
-farfence_loaded_library(farfence-preload $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
+farfence_loaded_library(farfence-preload preload/exports.map
+  $<TARGET_OBJECTS:farfence_invitation> $<TARGET_OBJECTS:farfence_detours>
   memory/memory_calls.cpp memory/mover.cpp memory/remap.cpp
   preload/code_layout.cpp preload/exec.cpp preload/fork.cpp preload/heaps.cpp preload/nudges.cpp preload/placement.cpp preload/preload.cpp
   preload/robust_mutexes.cpp preload/served_calls.cpp preload/zeroed_purges.cpp preload/thread_exit.cpp
-  preload/identity_calls.cpp preload/inheritance.cpp traps/discarded_signals.cpp
+  preload/identity_calls.cpp preload/inheritance.cpp preload/cold_ranges.cpp traps/discarded_signals.cpp
   traps/go_runtime.cpp traps/sigsys_mask.cpp traps/spare_stacks.cpp traps/trapped_calls.cpp)
 target_link_options(farfence-preload PRIVATE LINKER:-z,initfirst)
 

@@ -55,14 +55,15 @@ def test_examples(cluster):
 
 @pytest.mark.parametrize("library, others", [
     ("libfarfence.so", []),
-    ("libfarfence-preload.so", ["fork", "forkpty", "malloc_trim", "msync", "prctl", "setegid", "seteuid", "setgid",
-                                "setregid", "setresgid", "setresuid", "setreuid", "setuid", "sigaltstack", "syscall"])])
+    ("libfarfence-preload.so", ["FARFENCE", "GLIBC_2.2.5", "daemon@GLIBC_2.2.5", "fork", "forkpty", "malloc_trim",
+                                "msync", "prctl", "setegid", "seteuid", "setgid", "setregid", "setresgid", "setresuid",
+                                "setreuid", "setuid", "sigaltstack", "syscall"])])
 def test_needs_only_libc_and_exports_only_its_interface(library, others):
     path = BUILD / "lib" / library
     needed = re.findall(r"NEEDED.*\[(.*)\]", execute(["readelf", "-d", path]).stdout)
     assert set(needed) - {"ld-linux-x86-64.so.2"} == {"libc.so.6"}
     exported = execute(["nm", "-D", "--defined-only", "--just-symbols", path]).stdout.split()
-    assert [name for name in exported if not name.startswith("farfence_")] == others
+    assert [name.split("@@")[0] for name in exported if not name.startswith("farfence_")] == others
 
 
 def test_python_loads_it(cluster):

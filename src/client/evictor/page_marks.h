@@ -9,9 +9,6 @@ namespace farfence::client {
 
 // Null if there is no memory. They take none until they are set.
 channel::PageBits* make_page_bits();
-// Other threads may change other pages' bits meanwhile.
-void set_bits(channel::PageBits& bits, PageRange pages, bool value);
-
 class PageMarks {
  public:
   // Under the host link's mutex. False if there is no memory for the marks.

@@ -94,6 +94,10 @@ void Arena::unmap(PageRange pages) {
   replace(pages, {});
   const PageRange hole = regions_.at(pages.first).pages;
   const bool own_mapping = regions_.size() <= kMostRegionsAsMappings || hole.count >= kExtentPages;
+  // The kernel walks any page tables that are left, with a lock that other threads' faults need.
+  constexpr uint32_t kMostAtOnce = 256 * kExtentPages;
+  for (Page first = pages.first; pages.end() - first > kMostAtOnce; first += kMostAtOnce)
+    on_pages(SYS_mprotect, {first, kMostAtOnce}, PROT_NONE);
   if (own_mapping && on_pages(SYS_mprotect, hole, PROT_NONE) == 0) return;
   has_guards_ = true;
   long result = on_pages(SYS_madvise, pages, kernel::kMadvGuardInstall);
@@ -123,7 +127,7 @@ void Arena::cede(PageRange pages) {
     commitment_.clear(region.pages);
   });
   regions_.assign(pages, {Usage::Kind::foreign});
-  set_bits(host_.evictor.channel().foreign, pages, true);
+  host_.evictor.channel().foreign.set(pages, true);
 }
 
 farfence_error Arena::protect(PageRange pages, int protection) {
@@ -325,7 +329,7 @@ void Arena::settle_in_child() {
   regions_.for_each(kWholeArena, [&](const Region& region) {
     if (!region.usage.backed && !region.usage.is_foreign()) drop_inherited_poison(region);
     if (region.usage.kept_from_child) return unmap(region.pages);
-    if (region.usage.is_foreign()) return set_bits(host_.evictor.channel().foreign, region.pages, true);
+    if (region.usage.is_foreign()) return host_.evictor.channel().foreign.set(region.pages, true);
     if (region.usage.wiped_in_child) discard(region.pages);
     if (is_writable(region.usage)) mark_writable(region.pages, true);
   });
@@ -400,7 +404,7 @@ void Arena::take_back(PageRange pages, int protection) {
   if (result == 0 && protection != PROT_NONE)
     result = sys(SYS_mremap, made, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, address);
   if (result < 0) stop_program({"cannot take addresses back into far memory: ", cause_of(result)});
-  set_bits(host_.evictor.channel().foreign, pages, false);
+  host_.evictor.channel().foreign.set(pages, false);
 }
 
 long Arena::enrol(uintptr_t address, size_t bytes, Stripe stripe) {
@@ -428,7 +432,7 @@ void Arena::mark_protection(PageRange pages) {
 }
 
 void Arena::mark_writable(PageRange pages, bool writable) {
-  set_bits(host_.evictor.channel().writable, pages, writable);
+  host_.evictor.channel().writable.set(pages, writable);
 }
 
 }  // namespace farfence::client

@@ -36,21 +36,40 @@ void Mutex::lock() {
   const uint64_t mask = change_signal_mask(SIG_BLOCK, ~harmless_signals());
   const auto take = [&] {
     uint32_t expected = unheld;
-    return state_ == unheld && state_.compare_exchange_strong(expected, held);
+    return state_ == unheld && eldest_ == 0 && state_.compare_exchange_strong(expected, held);
   };
   bool taken = take();
   if (!taken) {
     for (const SpinBudget spin(kSpinMicroseconds); !taken && spin.pause();) taken = take();
   }
-  while (!taken && state_.exchange(contended) != unheld) {
+  if (!taken) wait_for_turn(mask);
+  holders_mask_ = mask;
+}
+
+void Mutex::wait_for_turn(uint64_t mask) {
+  constexpr uint64_t kLongWait = 50'000 * kTicksPerMicrosecond;
+  constexpr timespec kTimeToTakeTurn{.tv_nsec = 5'000'000};
+  const uint64_t began = __rdtsc();
+  for (;;) {
+    uint64_t eldest = eldest_;
+    const bool is_younger = eldest != 0 && eldest < began;
+    if (is_younger && state_ == unheld) {
+      // That thread may be stopped, or have been left behind by a fork.
+      sleep_while(Word(), 0, &kTimeToTakeTurn);
+      eldest_.compare_exchange_strong(eldest, 0);
+      continue;
+    }
+    if (state_.exchange(contended) == unheld) break;
+    if (!is_younger && __rdtsc() - began > kLongWait) eldest_.compare_exchange_strong(eldest, began);
     if (!sleep_while(state_, contended, &kPatience)) admit_unhandled(mask);
   }
-  holders_mask_ = mask;
+  uint64_t own = began;
+  eldest_.compare_exchange_strong(own, 0);
 }
 
 void Mutex::unlock() {
   const uint64_t mask = holders_mask_;
-  if (state_.exchange(unheld) == contended) wake(state_, 1);
+  if (state_.exchange(unheld) == contended) wake(state_, eldest_ != 0 ? INT_MAX : 1);
   change_signal_mask(SIG_SETMASK, mask);
 }
 

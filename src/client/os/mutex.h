@@ -34,6 +34,10 @@ class Mutex {
  private:
   enum State : uint32_t { unheld, held, contended };
 
+  void wait_for_turn(uint64_t mask);
+
+  // When the thread that has waited longest began to, if that is long ago. Others let it go first.
+  std::atomic<uint64_t> eldest_ = 0;
   Word state_ = unheld;
   uint64_t holders_mask_ = 0;
 };

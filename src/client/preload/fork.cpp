@@ -12,6 +12,7 @@
 
 #include "client/os/kernel_files.h"
 #include "client/os/pages.h"
+#include "client/preload/cold_ranges.h"
 #include "client/preload/inheritance.h"
 #include "client/traps/spare_stacks.h"
 
@@ -28,6 +29,10 @@ struct Birth {
 };
 
 constexpr int kAttemptsWithOneDaemon = 4;
+
+// Between fork_through_libc and the system call that libc makes for it.
+enum class Attempt : uint8_t { must_wait, may_give_up, gave_up };
+[[gnu::tls_model("initial-exec")]] constinit thread_local Attempt attempt = Attempt::must_wait;
 
 void close_far_memory(Arena& arena) {
   if (const long result = arena.set_inherited(false); result < 0)
@@ -64,6 +69,7 @@ void adopt_or_end(Attachment& attachment, Birth& birth, long parent) {
     __builtin_trap();  // The first process of a PID namespace is spared its own signals.
   }
   publish(birth.state, Birth::adopted);
+  attachment.host.call(channel::Call::fork_end);  // The answer comes once its pages have been entered.
   attachment.arena.settle_in_child();
 }
 
@@ -147,13 +153,14 @@ void end_fork(HostLink& host) {
   host.call(channel::Call::fork_end);
 }
 
-// Steps 1 and 2. Returns the ticket.
-std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& arguments) {
+// Steps 1 and 2. Returns the ticket, which is zero if `begin` has given up.
+std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& arguments, channel::Call begin) {
   HostLink& host = attachment.host;
   channel::Channel& channel = host.evictor.channel();
   for (;; end_fork(host)) {
-    if (host.call(channel::Call::fork_begin) != FARFENCE_OK) return std::nullopt;
+    if (host.call(begin) != FARFENCE_OK) return std::nullopt;
     const uint64_t ticket = channel.mailbox.value;
+    if (ticket == 0) return ticket;
     // A daemon that starts removes the socket for a moment, but has then lost the snapshot too.
     const std::optional<Message> obstacle =
         why_not_fork(attachment.invitation.socket.sun_path, host.evictor.userfaults().stripes());
@@ -167,15 +174,27 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
   }
 }
 
-// On a local stack, and so with its own copy of the arguments.
-[[gnu::noinline]] long fork_once(Attachment& attachment, Arguments arguments, Birth& birth) {
-  const std::optional<uint64_t> ticket = freeze(attachment, arguments);
-  if (!ticket) return -ENOMEM;
-  birth.ticket = *ticket;
-  const long parent = sys(SYS_getpid);
+// Step 3.
+long clone_with_arena(Attachment& attachment, const Arguments& arguments) {
+  const ColdRanges cold(attachment.arena, attachment.host.evictor.channel());
   const long opened = attachment.arena.set_inherited(true);
   const long child = opened < 0 ? opened : own_system_call(SYS_clone, arguments);
   close_far_memory(attachment.arena);
+  return child;
+}
+
+// On a local stack, and so with its own copy of the arguments.
+[[gnu::noinline]] long fork_once(Attachment& attachment, Arguments arguments, channel::Call begin,
+                                 Birth& birth) {
+  const std::optional<uint64_t> ticket = freeze(attachment, arguments, begin);
+  if (!ticket) return -ENOMEM;
+  if (*ticket == 0) {
+    attempt = Attempt::gave_up;
+    return -EAGAIN;
+  }
+  birth.ticket = *ticket;
+  const long parent = sys(SYS_getpid);
+  const long child = clone_with_arena(attachment, arguments);
   if (child == 0) {
     adopt_or_end(attachment, birth, parent);
     return 0;
@@ -187,14 +206,16 @@ std::optional<uint64_t> freeze(Attachment& attachment, const Arguments& argument
   return child;
 }
 
-long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
+long fork_with_snapshot(Attachment& attachment, const Arguments& arguments, channel::Call begin) {
   alignas(16) static std::array<std::byte, 64 << 10> local_stack;  // Under the mutex.
   const long shared = sys_mmap(0, sizeof(Birth), kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   if (shared < 0) return shared;
   std::atomic<uint32_t>& edges = attachment.host.evictor.channel().mailbox.fork_edges;
   ++edges;
   long child = 0;
-  auto work = [&] { child = fork_once(attachment, arguments, *new (reinterpret_cast<void*>(shared)) Birth); };
+  auto work = [&] {
+    child = fork_once(attachment, arguments, begin, *new (reinterpret_cast<void*>(shared)) Birth);
+  };
   if (attachment.arena.holds(reinterpret_cast<uintptr_t>(__builtin_frame_address(0)))) {
     run_on_stack(local_stack.end(), work);
   } else {
@@ -205,8 +226,7 @@ long fork_with_snapshot(Attachment& attachment, const Arguments& arguments) {
   return child;
 }
 
-}  // namespace
-
+// Step 0. Returns false if the fork must fail.
 bool await_repairs(Attachment& attachment) {
   constexpr timespec kBetweenLooks{.tv_nsec = 2'000'000};
   if (current_attachment() == nullptr || !attachment.is_own_process()) return true;
@@ -217,6 +237,22 @@ bool await_repairs(Attachment& attachment) {
     lock.unlock();
     sys(SYS_nanosleep, &kBetweenLooks, nullptr);
   }
+}
+
+}  // namespace
+
+int fork_through_libc(Attachment& attachment, int (*call)(const void*), const void* argument) {
+  constexpr int kMostRepeats = 8;
+  const int programs_errno = errno;
+  const Attempt outer = attempt;  // A signal's handler may fork too.
+  for (int repeats = 0; await_repairs(attachment); ++repeats) {
+    attempt = repeats < kMostRepeats ? Attempt::may_give_up : Attempt::must_wait;
+    const int result = call(argument);
+    if (std::exchange(attempt, outer) != Attempt::gave_up || result >= 0) return result;
+    errno = programs_errno;
+  }
+  errno = ENOMEM;
+  return -1;
 }
 
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
@@ -230,12 +266,16 @@ std::optional<long> handle_fork(Attachment& attachment, SystemCall& call) {
   }
   // Such a child could not be awaited, or could not run this code.
   if ((arguments[0] & (CLONE_VFORK | CLONE_PARENT | CLONE_SETTLS)) != 0) return -EINVAL;
-  if (!await_repairs(attachment)) return -ENOMEM;
+  // Other callers may have no thread-locals.
+  const bool is_libcs = arguments[0] == (CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD);
+  const bool may_give_up = is_libcs && std::exchange(attempt, Attempt::must_wait) == Attempt::may_give_up;
+  if (!may_give_up && !await_repairs(attachment)) return -ENOMEM;
+  const auto begin = may_give_up ? channel::Call::fork_try : channel::Call::fork_begin;
   const uintptr_t childs_stack = std::exchange(arguments[1], 0);
 
   const std::lock_guard lock(attachment.host.mutex);
   if (attachment.is_own_process()) attachment.host.mutex.stay_killable();  // clone waits for the daemon.
-  const long child = current_attachment() != nullptr ? fork_with_snapshot(attachment, arguments)
+  const long child = current_attachment() != nullptr ? fork_with_snapshot(attachment, arguments, begin)
                                                      : own_system_call(SYS_clone, arguments);
   if (child != 0) return child;
   attachment.process_id = sys(SYS_getpid);

@@ -7,7 +7,7 @@
 // 3. The real fork, the only time at which children inherit the arena. The kernel hands the child's
 //    userfaultfds to the daemon alone, which serves the child's faults from its first instruction.
 // 4. The child starts its evictor, which adopts the snapshot and so gets them. The parent waits.
-// 5. The parent ends its hold, and calls fork_end.
+// 5. Any daemon could now take the child over. The parent ends its hold, and both call fork_end.
 //
 // If the daemon dies in 3 or 4, or calls the fork off, the snapshot is gone. But under the hold no page of
 // the parent's becomes dirty, and no dirty one leaves. So the child has all the dirty pages as they were at
@@ -25,8 +25,10 @@
 
 namespace farfence::client {
 
-// Step 0. Returns false if the fork must fail.
-bool await_repairs(Attachment& attachment);
+// Calls a function of libc's that forks. By the time of the system call, libc and the program's allocator
+// have taken every lock of malloc. So step 0 comes first, and again if that call finds that a donor has
+// failed.
+int fork_through_libc(Attachment& attachment, int (*call)(const void*), const void* argument);
 
 // For fork and clone.
 std::optional<long> handle_fork(Attachment& attachment, SystemCall& call);

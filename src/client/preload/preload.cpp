@@ -148,11 +148,10 @@ MaybeFailure attach_when_asked(const Invitation& programs) {
   find_identity_functions();
 }
 
-// By the time of the system call, libc and the program's allocator have taken every lock of malloc.
-bool prepare_to_fork() {
-  if (await_repairs(*own_attachment)) return true;
-  errno = ENOMEM;
-  return false;
+template <typename Call>
+int fork_by(const Call& call) {
+  return fork_through_libc(
+      *own_attachment, [](const void* stored) { return (*static_cast<const Call*>(stored))(); }, &call);
 }
 
 }  // namespace
@@ -166,13 +165,22 @@ extern "C" [[gnu::visibility("default")]] int malloc_trim(size_t pad) noexcept {
 
 extern "C" [[gnu::visibility("default")]] pid_t fork() noexcept {
   using namespace farfence::client;
-  return prepare_to_fork() ? next_fork() : -1;
+  return fork_by(next_fork);
 }
 
 extern "C" [[gnu::visibility("default")]] int forkpty(int* master, char* name, const termios* settings,
                                                       const winsize* size) noexcept {
   using namespace farfence::client;
-  return prepare_to_fork() ? next_forkpty(master, name, settings, size) : -1;
+  return fork_by([&] { return next_forkpty(master, name, settings, size); });
+}
+
+// Libraries use this name for variables and functions of their own. A hidden version, other than the file's
+// first, takes only the references that were linked to libc's.
+asm(".symver libcs_daemon, daemon@GLIBC_2.2.5");
+extern "C" [[gnu::visibility("default")]] int libcs_daemon(int keep_directory, int keep_files) noexcept {
+  using namespace farfence::client;
+  const auto next = reinterpret_cast<decltype(&daemon)>(dlvsym(RTLD_NEXT, "daemon", "GLIBC_2.2.5"));
+  return fork_by([&] { return next(keep_directory, keep_files); });
 }
 
 extern "C" [[gnu::visibility("default")]] int sigaltstack(const stack_t* stack, stack_t* old) noexcept {

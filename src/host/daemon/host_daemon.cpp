@@ -1,6 +1,7 @@
 #include "host/daemon/host_daemon.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -48,6 +49,9 @@ void claim_resources() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+  // Once there are threads, each doubling of the table waits for an RCU grace period, perhaps in mid-fork.
+  constexpr rlim_t kDescriptorsExpected = 1 << 15;
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(files.rlim_cur, kDescriptorsExpected) - 1));
   if (mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) {
     spdlog::warn("cannot lock the daemon's memory, so swapping could stall faults; grant CAP_IPC_LOCK");
   }

@@ -11,6 +11,7 @@
 #include "host/paging/page_log.h"
 #include "host/paging/right_of_way.h"
 #include "host/paging/run_terms.h"
+#include "host/replicas/budget.h"
 
 namespace farfence::host {
 
@@ -25,6 +26,7 @@ struct PartitionParts {
   Surroundings& surroundings;
   FrameAccount& frames;
   PagePolicy& policy;
+  Budget budget{Budget::kUsual};  // For each step of a call.
 };
 
 // Something that the lock's holder tells the workers outside. Saying it again costs them nothing.

@@ -30,7 +30,13 @@ uint64_t most_own_pages(const FrameAccount& frames) {
 
 }  // namespace
 
-// The bits are set in any case, since the parent may have passed on protection of its own.
+void InheritedPages::mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident) {
+  for (const ResidentRun& run : resident) {
+    if (run.dirty) guarded.set(run.pages, true);
+  }
+}
+
+// A page that was in the outbox too has lost its mark on being entered.
 void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& space,
                            const FrameAccount& frames) {
   if (guarded_ == nullptr) return;
@@ -38,10 +44,9 @@ void InheritedPages::guard(std::span<const ResidentRun> resident, AddressSpace& 
   uint64_t inherited = 0;
   for (const ResidentRun& run : resident) {
     inherited += run.pages.count;
-    if (!run.dirty) continue;
-    dirty.push_back(run.pages);
-    for (Page page = run.pages.first; page < run.pages.end(); ++page) guarded_->set(page, true);
+    if (run.dirty) dirty.push_back(run.pages);
   }
+  mark_guarded(*guarded_, resident);
   if (inherited > frames.loose_copies()) protect(dirty, space);
 }
 

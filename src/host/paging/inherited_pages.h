@@ -21,6 +21,8 @@ class InheritedPages {
   InheritedPages(channel::Channel& channel, bool is_child)
       : guarded_(is_child ? &channel.guarded : nullptr) {}
 
+  // The parent may have passed on protection of its own, so this comes before any daemon could take over.
+  static void mark_guarded(channel::PageBits& guarded, std::span<const ResidentRun> resident);
   // For a new child, once its pages have been entered, and before it runs any of the program's code.
   void guard(std::span<const ResidentRun> resident, AddressSpace& space, const FrameAccount& frames);
   // Whether the page is dirty, whatever its protection says.

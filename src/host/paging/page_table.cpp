@@ -34,12 +34,10 @@ PageTable::PageTable(Replicas& replicas, channel::Channel& channel)
       record_(replicas.record),
       map_(replicas.map),
       channel_(channel) {
+  if (!record_.may_have_lost_pages) return;
   for (const Extent extent : replicas.map.open_extents()) {
-    if (!written(extent)) continue;
-    for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
-      if (version(page) != 0) mark_used(page);
-      if (version(page) == kLostVersion) ++lost_;
-    }
+    for (Page page = first_page_of(extent); written(extent) && page < first_page_of(extent + 1); ++page)
+      lost_ += version(page) == kLostVersion ? 1 : 0;
   }
 }
 
@@ -115,21 +113,21 @@ void PageTable::anticipate(Page page) const {
   __builtin_prefetch(&held_in(extent_of(page)), 1);
 }
 
-void PageTable::mark_empty(Page page) {
-  // The last daemon may have left the first two set.
-  for (channel::PageBits* bits : {&channel_.resident, &channel_.unprotected, &channel_.used})
-    bits->set(page, false);
-}
-
 void PageTable::mark_empty(PageRange pages) {
-  for (Page page = pages.first; (page = channel_.used.find(true, page, pages.end())) != pages.end(); ++page)
-    mark_empty(page);
+  for (Page page = pages.first; (page = channel_.used.find(true, page, pages.end())) != pages.end();) {
+    const PageRange run{page, channel_.used.find(false, page + 1, pages.end()) - page};
+    // The last daemon may have left the first two set.
+    for (channel::PageBits* bits : {&channel_.resident, &channel_.unprotected, &channel_.used})
+      bits->set(run, false);
+    page = run.end();
+  }
 }
 
 void PageTable::set_version(Page page, wire::Version version) {
   const wire::Version before = this->version(page);
   if (before == version) return;
   if (!written(extent_of(page))) record_.extents[extent_of(page)].written = true;
+  if (version == kLostVersion) record_.may_have_lost_pages = true;
   record_.versions[page].store(version == kLostVersion ? before | kLostMark : version,
                                std::memory_order_release);
   if (version != kLostVersion && version > record_.latest_version)
@@ -137,6 +135,9 @@ void PageTable::set_version(Page page, wire::Version version) {
   count_change();
   if (version == kLostVersion) ++lost_;
   if (before == kLostVersion) --lost_;
+  if (page >= copied_) return;
+  child_->extents[extent_of(page)].written = true;
+  child_->versions[page] = record_.versions[page].load();
 }
 
 void PageTable::count_change() {
@@ -171,13 +172,20 @@ void PageTable::list_resident(Extent extent, std::vector<ResidentRun>& runs) con
   }
 }
 
-void PageTable::copy_versions(Extent extent, PartitionRecord& child) const {
+void PageTable::copy_versions(Extent extent, PartitionRecord& child) {
+  child_ = &child;
+  copied_ = first_page_of(extent + 1);
   if (!written(extent)) return;
   child.extents[extent].written = true;
-  child.latest_version = record_.latest_version.load();
   for (Page page = first_page_of(extent); page < first_page_of(extent + 1); ++page) {
     child.versions[page].store(record_.versions[page], std::memory_order_relaxed);
   }
+}
+
+void PageTable::stop_copying() {
+  if (std::exchange(copied_, 0) == 0) return;
+  child_->latest_version = record_.latest_version.load();
+  child_->may_have_lost_pages = record_.may_have_lost_pages.load();
 }
 
 }  // namespace farfence::host

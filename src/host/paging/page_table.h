@@ -65,7 +65,6 @@ class PageTable {
   void mark_used(Page page) {
     if (!channel_.used.test(page)) channel_.used.set(page, true);
   }
-  void mark_empty(Page page);
   void mark_empty(PageRange pages);
 
   [[nodiscard]] wire::Version version(Page page) const {
@@ -86,6 +85,7 @@ class PageTable {
   }
   // False if every page of the extent is absent.
   [[nodiscard]] bool holds_any(Extent extent) const { return held_in(extent) != 0; }
+  [[nodiscard]] int frames_in(Extent extent) const { return held_in(extent); }
 
   // While the gate is open, these may leave out pages that are just changing their state. `held` never does.
   [[nodiscard]] uint64_t count(PageState state) const {
@@ -111,7 +111,9 @@ class PageTable {
   void relied_on(Extent extent, ExtentVersions& versions) const;
   // Adds the extent's mapped pages. None may be under an order or in a call.
   void list_resident(Extent extent, std::vector<ResidentRun>& runs) const;
-  void copy_versions(Extent extent, PartitionRecord& child) const;
+  // For every extent, in rising order. The child gets their later changes too, until `stop_copying`.
+  void copy_versions(Extent extent, PartitionRecord& child);
+  void stop_copying();
 
   InheritedPages inherited;
 
@@ -137,6 +139,8 @@ class PageTable {
   Mapping words_ = Mapping::zeroed(kArenaPages);
   Mapping held_by_extent_ = Mapping::zeroed(kArenaExtents * sizeof(uint16_t));
   uint64_t lost_ = 0;
+  PartitionRecord* child_ = nullptr;
+  Page copied_ = 0;  // It has the versions before this.
   alignas(64) std::array<std::atomic<int32_t>, static_cast<size_t>(PageState::outbox) + 1> counts_{
       kArenaPages};
   std::atomic<uint64_t> changes_ = record_.version_changes.load();

@@ -16,10 +16,13 @@ bool is_far(const channel::Channel& channel, Page page) {
 
 }  // namespace
 
-Partition::Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
-                     Instant now)
+Partition::Partition(const PartitionParts& parts)
     : context_(parts), repair_(context_.map, parts.replicas.grants, parts.fleet, *this) {
   context_.channel.daemon_incarnation = parts.fleet.incarnation();
+}
+
+void Partition::start(std::span<const ResidentRun> resident, bool taking_over, Instant now) {
+  const Lock lock(mutex_);
   if (taking_over) eviction_.restore();
   restore_outbox(now);
   InheritedPages& inherited = context_.table.inherited;
@@ -227,7 +230,7 @@ void Partition::review_gate() {
   context_.short_of_replicas.set(eviction_.short_of_replicas());
   context_.call_in_progress.set(calls_.in_progress());
   const PageTable& table = context_.table;
-  if (context_.gate.is_closed() && context_.fork == ForkStage::none && !table.inherited.is_counting() &&
+  if (context_.gate.is_closed() && context_.fork <= ForkStage::copying && !table.inherited.is_counting() &&
       table.lost() == 0 && context_.drops.versions_hold())
     context_.gate.open();
 }

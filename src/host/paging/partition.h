@@ -42,9 +42,14 @@ struct PartitionReport {
 // Plain faults and their replies pass a gate instead of taking its lock: see docs/miss-path.md.
 class Partition final : private StoredPages {
  public:
+  // It can be reported on at once, but is served only after `start`, which takes time for each page.
+  explicit Partition(const PartitionParts& parts);
   // `resident` is what is mapped already: after a fork, or when a daemon takes over from another.
-  Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over,
-            Instant now);
+  void start(std::span<const ResidentRun> resident, bool taking_over, Instant now);
+  Partition(const PartitionParts& parts, std::span<const ResidentRun> resident, bool taking_over, Instant now)
+      : Partition(parts) {
+    start(resident, taking_over, now);
+  }
 
   // Serves faults, hints and overdue reads.
   void serve(std::span<const Fault> faults, Lane& lane, Instant now);

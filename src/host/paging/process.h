@@ -59,8 +59,6 @@ class AddressSpace {
   virtual bool poison(Page page) = 0;
   // Makes waiting threads touch their pages again.
   virtual void wake(PageRange pages) = 0;
-  // Whether threads are queueing for frames, so that most would only fault again if all were woken.
-  virtual void set_starved(bool /*starved*/) {}
 };
 
 struct ChildRecord {
@@ -86,7 +84,8 @@ class Surroundings {
   // The daemon is about to end, and waits only for the children that it already expects.
   [[nodiscard]] virtual bool is_stopping() const { return false; }
   virtual Result<ChildRecord> expect_child() = 0;
-  // While a child is expected: from now on, only one thread at a time is in the partition.
+  // While a child is expected. Asks that only one thread at a time be in the partition, and says if that is
+  // so.
   [[nodiscard]] virtual bool has_one_visitor() { return true; }
   // No child will adopt with this ticket from now on.
   virtual void stop_expecting_child(uint64_t ticket) = 0;

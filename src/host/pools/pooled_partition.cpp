@@ -112,6 +112,7 @@ void PooledPartition::set_forking(bool forking) {
 }
 
 bool PooledPartition::has_one_visitor() {
+  if (!forking_) set_forking(true);
   return std::ranges::all_of(kJobs, [&](Job job) {
     return pools_[job].visitors(side(job)) <= (job == jobs_.load().upkeep ? 1U : 0);
   });

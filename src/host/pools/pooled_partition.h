@@ -44,7 +44,7 @@ class PooledPartition {
   void wake_for_upkeep() { wake(jobs_.load().upkeep); }
 
   void set_forking(bool forking);
-  // While it forks: the worker that asks is the only one visiting, and will be.
+  // Begins a fork. Whether the worker that asks is the only one visiting, as it then will be.
   [[nodiscard]] bool has_one_visitor();
 
  private:

@@ -10,6 +10,24 @@ Commitment::Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector
     : map_(map), grants_(grants), fleet_(fleet), extents_(std::move(extents)), claim_(claim) {}
 
 std::optional<Refusal> Commitment::step(Instant now) {
+  Budget ample(INT32_MAX);
+  return step(ample, now);
+}
+
+std::optional<Refusal> Commitment::step(Budget& budget, Instant now) {
+  if (!verdict_) verdict_ = judge(budget, now);
+  const bool closed = close_abandoned(budget);
+  // A request that cannot fit must take no room from other hosts, even for a moment.
+  grants_.hold_back(opened_ != 0 && (opened_ != extents_.size() || abandoned_));
+  if (verdict_ != Refusal::none) return closed ? verdict_ : std::nullopt;
+  for (; committed_ != extents_.size(); ++committed_) {
+    if (!budget.spend()) return std::nullopt;
+    map_.commit(extents_[committed_]);
+  }
+  return verdict_;
+}
+
+std::optional<Refusal> Commitment::judge(Budget& budget, Instant now) {
   standstill_.step(now);
   if (grants_.take_news_of_progress()) standstill_.end();
   // The room that is kept back for repair depends on every donor's size, so grants count only if no further
@@ -27,7 +45,9 @@ std::optional<Refusal> Commitment::step(Instant now) {
     if (!fleet_.hear_afresh(*refused_at_, Health::down, now) && patient) return std::nullopt;
     informed_ = true;
   }
-  if (const Refusal refusal = place_missing(now); refusal != Refusal::none) {
+  const auto placed = close_abandoned(budget) ? place_missing(budget, now) : std::nullopt;
+  if (!placed) return std::nullopt;
+  if (const Refusal refusal = *placed; refusal != Refusal::none) {
     abandon();
     if (refusal == Refusal::capacity && fleet_.room.may_fit_later(extents_.size())) {
       refused_at_ = now + kRestWhileDonorsGrow;
@@ -43,12 +63,11 @@ std::optional<Refusal> Commitment::step(Instant now) {
     patient_since_ = patient_since_.value_or(now);
     return std::nullopt;
   }
-  if (!std::ranges::all_of(extents_, [&](Extent extent) { return !map_.write_targets(extent).empty(); })) {
+  if (!all_granted_) {
     if (!standstill_.too_long()) return std::nullopt;
     abandon();
     return Refusal::replicas;
   }
-  for (const Extent extent : extents_) map_.commit(extent);
   return Refusal::none;
 }
 
@@ -59,16 +78,21 @@ void Commitment::note_comings_and_goings(Instant now) {
   for (size_t donor = 0; donor < was_up_.size(); ++donor) {
     const bool up = map_.view()[donor].up();
     if (was_up_[donor] && !up && patient_since_) patient_since_ = now;
+    if (was_up_[donor] && !up) all_granted_ = false;
     if (!was_up_[donor] && up) refused_at_.reset();
     was_up_[donor] = up;
   }
 }
 
-Refusal Commitment::place_missing(Instant now) {
+std::optional<Refusal> Commitment::place_missing(Budget& budget, Instant now) {
   const Ceiling ceiling = fleet_.room.ceiling(claim_);
-  const bool first_placing = !extents_.empty() && !map_.open_extents().contains(extents_.front());
-  for (const Extent extent : extents_) {
+  const bool first_placing = opened_ != extents_.size();
+  if (passed_ == 0) all_granted_ = true;
+  for (; passed_ != extents_.size(); ++passed_) {
+    if (!budget.spend()) return std::nullopt;
+    const Extent extent = extents_[passed_];
     map_.open(extent);
+    opened_ = std::max(opened_, passed_ + 1);
     for (const Copy& copy : map_.copies(extent)) {
       if (!map_.view()[copy.donor()].up()) map_.remove(extent, copy.id());  // Nothing is in it yet.
     }
@@ -78,7 +102,9 @@ Refusal Commitment::place_missing(Instant now) {
       if (refusal != Refusal::none) return refusal;
     }
     replace_late_grant(extent, ceiling, now);
+    all_granted_ &= !map_.write_targets(extent).empty();
   }
+  passed_ = 0;
   // Later, the loads may be overstated: a donor that refuses a grant counts as full.
   return first_placing && !fleet_.room.leaves_room_for_repair(extents_.size()) ? Refusal::capacity
                                                                                : Refusal::none;
@@ -97,7 +123,17 @@ void Commitment::replace_late_grant(Extent extent, Ceiling ceiling, Instant now)
 }
 
 void Commitment::abandon() {
-  for (const Extent extent : extents_) map_.close(extent);
+  abandoned_ = true;
+  passed_ = 0;
+}
+
+bool Commitment::close_abandoned(Budget& budget) {
+  for (; abandoned_ && opened_ != 0; --opened_) {
+    if (!budget.spend()) return false;
+    map_.close(extents_[opened_ - 1]);
+  }
+  abandoned_ = false;
+  return true;
 }
 
 }  // namespace farfence::host

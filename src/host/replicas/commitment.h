@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "host/replicas/budget.h"
 #include "host/replicas/grants.h"
 #include "host/replicas/standstill.h"
 
@@ -15,8 +16,9 @@ class Commitment {
   Commitment(ExtentMap& map, Grants& grants, Fleet& fleet, std::vector<Extent> extents, Claim claim);
 
   // Call after every event, and again soon, until it gives the verdict.
+  std::optional<channel::Refusal> step(Budget& budget, Instant now);
+  // With no limit on its work.
   std::optional<channel::Refusal> step(Instant now);
-  void abandon();
 
   // A little over the fleet's grace period: a donor that is restarting refuses nobody.
   static constexpr Duration kPatience = 4s;
@@ -24,7 +26,11 @@ class Commitment {
 
  private:
   void note_comings_and_goings(Instant now);
-  channel::Refusal place_missing(Instant now);
+  std::optional<channel::Refusal> judge(Budget& budget, Instant now);
+  // Goes on with a pass over the extents. Nothing until that has ended.
+  std::optional<channel::Refusal> place_missing(Budget& budget, Instant now);
+  void abandon();
+  bool close_abandoned(Budget& budget);
   void replace_late_grant(Extent extent, Ceiling ceiling, Instant now);
 
   ExtentMap& map_;
@@ -32,6 +38,13 @@ class Commitment {
   Fleet& fleet_;
   std::vector<Extent> extents_;
   Claim claim_;
+  // These three count extents, from the first.
+  size_t passed_ = 0;
+  size_t opened_ = 0;
+  size_t committed_ = 0;
+  bool all_granted_ = false;  // So far in this pass.
+  bool abandoned_ = false;    // Until those that were opened are closed again.
+  std::optional<channel::Refusal> verdict_;
   std::optional<Instant> patient_since_;  // The first refusal, or a donor's later departure.
   std::optional<Instant> refused_at_;
   std::vector<bool> was_up_;  // By donor, at the last step.

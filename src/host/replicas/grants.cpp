@@ -52,24 +52,35 @@ void Grants::ask(Extent extent, CopyRef copy, Ceiling ceiling, const Copy& origi
 
 Instant Grants::send(Outgoing& outgoing, Instant now) {
   constexpr Duration kPatience = 20ms;
-  if (pending_.empty()) return kNever;
-  if (now < due_) return due_;
+  constexpr Duration kRest = 300us;
+  constexpr int kMostAtOnce = 1024;
+  if (pending_.empty() || held_back_) return kNever;
+  if (next_ == 0) {
+    if (now < due_) return due_;
+    due_ = now + kPatience;
+  }
 
-  std::erase_if(pending_, [&](const auto& entry) {
+  const auto is_obsolete = [&](const auto& entry) {
     const Copy* copy = map_.find(entry.second.item.tag, entry.first);
     // A stray on another donor can have the name of a copy that was asked for here.
     return copy == nullptr || copy->donor() != entry.second.donor ||
            (copy->granted && !map_.view()[copy->donor()].up());
-  });
+  };
   std::map<std::pair<DonorIndex, uint32_t>, std::vector<wire::GrantItem>> batches;
-  due_ = now + kPatience;
-  for (auto& [id, grant] : pending_) {
+  auto entry = pending_.lower_bound(next_);
+  for (int seen = 0; seen < kMostAtOnce && entry != pending_.end(); ++seen) {
+    if (is_obsolete(*entry)) {
+      entry = pending_.erase(entry);
+      continue;
+    }
+    Pending& grant = entry++->second;
     if (now < grant.due) continue;
     if (grant.sendings.count != 0) fleet_.note_unanswered(grant.donor, grant.sendings);
     grant.sendings.add(now);
     batches[{grant.donor, grant.ceiling.on(map_.view()[grant.donor].capacity_extents)}].push_back(grant.item);
     grant.due = now + kPatience + 4 * fleet_.round_trip(grant.donor);
   }
+  next_ = entry != pending_.end() ? entry->first : 0;
   for (const auto& [key, items] : batches) {
     const auto [donor, ceiling] = key;
     for (std::span rest(items); !rest.empty();) {
@@ -84,7 +95,7 @@ Instant Grants::send(Outgoing& outgoing, Instant now) {
       rest = rest.subspan(batch.size());
     }
   }
-  return due_;
+  return next_ != 0 ? now + kRest : std::max(due_, now);
 }
 
 void Grants::on_reply(const wire::Header& header, wire::Reader reader) {

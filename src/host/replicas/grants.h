@@ -23,7 +23,9 @@ class Grants {
   // Asks again for a copy that was granted. That is all the audit that an unwritten extent needs.
   void confirm(Extent extent, const Copy& copy, Ceiling ceiling);
 
+  // Sends some of those that are due, and returns when to call again.
   Instant send(Outgoing& outgoing, Instant now);
+  void hold_back(bool held) { held_back_ = held; }
   void on_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] bool idle() const { return pending_.empty(); }
   [[nodiscard]] size_t pending() const { return pending_.size(); }
@@ -47,6 +49,8 @@ class Grants {
   Fleet& fleet_;
   std::map<wire::CopyId, Pending> pending_;
   Instant due_ = kNever;
+  wire::CopyId next_ = 0;  // To look at. Zero between passes.
+  bool held_back_ = false;
   bool advanced_ = false;
 };
 

@@ -9,7 +9,6 @@
 namespace farfence::host {
 
 bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
-  constexpr Extent kManyExtents = 256;
   while (!ascending.empty()) {
     const Extent first = ascending.front();
     Extent end = first;
@@ -22,10 +21,16 @@ bool back_extents(PartitionRecord& record, std::span<const Extent> ascending) {
         std::span(record.versions).subspan(first_page_of(first), first_page_of(end - first));
     if (!back_memory(std::as_writable_bytes(entries)) || !back_memory(std::as_writable_bytes(versions)))
       return false;
-    // A daemon that dies must unmap them before the next can start, which takes a second for every 4 TiB.
-    if (end - first >= kManyExtents) madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
   }
   return true;
+}
+
+void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending) {
+  if (ascending.empty()) return;
+  const auto versions =
+      std::span(record.versions)
+          .subspan(first_page_of(ascending.front()), first_page_of(ascending.back() + 1 - ascending.front()));
+  madvise(versions.data(), versions.size_bytes(), MADV_DONTNEED_LOCKED);
 }
 
 bool has_filled_holes(int file, size_t extents) {

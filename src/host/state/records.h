@@ -113,6 +113,7 @@ struct PartitionRecord {
   // These two show up a file that was overwritten by a backup: this one, or the host's.
   std::atomic<uint64_t> version_changes;  // Never below the channel's count.
   std::atomic<wire::Version> latest_version;
+  std::atomic<bool> may_have_lost_pages;  // Until then no version says so.
   alignas(1024) MemberRecord member;
   // Of `extents`. Never cleared.
   alignas(1024) std::array<std::atomic<bool>, kArenaExtents / kGroupExtents> groups_used;
@@ -127,6 +128,10 @@ struct PartitionRecord {
 
 // False if the file system is full.
 [[nodiscard]] bool back_extents(PartitionRecord& record, std::span<const Extent> ascending);
+// A daemon that dies must unmap its records before the next can start, which takes a second for every 4 TiB.
+// So this follows when many extents are backed at once. It changes no contents.
+inline constexpr size_t kManyExtents = 256;
+void unmap_versions(PartitionRecord& record, std::span<const Extent> ascending);
 // For extents whose versions are all zero. `file` is the record's.
 void unback_extents(int file, Extent first, Extent end);
 // Whether the file has memory for more versions than those of so many extents.

@@ -1,10 +1,11 @@
 """A fork waits neither for maintenance, nor at the cost of its process's other threads."""
 
 import sys
+import time
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import execute, wait_until
 from runs import ask, next_line, tell
 from donors.test_ailing import LONGEST_STALL
 
@@ -29,7 +30,10 @@ MAPPING_BESIDE_A_FORK = FILL + """
 libc = ctypes.CDLL(None)
 libc.malloc.restype = ctypes.c_void_p
 arguments = {"fork": (), "forkpty": (ctypes.byref(ctypes.c_int()), None, None, None), "daemon": (1, 1)}
-forker = threading.Thread(target=lambda: libc[sys.argv[2]](*arguments[sys.argv[2]]) or os._exit(0))
+name, _, version = sys.argv[2].partition("@")  # A program that was linked to libc asks for a version.
+libc.dlvsym.restype = ctypes.CFUNCTYPE(ctypes.c_int)
+function = libc.dlvsym(None, name.encode(), version.encode()) if version else libc[name]
+forker = threading.Thread(target=lambda: function(*arguments[name]) or os._exit(0))
 longest, last = 0, time.monotonic()
 forker.start()
 while True:
@@ -85,7 +89,7 @@ def start_filled(rig, script, mib, *words):
 
 
 @pytest.mark.parametrize("function", [
-    "fork", "forkpty",
+    "fork", "forkpty", "daemon@GLIBC_2.2.5",
     pytest.param("daemon", marks=pytest.mark.known_bug("daemon-holds-up-allocations", shows="an allocation waited"))])
 def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function):
     rig = make_rig(donors=3)
@@ -98,6 +102,27 @@ def test_other_threads_allocate_while_a_fork_waits_for_repair(make_rig, function
     rig.wait_for(lambda status: "for a fork" in str(status["problems"]))
     longest = float(next_line(program))
     assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
+
+
+def test_other_threads_allocate_if_the_fork_itself_finds_a_donor_dead(make_rig):
+    """The fork's first look comes before a quiet host has missed the donor."""
+    rig = make_rig(donors=3)
+    program = start_filled(rig, MAPPING_BESIDE_A_FORK.replace("8 << 20", "4096"), 64, "fork")
+    rig.cut(["donor1"], ["donor2"])
+    rig.kill("donor0")
+    tell(program, "fork")
+    time.sleep(2 * LONGEST_STALL)
+    rig.heal()
+    longest = float(next_line(program))
+    assert longest < LONGEST_STALL, f"an allocation waited {longest:.1f} s"
+
+
+def test_a_library_may_have_a_daemon_of_its_own(rig, tmp_path):
+    execute(["cc", "-shared", "-fPIC", "-o", tmp_path / "own.so", "-xc", "-"],
+            input="int daemon = 7; int value(void) { return daemon; }")
+    execute(["cc", "-o", tmp_path / "program", "-xc", "-", "-xnone", tmp_path / "own.so"],
+            input="int value(void); int main(void) { return value(); }")
+    assert rig.run([tmp_path / "program"], check=False).returncode == 7
 
 
 @pytest.mark.parametrize("script", [FORK_BESIDE_REFUSALS, OVERLAPPING_FORKS], ids=["are refused", "fork too"])

@@ -73,7 +73,7 @@ void Daemon::resume(Process& process, Run& run, bool taking_over) {
 
 void Daemon::adopt(std::unique_ptr<Process> child, host::Inheritance inheritance) {
   Process& process = *host.processes.emplace_back(std::move(child));
-  inheritance.fill_outbox(process.channel());
+  inheritance.fill(process.channel());
   for (uint32_t slot = 0; slot < inheritance.unwritten.size(); ++slot)
     process.in_outbox[inheritance.unwritten[slot].page] = {.slot = slot};
   if (!inheritance.unwritten.empty()) stage.note(process.name, "inherits pages in its parent's outbox");

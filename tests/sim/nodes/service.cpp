@@ -15,7 +15,9 @@ Service::Service(Daemon& daemon, Process& process, Daemon::Run& run, std::unique
           0, process.memory.mapped(), replicas_->record.member, [this] { wake_for_upkeep(); }, daemon.now())),
       partition_(std::make_unique<host::Partition>(
           host::PartitionParts{daemon.fleet, daemon.link, run.terms, *replicas_, process.channel(), *this,
-                               *this, *membership_.frames, *membership_.policy},
+                               *this, *membership_.frames, *membership_.policy,
+                               // Arenas are small here, so half of them take a step for each extent.
+                               host::Budget(daemon.stage.dice.next() % 2 == 0 ? 1 : host::Budget::kUsual)},
           resident, taking_over, daemon.now())) {
   if (taking_over) membership_.frames->take_over();
   process.record = &replicas_->record;
@@ -130,7 +132,6 @@ void Service::wake_caller() {
 void Service::stop_process(std::string_view reason) { process_.promises.on_stopped(process_, reason); }
 
 Result<host::ChildRecord> Service::expect_child() {
-  pooled_.set_forking(true);
   return host::ChildRecord{
       std::make_unique<host::Replicas>(Mapping::zeroed(sizeof(host::PartitionRecord)), Fd(), daemon_.fleet),
       daemon_.stage.dice.next()};

@@ -1,5 +1,5 @@
 // A child of fork is expected by its parent's partition, born when the kernel reports it, started by a
-// tender, and claimed by its own handshake. It is served from its start, since it faults before then.
+// tender, and claimed by its own handshake. It is served even if unclaimed, since it may fault before then.
 #include <spdlog/spdlog.h>
 
 #include "host/daemon/processes/processes.h"
@@ -71,10 +71,13 @@ void Processes::tend_birth(uint64_t ticket) {
     return drop_child(ticket);
   }
   lock.lock();
-  child.process = std::move(*process);
+  child.process = *process;
   std::erase_if(newborn_, [](const auto& earlier) { return earlier.expired(); });
   newborn_.push_back(child.process);
+  lock.unlock();
   child_started_.notify_all();
+  // Meanwhile it is enrolled, which lets its parent go on.
+  (*process)->begin();
 }
 
 std::vector<std::shared_ptr<ServedProcess>> Processes::newborn() const {
@@ -101,12 +104,12 @@ Result<std::shared_ptr<ServedProcess>> Processes::start_child(Birth birth) {
     birth.inheritance.record.replicas->release_all();
   }
   FARFENCE_TRY(link);
-  birth.inheritance.fill_outbox(link->channel());
-  return ServedProcess::start(services_, {.run = std::move(birth.run),
-                                          .replicas = std::move(birth.inheritance.record.replicas),
-                                          .arena = std::move(birth.arena),
-                                          .link = std::move(*link),
-                                          .resident = std::move(birth.inheritance.resident)});
+  birth.inheritance.fill(link->channel());
+  return ServedProcess::make(services_, {.run = std::move(birth.run),
+                                         .replicas = std::move(birth.inheritance.record.replicas),
+                                         .arena = std::move(birth.arena),
+                                         .link = std::move(*link),
+                                         .resident = std::move(birth.inheritance.resident)});
 }
 
 std::shared_ptr<ServedProcess> Processes::claim_child(uint64_t ticket) {

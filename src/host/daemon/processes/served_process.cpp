@@ -17,7 +17,13 @@ ServedProcess::ServedProcess(HostServices& host, Origin origin)
   origin_.arena->set_fork_handler(std::bind_front(&ServedProcess::on_fork, this));
 }
 
-Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) try {
+Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, Origin origin) {
+  auto process = make(host, std::move(origin));
+  if (process) (*process)->begin();
+  return process;
+}
+
+Result<std::shared_ptr<ServedProcess>> ServedProcess::make(HostServices& host, Origin origin) try {
   std::shared_ptr<ServedProcess> self(new ServedProcess(host, std::move(origin)));
   Origin& from = self->origin_;
   uint64_t mapped = 0;
@@ -43,13 +49,16 @@ Result<std::shared_ptr<ServedProcess>> ServedProcess::start(HostServices& host, 
                                           .space = *from.arena,
                                           .surroundings = *process,
                                           .frames = *self->membership_.frames,
-                                          .policy = *self->membership_.policy},
-                           std::exchange(from.resident, {}), from.taking_over, clock_now());
-  self->set_watched(false);  // The last daemon may have left it otherwise.
-  self->pooled_.start(*self->partition_, *self);
+                                          .policy = *self->membership_.policy});
   return self;
 } catch (const std::bad_alloc&) {
   return fail("{}", kOutOfMappings);
+}
+
+void ServedProcess::begin() {
+  partition_->start(std::exchange(origin_.resident, {}), origin_.taking_over, clock_now());
+  set_watched(false);  // The last daemon may have left it otherwise.
+  pooled_.start(*partition_, *this);
 }
 
 ServedProcess::~ServedProcess() {
@@ -76,7 +85,6 @@ uint64_t ServedProcess::page_faults() const { return faults_completed(fmt::forma
 
 Result<ChildRecord> ServedProcess::expect_child() {
   auto child = host_.nursery.expect_child();
-  pooled_.set_forking(child.has_value());
   if (!child) return child;
   expected_child_ = child->ticket;
   origin_.arena->expect_fork(child->ticket);

@@ -56,6 +56,9 @@ class ServedProcess final : private Surroundings, private FaultSource {
 
   // On failure the copies of a new process are released.
   static Result<std::shared_ptr<ServedProcess>> start(HostServices& host, Origin origin);
+  // The same in two steps, of which only the second takes time for each resident page.
+  static Result<std::shared_ptr<ServedProcess>> make(HostServices& host, Origin origin);
+  void begin();
   // Leaves the copies to the next daemon, unless the process was marked as ended.
   ~ServedProcess() override;
 

@@ -9,6 +9,11 @@ using Kind = channel::Call;
 
 namespace {
 
+// For the faults and the evictions that a step has held up.
+constexpr Duration kRest = 50us;
+// A new daemon's audits of a small process take less.
+constexpr Duration kPatienceOfTry = 50ms;
+
 constexpr const char* kNoRoomForState =
     "the file system of the host's state-dir has no room for its page table";
 
@@ -33,6 +38,7 @@ void Calls::accept() {
   const uint32_t asked = mailbox.asked.load(std::memory_order_acquire);
   if (call_ || asked == mailbox.answered.load(std::memory_order_relaxed)) return;
   call_ = {.kind = mailbox.call, .number = asked, .pages = mailbox.pages};
+  call_->slice.first = call_->pages.first;
   if (context_.frozen() && call_->kind != Kind::fork_confirm) snapshot_.reset();
   const bool discards =
       call_->kind == Kind::discard || call_->kind == Kind::unpoison || call_->kind == Kind::release;
@@ -43,13 +49,21 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
   constexpr Duration kLongestBetweenLooks = 5s;  // After that, a signal handler has jumped out of the fork.
   if (now - looked_at_ > kLongestBetweenLooks) fork_waits_since_ = kNever;
   if (!call_) return kNever;
+  if (resting_until_ == kNever) resting_until_ = now + kRest;
+  if (resting_until_ > now) return *resting_until_;
+  resting_until_.reset();
+  budget_ = context_.budget;
   const Verdict verdict = carry_out(*call_, outgoing, now);
+  if (!verdict && budget_.ran_out()) {
+    resting_until_ = kNever;
+    return now;
+  }
   if (!verdict) return backoff_.next_look(now);
   backoff_.reset();
 
   const std::string reason = reason_for(*call_, *verdict);
   if (!reason.empty() && context_.run.on_refusal) context_.run.on_refusal(*verdict, reason);
-  context_.table.mark_empty(std::exchange(context_.discarding, {}));
+  context_.discarding = {};
   charge_run(context_.map.open_extents().size());
   channel::Mailbox& mailbox = context_.channel.mailbox;
   mailbox.refusal = *verdict;
@@ -62,28 +76,20 @@ Instant Calls::step(Outgoing& outgoing, Instant now) {
 }
 
 bool Calls::holds_orders() const {
-  return context_.discarding.count != 0 || (call_ && call_->kind == Kind::flush && outbox_.has_room()) ||
-         host::holds_orders(context_.fork) || context_.channel.holds.forking;
+  return (context_.discarding.count != 0 && !resting_until_) ||
+         (call_ && call_->kind == Kind::flush && outbox_.has_room()) || host::holds_orders(context_.fork) ||
+         context_.channel.holds.forking;
 }
 
 Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
   if (!call.pages.within_arena()) return Refusal::invalid;
   switch (call.kind) {
-    case Kind::commit: {
-      const Verdict verdict = commit(call, now);
-      if (verdict && verdict != Refusal::none)
-        context_.replicas.unback_closed(extent_of(call.pages.first),
-                                        extent_of(call.pages.end() + kExtentPages - 1));
-      return verdict;
-    }
+    case Kind::commit:
+      return commit(call, now);
     case Kind::discard:
     case Kind::unpoison:
+    case Kind::release:
       return discard(call);
-    case Kind::release: {
-      const Verdict verdict = discard(call);
-      if (verdict) release(call.pages);
-      return verdict;
-    }
     case Kind::flush:
       return flush(call);
     case Kind::take_in:
@@ -92,6 +98,7 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
     case Kind::fork_look_again:
       return look_before_fork(call, now);
     case Kind::fork_begin:
+    case Kind::fork_try:
       return begin_fork(call, outgoing, now);
     case Kind::fork_confirm:
       if (context_.fork == ForkStage::frozen) call.value = snapshot_->ticket();
@@ -106,22 +113,36 @@ Calls::Verdict Calls::carry_out(Call& call, Outgoing& outgoing, Instant now) {
 
 // A program must not be refused the room of one that has ended before it.
 Calls::Verdict Calls::commit(Call& call, Instant now) {
+  if (call.refusal) return unback(call);
   if (!call.begun) {
     const bool ends = context_.surroundings.has_ends_to_tend();
     if (ends && call.refused_at && now - *call.refused_at < Commitment::kPatience) return std::nullopt;
     call.deserves_retry = ends && !call.refused_at;
   }
   const Verdict verdict = try_commit(call, now);
-  if (verdict != Refusal::capacity || !call.deserves_retry) return verdict;
+  if (!verdict || verdict == Refusal::none) return verdict;
+  if (verdict != Refusal::capacity || !call.deserves_retry) {
+    call.refusal = verdict;
+    return unback(call);
+  }
   charge_run(context_.map.open_extents().size());
   call.begun = false;
   call.refused_at = now;
   return std::nullopt;
 }
 
+Calls::Verdict Calls::unback(Call& call) {
+  const size_t end = call.backed;
+  while (call.backed != 0 && budget_.spend()) --call.backed;
+  if (call.backed != end)
+    context_.replicas.unback_closed(call.missing[call.backed], call.missing[end - 1] + 1);
+  return call.backed == 0 ? call.refusal : std::nullopt;
+}
+
 Calls::Verdict Calls::try_commit(Call& call, Instant now) {
+  std::vector<Extent>& missing = call.missing;
   if (!std::exchange(call.begun, true)) {
-    std::vector<Extent> missing;
+    missing.clear();
     for (Page page = call.pages.first; page < call.pages.end(); page = first_page_of(extent_of(page) + 1)) {
       if (!context_.committed(page)) missing.push_back(extent_of(page));
     }
@@ -129,10 +150,16 @@ Calls::Verdict Calls::try_commit(Call& call, Instant now) {
     charge_run(charged_ + missing.size());
     if (const Result<> allowed = check_limits(0); !missing.empty() && !allowed)
       return refuse(call, Refusal::limit, allowed.error());
-    if (!back_extents(context_.replicas.record, missing)) return refuse(call, Refusal::host, kNoRoomForState);
-    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, std::move(missing), claim());
   }
-  const Verdict verdict = commitment_->step(now);
+  const size_t first = call.backed;
+  while (call.backed != missing.size() && budget_.spend()) ++call.backed;
+  const auto some = std::span(missing).subspan(first, call.backed - first);
+  if (!back_extents(context_.replicas.record, some)) return refuse(call, Refusal::host, kNoRoomForState);
+  if (missing.size() >= kManyExtents) unmap_versions(context_.replicas.record, some);
+  if (call.backed != missing.size()) return std::nullopt;
+  if (!commitment_)
+    commitment_.emplace(context_.map, context_.replicas.grants, context_.fleet, missing, claim());
+  const Verdict verdict = commitment_->step(budget_, now);
   if (verdict) commitment_.reset();
   if (verdict == Refusal::none) context_.table.count_change();
   return verdict;
@@ -152,26 +179,62 @@ std::vector<PageRange> Calls::parts_in_use(PageRange pages) const {
   return parts;
 }
 
+// It ends with the call's range, or between two extents.
+PageRange Calls::next_slice(const Call& call) const {
+  Budget budget = context_.budget;
+  constexpr int kFramesInUnit = 40;
+  const Page first = call.slice.first;
+  const auto& open = context_.map.open_extents();
+  for (auto at = open.lower_bound(extent_of(first));
+       at != open.end() && first_page_of(*at) < call.pages.end(); ++at) {
+    const PageTable& table = context_.table;
+    if (!budget.spend((table.written(*at) ? Budget::kForVersions : 1) +
+                      (table.frames_in(*at) / kFramesInUnit)))
+      return {first, first_page_of(*at) - first};
+  }
+  return {first, call.pages.end() - first};
+}
+
+Calls::Verdict Calls::end_slice(Call& call) {
+  call.slice = {call.slice.end(), 0};
+  if (call.slice.first == call.pages.end()) return Refusal::none;
+  budget_.run_out();
+  return std::nullopt;
+}
+
 Calls::Verdict Calls::discard(Call& call) {
   if (eviction_.busy()) return std::nullopt;
-  if (call.begun) return Refusal::none;
+  if (call.slice.count == 0) {
+    const PageRange slice = next_slice(call);
+    const std::optional<bool> mapped = forget(slice);
+    if (!mapped) return std::nullopt;
+    call.slice = slice;
+    // Since Linux 6.14 an order frees empty page tables too.
+    const bool is_long = slice.count != call.pages.count;
+    if (slice.count != 0 && (*mapped || is_long || context_.poisoned || call.kind == Kind::unpoison)) {
+      eviction_.order_discard(slice);
+      return std::nullopt;
+    }
+  }
+  if (call.kind == Kind::release) release(call.slice);
+  context_.table.mark_empty(call.slice);
+  return end_slice(call);
+}
 
-  bool mapped = context_.poisoned || call.kind == Kind::unpoison;
+std::optional<bool> Calls::forget(PageRange pages) {
   bool in_call = false;
-  for (const PageRange part : parts_in_use(call.pages)) {
-    for (Page page = part.first; page < part.end(); ++page) {
+  for (const PageRange part : parts_in_use(pages)) {
+    for (Page page = part.first; page < part.end() && context_.table.holds_any(extent_of(page)); ++page) {
       in_call |= is_in_call(context_.table.state(page));
       if (context_.table.state(page) == PageState::loading) loader_.cancel(page);
     }
   }
   if (in_call) return std::nullopt;
-  for (const PageRange part : parts_in_use(call.pages)) {
+  bool mapped = false;
+  for (const PageRange part : parts_in_use(pages)) {
     for (Page page = part.first; page < part.end(); ++page) mapped |= forget(page);
   }
-  call.begun = true;
-  if (!mapped || call.pages.count == 0) return Refusal::none;
-  eviction_.order_discard(call.pages);
-  return std::nullopt;
+  return mapped;
 }
 
 // Returns whether the page is still mapped.
@@ -200,14 +263,14 @@ void Calls::release(PageRange pages) {
 
 Calls::Verdict Calls::flush(Call& call) {
   if (eviction_.busy()) return std::nullopt;
-  if (!std::exchange(call.begun, true)) call.unflushed = call.pages;
+  if (call.slice.count == 0) call.unflushed = call.slice = next_slice(call);
   call.unflushed = eviction_.order_flush(call.unflushed);
   if (eviction_.busy() || call.unflushed.count != 0) return std::nullopt;
-  for (const PageRange part : parts_in_use(call.pages)) {
+  for (const PageRange part : parts_in_use(call.slice)) {
     for (Page page = part.first; page < part.end(); ++page)
       call.value += is_mapped_dirty(context_.table.state(page)) ? 1 : 0;
   }
-  return Refusal::none;
+  return end_slice(call);
 }
 
 // A page whose `used` bit is set has been found already by a new daemon, and may even have left again.
@@ -253,16 +316,17 @@ Calls::Verdict Calls::begin_fork(Call& call, Outgoing& outgoing, Instant now) {
       return refuse(call, Refusal::limit, allowed.error());
     auto child = context_.surroundings.expect_child();
     if (!child) return refuse(call, Refusal::host, child.error());
-    const auto& open = context_.map.open_extents();
-    const bool backed = back_extents(child->replicas->record, std::vector(open.begin(), open.end()));
     snapshot_.emplace(context_, loader_, outbox_, eviction_, repair_, std::move(*child), claim(), now);
-    if (!backed) {
-      snapshot_.reset();  // It tells the surroundings that no child will come.
-      return refuse(call, Refusal::host, kNoRoomForState);
-    }
   }
   call.value = snapshot_->ticket();
-  const Verdict verdict = snapshot_->step(outgoing, now);
+  const Verdict verdict = snapshot_->step(outgoing, budget_, now);
+  if (verdict == Refusal::host) call.cause = kNoRoomForState;
+  call.awaits_repair_since = snapshot_->awaits_repair() ? std::min(call.awaits_repair_since, now) : kNever;
+  if (!verdict && call.kind == Kind::fork_try && call.awaits_repair_since < now - kPatienceOfTry) {
+    snapshot_.reset();
+    call.value = 0;
+    return Refusal::none;
+  }
   if (verdict && verdict != Refusal::none) snapshot_.reset();
   return context_.surroundings.is_stopping() ? std::nullopt : verdict;  // It may not have seen this child.
 }

@@ -33,11 +33,17 @@ class Calls {
     channel::Call kind{};
     uint32_t number = 0;
     PageRange pages;
+    // A long range is done in slices. The pages before this one are finished, and it is empty between two.
+    PageRange slice;
     PageRange unflushed;
+    std::vector<Extent> missing;  // Of a commit, as are the next two.
+    size_t backed = 0;
+    std::optional<channel::Refusal> refusal;
     uint64_t value = 0;  // Of the answer.
     bool begun = false;
     bool deserves_retry = false;
     std::optional<Instant> refused_at;
+    Instant awaits_repair_since = kNever;
     std::string cause;  // Of a refusal whose kind does not say enough.
   };
   using Verdict = std::optional<channel::Refusal>;
@@ -45,11 +51,16 @@ class Calls {
   Verdict carry_out(Call& call, Outgoing& outgoing, Instant now);
   Verdict commit(Call& call, Instant now);
   Verdict try_commit(Call& call, Instant now);
+  Verdict unback(Call& call);
   Verdict discard(Call& call);
   Verdict flush(Call& call);
   Verdict take_in(PageRange pages);
   channel::Refusal look_before_fork(Call& call, Instant now);
   Verdict begin_fork(Call& call, Outgoing& outgoing, Instant now);
+  [[nodiscard]] PageRange next_slice(const Call& call) const;
+  Verdict end_slice(Call& call);
+  // Nothing while some page is in a call. Otherwise whether any is still mapped.
+  std::optional<bool> forget(PageRange pages);
   void release(PageRange pages);
   bool forget(Page page);
   [[nodiscard]] std::vector<PageRange> parts_in_use(PageRange pages) const;
@@ -67,6 +78,9 @@ class Calls {
   const Repair& repair_;
   std::optional<Call> call_;
   Backoff backoff_{1ms};
+  Budget budget_;  // Of the present step.
+  // After a step that has run out of that. It is kNever until the next tells when that step ended.
+  std::optional<Instant> resting_until_;
   std::optional<Commitment> commitment_;
   std::optional<RepairWait> repair_wait_;  // Kept from one fork_look to the next.
   Instant fork_waits_since_ = kNever;

@@ -28,7 +28,7 @@ void Drops::forget(Page page) {
   if (is_queued(state)) policy_.forget(page);
   table_.set_version(page, 0);
   table_.set_state(page, state == PageState::unprotecting ? PageState::installing : PageState::absent);
-  table_.mark_empty(page);
+  table_.mark_empty({page, 1});
 }
 
 }  // namespace farfence::host

@@ -9,6 +9,7 @@ namespace farfence::host {
 enum class ForkStage : uint8_t {
   none,
   repairing,    // Until every extent has two complete copies.
+  copying,      // Until the child has all versions. Those that it has follow the parent's, up to `cloning`.
   draining,     // From here on no page leaves. Until the outbox is empty, or for a moment.
   cloning,      // Until the donors have cloned each copy. One of them may have failed.
   freezing,     // Until no other worker is mapping pages.

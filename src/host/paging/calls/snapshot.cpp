@@ -12,9 +12,29 @@ namespace {
 // can take seconds to drain it.
 constexpr Duration kLongestDrain = 5ms;
 
+// Both are in rising order.
+std::vector<ResidentRun> without(std::span<const ResidentRun> runs, std::span<const PageRange> gaps) {
+  std::vector<ResidentRun> rest;
+  rest.reserve(runs.size());
+  for (const auto& [pages, dirty] : runs) {
+    for (Page first = pages.first; first < pages.end();) {
+      while (!gaps.empty() && gaps.front().end() <= first) gaps = gaps.subspan(1);
+      const PageRange gap = gaps.empty() ? PageRange{pages.end(), 0} : gaps.front();
+      if (gap.first > first) rest.push_back({{first, std::min(gap.first, pages.end()) - first}, dirty});
+      first = gap.end();
+    }
+  }
+  return rest;
+}
+
 }  // namespace
 
-void Inheritance::fill_outbox(channel::Channel& channel) const {
+void Inheritance::fill(channel::Channel& channel) const {
+  for (const auto& [extent, words] : used) {
+    for (size_t word = 0; word < words.size(); ++word)
+      channel.used.words[(extent * words.size()) + word].store(words[word], std::memory_order_relaxed);
+  }
+  InheritedPages::mark_guarded(channel.guarded, resident);
   for (size_t slot = 0; slot < unwritten.size(); ++slot) {
     channel.outbox[slot] = unwritten[slot].contents;
     channel.outbox_pages[slot] = unwritten[slot].page + 1;
@@ -37,14 +57,13 @@ Snapshot::Snapshot(Context& context, Loader& loader, const Outbox& outbox, Evict
 
 Snapshot::~Snapshot() {
   stage_ = ForkStage::none;
+  context_.table.stop_copying();
   if (child_.replicas) child_.replicas->release_all();
   context_.surroundings.stop_expecting_child(child_.ticket);
 }
 
-std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
-  ExtentMap& clones = child_.replicas->map;
-  clones.refresh();
-  if (stage_ != ForkStage::repairing && !all_safe()) start_again(now);
+std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Budget& budget, Instant now) {
+  child_.replicas->map.refresh();
   if (stage_ == ForkStage::repairing) {
     if (room_) {
       if (const auto verdict = room_->step(now); verdict != Refusal::none) return verdict;
@@ -52,6 +71,12 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
       repair_wait_.renew_hope(now);
     }
     if (const auto verdict = repair_wait_.step(now); verdict != Refusal::none) return verdict;
+    stage_ = ForkStage::copying;
+    next_ = 0;
+  }
+  if (stage_ == ForkStage::copying) {
+    if (!copy_versions(budget)) return Refusal::host;
+    if (budget.ran_out()) return std::nullopt;
     stage_ = ForkStage::draining;
     drain_until_ = now + kLongestDrain;
   }
@@ -59,25 +84,14 @@ std::optional<Refusal> Snapshot::step(Outgoing& outgoing, Instant now) {
     if (eviction_.busy() || (context_.table.count(PageState::outbox) != 0 && now < drain_until_))
       return std::nullopt;
     start_cloning();
-    // The clones count as complete only if the originals are, by a view no older than the child's.
-    context_.map.refresh();
-    if (!all_safe()) start_again(now);
   }
   if (stage_ == ForkStage::cloning) {
-    child_.replicas->grants.send(outgoing, now);
-    if (!child_.replicas->grants.idle()) return await_clones(now);
-    const auto& extents = clones.open_extents();
-    if (!std::ranges::all_of(extents, [&](Extent extent) { return clones.safe(extent); }) ||
-        (!extents.empty() && !context_.fleet.room.leaves_room_for_repair(extents.size()))) {
-      return on_clones_missing(now);
-    }
+    if (const auto verdict = clone(outgoing, budget, now); verdict != Refusal::none) return verdict;
     loader_.cancel_read_ahead();
     stage_ = ForkStage::freezing;
   }
-  if (stage_ != ForkStage::freezing || context_.table.in_calls() != 0 ||
-      !context_.surroundings.has_one_visitor())
-    return std::nullopt;
-  for (const Extent extent : clones.open_extents()) clones.commit(extent);
+  if (!context_.surroundings.has_one_visitor() || context_.table.in_calls() != 0) return std::nullopt;
+  if (child_.replicas->map.totals().single_copy != 0) return on_clones_missing(now);
   stage_ = ForkStage::frozen;
   frozen_at_ = now;
   return Refusal::none;
@@ -104,9 +118,57 @@ bool Snapshot::clones_hold_up_a_drain() {
   });
 }
 
-bool Snapshot::all_safe() const {
-  const ExtentMap& map = context_.map;
-  return std::ranges::all_of(map.open_extents(), [&](Extent extent) { return map.safe(extent); });
+std::vector<Extent> Snapshot::walk_on(Budget& budget, int cost_of_each) {
+  const auto& open = context_.map.open_extents();
+  std::vector<Extent> extents;
+  auto at = open.lower_bound(next_);
+  for (; at != open.end() && budget.spend(cost_of_each); ++at) extents.push_back(*at);
+  next_ = at != open.end() ? *at : 0;
+  return extents;
+}
+
+bool Snapshot::copy_versions(Budget& budget) {
+  PartitionRecord& record = child_.replicas->record;
+  const std::vector<Extent> extents = walk_on(budget, Budget::kForVersions);
+  if (!back_extents(record, extents)) return false;
+  for (const Extent extent : extents) context_.table.copy_versions(extent, record);
+  if (context_.map.open_extents().size() >= kManyExtents) unmap_versions(record, extents);
+  return true;
+}
+
+// One walk asks for the clones, and a second commits them.
+std::optional<Refusal> Snapshot::clone(Outgoing& outgoing, Budget& budget, Instant now) {
+  ExtentMap& clones = child_.replicas->map;
+  Grants& grants = child_.replicas->grants;
+  const size_t count = context_.map.open_extents().size();
+  if (clones.open_extents().size() != count && !ask_for_clones(budget)) return start_again(now);
+  grants.send(outgoing, now);
+  if (budget.ran_out()) return std::nullopt;
+  if (!grants.idle()) return await_clones(now);
+  if (count != 0 && clones.totals().committed == 0 && !context_.fleet.room.leaves_room_for_repair(count))
+    return on_clones_missing(now);
+  for (const Extent extent : walk_on(budget, 1)) {
+    if (!context_.map.safe(extent)) return start_again(now);
+    if (!clones.safe(extent)) return on_clones_missing(now);
+    clones.commit(extent);
+  }
+  return budget.ran_out() ? std::nullopt : std::optional(Refusal::none);
+}
+
+// The clones count as complete only if the originals are, by a view no older than the child's.
+bool Snapshot::ask_for_clones(Budget& budget) {
+  const Ceiling ceiling = context_.fleet.room.ceiling(claim_);
+  Replicas& child = *child_.replicas;
+  const std::vector<Extent> extents = walk_on(budget, 1);
+  for (const Extent extent : extents) {
+    child.map.open(extent);
+    for (const Copy& copy : context_.map.copies(extent)) {
+      if (copy.complete && context_.map.view()[copy.donor()].up())
+        child.grants.add_clone(extent, copy, ceiling);
+    }
+  }
+  context_.map.refresh();
+  return std::ranges::all_of(extents, [&](Extent extent) { return context_.map.safe(extent); });
 }
 
 std::optional<Refusal> Snapshot::await_clones(Instant now) {
@@ -127,18 +189,10 @@ std::optional<Refusal> Snapshot::on_clones_missing(Instant now) {
 }
 
 void Snapshot::start_cloning() {
-  const Ceiling ceiling = context_.fleet.room.ceiling(claim_);
+  context_.table.stop_copying();
   Replicas& child = *child_.replicas;
   // Afresh for each attempt, or a late clone from an earlier one could pass for a copy of the child's.
   child.record.fork = context_.fleet.next_fork();
-  for (const Extent extent : context_.map.open_extents()) {
-    child.map.open(extent);
-    context_.table.copy_versions(extent, child.record);
-    for (const Copy& copy : context_.map.copies(extent)) {
-      if (copy.complete && context_.map.view()[copy.donor()].up())
-        child.grants.add_clone(extent, copy, ceiling);
-    }
-  }
   unwritten_.resize(context_.table.count(PageState::outbox));
   auto unwritten = unwritten_.begin();
   for (const Page page : outbox_.pages()) {
@@ -149,10 +203,11 @@ void Snapshot::start_cloning() {
   stage_ = ForkStage::cloning;
 }
 
-void Snapshot::start_again(Instant now) {
+std::nullopt_t Snapshot::start_again(Instant now) {
   repair_wait_.renew_hope(now);
   child_.replicas->release_all();
   stage_ = ForkStage::repairing;
+  return std::nullopt;
 }
 
 void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
@@ -162,10 +217,18 @@ void Snapshot::on_grant_reply(const wire::Header& header, wire::Reader reader) {
 std::optional<Inheritance> Snapshot::hand_over() {
   if (stage_ != ForkStage::frozen) return std::nullopt;
   Inheritance inheritance{.record = {.replicas = std::move(child_.replicas), .ticket = child_.ticket}};
-  for (const Extent extent : context_.map.open_extents())
+  for (const Extent extent : context_.map.open_extents()) {
     context_.table.list_resident(extent, inheritance.resident);
+    if (!context_.table.holds_any(extent) && !context_.table.written(extent)) continue;
+    auto& words = inheritance.used.emplace_back(extent, Inheritance::Bits{}).second;
+    std::copy_n(&context_.channel.used.words[extent * words.size()], words.size(), words.begin());
+  }
+  const auto left_out = context_.channel.left_out_of_fork;
+  inheritance.resident = without(inheritance.resident, left_out);
   for (const Page page : outbox_.pages()) {
-    if (outbox_.shown(page)) append_resident(inheritance.resident, page, false);
+    const auto has_page = [&](PageRange pages) { return pages.contains(page); };
+    if (outbox_.shown(page) && std::ranges::none_of(left_out, has_page))
+      append_resident(inheritance.resident, page, false);
   }
   inheritance.unwritten = std::move(unwritten_);
   stage_ = ForkStage::handed_over;

@@ -5,6 +5,7 @@
 #include "host/paging/calls/repair_wait.h"
 #include "host/paging/evicting/eviction.h"
 #include "host/paging/fetching/loader.h"
+#include "host/replicas/budget.h"
 #include "host/replicas/clone_room.h"
 
 namespace farfence::host {
@@ -17,8 +18,10 @@ struct UnwrittenPage {
 
 // What a child of fork starts its partition from.
 struct Inheritance {
-  // Before the partition starts, which finds the pages there as it would after a restart.
-  void fill_outbox(channel::Channel& channel) const;
+  using Bits = std::array<uint64_t, kExtentPages / 64>;
+
+  // Before the partition starts. The channel then has all that it needs to, or that a new daemon would.
+  void fill(channel::Channel& channel) const;
   // For a child that was forked before the snapshot. Its parent may have fetched other pages since.
   void leave_out_clean_pages() {
     std::erase_if(resident, [](const ResidentRun& run) { return !run.dirty; });
@@ -27,6 +30,7 @@ struct Inheritance {
   ChildRecord record;
   std::vector<ResidentRun> resident;
   std::vector<UnwrittenPage> unwritten;
+  std::vector<std::pair<Extent, Bits>> used;  // As in the channel.
 };
 
 // Prepares a fork. Once the donors have every page that is not in a frame, twice over, it has them clone
@@ -40,7 +44,8 @@ class Snapshot {
   ~Snapshot();
 
   // Call after every event, and again within a millisecond or so, until it gives the verdict.
-  std::optional<channel::Refusal> step(Outgoing& outgoing, Instant now);
+  std::optional<channel::Refusal> step(Outgoing& outgoing, Budget& budget, Instant now);
+  [[nodiscard]] bool awaits_repair() const { return stage_ == ForkStage::repairing && !room_; }
   void on_grant_reply(const wire::Header& header, wire::Reader reader);
   [[nodiscard]] uint64_t ticket() const { return child_.ticket; }
 
@@ -55,11 +60,15 @@ class Snapshot {
   std::optional<Inheritance> hand_over();
 
  private:
-  [[nodiscard]] bool all_safe() const;
+  // The next extents of the present stage's walk, which has ended unless the budget has run out.
+  std::vector<Extent> walk_on(Budget& budget, int cost_of_each);
+  [[nodiscard]] bool copy_versions(Budget& budget);
+  std::optional<channel::Refusal> clone(Outgoing& outgoing, Budget& budget, Instant now);
+  [[nodiscard]] bool ask_for_clones(Budget& budget);
   std::optional<channel::Refusal> await_clones(Instant now);
   std::optional<channel::Refusal> on_clones_missing(Instant now);
   void start_cloning();
-  void start_again(Instant now);
+  std::nullopt_t start_again(Instant now);
 
   Context& context_;
   Loader& loader_;
@@ -69,6 +78,7 @@ class Snapshot {
   Claim claim_;
   ForkStage& stage_ = context_.fork;
   RepairWait repair_wait_;
+  Extent next_ = 0;  // Of the walk.
   Instant drain_until_{};
   Instant frozen_at_{};
   std::vector<UnwrittenPage> unwritten_;

@@ -367,11 +367,11 @@ TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   const Repair repair(replicas.map, replicas.grants, fleet, *this);
   auto child = std::make_unique<Replicas>(Mapping::zeroed(sizeof(PartitionRecord)), Fd(), fleet);
   Snapshot snapshot(context, loader, outbox, eviction, repair, {std::move(child), 1}, Claim::batch, now);
-  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), std::nullopt);
+  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), std::nullopt);
   EXPECT_EQ(context.table.count(PageState::loading), 0);
 
   EXPECT_EQ(fill(overtaken), (Pages{{10, 16}}));
-  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, now), channel::Refusal::none);
+  EXPECT_EQ(snapshot.step(bulk_lane.outgoing, context.budget, now), channel::Refusal::none);
 }
 
 // An earlier daemon has ordered a protected page out.
