@@ -50,8 +50,9 @@ struct RunSpec {
   uint8_t outlasts_exec = 0;       // Nonzero: a process's next program bears the token too.
   Heap heap = Heap::far;           // Only the run's processes read it, and the next.
   Wait wait = Wait::by_class;
-  Features needs = 0;  // A daemon or a library that lacks one could not keep these terms.
-  Spare<72> spare{};
+  Features needs = 0;                   // A daemon or a library that lacks one could not keep these terms.
+  uint64_t paging_bits_per_second = 0;  // Each way. Zero is no cap.
+  Spare<64> spare{};
 
   [[nodiscard]] bool is_latency_class() const {
     return run_class == Class::unstated ? reserve_bytes != 0 : run_class == Class::latency;

@@ -79,6 +79,8 @@ Result<int> explain(const Invocation& call) {
   say(fmt::format("Quota {}; reserved {}, fair share {}, limit {}", size_of(*run, "quota_bytes"),
                   size_of(*run, "reserved_bytes"), size_of(*run, "fair_share_bytes"),
                   run->at("limit_bytes") == 0 ? "none" : size_of(*run, "limit_bytes")));
+  if (const auto rate = run->value<uint64_t>("paging_bits_per_second", 0))
+    say(fmt::format("Paging is capped at {} each way", format_rate(rate)));
   plot_curve(run->value("curve", Json::array()), run->at("quota_bytes"));
   print_moves(run->value("moves", Json::array()));
   return 0;
@@ -90,7 +92,9 @@ Result<int> set(const Invocation& call) {
   if (settings.has("reserve")) request["reserve_bytes"] = settings.get<uint64_t>("reserve");
   if (settings.has("limit")) request["limit_bytes"] = settings.get<uint64_t>("limit");
   if (settings.has("class")) request["class"] = settings.get("class");
-  if (request.size() == 1) return stop(kExitUsage, "nothing to set: give --reserve, --limit or --class");
+  if (settings.has("paging-rate")) request["paging_bits_per_second"] = settings.get<uint64_t>("paging-rate");
+  if (request.size() == 1)
+    return stop(kExitUsage, "nothing to set: give --reserve, --limit, --paging-rate or --class");
   // The host goes on for as long as frames keep coming, so to give up would be to report a false failure.
   const auto reply = ask_about_run(settings, request, Duration::max());
   FARFENCE_TRY(reply);
@@ -106,7 +110,7 @@ Command explain_command() {
 }
 
 Command set_command() {
-  return {"set", "Change a run's reservation, limit or class while it runs",
+  return {"set", "Change a run's reservation, limit, paging rate or class while it runs",
           operator_options() + Options{kRunOperand, kHostOption} + share_options(), set};
 }
 

@@ -36,6 +36,7 @@ channel::RunSpec spec_from(const Invocation& call) {
       .commit_limit_bytes = settings.get_or<uint64_t>("commit-limit", 0),
       .divide_reservation = static_cast<uint8_t>(settings.flag("divide-reservation")),
       .outlasts_exec = 1,
+      .paging_bits_per_second = settings.get_or<uint64_t>("paging-rate", 0),
   };
   if (settings.has("class")) {
     spec.run_class = settings.get("class") == "latency" ? channel::Class::latency : channel::Class::batch;
@@ -75,6 +76,7 @@ Options share_options() {
   return {
       {"reserve", Type::size, "Cache that no neighbour can take; 0 for none"},
       {"limit", Type::size, "The most cache to use; 0 for no limit"},
+      {"paging-rate", Type::rate, "The most to fetch, and the most to write back; 0 for no cap"},
       choice_of("class", "latency|batch", "Unless stated: latency with a reservation, and batch without"),
   };
 }

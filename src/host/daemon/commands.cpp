@@ -189,7 +189,7 @@ Json Commands::operator()(const Json& request) const {
     return admin::error(fmt::format("there is no run named '{}'; `farfence top` lists them", name));
   if (runs.size() > 1)
     return admin::error(fmt::format("{} runs are named '{}'; give each its own --name", runs.size(), name));
-  return command == "explain" ? runs.front()->cache->explain() : set(*runs.front(), request);
+  return command == "explain" ? explain(*runs.front()) : set(*runs.front(), request);
 }
 
 // So that a donor that died a moment ago is not reported as holding copies.
@@ -263,17 +263,25 @@ Json Commands::status() const {
   return status;
 }
 
+Json Commands::explain(const Run& run) const {
+  Json answer = run.cache->explain();
+  answer["paging_bits_per_second"] = runs_.spec_of(run).paging_bits_per_second;
+  return answer;
+}
+
 Json Commands::set(Run& run, const Json& request) const {
   Admission::Change change;
   if (request.contains("reserve_bytes")) change.reserve_bytes = request["reserve_bytes"].get<uint64_t>();
   if (request.contains("limit_bytes")) change.limit_bytes = request["limit_bytes"].get<uint64_t>();
+  if (request.contains("paging_bits_per_second"))
+    change.paging_bits_per_second = request["paging_bits_per_second"].get<uint64_t>();
   if (request.contains("class")) {
     const Json& name = request["class"];
     if (name != "latency" && name != "batch") return admin::error("the class is latency or batch");
     change.run_class = name == "latency" ? channel::Class::latency : channel::Class::batch;
   }
   if (const Result<> changed = admission_.change(run, change); !changed) return admin::error(changed.error());
-  return run.cache->explain();
+  return explain(run);
 }
 
 }  // namespace farfence::host

@@ -29,6 +29,7 @@ class Commands {
 
  private:
   [[nodiscard]] admin::Json status() const;
+  [[nodiscard]] admin::Json explain(const Run& run) const;
   [[nodiscard]] admin::Json set(Run& run, const admin::Json& request) const;
   [[nodiscard]] bool hear_from_donors() const;
 

@@ -62,6 +62,14 @@ struct Context : PartitionParts {
   [[nodiscard]] Address address_of(DonorIndex donor) const {
     return donor < addresses.size() ? addresses[donor] : Address{};
   }
+  // No reservation waits for a neighbour's cap.
+  [[nodiscard]] bool is_bound_by(const PagingCap& cap) const { return cap.is_set() && !giving_way(); }
+  [[nodiscard]] Instant within(const PagingCap& cap, Instant turn) const {
+    return is_bound_by(cap) ? std::max(turn, cap.paid_at()) : turn;
+  }
+  Instant book(PagingCap& cap, size_t pages, Instant now) const {
+    return is_bound_by(cap) ? cap.book(pages, now) : now;
+  }
   [[nodiscard]] bool frozen() const { return is_frozen(fork); }
   [[nodiscard]] bool committed(Page page) const {
     return page < kArenaPages && map.committed(extent_of(page));

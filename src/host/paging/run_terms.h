@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "channel/channel.h"
+#include "host/paging/paging_cap.h"
 #include "host/pools/appetite.h"
 
 namespace farfence::host {
@@ -24,6 +25,8 @@ struct RunTerms {
   std::shared_ptr<UserTerms> user = std::make_shared<UserTerms>();
   std::function<void(channel::Refusal, std::string_view reason)> on_refusal;  // May be empty.
   std::function<void()> on_lost_page = [] {};
+  PagingCap fetch_cap;
+  PagingCap write_cap;
   alignas(64) Appetite appetite;
 };
 

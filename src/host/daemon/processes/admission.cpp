@@ -21,6 +21,13 @@ tl::unexpected<Refused> refuse(Refusal refusal, std::string reason) {
   return tl::unexpected(Refused{refusal, std::move(reason)});
 }
 
+// At a lower one, a few messages would take seconds.
+Result<> check_paging_rate(const channel::RunSpec& spec) {
+  constexpr uint64_t kLeast = 10'000'000;
+  if (spec.paging_bits_per_second == 0 || spec.paging_bits_per_second >= kLeast) return {};
+  return fail("a paging rate must be at least {}, or 0 for no cap", format_rate(kLeast));
+}
+
 }  // namespace
 
 tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello& hello, uint32_t user,
@@ -39,6 +46,7 @@ tl::expected<std::shared_ptr<Run>, Refused> Admission::join(const channel::Hello
 tl::expected<std::shared_ptr<Run>, Refused> Admission::found(const channel::Hello& hello, uint32_t user,
                                                              int pid) {
   if (hello.spec.run_class > channel::Class::batch) return refuse(Refusal::invalid, "unknown class");
+  FARFENCE_TRY(check_paging_rate(hello.spec).map_error(as(Refusal::invalid)));
   const auto founder = Task::process(pid).map_error(as(Refusal::host));
   FARFENCE_TRY(founder);
   constexpr int kTries = 2000;
@@ -101,8 +109,10 @@ Result<> Admission::change(Run& run, const Change& change) {
   channel::RunSpec spec = before;
   spec.reserve_bytes = change.reserve_bytes.value_or(spec.reserve_bytes);
   spec.limit_bytes = change.limit_bytes.value_or(spec.limit_bytes);
+  spec.paging_bits_per_second = change.paging_bits_per_second.value_or(spec.paging_bits_per_second);
   spec.run_class = change.run_class.value_or(spec.run_class);
 
+  FARFENCE_TRY(check_paging_rate(spec));
   FARFENCE_TRY(ask_for(run, spec));
   if (Result<> in_hand = await_reservation(run); !in_hand) {
     FARFENCE_TRY(run.cache->change(before, clock_now()));

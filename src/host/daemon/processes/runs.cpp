@@ -76,6 +76,8 @@ void Runs::apply(Run& run, const channel::RunSpec& spec) const {
   run.record.spec = spec;
   run.terms.latency_class =
       spec.run_class == channel::Class::unstated ? reserved : spec.run_class == channel::Class::latency;
+  run.terms.fetch_cap.set_rate(spec.paging_bits_per_second);
+  run.terms.write_cap.set_rate(spec.paging_bits_per_second);
   run.terms.process_limit_extents = limits_.process_commit_bytes / kExtentBytes;
   run.terms.run_limit_extents =
       spec.commit_limit_bytes == 0 ? UINT64_MAX : spec.commit_limit_bytes / kExtentBytes;

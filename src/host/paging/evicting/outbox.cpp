@@ -80,7 +80,9 @@ void Outbox::post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, 
 bool Outbox::is_live(const Posting& posting) const { return slots_[posting.slot].posting == posting.posting; }
 
 Instant Outbox::next_turn() const {
-  return !queued_.empty() && in_flight_ < window_.pages() ? turn_.earliest() : kNever;
+  return !queued_.empty() && in_flight_ < window_.pages()
+             ? context_.within(context_.run.write_cap, turn_.earliest())
+             : kNever;
 }
 
 bool Outbox::stalled(Instant now) const {

@@ -43,6 +43,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
          next_turn() <= now && context_.link.has_come(turn_, rank, now)) {
     if (!pack(shipment, rank, lane, now)) break;
   }
+  context_.book(context_.run.write_cap, shipment.items.size(), now);
   return shipment;
 }
 

@@ -11,6 +11,7 @@ namespace farfence::host {
 namespace {
 
 constexpr Duration kAwaitBatchFor = 5ms;
+constexpr Duration kLookAtCapEvery = 20ms;  // It may cease to bind.
 constexpr Duration kLongestInQueue = 250ms;
 
 constexpr size_t kFreshPagesAtOnce = 64;
@@ -41,7 +42,7 @@ bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, In
     if (service || (!context_.scanning && !context_.giving_way())) context_.link.note_urgent_read(now);
     event.donor = copy.donor;
     event.due = service ? now : context_.link.book_batch_miss(copy.donor, now);
-    if (event.due <= now) {
+    if (event.due <= now && context_.run.fetch_cap.try_book(now)) {
       errands.reads.add(copy, page);
       event.asked = true;
       event.due = now + hedge_after({}, context_.fleet.round_trip(copy.donor));
@@ -177,12 +178,16 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
     const Instant drained = std::min(ahead_.last_turn() + kAwaitBatchFor, load.wanted_at + kLongestInQueue);
     if (now < drained) return drained;
   }
+  if (load.attempts == 0 && context_.is_bound_by(context_.run.fetch_cap)) {
+    if (load.paid_at == kNever) load.paid_at = context_.run.fetch_cap.book(1, now);
+    if (now < load.paid_at) return std::min(load.paid_at, now + kLookAtCapEvery);
+  }
   const Copies order = context_.map.read_order(extent_of(page));
   if (order.empty()) return now + kLongestHedge;  // Repair is about to declare it lost.
   if (load.attempts != 0 && load.due != Instant{}) context_.fleet.suspect(load.donor);
   const Copy& copy = load.attempts == 0 ? order[0] : copy_after(order, load.donor);
   if (load.attempts == 0 && load.speculative && context_.run.latency_class) {
-    ask_with_neighbours(copy, page, reads);
+    ask_with_neighbours(copy, page, reads, now);
   } else {
     reads.add(copy.ref, page);
   }
@@ -193,12 +198,13 @@ Instant Loader::retry(Page page, Load& load, Reads& reads, Instant now) {
 
 // A thread that has caught up with its read-ahead would otherwise miss every page. The neighbours stay
 // queued, so they are not hedged.
-void Loader::ask_with_neighbours(const Copy& copy, Page page, Reads& reads) {
+void Loader::ask_with_neighbours(const Copy& copy, Page page, Reads& reads, Instant now) {
   constexpr uint32_t kBlock = 16;
   const Page first = page - page % kBlock;
   for (Page other = first; other != first + kBlock; ++other) {
     if (other != page && (!is_loading(other) || is_fresh(other) || is_awaited(other))) continue;
     reads.add(copy.ref, other);
+    if (other != page) context_.book(context_.run.fetch_cap, 1, now);
     context_.link.note_scans_miss();
   }
 }

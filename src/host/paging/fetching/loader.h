@@ -80,7 +80,7 @@ class Loader final : private ReadAheadQueue::Loads {
   void want(Page page, const Load& load);
   void guess_at_write(const Fault& miss);
   Instant retry(Page page, Load& load, Reads& reads, Instant now);
-  void ask_with_neighbours(const Copy& copy, Page page, Reads& reads);
+  void ask_with_neighbours(const Copy& copy, Page page, Reads& reads, Instant now);
   [[nodiscard]] bool is_loading(Page page) const {
     return page < kArenaPages && context_.table.state(page) == PageState::loading;
   }

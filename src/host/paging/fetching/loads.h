@@ -20,7 +20,8 @@ class AwaitedLoads {
     uint8_t attempts = 0;
     DonorIndex donor = 0;  // Last asked.
     Instant wanted_at{};
-    Instant due{};  // To be asked for, or for again. Changed by set_due.
+    Instant paid_at = kNever;  // Under its run's cap, once it is booked.
+    Instant due{};             // To be asked for, or for again. Changed by set_due.
   };
 
   void put(Page page, const Load& load) { set_due(page, loads_[page] = load, load.due); }

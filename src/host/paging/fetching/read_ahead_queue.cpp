@@ -21,7 +21,7 @@ void ReadAheadQueue::abandon_all() {
 Instant ReadAheadQueue::next_turn() const {
   const bool has_room =
       flights_.pages() < context_.link.most_in_flight(least_round_trip_) && flights_.numbers_left();
-  return !queued_.empty() && has_room ? turn_.earliest() : kNever;
+  return !queued_.empty() && has_room ? context_.within(context_.run.fetch_cap, turn_.earliest()) : kNever;
 }
 
 void ReadAheadQueue::take_turn(Lane& lane, Instant now) {
@@ -77,6 +77,7 @@ size_t ReadAheadQueue::ask_next(size_t most, Lane& lane, Instant now) {
   }
   if (items_.empty()) return 0;
   const DonorIndex next = order.empty() ? flight.donor : choose_copies(order, now).second.donor();
+  context_.book(context_.run.fetch_cap, items_.size(), now);
   context_.link.book(turn_, {Direction::in, rank(), items_.size(), {&flight.donor, 1}, next}, now);
   least_round_trip_ = context_.fleet.least_round_trip(flight.donor);
   send(std::move(flight), lane, now);
