@@ -431,7 +431,9 @@ void ExtentMap::set_complete(Extent extent, wire::CopyId id, bool complete) {
 }
 
 void ExtentMap::set_audited(Extent extent, wire::CopyId id, wire::Depth depth) {
-  states()[extent].copies.at(slot_of(extent, id)).unchecked = depth == wire::Depth::labels;
+  Copy& copy = states()[extent].copies.at(slot_of(extent, id));
+  if (std::exchange(copy.unfilled, false) && view_[copy.donor()].forged) return suspect_forgery(extent, id);
+  copy.unchecked = depth == wire::Depth::labels;
   set_complete(extent, id, true);
 }
 

@@ -72,6 +72,18 @@ TEST_F(ExtentMapTest, ARestartIsFollowedInStepsButNoCopyThereCountsMeanwhile) {
   EXPECT_TRUE(std::ranges::all_of(map_.copies(kLast), &Copy::doubted));
 }
 
+TEST_F(ExtentMapTest, ANewCopyOnAForgerCountsOnlyOnceItIsReadBack) {
+  fleet_.watch.note_forgery(2);
+  while (map_.refresh()) continue;
+  add_copy(0, 2);
+  const wire::CopyId id = map_.copies(0)[2].id();
+  map_.set_audited(0, id, wire::Depth::pages);
+  EXPECT_FALSE(map_.find(0, id)->complete);
+  map_.judge_forgery(0, id, /*unmended=*/false);
+  map_.set_audited(0, id, wire::Depth::labels);
+  EXPECT_TRUE(map_.find(0, id)->complete);
+}
+
 TEST_F(ExtentMapTest, AThirdCopyStaysUntilTheOthersAreChecked) {
   add_copy(0, 2);
   const auto keep_two = [&] { return map_.keep_only(0, map_.copies(0)[0], map_.copies(0)[1]); };
