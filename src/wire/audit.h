@@ -13,6 +13,8 @@ enum class Depth : uint32_t {
   labels,  // A page whose label has the wanted version is taken to be intact.
 };
 
+constexpr size_t copies_per_audit(Depth depth) { return depth == Depth::labels ? kMaxAuditsPerMessage : 4; }
+
 // One of labels is answered at once, and one of pages gets `working` until its turn has come.
 struct Audit {
   Version last_version = 0;  // The host's, when it noted what it wants.

@@ -167,6 +167,29 @@ void Borrower::await_service() {
   });
 }
 
+void Borrower::audit_all(wire::Depth depth) {
+  const auto most = static_cast<Extent>(wire::copies_per_audit(depth));
+  wire::AuditItem item;
+  item.wanted.fill(UINT64_MAX);
+  for (Extent first = 0; first < options_.extents; first += most) {
+    const Extent count = std::min(most, options_.extents - first);
+    const auto ask = [&](uint64_t /*number*/, uint64_t id) {
+      begin(Kind::audit, count, id).put(wire::Audit{.last_version = UINT64_MAX, .depth = depth});
+      for (item.copy = copy_of(first); item.copy < copy_of(first + count); ++item.copy) writer_.put(item);
+      port_->send(options_.donor, Traffic::bulk, writer_.bytes(), {});
+    };
+    carry_out(1, kRetry, ask, [&](uint64_t, wire::Reader& reply) {
+      uint64_t difference = 0;
+      for (const wire::AuditResult& result : reply.take<wire::AuditResult>(count))
+        difference += result.digest;
+      for (Page page = first_page_of(first); page < first_page_of(first + count); ++page)
+        difference -= wire::audit_term(page % kExtentPages, version_of(page));
+      if (difference != 0) give_up("the donor LOST a page");
+      return true;
+    });
+  }
+}
+
 void Borrower::await_heartbeat() {
   carry_out(
       1, kQuickRetry, [&](uint64_t /*number*/, uint64_t id) { send_heartbeat(id); },

@@ -7,6 +7,7 @@
 #include "base/histogram.h"
 #include "bench/workloads/zipf.h"
 #include "net/caller.h"
+#include "wire/audit.h"
 #include "wire/codec.h"
 
 namespace farfence::bench {
@@ -46,6 +47,8 @@ class Borrower {
   Reads read_at(double rate, Instant end);
   // Returns once a donor that may be away has served a page.
   void await_service();
+  // One message at a time, as a host does.
+  void audit_all(wire::Depth depth);
 
  private:
   using Ask = std::function<void(uint64_t number, uint64_t id)>;

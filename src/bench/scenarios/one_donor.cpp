@@ -97,14 +97,21 @@ class FilledDonor {
     const Duration leaving = clock_now() - start;
     auto served = std::async(std::launch::async, [&] {
       together([](Borrower& borrower, size_t) { borrower.await_service(); });
-      return clock_now();
+      const Duration until_served = clock_now() - start;
+      together([](Borrower& borrower, size_t) { borrower.audit_all(wire::Depth::labels); });
+      return std::pair(until_served, clock_now() - start);
     });
     cluster_.start();
-    const Duration away = served.get() - start;
+    const auto [away, uncounted] = served.get();
     pid_ = cluster_.confine_donors().at(0);
+    together([](Borrower& borrower, size_t) { borrower.audit_all(wire::Depth::pages); });
+    const Duration unchecked = clock_now() - start;
     const Spent spent = together([](Borrower& borrower, size_t) { borrower.read_all(); });
     return {{row, "until it has ended", Unit::seconds, to_seconds(leaving)},
             {row, "until it serves", Unit::seconds, to_seconds(away), "goal", to_seconds(400ms), at_most(1)},
+            {row, "until its copies count", Unit::seconds, to_seconds(uncounted), "goal",
+             signal == SIGKILL ? 2.0 : 1.0, at_most(1)},
+            {row, "until they are checked", Unit::seconds, to_seconds(unchecked)},
             {.row = row,
              .measure = "rereading all",
              .unit = Unit::gib_per_second,

@@ -8,14 +8,12 @@ using Asking = RepairThrottle::Asking;
 
 struct Terms {
   Asking asking;
-  size_t copies;  // In a message.
   Duration patience;
   Duration turn_poll;
 };
 
 constexpr Terms terms_of(Depth depth) {
-  return depth == Depth::labels ? Terms{Asking::prompt, wire::kMaxAuditsPerMessage, 30ms, 500us}
-                                : Terms{Asking::queued, 4, 200ms, 20ms};
+  return depth == Depth::labels ? Terms{Asking::prompt, 30ms, 500us} : Terms{Asking::queued, 200ms, 20ms};
 }
 
 }  // namespace
@@ -81,7 +79,7 @@ Instant Audits::ask(Topic topic, Queue& queue, Outgoing& outgoing, Instant now) 
 }
 
 void Audits::take_next(Topic topic, Queue& queue) {
-  for (size_t left = terms_of(topic.depth).copies; left != 0 && !queue.waiting.empty(); --left) {
+  for (size_t left = wire::copies_per_audit(topic.depth); left != 0 && !queue.waiting.empty(); --left) {
     const Extent extent = queue.waiting.extract(queue.waiting.begin()).value();
     for (const Copy& copy : map_.copies(extent)) {
       if (topic_of(copy) != topic) continue;
