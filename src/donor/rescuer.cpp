@@ -177,6 +177,7 @@ void Rescuer::plan_offers(const Holding& own, std::span<const Holder> others, In
     if (in_vain) doubt.hope = now;
     if (in_vain && partners.empty()) ++doubt.takers_tried;
     if (in_vain || partners.empty()) taker = choose_taker(own.ticket + doubt.takers_tried, others);
+    if (in_vain && !partners.empty()) ++doubt.takers_tried;  // This one gets a single offer.
     if (taker) partners.insert(*taker);
   }
   for (const Address to : partners) offers_.push_back({own, to, to == taker});
