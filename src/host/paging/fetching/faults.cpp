@@ -69,7 +69,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   std::erase_if(waiting_,
                 [&](const Waiting& fault) { return fault.nudged && now - fault.since > kLifeOfGuess; });
   RightOfWay& right_of_way = context_.right_of_way;
-  for (const Fault& fault : faults) right_of_way.note(fault, any_waiting(), now);
+  for (const Fault& fault : faults) right_of_way.note(fault, !waiting_.empty(), now);
   right_of_way.review(now, [&](Page page) { return is_awaited(page, faults); });
   size_t moved_on = 0;
   for (const bool first : {true, false}) {
