@@ -7,6 +7,7 @@
 #include "host/paging/evicting/write_habits.h"
 #include "host/paging/gate.h"
 #include "host/paging/kill_notice.h"
+#include "host/paging/log_duty.h"
 #include "host/paging/miss_times.h"
 #include "host/paging/page_log.h"
 #include "host/paging/right_of_way.h"
@@ -79,7 +80,6 @@ struct Context : PartitionParts {
   void anticipate(Page page) const {
     table.anticipate(page);
     map.anticipate(extent_of(page));
-    policy.anticipate(page);
     habits.anticipate(page);
     for (const channel::PageBits* bits : {&channel.foreign, &channel.used})
       __builtin_prefetch(&bits->words[page / 64]);
@@ -88,6 +88,18 @@ struct Context : PartitionParts {
   // Whether the page may be mapped writable, or lose its protection, before a thread is seen to write it.
   [[nodiscard]] bool may_dirty(Page page) const {
     return channel.writable.test(page) && !channel.holds.stop(page, /*write=*/true);
+  }
+
+  // For any thread. The process sees them at once.
+  void count_misses(uint64_t count) {
+    misses += count;
+    channel.statistics.misses += count;
+  }
+  void count_faults(std::span<const Fault> reported) {
+    if (reported.empty()) return;
+    faults += reported.size();
+    channel.statistics.faults += reported.size();
+    write_protect_faults += std::ranges::count(reported, true, &Fault::protection);
   }
 
   // For a page that was missed. Its thread has been woken already, so this costs it nothing.
@@ -123,6 +135,9 @@ struct Context : PartitionParts {
   Gate gate;
   PageTable table;
   PageLog log;
+  LogDuty log_duty;
+  // A process's counters go on from where an earlier daemon left them.
+  std::atomic<uint64_t> misses = channel.statistics.misses.load();
   std::atomic<uint64_t> faults = channel.statistics.faults.load();
   std::atomic<uint64_t> write_protect_faults = 0;
   Drops drops{channel.drops, table, policy, gate};
@@ -133,12 +148,8 @@ struct Context : PartitionParts {
   MissTimes miss_times;
   // The only copy of some page is here, and a child may lack it. So the present fork gets no other snapshot.
   bool sole_copy_under_fork = false;
-  // A process's counters go on from where an earlier daemon left them.
-  const uint64_t earlier_misses = channel.statistics.misses;
   uint64_t pages_read = channel.statistics.pages_read;
   uint64_t pages_written = channel.statistics.pages_written;
-
-  [[nodiscard]] uint64_t misses() const { return earlier_misses + usage.total_misses; }
 
   // Waking another CPU takes as long as a miss, so it waits until the lock is released.
   bool order_to_announce = false;

@@ -5,6 +5,7 @@
 
 #include "base/geometry.h"
 #include "base/handover.h"
+#include "base/prefetch.h"
 #include "host/state/records.h"
 
 namespace farfence::host {
@@ -45,14 +46,20 @@ class PageLog {
     slot.end.store(number + 1, std::memory_order_release);
   }
 
+  // Starts to bring what `add` needs into the CPU's cache.
+  void anticipate() const { prefetch_for_write(&added_); }
+
   // Returns false if it stopped at an event that is still being written.
-  template <typename Reader>
-  bool read(Reader reader) {
+  // `anticipate` is told of each page a little before its event is read.
+  template <typename Anticipate, typename Reader>
+  bool read(Anticipate anticipate, Reader reader) {
+    constexpr uint32_t kLookAhead = 8;
     const uint32_t end = added_;
     uint32_t number = read_.load(std::memory_order_relaxed);
-    for (; number != end && slots_[number % kSlots].end.load(std::memory_order_acquire) == number + 1;
-         ++number)
+    for (; number != end && is_whole(number); ++number) {
+      if (is_whole(number + kLookAhead)) anticipate(slots_[(number + kLookAhead) % kSlots].event.page);
       reader(slots_[number % kSlots].event);
+    }
     read_.store(number, std::memory_order_release);
     for (const PageEvent& event : overflow_.take()) reader(event);
     return number == end;
@@ -65,6 +72,10 @@ class PageLog {
     PageEvent event;
     std::atomic<uint32_t> end = 0;  // One past the event's number, once it is whole.
   };
+
+  [[nodiscard]] bool is_whole(uint32_t number) const {
+    return slots_[number % kSlots].end.load(std::memory_order_acquire) == number + 1;
+  }
 
   std::vector<Slot> slots_{kSlots};
   Handover<PageEvent> overflow_;  // These may be read out of order.

@@ -49,11 +49,14 @@ bool PageTable::occupy(Page page, PageWord flags, uint64_t most_held) {
     if (kArenaPages - left >= most_held) return false;
   } while (!absent.compare_exchange_weak(left, left - 1));
   mark_used(page);
+  ++count_of(PageState::loading);  // First, so that this count is never too low. Hedges rest on it.
   if (PageWord before{}; !word_of(page).compare_exchange_strong(before, flags)) {
+    --count_of(PageState::loading);
     ++absent;
     return false;
   }
-  follow(page, PageState::absent, PageState::loading);
+  ++held_in(extent_of(page));
+  inherited.on_change(page, PageState::absent, PageState::loading);
   return true;
 }
 
@@ -108,9 +111,12 @@ void PageTable::follow(Page page, PageState before, PageState state) {
 }
 
 void PageTable::anticipate(Page page) const {
-  __builtin_prefetch(&word_of(page), 1);
+  anticipate_word(page);
+  prefetch_for_write(&counts_);
+  __builtin_prefetch(&record_.extents[extent_of(page)]);
+  __builtin_prefetch(&record_.version_changes);
   __builtin_prefetch(&record_.versions[page]);
-  __builtin_prefetch(&held_in(extent_of(page)), 1);
+  prefetch_for_write(&held_in(extent_of(page)));
 }
 
 void PageTable::mark_empty(PageRange pages) {

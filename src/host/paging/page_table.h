@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "host/paging/inherited_pages.h"
 #include "host/paging/process.h"
@@ -61,6 +62,7 @@ class PageTable {
   bool take_unlisted(Page page);
   // Starts to bring the page's entries into the CPU's cache, so that the waits for several overlap.
   void anticipate(Page page) const;
+  void anticipate_word(Page page) const { prefetch_for_write(&word_of(page)); }
   // For the channel's `used` bits. Leaving `absent` marks a page too. Empty is unmapped, with no version.
   void mark_used(Page page) {
     if (!channel_.used.test(page)) channel_.used.set(page, true);

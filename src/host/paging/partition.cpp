@@ -14,6 +14,10 @@ bool is_far(const channel::Channel& channel, Page page) {
          (channel.used.test(page) || channel.holds.stop(page, /*write=*/false));
 }
 
+void bring_forward(std::atomic<Instant>& time, Instant to) {
+  for (Instant was = time; to < was && !time.compare_exchange_weak(was, to);) continue;
+}
+
 }  // namespace
 
 Partition::Partition(const PartitionParts& parts)
@@ -79,8 +83,11 @@ void Partition::take_over() {
 }
 
 void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
+  prefetch_for_write(&context_.gate);
+  context_.log.anticipate();
   FaultList rest(faults.begin(), faults.end());
   faults_.take_hints(rest);
+  const bool any = !rest.empty();
   for (const Fault& fault : rest) context_.anticipate(fault.page);
   Errands errands(context_);
   const bool open = context_.gate.pass([&] {
@@ -88,15 +95,30 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
     errands.reads.compose(lane);
   });
   run(errands, lane, now);
-  context_.faults += faults.size();
-  if (const auto count = std::ranges::count(faults, true, &Fault::protection))
-    context_.write_protect_faults += count;
+  context_.count_faults(faults);
+  const bool all_plain = any && rest.empty() && !faults_.any_waiting();
+  if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) return;
 
   Lock lock = open ? Lock(mutex_, std::try_to_lock) : Lock(mutex_);
   if (lock || wait_if_overdue(lock, now)) return serve_rest(rest, lane, lock, now);
   constexpr Duration kTryAgainAfter = 10us;
   faults_.put_off(rest);
   demand_due_ = now + std::max(kTryAgainAfter, (now - std::min(now, put_off_since_.load())) / 8);
+}
+
+bool Partition::leave_log_to_upkeep(const Errands& errands, Instant now) {
+  if (!context_.log_duty.is_upkeeps(errands.missed)) return false;
+  if (!errands.missed.empty()) {
+    if (context_.table.count(PageState::loading) <= errands.missed.size()) hedge_due_ = errands.hedge_due;
+    bring_forward(hedge_due_, errands.hedge_due);
+  }
+  if (context_.log_duty.take_call_for_upkeep(context_.misses)) context_.surroundings.wake_for_upkeep();
+  return now < demand_due();
+}
+
+Instant Partition::demand_due() const {
+  const Instant due = demand_due_;
+  return context_.table.count(PageState::loading) != 0 ? std::min(due, hedge_due_.load()) : due;
 }
 
 // A worker that waits for the lock serves no plain miss. So only one does, and only if trying has long
@@ -114,15 +136,15 @@ bool Partition::wait_if_overdue(Lock& lock, Instant now) {
 }
 
 void Partition::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now) {
-  demand_due_ = put_off_since_ = kNever;  // First: a worker that puts something off from now on sets them.
+  demand_due_ = hedge_due_ = put_off_since_ =
+      kNever;  // First: a worker that puts something off from now on sets them.
   Errands errands(context_);
-  read_log(now);
+  read_log();
   Instant due = faults_.serve(faults, errands, now);
   errands.reads.compose(lane);
-  if (!read_log(now)) due = now;
-  due = std::min(due, loader_.send_demands(lane, now));
-  for (Instant set = kNever; due < set && !demand_due_.compare_exchange_weak(set, due);) {
-  }
+  if (!read_log()) due = now;
+  bring_forward(hedge_due_, loader_.send_demands(lane, now));
+  bring_forward(demand_due_, due);
   const bool upkeep =
       needs_waking(prefetch_.take_queued() || eviction_.is_due(now) || faults_.starved_since() != kNever);
   publish(now);
@@ -132,8 +154,12 @@ void Partition::serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant no
   run(errands, lane, now);
 }
 
-bool Partition::read_log(Instant now) {
-  return context_.log.read([&](const PageEvent& event) { faults_.study(event, now); });
+bool Partition::read_log() {
+  const auto anticipate = [&](Page page) {
+    context_.policy.anticipate(page);
+    context_.table.anticipate_word(page);
+  };
+  return context_.log.read(anticipate, [&](const PageEvent& event) { faults_.study(event); });
 }
 
 // For work that needs either the gate or the lock.
@@ -146,6 +172,7 @@ void Partition::pass_or_lock(Work work) {
 
 void Partition::run(Errands& errands, Lane& lane, Instant now) {
   lane.outgoing.flush(lane.sender);
+  if (!errands.missed.empty()) context_.count_misses(errands.missed.size());
   deliver(errands.zeros, now);
   if (errands.writes.empty()) return;
   errands.writes.lift();
@@ -179,7 +206,7 @@ void Partition::maintain(Lane& lane, Instant now) {
   };
   const auto before = progress();
 
-  read_log(now);
+  read_log();
   context_.map.refresh();
   const bool settled = eviction_.settle(now);
   const Instant review_fork_at = review_fork(now);
@@ -198,6 +225,12 @@ void Partition::maintain(Lane& lane, Instant now) {
   due = std::min(due, use_link(lane, shipment, now));
   due = std::min({due, outbox_.review(now), repair_.run(lane.outgoing, now)});
   due = std::min({due, read_back_.step(lane, now), context_.replicas.grants.send(lane.outgoing, now)});
+  // If eviction is due already, it waits for something that wakes upkeep by itself.
+  constexpr int64_t kMostUnread = 128;
+  const int64_t until_eviction = eviction_.frames_until_due(now);
+  due = std::min(due, context_.log_duty.review(
+                          context_.misses,
+                          until_eviction > 0 ? std::min(until_eviction, kMostUnread) : kMostUnread, now));
   upkeep_due_.store(zeros.items.empty() ? due : now, std::memory_order_relaxed);
   // This worker is about to be busy, so what is left is offered to another.
   const bool more = loader_.has_fresh() || (!shipment.items.empty() && due <= now);
@@ -327,14 +360,14 @@ void Partition::take_read_ahead(Lane& lane, Instant now) {
   lock.unlock();
   deliver(delivery, now);
   lock.lock();
-  read_log(now);
+  read_log();
   const bool upkeep = needs_waking(window_opened || eviction_.is_due(now));
   lock.unlock();
   if (upkeep) context_.surroundings.wake_for_upkeep();
 }
 
 void Partition::take_failures(const Lane& lane, Instant now) {
-  read_log(now);
+  read_log();
   if (loader_.take_failures(lane, now)) context_.surroundings.wake_for_faults();
   if (needs_waking(context_.map.has_changed() || context_.map.wants_read_back()))
     context_.surroundings.wake_for_upkeep();
@@ -365,8 +398,6 @@ void Partition::publish(Instant now) {
   context_.review_scanning();
   scans_beside_a_service_.set(context_.scanning && context_.link.urgent_reads_about(now));
   channel::Statistics& statistics = context_.channel.statistics;
-  statistics.misses.store(context_.misses(), kRelaxed);
-  statistics.faults.store(context_.faults, kRelaxed);
   statistics.pages_read.store(context_.pages_read, kRelaxed);
   statistics.pages_written.store(context_.pages_written, kRelaxed);
   statistics.resident_pages.store(context_.table.held(), kRelaxed);
@@ -382,7 +413,7 @@ PartitionReport Partition::report() {
                          .quota_pages = context_.frames.target(),
                          .reserved_pages = context_.frames.reserved(),
                          .lost_pages = context_.table.lost(),
-                         .misses = context_.misses(),
+                         .misses = context_.misses,
                          .faults = context_.faults,
                          .pages_read = context_.pages_read,
                          .pages_written = context_.pages_written,

@@ -65,7 +65,7 @@ class Partition final : private StoredPages {
   void kill(std::string_view reason, Instant now);
 
   // These four take no lock. The first two say when to call serve and maintain again.
-  [[nodiscard]] Instant demand_due() const { return demand_due_.load(std::memory_order_relaxed); }
+  [[nodiscard]] Instant demand_due() const;
   [[nodiscard]] Instant upkeep_due() const { return upkeep_due_.load(std::memory_order_relaxed); }
   // Gives back the room in `state-dir` that another program has made its record take.
   void trim_record();
@@ -92,9 +92,10 @@ class Partition final : private StoredPages {
   void review_gate();
   template <typename Work>
   void pass_or_lock(Work work);
+  bool leave_log_to_upkeep(const Errands& errands, Instant now);
   bool wait_if_overdue(Lock& lock, Instant now);
   void serve_rest(FaultList& faults, Lane& lane, Lock& lock, Instant now);
-  bool read_log(Instant now);
+  bool read_log();
   void run(Errands& errands, Lane& lane, Instant now);
   Instant step_calls(Lane& lane, Instant now);
   void restore_outbox(Instant now);
@@ -124,7 +125,8 @@ class Partition final : private StoredPages {
   Faults faults_{context_, loader_, outbox_, eviction_, prefetch_};
   Repair repair_;
   Calls calls_{context_, loader_, outbox_, eviction_, repair_};
-  std::atomic<Instant> demand_due_{};
+  alignas(64) std::atomic<Instant> demand_due_{};
+  std::atomic<Instant> hedge_due_ = kNever;  // It counts only while some page is loading.
   std::atomic<Instant> upkeep_due_{};
   std::atomic<Instant> put_off_since_ = kNever;  // Since when workers have found the lock taken.
   std::atomic<bool> one_waits_ = false;

@@ -158,13 +158,12 @@ int64_t Eviction::shortfall(Instant now) const {
          static_cast<int64_t>(quota);
 }
 
-bool Eviction::is_due(Instant now) const {
+int64_t Eviction::frames_until_due(Instant now) const {
   constexpr uint64_t kLargestBatch = 128;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
   const uint64_t batch = std::clamp(frames_to_keep_free() / 4, smallest, kLargestBatch);
-  return may_order() &&
-         shortfall(now) >= static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch);
+  return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - shortfall(now);
 }
 
 bool Eviction::admits_fault(Instant now) {

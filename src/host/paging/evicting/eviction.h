@@ -22,7 +22,8 @@ class Eviction {
   bool settle(Instant now);
 
   // Whether evict would have something to do.
-  [[nodiscard]] bool is_due(Instant now) const;
+  [[nodiscard]] bool is_due(Instant now) const { return may_order() && frames_until_due(now) <= 0; }
+  [[nodiscard]] int64_t frames_until_due(Instant now) const;
   // Orders pages out if too few frames are free, and follows the quota down. Returns when to call again.
   // `pressed` says that a fault waits for a frame.
   Instant evict(bool pressed, Instant now);

@@ -14,6 +14,9 @@ struct Errands {
   Reads reads;
   Delivery zeros;
   FirstWrites writes;
+  absl::InlinedVector<Page, 32> missed;
+  Instant hedge_due = kNever;  // The earliest, of those that are among the reads.
+  bool all_asked = true;       // No fault was left in the log for its read, or for zeros around it.
 };
 
 }  // namespace farfence::host

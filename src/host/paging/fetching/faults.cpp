@@ -44,7 +44,7 @@ bool Faults::try_plain(const Fault& fault, Errands& errands, Instant now) {
   if (word.state == PageState::unprotecting) return fault.protection;
   if (word.state == PageState::clean)
     return fault.protection && errands.writes.claim(fault, /*look_ahead=*/true);
-  if (word.state == PageState::loading) return word.awaited && loader_.join(fault);
+  if (word.state == PageState::loading) return word.awaited && loader_.join(fault, now);
   if (word.state != PageState::absent || queueing_) return false;
   if (context_.table.version(page) == 0 ? context_.short_of_replicas : context_.scanning) return false;
   // The last frames are left to the lock's holder, which can so rely on any that it sees to be free.
@@ -102,7 +102,7 @@ bool Faults::is_awaited(Page page, std::span<const Fault> reported) const {
          std::ranges::count(waiting_, page, &Fault::page) != 0;
 }
 
-void Faults::study(const PageEvent& event, Instant now) {
+void Faults::study(const PageEvent& event) {
   using Kind = PageEvent::Kind;
   if (event.kind == Kind::written) return context_.policy.on_first_write(event.page);
   if (event.kind == Kind::mapped) return loader_.enter_arrival(event);
@@ -112,7 +112,7 @@ void Faults::study(const PageEvent& event, Instant now) {
   const Absence absence = event.kind == Kind::missed    ? Absence::remote
                           : event.kind == Kind::touched ? Absence::fresh
                                                         : Absence::arriving;
-  consult_policy(fault, absence, now);
+  consult_policy(fault, absence, event.time);
   prefetch_.start(ahead_);
 }
 
@@ -366,6 +366,7 @@ void Faults::consult_policy(const Fault& fault, Absence absence, Instant now) {
   ahead_.clear();
   context_.policy.on_absent(fault.page, absence, fault.write, now, ahead_);
   context_.review_scanning();
+  if (absence != Absence::fresh && !ahead_.ranges.empty()) context_.log_duty.on_read_ahead(context_.misses);
 }
 
 }  // namespace farfence::host

@@ -26,7 +26,7 @@ class Faults {
   // Serves these, and those that were put off or are waiting. Returns when to call again.
   Instant serve(FaultList& faults, Errands& errands, Instant now);
   // Tells the policy and the loader of an event in the log, and starts the read-ahead that follows from it.
-  void study(const PageEvent& event, Instant now);
+  void study(const PageEvent& event);
 
   // These four need neither the gate nor the lock.
   void take_hints(FaultList& faults);

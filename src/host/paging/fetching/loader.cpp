@@ -49,6 +49,9 @@ bool Loader::demand(const Fault& fault, const Terms& terms, Errands& errands, In
     }
   }
   if (event.kind == PageEvent::Kind::missed) guess_at_write(fault);
+  if (event.kind == PageEvent::Kind::missed) errands.missed.push_back(page);
+  if (event.asked) errands.hedge_due = std::min(errands.hedge_due, event.due);
+  errands.all_asked &= event.asked;
   context_.log.add(event);
   return true;
 }
@@ -60,18 +63,20 @@ void Loader::guess_at_write(const Fault& miss) {
     expect_write(miss.page);
 }
 
-bool Loader::join(const Fault& fault) {
+bool Loader::join(const Fault& fault, Instant now) {
   if (!context_.table.flag_loading(fault.page, {.write = fault.write}).value_or(PageWord{}).awaited)
     return false;
-  context_.log.add({.page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
+  context_.log.add(
+      {.time = now, .page = fault.page, .kind = PageEvent::Kind::missed_again, .write = fault.write});
   return true;
 }
 
 void Loader::enter_miss(const PageEvent& miss) {
-  want(miss.page, {.attempts = static_cast<uint8_t>(miss.asked),
-                   .donor = miss.donor,
-                   .wanted_at = miss.time,
-                   .due = miss.due});
+  ++context_.usage.total_misses;
+  loads_.put(miss.page, {.attempts = static_cast<uint8_t>(miss.asked),
+                         .donor = miss.donor,
+                         .wanted_at = miss.time,
+                         .due = miss.due});
 }
 
 void Loader::await(Page page, bool write, Instant now) {
@@ -91,6 +96,7 @@ void Loader::expedite(Page page, bool write, Instant now) {
 }
 
 void Loader::want(Page page, const Load& load) {
+  context_.count_misses(1);
   ++context_.usage.total_misses;
   loads_.put(page, load);
 }

@@ -35,7 +35,7 @@ class Loader final : private ReadAheadQueue::Loads {
   // or if another worker got to the page first.
   bool demand(const Fault& fault, const Terms& terms, Errands& errands, Instant now);
   // Another fault on a page that is awaited. False if it is loading no more.
-  bool join(const Fault& fault);
+  bool join(const Fault& fault, Instant now);
   // If the page is loading, it is to be mapped writable where its mapping allows that.
   void expect_write(Page page) { context_.table.flag_loading(page, {.write = true}); }
   // Takes the good pages of the lane's reply, and returns whether all were good. The delivery lasts until
