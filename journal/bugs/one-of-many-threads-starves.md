@@ -2,7 +2,7 @@
 
 **Found** by a model, testing 0.4.0. 300 threads share 1 MiB of cache on a 250 Mbit/s link, beside four busy programs. The longest access takes 1.4 to 2.1 s. No answer is wrong.
 
-**Cause.** Not found. The program gets about 900 misses a second, steadily, as do the other batch programs. A fair queue would then give each access a third of a second.
+**First guesses.** The program gets about 900 misses a second, steadily, as do the other batch programs. A fair queue would then give each access a third of a second.
 These were tried on a busy machine, and none brought the longest access under a second:
 
 | Guess | Trial | Longest, s |
@@ -11,5 +11,10 @@ These were tried on a busy machine, and none brought the longest access under a 
 | A page leaves before its thread has run, and the thread queues again | Such a thread went first. Not kept | 1.3-1.6 |
 | The timed access also touches the far heap | A stopwatch with only local variables | 1.0-1.3 |
 | The neighbours' start takes the link | The program was started last | 1.0-1.5 |
+
+**One cause, mended.** Pools for each class changed nothing, since the wait is for a frame. A trace of every served fault showed that two thirds of the frames went to threads with right of way.
+A thread that came back for one page kept its turn for 16 faults, though it had long gone on. A fault on a new page now ends the turn. In six runs on a busy machine the longest access took 0.71-0.99 s, against 1.00 and 1.17 in two runs just before.
+
+**What is left.** The link gives the program 650-1,000 frames a second, so a fair wait is 0.3-0.45 s. A timed access can also miss on the heap, and then waits twice. That is too near the test's second to call it fixed.
 
 **Test.** `test_each_of_many_threads_gets_its_turn_in_a_small_cache_on_a_slow_link` in `tests/faults/hosts/test_unrelated_stalls.py`, expected to fail.

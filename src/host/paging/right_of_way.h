@@ -37,7 +37,10 @@ class RightOfWay {
     thread.pages.push_back(fault.page);
     if (!came_back) thread.time_to_run = kShortestTimeToRun;
     if (came_back && !std::exchange(thread.in_line, true)) line_.push_back(fault.thread);
-    for (Turn& turn : turns_) turn.faults += turn.thread == fault.thread ? 1 : 0;
+    // A new page ends the turn. If the same instruction needs it, the thread comes back, and has them all.
+    for (Turn& turn : turns_) {
+      if (turn.thread == fault.thread) turn.is_over |= !came_back || ++turn.faults > kFaultsInTurn;
+    }
   }
 
   // Passes the turns on. `is_awaited` tells whether a page has been asked for, and is not yet mapped.
@@ -47,7 +50,7 @@ class RightOfWay {
       Thread& thread = threads_[turn->thread];
       const bool waits = is_awaited(thread.pages.back());
       if (std::exchange(turn->waits, waits) || waits) turn->until = now + thread.time_to_run;
-      thread.in_line = now < turn->until && turn->faults <= kFaultsInTurn;
+      thread.in_line = now < turn->until && !turn->is_over;
       if (!thread.in_line) thread.time_to_run = std::min(2 * thread.time_to_run, kLongestTimeToRun);
       turn = thread.in_line ? turn + 1 : turns_.erase(turn);
     }
@@ -76,6 +79,7 @@ class RightOfWay {
   struct Turn {
     int thread = 0;
     size_t faults = 0;
+    bool is_over = false;
     bool waits = true;  // At the last review.
     Instant until{};
   };
