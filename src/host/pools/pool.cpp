@@ -106,17 +106,9 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
 }
 
 Pool::Signals Pool::look_for_work(Worker& worker, Instant now) {
-  unsigned pollers = 0;
-  uint64_t free_pollers = 0;  // Each is left its own processes.
-  for (const Worker* other : roster_.workers()) {
-    if (!other->polling_) continue;
-    if (other != &worker && other->visiting_ == 0) free_pollers |= uint64_t{1} << pollers;
-    ++pollers;
-  }
   Signals found;
   ++worker.scans_;
-  if (const PoolMember* hinted = watched_.take_next(worker.scan_from_, std::max(pollers, 1U), free_pollers))
-    found.push_back({hinted->number_});
+  if (const PoolMember* hinted = watched_.take_next(worker.scan_from_)) found.push_back({hinted->number_});
   ++worker.scans_;
   if (worker.polling_ && now - worker.listened_at_ < (found.empty() ? kListenEvery : kListenWhenBusyEvery))
     return found;

@@ -63,8 +63,6 @@ void PooledPartition::serve_faults(Lane& lane, Stripes signalled, Instant now) {
   const bool asked = serving_asked_ && serving_asked_.exchange(false);
   if (asked || !lane.faults.empty() || partition_->has_hints() || partition_->demand_due() <= now)
     partition_->serve(lane.faults, lane, now);
-  if (lane.faults.size() == 1 && lane.faults[0].nudged && !lane.faults[0].write)
-    source_->rehearse(lane.faults[0].page);
   if (partition_->has_hints()) wake(jobs_.load().faults);
   const auto watched = [&] { return side(jobs_.load().faults).watched(); };
   while (watched() != told_watched_) {

@@ -12,8 +12,6 @@ class FaultSource {
 
   // Appends a few, and returns those of the `signalled` stripes that may have more.
   virtual Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) = 0;
-  // Goes through the motions of mapping the page, while it is fetched.
-  virtual void rehearse(Page /*page*/) {}
   // Its own slow work, at each turn in the bulk pool.
   virtual void maintain(Instant /*now*/) {}
   // Changes whenever there is a fault or hint that raises no signal.

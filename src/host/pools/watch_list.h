@@ -30,12 +30,12 @@ class WatchList {
   }
 
   // The next member with new hints, going round from `position`. Only one of several callers gets it.
-  PoolMember* take_next(size_t& position, unsigned pollers, uint64_t free_pollers) {
+  PoolMember* take_next(size_t& position) {
     const size_t used = used_;
     for (size_t left = used; left != 0; --left) {
       position = position + 1 < used ? position + 1 : 0;
       PoolMember* const member = slots_[position];
-      if (member == nullptr || (free_pollers >> position % pollers & 1) != 0) continue;
+      if (member == nullptr) continue;
       const uint64_t mark = member->hint_mark();
       if (member->seen_mark_ != mark && member->seen_mark_.exchange(mark) != mark) return member;
     }

@@ -1,11 +1,9 @@
 #include "host/daemon/processes/served_process.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 
 #include <csignal>
 
-#include "base/linux.h"
 #include "base/log_writer.h"
 #include "base/process.h"
 #include "host/daemon/fault_counts.h"
@@ -178,19 +176,6 @@ Stripes ServedProcess::read_faults(std::vector<Fault>& faults, Stripes signalled
   nudges_.read_faults(faults, now);
   if (nudges_.take_upkeep_wanted()) wake_for_upkeep();
   return more;
-}
-
-// The end of the source cannot be read, so the call fills most of a frame, and then frees it.
-void ServedProcess::rehearse(Page page) {
-  static const Mapping kSource = [] {
-    Mapping source = Mapping::zeroed(2 * kPageBytes);
-    mprotect(source.as<std::byte>() + kPageBytes, kPageBytes, PROT_NONE);
-    return source;
-  }();
-  uffdio_copy copy{.dst = origin_.arena->address_of(page),
-                   .src = reinterpret_cast<uint64_t>(kSource.as<std::byte>() + 64),
-                   .len = kPageBytes};
-  ioctl(origin_.arena->fd(0), UFFDIO_COPY, &copy);
 }
 
 void ServedProcess::maintain(Instant now) {

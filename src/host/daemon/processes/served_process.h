@@ -91,7 +91,6 @@ class ServedProcess final : private Surroundings, private FaultSource {
   void give_up_early_child();
 
   Stripes read_faults(std::vector<Fault>& faults, Stripes signalled, Instant now) override;
-  void rehearse(Page page) override;
   void maintain(Instant now) override;
   [[nodiscard]] uint64_t hint_mark() const override;
   void set_watched(bool watched) override;
