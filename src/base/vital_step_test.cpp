@@ -9,7 +9,9 @@ namespace {
 
 TEST(VitalStep, OneThatHangsShowsThoughOthersEnd) {
   std::optional<VitalStep> hanging(std::in_place);
-  { const VitalStep other; }
+  {
+    const VitalStep other;
+  }
   EXPECT_TRUE(VitalStep::any_began_before(clock_now() + 1ms));
   EXPECT_FALSE(VitalStep::any_began_before(clock_now() - 1h));
   hanging.reset();
