@@ -21,7 +21,7 @@ class Processes final : private Nursery {
   ~Processes() override;
 
   // Takes over the runs and processes that the last daemon served, and tells of each process just before it
-  // runs again. It fails only for what would keep it from serving any.
+  // runs again, from any thread. It fails only for what would keep it from serving any.
   Result<> restore(std::vector<RecordedRun> recorded,
                    const std::function<void(int pid, const std::shared_ptr<Run>&)>& before_taking_over);
 
@@ -101,7 +101,9 @@ class Processes final : private Nursery {
   Result<std::unique_ptr<Replicas>> new_replicas() const;
   Result<std::vector<Survivor>> find_survivors();
   Result<> reopen_runs(std::vector<RecordedRun> recorded, std::span<Survivor> survivors);
-  Result<> take_over(Survivor survivor);
+  // Null if it has been given up. Nothing is served until its `begin`.
+  Result<std::shared_ptr<ServedProcess>> take_over(Survivor survivor,
+                                                   const std::function<void()>& before_joining);
   void bury(Replicas& replicas) const;
   Result<> hold_run(Task process, std::shared_ptr<Run> run);
   Result<> watch(Watched watched);

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <future>
 
 #include "base/process.h"
+#include "base/scheduling.h"
+#include "base/thread_room.h"
 #include "host/daemon/processes/processes.h"
 #include "host/daemon/processes/without_evictor.h"
 #include "host/state/numbering.h"
@@ -34,6 +37,27 @@ bool fill_holes(const RecordFile& stored) {
   return true;
 }
 
+// Begins the tasks in order.
+void run_side_by_side(size_t count, const std::function<void(size_t)>& task) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t index = next++; index < count; index = next++) task(index);
+  };
+  std::vector<std::jthread> helpers;
+  try {
+    while (helpers.size() + 1 < std::min<size_t>(count, usable_cores()) && next < count) {
+      require_room_for_thread();
+      helpers.emplace_back([&] {
+        begin_thread("restorer");
+        work();
+      });
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("taking processes over with fewer threads: {}", error.what());
+  }
+  work();
+}
+
 }  // namespace
 
 Result<> Processes::restore(std::vector<RecordedRun> recorded,
@@ -50,12 +74,27 @@ Result<> Processes::restore(std::vector<RecordedRun> recorded,
     return std::tuple(!survivor.run->terms.latency_class, !record.member.owns_reservation,
                       std::count(record.groups_used.begin(), record.groups_used.end(), true));
   });
-  for (Survivor& survivor : *survivors) {
+  std::vector<std::promise<void>> joined(survivors->size());
+  std::vector<std::future<void>> relative_joined;
+  std::map<const Run*, std::future<void>> latest;
+  for (size_t index = 0; index < joined.size(); ++index)
+    relative_joined.push_back(
+        std::exchange(latest[(*survivors)[index].run.get()], joined[index].get_future()));
+  std::vector<Result<>> outcomes(joined.size());
+  run_side_by_side(joined.size(), [&](size_t index) {
+    Survivor& survivor = (*survivors)[index];
     const int pid = survivor.partition().client.pid;
-    before_taking_over(pid, survivor.run);  // Once it is served, it would take what its cgroup cannot hold.
-    if (const Result<> taken = take_over(std::move(survivor)); !taken)
-      return fail("cannot take over process {}: {}", pid, taken.error());
-  }
+    const std::shared_ptr<Run> run = survivor.run;
+    const auto process = take_over(std::move(survivor), [&] {
+      if (relative_joined[index].valid()) relative_joined[index].wait();
+      before_taking_over(pid, run);  // Once it is served, it would take what its cgroup cannot hold.
+    });
+    if (relative_joined[index].valid()) relative_joined[index].wait();  // It may have been given up sooner.
+    joined[index].set_value();
+    if (!process) outcomes[index] = fail("cannot take over process {}: {}", pid, process.error());
+    if (process && *process) (*process)->begin();
+  });
+  for (const Result<>& outcome : outcomes) FARFENCE_TRY(outcome);
   restoring_ = false;
   const auto serves = [this](uint64_t evictor_inode) {
     return std::ranges::any_of(list(), [&](const auto& process) {
@@ -117,7 +156,8 @@ Result<> Processes::reopen_runs(std::vector<RecordedRun> recorded, std::span<Sur
   return {};
 }
 
-Result<> Processes::take_over(Survivor survivor) {
+Result<std::shared_ptr<ServedProcess>> Processes::take_over(Survivor survivor,
+                                                            const std::function<void()>& before_joining) try {
   auto& [record, evictor, run] = survivor;
   const ClientRecord client = survivor.partition().client;
   if (!fill_holes(record)) return fail_errno("state-dir cannot hold its page table");
@@ -138,7 +178,7 @@ Result<> Processes::take_over(Survivor survivor) {
       send_signal(evictor.pidfd, SIGKILL);
     }
     bury(*replicas);
-    return {};
+    return nullptr;
   }
 
   auto arena = std::move((*retaken)->arena);
@@ -146,22 +186,24 @@ Result<> Processes::take_over(Survivor survivor) {
   auto task = Task::process(client.pid);
   if (evictor.is_ending()) {
     bury(*replicas);
-    return {};
+    return nullptr;
   }
   FARFENCE_TRY(resident);
   FARFENCE_TRY(task);
-  auto process = ServedProcess::start(services_, {.run = std::move(run),
-                                                  .replicas = std::move(replicas),
-                                                  .arena = std::move(arena),
-                                                  .link = std::move((*retaken)->link),
-                                                  .resident = std::move(*resident),
-                                                  .pid = client.pid,
-                                                  .taking_over = true});
+  before_joining();
+  auto process = ServedProcess::make(services_, {.run = std::move(run),
+                                                 .replicas = std::move(replicas),
+                                                 .arena = std::move(arena),
+                                                 .link = std::move((*retaken)->link),
+                                                 .resident = std::move(*resident),
+                                                 .pid = client.pid,
+                                                 .taking_over = true});
   FARFENCE_TRY(process);
   (*process)->set_process(client.pid, std::move(task->pidfd));
   FARFENCE_TRY(watch({.pidfd = std::move(evictor.pidfd), .process = *process}));
-  (*process)->on_fleet_change();
-  return {};
+  return process;
+} catch (const std::bad_alloc&) {
+  return fail("{}", kOutOfMappings);
 }
 
 // Its room is given back now, since programs that are served meanwhile may need it.
