@@ -8,7 +8,9 @@
 
 **Fix.** The preloaded library now replaces `forkpty` too.
 
-**Still open** for `daemon`, whose success ends those threads anyway. Libraries may use that name for a variable or a function of their own, which a replacement would break.
+It replaces `daemon` only under libc's version of that name, since libraries may use it for a variable or a function of their own.
+
+**Still open** for a `daemon` that is found by `dlsym`, which names no version and so gets libc's. Its success ends the other threads anyway.
 A handler of `pthread_atfork` cannot fail the fork, so the fork would wait twice and pass its bound.
 
 **Test.** `test_other_threads_allocate_while_a_fork_waits_for_repair`, in `tests/faults/calls/test_slow_forks.py`. Its `daemon` case is an expected failure.

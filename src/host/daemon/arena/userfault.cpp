@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kPagemapPresent = uint64_t{1} << 63;
 constexpr uint64_t kPagemapSwapped = uint64_t{1} << 62;
 constexpr uint64_t kPagemapProtected = uint64_t{1} << 57;
+constexpr uint64_t kPageIsUnprotected = 1 << 1;  // PAGE_IS_WRITTEN
 // A poison mark looks swapped too, but has the last swap type, which no swap device or migration has.
 constexpr uint64_t kPagemapSwapType = 31;
 
@@ -173,41 +174,48 @@ bool Userfault::is_poisoned_in(int pid, Page page) const {
   return read_pagemap(open_pagemap(pid), page, {&entry, 1}) && is_mark(entry);
 }
 
-// Skips what has no page table at almost no cost. `end` if there is none.
-Result<Page> Userfault::first_in_use(const Fd& pagemap, Page from, Page end) const {
-  kernel::PageRegion found{};
-  kernel::PagemapScan scan{.start = address_of(from),
-                           .end = address_of(end),
-                           .regions = &found,
-                           .region_count = 1,
-                           .max_pages = 1,
-                           .any_of = kernel::kPageIsPresent | kernel::kPageIsSwapped};
-  const int regions = ioctl(pagemap.get(), kernel::kPagemapScan, &scan);
-  if (regions < 0) return fail_errno("cannot search its page map");
-  return regions == 0 ? end : static_cast<Page>((found.start - arena_) / kPageBytes);
+bool Userfault::list_swapped(const Fd& pagemap, PageRange pages, std::vector<ResidentRun>& runs) const {
+  std::vector<uint64_t> entries(pages.count);
+  if (!read_pagemap(pagemap, pages.first, entries)) return false;
+  for (uint32_t index = 0; index < pages.count; ++index) {
+    if (is_mapped(entries[index]))
+      append_resident(runs, pages.first + index, (entries[index] & kPagemapProtected) == 0);
+  }
+  return true;
 }
 
+// A search looks only at page tables, while a read of the page map takes a cache miss for each page.
 Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_set<Extent>& extents) const {
   const Fd pagemap = open_pagemap(tid);
-  std::array<uint64_t, kExtentPages> entries{};
-  // Unlike a search, a read fails if the address space is gone.
-  if (!read_pagemap(pagemap, 0, std::span(entries).first(1))) return fail_errno("cannot open its page map");
   std::vector<ResidentRun> runs;
-  for (auto extent = extents.begin(); extent != extents.end();) {
-    const Page first = first_page_of(*extent);
-    const Result<Page> in_use = first_in_use(pagemap, first, first_page_of(*extents.rbegin() + 1));
-    FARFENCE_TRY(in_use);
-    if (extent_of(*in_use) != *extent) {
-      extent = extents.lower_bound(extent_of(*in_use));
-      continue;
+  std::array<kernel::PageRegion, 256> found{};
+  const auto page_at = [&](uint64_t address) { return static_cast<Page>((address - arena_) / kPageBytes); };
+  const Page end = extents.empty() ? 0 : first_page_of(*extents.rbegin() + 1);
+  for (Page next = 0; next < end;) {
+    kernel::PagemapScan scan{.start = address_of(next),
+                             .end = address_of(end),
+                             .regions = found.data(),
+                             .region_count = found.size(),
+                             .any_of = kernel::kPageIsPresent | kernel::kPageIsSwapped,
+                             .reported = kernel::kPageIsPresent | kPageIsUnprotected};
+    const int count = ioctl(pagemap.get(), kernel::kPagemapScan, &scan);
+    if (count < 0) return fail_errno("cannot search its page map");
+    for (const auto& [from, to, kinds] : std::span(found).first(count)) {
+      for (Page page = page_at(from); page < page_at(to); page = next) {
+        next = std::min(page_at(to), first_page_of(extent_of(page) + 1));
+        if (!extents.contains(extent_of(page))) continue;
+        if ((kinds & kernel::kPageIsPresent) != 0) {
+          runs.push_back({.pages = {page, next - page}, .dirty = (kinds & kPageIsUnprotected) != 0});
+        } else if (!list_swapped(pagemap, {page, next - page}, runs)) {
+          return fail_errno("cannot read its page map");
+        }
+      }
     }
-    if (!read_pagemap(pagemap, first, entries)) return fail_errno("cannot read its page map");
-    for (uint32_t index = 0; index < kExtentPages; ++index) {
-      if (is_mapped(entries[index]))
-        append_resident(runs, first + index, (entries[index] & kPagemapProtected) == 0);
-    }
-    ++extent;
+    if (count < std::ssize(found)) break;
   }
+  // Unlike a search, a read fails if the address space is gone.
+  if (uint64_t entry = 0; !read_pagemap(pagemap, 0, {&entry, 1}))
+    return fail_errno("cannot open its page map");
   return runs;
 }
 

@@ -61,7 +61,7 @@ class Userfault final : public AddressSpace {
   // Until the last thread has left the address space, closing the descriptor would show it zeros.
   [[nodiscard]] bool address_space_lives() const;
   [[nodiscard]] bool is_poisoned_in(int pid, Page page) const;
-  // What the kernel has mapped in these extents.
+  // What the kernel has mapped in these extents. It takes no time for what has no page table.
   [[nodiscard]] Result<std::vector<ResidentRun>> resident(int tid,
                                                           const absl::btree_set<Extent>& extents) const;
 
@@ -81,7 +81,8 @@ class Userfault final : public AddressSpace {
   [[nodiscard]] int set_protection(PageRange pages, uint64_t mode) const;
   Installed copy_in(PageRange pages, const std::byte* contents, uint64_t mode);
   bool read_pagemap(const Fd& pagemap, Page first, std::span<uint64_t> entries) const;
-  [[nodiscard]] Result<Page> first_in_use(const Fd& pagemap, Page from, Page end) const;
+  // Adds those that are in swap or migrating, and are no mere marks.
+  bool list_swapped(const Fd& pagemap, PageRange pages, std::vector<ResidentRun>& runs) const;
 
   std::array<Fd, channel::kStripes> descriptors_;
   std::atomic<StripeSet> stripes_ = 0;
