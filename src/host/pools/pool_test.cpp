@@ -227,6 +227,18 @@ TEST_F(OnePool, PollsForHintsOnlyWhileTheLoadIsWorthACore) {
   EXPECT_TRUE(pool.rest(first, true).sleep);
 }
 
+TEST(Appetite, IsLargeOnlyWhileARunTakesMostOfAWorker) {
+  Appetite appetite;
+  Instant now{1h};
+  const auto is_large_with_a_visit_every = [&](Duration gap) {
+    for (const Instant end = now + 1s; now < end; now += gap) appetite.add(10us, now);
+    return appetite.is_large(now);
+  };
+  EXPECT_FALSE(is_large_with_a_visit_every(15us));
+  EXPECT_TRUE(is_large_with_a_visit_every(12us));
+  EXPECT_FALSE(is_large_with_a_visit_every(15us));
+}
+
 TEST_F(OnePool, AWorkerRetiresOffDutyButNeverOnIt) {
   EXPECT_FALSE(pool.rest(second, true).retire);
   system.time += 1min;

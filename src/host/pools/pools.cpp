@@ -33,7 +33,7 @@ Pool::Settings settings_for(Job job, Pools::Cores cores) {
               .polls_from = from_misses(2000)};
     case Job::batch_faults:
       return {.staffing = {.most = for_faults, .margin = 1.1},
-              .beside_services = {.most = std::clamp(fifth, 1U, for_faults), .margin = 0.25},
+              .beside_services = {.most = std::min(std::max(cores.all / 8, 2U), for_faults), .margin = 0.25},
               .memory = 20ms,
               .patience = kShortVisit,
               .linger = linger,
