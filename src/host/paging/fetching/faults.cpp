@@ -86,7 +86,7 @@ Instant Faults::serve(FaultList& faults, Errands& errands, Instant now) {
   }
   if (context_.table.held() != admitted || !starved_) starved_since_ = hopeless_since_ = kNever;
   if (starved_) starved_since_ = std::min(starved_since_, now);
-  queueing_.set(starved_ || (queueing_ && right_of_way.any()));
+  queueing_.set(starved_);
   any_waiting_.set(!waiting_.empty());
   for (const Fault& fault : faults) {
     if (fault.hinted) served(fault);
