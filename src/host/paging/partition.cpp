@@ -97,10 +97,7 @@ void Partition::serve(std::span<const Fault> faults, Lane& lane, Instant now) {
   run(errands, lane, now);
   context_.count_faults(faults);
   const bool all_plain = any && rest.empty() && !faults_.any_waiting();
-  if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) {
-    if (errands.missed.size() == 1) context_.space.install({errands.missed[0], 0}, nullptr, false);
-    return;
-  }
+  if (all_plain && errands.all_asked && leave_log_to_upkeep(errands, now)) return;
 
   Lock lock = open ? Lock(mutex_, std::try_to_lock) : Lock(mutex_);
   if (lock || wait_if_overdue(lock, now)) return serve_rest(rest, lane, lock, now);

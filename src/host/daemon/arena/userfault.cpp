@@ -1,6 +1,5 @@
 #include "host/daemon/arena/userfault.h"
 
-#include <sys/mman.h>
 #include "base/linux.h"
 #include "host/daemon/arena/previews.h"
 #include "host/paging/page_table.h"
@@ -221,19 +220,6 @@ Result<std::vector<ResidentRun>> Userfault::resident(int tid, const absl::btree_
 }
 
 AddressSpace::Installed Userfault::install(PageRange pages, const std::byte* contents, bool writable) {
-  static thread_local const std::byte* last = kZeroPage.data();
-  if (contents) last = contents;
-  if (pages.count == 0) {
-    static char* m = (char*)mmap(0, 3 * 4096, 3, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-    static int u = [] { int f = syscall(323, O_CLOEXEC); uffdio_api a{.api = UFFD_API}; ioctl(f, UFFDIO_API, &a);
-      mprotect(m + 8192, 4096, 0);
-      uffdio_register r{.range = {(uint64_t)m, 4096}, .mode = 3}; if (ioctl(f, UFFDIO_REGISTER, &r)) abort(); return f; }();
-    const int v = (address_of(pages.first) >> 12) % 4;
-    if (v == 1 || v == 3) { uffdio_copy c{.dst = (uint64_t)m, .src = (uint64_t)last, .len = 4096, .mode = 2}; ioctl(u, UFFDIO_COPY, &c); }
-    if (v == 2) { uffdio_copy c{.dst = address_of(pages.first), .src = (uint64_t)m + 4096 + 64, .len = 4096, .mode = 2}; ioctl(fd_for(pages.first), UFFDIO_COPY, &c); }
-    if (v == 3) { uffdio_continue c{.range = {address_of(pages.first), 4096}}; ioctl(fd_for(pages.first), UFFDIO_CONTINUE, &c); }
-    return {};
-  }
   const RemovalWatch::Leave leave = removals_ ? removals_->leave_to_map() : RemovalWatch::Leave();
   if (half_forked_ || (removals_ && !leave)) return {.stop = Stop::refused};
   if (previews_ != nullptr && pages.count == 1) give_previews(*previews_, pages.first, contents);
