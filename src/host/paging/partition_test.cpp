@@ -11,10 +11,24 @@ class PartitionTest : public TestHost, Sender {
     std::vector<wire::PageItem> items;
   };
 
-  // Misses stored pages in order, until read-ahead is queued. Returns the first page of that.
-  Page queue_read_ahead(Partition& partition) {
+  void store_first_extent() {
     replicas_.record.extents[0].written = true;
     for (Page page = 0; page < kExtentPages; ++page) replicas_.record.versions[page] = 1;
+  }
+  // Has some scattered pages missed and discarded, so that none is left loading.
+  void leave_log_to_upkeep(Partition& partition) {
+    store_first_extent();
+    for (const Page page : {900, 130, 610, 250, 770}) miss(partition, page);
+    channel_.mailbox.call = channel::Call::discard;
+    channel_.mailbox.pages = {0, kExtentPages};
+    for (++channel_.mailbox.asked; channel_.mailbox.answered == 0;) partition.maintain(lane_, now_);
+    partition.serve({}, lane_, now_);
+    store_first_extent();
+    reads_.clear();
+  }
+  // Misses stored pages in order, until read-ahead is queued. Returns the first page of that.
+  Page queue_read_ahead(Partition& partition) {
+    store_first_extent();
     for (Page page = 0; page < 3; ++page) miss(partition, page);
     EXPECT_TRUE(channel_.used.test(3));
     reads_.clear();
@@ -107,6 +121,27 @@ TEST_F(PartitionTest, AServiceDoesNotWaitForReadAheadThatIsUnderWay) {
   miss(partition, page);
   ASSERT_EQ(reads_.size(), 2);
   EXPECT_EQ(reads_[1].traffic, Traffic::urgent);
+}
+
+TEST_F(PartitionTest, AMissThatIsLeftInTheLogIsCountedAtOnceAndHedged) {
+  Partition partition(parts_, {}, false, now_);
+  leave_log_to_upkeep(partition);
+  const uint64_t misses = channel_.statistics.misses;
+  miss(partition, 400);
+  EXPECT_EQ(member_.frames->held(), 0);  // Nobody has read the log.
+  EXPECT_EQ(channel_.statistics.misses, misses + 1);
+
+  ASSERT_LT(partition.demand_due(), now_ + 10ms);
+  partition.serve({}, lane_, partition.demand_due());
+  ASSERT_EQ(reads_.size(), 2);
+  EXPECT_NE(reads_[0].items[0].copy, reads_[1].items[0].copy);
+}
+
+TEST_F(PartitionTest, ARunAmongScatteredMissesIsReadAheadWithoutWaitingForUpkeep) {
+  Partition partition(parts_, {}, false, now_);
+  leave_log_to_upkeep(partition);
+  for (const Page page : {400, 401, 402}) miss(partition, page);
+  EXPECT_TRUE(channel_.used.test(403));
 }
 
 TEST_F(PartitionTest, BatchWorkLeavesSuchAPageInTheQueue) {
