@@ -44,6 +44,12 @@ double CreditPool::spend(const CallerId& caller, Flow flow, size_t bytes, Instan
   return account.share;
 }
 
+void CreditPool::spend_on_batch_miss(const CallerId& caller, size_t bytes, Instant now) {
+  constexpr size_t kSpentTogether = 32 << 10;
+  if (unspent_batch_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes >= kSpentTogether)
+    spend(caller, Flow::paging, unspent_batch_bytes_.exchange(0), now);
+}
+
 void CreditPool::tick(Instant now) {
   const std::lock_guard lock(mutex_);
   advance(0, now);

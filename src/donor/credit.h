@@ -15,10 +15,10 @@ inline uint32_t to_kib(double bytes) { return static_cast<uint32_t>(std::clamp(b
 
 // Shares one direction of a link among the callers that move bulk pages over it. Rates are in bytes a second.
 //
-// Demand reads come off the top, then repair up to its share, and paging has the rest. Whatever a flow moves
-// beyond its budget is its debt, and its callers' credit falls as that grows. So they settle on equal shares
-// within a few messages, with nothing kept for each. Safe for any thread; only `spend` and `tick` take a
-// lock.
+// Services' reads come off the top, then repair up to its share, and paging has the rest. Whatever a flow
+// moves beyond its budget is its debt, and its callers' credit falls as that grows. So they settle on equal
+// shares within a few messages, with nothing kept for each. Safe for any thread; only `spend` and `tick` take
+// a lock.
 class CreditPool {
  public:
   explicit CreditPool(double link_rate);
@@ -26,6 +26,8 @@ class CreditPool {
   void set_link_rate(double rate) { link_rate_ = rate; }
   // Records bulk bytes, and returns the caller's share.
   double spend(const CallerId& caller, Flow flow, size_t bytes, Instant now);
+  // A batch run's miss is paging too. Now and then one pays for all since the last, so few take the lock.
+  void spend_on_batch_miss(const CallerId& caller, size_t bytes, Instant now);
   void spend_urgent(size_t bytes) { urgent_bytes_.fetch_add(bytes, std::memory_order_relaxed); }
   [[nodiscard]] double share(Flow flow) const { return accounts_[static_cast<size_t>(flow)].share; }
   // While several callers page, their bursts can coincide. No more bulk is to move before this, so that they
@@ -46,6 +48,7 @@ class CreditPool {
 
   std::atomic<double> link_rate_;
   std::atomic<uint64_t> urgent_bytes_ = 0;
+  std::atomic<uint64_t> unspent_batch_bytes_ = 0;
   std::atomic<Instant> busy_until_{};
   std::mutex mutex_;
   std::array<Account, 2> accounts_;

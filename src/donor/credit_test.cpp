@@ -100,6 +100,18 @@ TEST_F(CreditTest, OnlyTheBurstsOfSeveralCallersAreHeld) {
   EXPECT_NEAR(burst(4), 38 / 0.85, 1);
 }
 
+TEST(Credit, HostsWhoseBatchRunsMissShareTheBudget) {
+  constexpr int kHosts = 4;
+  CreditPool pool(kLink);
+  double bytes = 0;
+  Instant now{1h};
+  for (uint8_t turn = 0; now < Instant{1h} + kMeasured; ++turn, bytes += 4096) {
+    pool.spend_on_batch_miss({static_cast<uint8_t>(turn / 3 % kHosts)}, 4096, now);
+    now += Duration(static_cast<int64_t>(1e9 * 4096 / (kHosts * pool.share(Flow::paging))));
+  }
+  EXPECT_NEAR(bytes / kLink, 0.75, 0.02);
+}
+
 TEST_F(CreditTest, DemandReadsComeOffTheTop) {
   movers = {{Flow::paging, 1}};
   run(0.25);

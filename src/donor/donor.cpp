@@ -292,7 +292,9 @@ void Donor::send_pages(Exchange& exchange, Flow flow, std::span<const PageItem> 
     exchange.responder.reply_in_parts(path, head, parts);
   }
   if (path.rehearsal) return;
-  if (exchange.traffic != Traffic::bulk) outbound_.spend_urgent(bytes);
+  if (goes_first(exchange.traffic)) outbound_.spend_urgent(bytes);
+  if (exchange.traffic == Traffic::batch)
+    outbound_.spend_on_batch_miss(exchange.request.caller, bytes, exchange.now);
   pages_read_ += pages;
 }
 
