@@ -105,7 +105,7 @@ void RateFinder::observe(uint64_t peer, Duration queue, Instant now) {
 void RateFinder::end_spell(Instant now) {
   const Volume in = spell_.received = received_.take();
   const Volume out = spell_.sent = sent_.take();
-  const double lost = spell_.lost;
+  const double lost = spell_.queue > harmless_queue() ? 0 : spell_.lost;  // A queue tells the rate better.
   // A stream has many replies, of which a listener hears only if they are lost.
   const double messages = std::max(in.messages, static_cast<double>(replies_.exchange(0)) - lost);
   const double through = lost > 0 ? messages / (messages + lost) : 1;
@@ -130,12 +130,12 @@ void RateFinder::judge(Instant now) {
 
   // Delays that are none of this node's making come and go. If each lowered the rate to what happened to
   // pass, it would ratchet down. So a short queue only ends a probe, and it takes a lasting one to go lower.
-  // To go below what the link has carried before, it must outlast any hold-up too.
+  // To go below what the link has carried before, it must outlast any hold-up too, or overflow.
   if (full_ && full_spells_ >= kSpellsOfALastingQueue &&
       recent_.front().queue - spell_.queue < (now - recent_.front().began) / 16) {
     const double its_own = kMessagesOfItsOwn * static_cast<double>(largest_) / to_seconds(spell_.queue);
     const double found = std::min(std::max({passed(now), kLeastRate, its_own}), unqueued_);
-    if (spell_.began - full_since_ >= kLongestHoldUp) return fall_back(carried_ = found, now);
+    if (spell_.began - full_since_ >= kLongestHoldUp || overflows()) return fall_back(carried_ = found, now);
     if (const double least = std::max({found, carried_, kDeepestCut * unqueued_}); least < unqueued_)
       return fall_back(least, now);
   }
@@ -198,6 +198,14 @@ double RateFinder::passed(Instant now) const {
   const double through =
       std::min(seconds / (seconds + growth), received.messages / std::max(sent.messages, 1.0));
   return std::max(received.bytes, sent.bytes * through) / seconds;
+}
+
+bool RateFinder::overflows() const {
+  constexpr int kMessagesPerLoss = 10;
+  int excess = 0;
+  for (const Spell& spell : recent_)
+    excess += kMessagesPerLoss * spell.lost - static_cast<int>(spell.messages);
+  return excess > 0;
 }
 
 Duration RateFinder::harmless_queue() const {

@@ -80,6 +80,7 @@ class RateFinder {
   void fall_back(double found, Instant now);
   // In bytes a second, the busier way, over the recent spells.
   [[nodiscard]] double passed(Instant now) const;
+  [[nodiscard]] bool overflows() const;
   [[nodiscard]] Duration harmless_queue() const;
 
   const unsigned least_peers_;

@@ -133,6 +133,18 @@ TEST(RateFinder, WhatIsSentAndDroppedHasNotPassed) {
   EXPECT_LE(finder.rate(), kGbit);
 }
 
+TEST(RateFinder, AQueueThatOverflowsIsNotTakenForAHoldUp) {
+  RateFinder finder(2, 25 * kGbit);
+  const Duration gap(static_cast<int64_t>(1e9 * kMessageBytes / kGbit));
+  uint64_t turn = 0;
+  for (Instant now{1h}; now < Instant{1h} + 40ms; now += gap, ++turn) {
+    finder.count(kMessageBytes, 0);
+    finder.count_lost(turn % 2, 1);
+    finder.observe(turn % 2, 2ms, now);
+  }
+  EXPECT_LE(finder.rate(), kGbit);
+}
+
 TEST_F(Bottleneck, NeitherLateThreadsNorOneSlowPeerLowerTheRate) {
   RateFinder finder(2, 25 * kGbit);
   Dice dice(1);
