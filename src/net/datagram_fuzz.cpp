@@ -26,7 +26,7 @@ void examine(std::span<std::byte> received) {
   static Buffer whole = make_buffer();
   Reassembly reassembly(2);
 
-  while (std::optional<Piece> piece = take_piece(received)) {
+  while (std::optional<Piece> piece = take_pieces(received)) {
     FARFENCE_CHECK(reinterpret_cast<uintptr_t>(piece->bytes.data()) % 8 == 0);
     FARFENCE_CHECK(piece->added.empty() || piece->added.end() == piece->bytes.begin());
     const HandshakeDatagram answer = table.answer(*piece, 1, {});

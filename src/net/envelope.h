@@ -88,6 +88,9 @@ struct Piece {
 // Takes the first datagram off `received`, where the kernel may have joined several. A malformed one empties
 // `received`. May overwrite the envelope that it takes.
 std::optional<Piece> take_piece(std::span<std::byte>& received);
+// Also takes the datagrams that continue that one, if they complete its message, and closes the gaps between
+// them.
+std::optional<Piece> take_pieces(std::span<std::byte>& received);
 
 template <typename T>
 Bytes bytes_of(const T& value) {

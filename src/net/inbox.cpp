@@ -20,7 +20,7 @@ std::optional<Delivery> Inbox::receive(Gate& gate) {
     }
     if (unread_.empty()) unread_ = socket_.receive(*received_, from_, &arrived_);
     if (unread_.empty()) break;
-    while (const std::optional<Piece> piece = take_piece(unread_)) {
+    while (const std::optional<Piece> piece = take_pieces(unread_)) {
       if (auto delivery = examine(*piece, gate)) return delivery;
     }
   }

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "crypto/key_agreement.h"
+#include "net/envelope.h"
 #include "net/replay_window.h"
 #include "net/test_cluster.h"
 
@@ -85,6 +86,27 @@ TEST(Transport, AWrongKeyIsRefusedAndNamed) {
   }));
   EXPECT_NE(client.caller->problem(server.address())->find("cluster key"), std::string::npos);
   EXPECT_TRUE(server.heard.empty());
+}
+
+TEST(Transport, PiecesThatCameTogetherAreJoinedOnlyIfTheyAreAllThere) {
+  const Message message = make_message(1000);
+  const auto first_taken = [&](std::initializer_list<uint16_t> offsets) {
+    Message datagrams;
+    for (const uint16_t offset : offsets) {
+      const Envelope envelope{.message_bytes = 1000,
+                              .piece_offset = offset,
+                              .piece_bytes = std::min<uint16_t>(400, 1000 - offset)};
+      for (const Bytes part : {bytes_of(envelope).first(kLeastEnvelopeBytes),
+                               Bytes(message).subspan(offset, envelope.piece_bytes)})
+        std::ranges::copy(part, std::back_inserter(datagrams));
+    }
+    std::span<std::byte> received = datagrams;
+    const Bytes taken = take_pieces(received).value().bytes;
+    return Message(taken.begin(), taken.end());
+  };
+  EXPECT_EQ(first_taken({0, 400, 800}), message);
+  EXPECT_EQ(first_taken({0, 400}).size(), 400);
+  EXPECT_EQ(first_taken({0, 800, 400}).size(), 400);
 }
 
 void restart_and_send(Traffic traffic) {
