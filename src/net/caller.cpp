@@ -217,7 +217,8 @@ class UdpCallerPort final : public CallerPort, Gate {
   }
 
   void ping_if_due(Route& route, Address to) {
-    const std::optional<MarkFinder::Pair> pair = caller_.gauge().marks().take_pair(clock_now());
+    const std::optional<MarkFinder::Pair> pair =
+        caller_.gauge().marks().take_pair(caller_.gauge().rate(), clock_now());
     if (!pair) return;
     for (const MarkFinder::Ping& ping : *pair) {
       Outbound message = next_message(route, Traffic::bulk, to, Purpose::ping, bytes_of(ping), {});

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -16,7 +17,7 @@ namespace farfence::net {
 // costs nothing where the answer is no. journal/two-classes.md has the figures.
 class MarkFinder {
  public:
-  static constexpr size_t kPairsPerRound = 96;
+  static constexpr size_t kPairsPerRound = 192;
 
   struct Ping {
     uint32_t pair = 0;
@@ -25,11 +26,13 @@ class MarkFinder {
   using Pair = std::array<Ping, 2>;
 
   [[nodiscard]] bool marks_work() const { return marks_work_.load(std::memory_order_relaxed); }
+  // `follower` is told each verdict. It must not block.
+  void report_to(std::function<void(bool)> follower);
   // No ping is sent unless somebody has a use for the answer.
   void set_wanted(bool wanted) { wanted_.store(wanted, std::memory_order_relaxed); }
 
   // The pings to send now, if any, in this order.
-  std::optional<Pair> take_pair(Instant now);
+  std::optional<Pair> take_pair(double link_bytes_per_second, Instant now);
   void on_echo(Ping ping, Duration transit);
 
  private:
@@ -39,16 +42,18 @@ class MarkFinder {
   };
 
   // Returns how long to rest.
-  Duration judge_round();
+  Duration judge_round(Duration harmless_queue);
 
   std::atomic<bool> marks_work_ = false;
   std::atomic<bool> wanted_ = false;
   std::atomic<Instant> due_{};
   std::mutex mutex_;
+  std::function<void(bool)> follower_;
   std::array<Transits, kPairsPerRound> round_{};
   uint32_t first_pair_ = 0;  // Of this round.
   uint32_t pairs_sent_ = 0;
-  bool confirmed_ = false;  // By a round amid the heavier traffic that working marks allow.
+  Duration queue_at_first_{};  // Of plain pings, before marks were trusted: what services bear without them.
+  bool confirmed_ = false;     // By a round amid the heavier traffic that working marks allow.
 };
 
 }  // namespace farfence::net

@@ -7,6 +7,8 @@
 namespace farfence::net {
 namespace {
 
+constexpr double kLink = 25e9 / 8;
+
 // A path through two queues, which are ten times as long while marks are thought to work.
 class TwoQueues : public testing::Test {
  protected:
@@ -17,7 +19,7 @@ class TwoQueues : public testing::Test {
     Duration trusted{};
     for (const Instant end = now + time; now < end; now += 1ms) {
       if (finder.marks_work()) trusted += 1ms;
-      if (const auto pair = finder.take_pair(now)) {
+      if (const auto pair = finder.take_pair(kLink, now)) {
         for (const MarkFinder::Ping ping : *pair)
           finder.on_echo(ping, transit(ping.marked != 0 ? 2 - queues_that_obey : 2));
       }
@@ -48,7 +50,7 @@ TEST_F(TwoQueues, TheVerdictFollowsTheNetwork) {
   EXPECT_TRUE(finder.marks_work());
 }
 
-TEST(MarkFinder, NoPingIsSentUnlessItIsWanted) { EXPECT_FALSE(MarkFinder().take_pair(Instant{1h})); }
+TEST(MarkFinder, NoPingIsSentUnlessItIsWanted) { EXPECT_FALSE(MarkFinder().take_pair(kLink, Instant{1h})); }
 
 }  // namespace
 }  // namespace farfence::net

@@ -20,6 +20,7 @@ from crowd import Program, await_warm  # noqa: E402
 from local_cluster import FARFENCE, Cluster, execute, farfence, flags, wait_until  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
+MARK = "0x50"  # DSCP 20.
 
 
 class ShapedFleet(Cluster):
@@ -30,9 +31,9 @@ class ShapedFleet(Cluster):
         self.inside = {}
         super().__init__(**options)
 
-    def up(self, hosts, donors, rate, queue, ceiling):
+    def up(self, hosts, donors, rate, queue, ceiling, burst="64k"):
         assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "a network namespace needs root"
-        self.queue, self.daemons = queue, {}
+        self.rate, self.queue, self.burst, self.daemons = rate, queue, burst, {}
         self.donors = [f"donor{index}" for index in range(donors)]
         self.hosts = [f"host{index}" for index in range(hosts)]
         self.ip = {node: f"10.0.0.{index + 1}" for index, node in enumerate(self.donors + self.hosts)}
@@ -57,9 +58,24 @@ class ShapedFleet(Cluster):
         for command in f"ip address add {self.ip[node]}/24 dev eth0", "ip link set eth0 up", "ip link set lo up":
             execute(inside + command.split())
 
+    def shaper(self, rate):
+        return f"tbf rate {rate} burst {self.burst} limit {self.queue}"
+
     def shape(self, node, rate):
         for inside, device in ([], node), (self.inside[node], "eth0"):
-            execute(inside + f"tc qdisc replace dev {device} root tbf rate {rate} burst 64k limit {self.queue}".split())
+            execute(inside + f"tc qdisc replace dev {device} root {self.shaper(rate)}".split())
+
+    def obey_marks(self, cards=True, switch=True):
+        """Lets marked packets pass the others in those shapers' queues."""
+        for node in self.ip:
+            for inside, device in [([], node)] * switch + [(self.inside[node], "eth0")] * cards:
+                for command in (f"qdisc del dev {device} root",
+                                f"qdisc add dev {device} root handle 1: {self.shaper(self.rate)}",
+                                f"qdisc add dev {device} parent 1:1 handle 2: htb default 2",
+                                *(f"class add dev {device} parent 2: classid 2:{rank} htb rate 100gbit burst 16m "
+                                  f"cburst 16m quantum 9000 prio {rank}" for rank in (1, 2)),
+                                f"filter add dev {device} parent 2: u32 match ip dsfield {MARK} 0xfc flowid 2:1"):
+                    execute(inside + ["tc", *command.split()])
 
     def lose(self, percent):
         """Of what each node receives. The packets of one send are lost together."""
@@ -102,7 +118,8 @@ class ShapedFleet(Cluster):
         dropped = {queue: count for queue, count in drops.items() if count}
         hosts = json.loads(self.cli("status", "--json").stdout)["hosts"]
         found = [round(host.get("link_bytes_per_second", 0) * 8e-9, 2) for host in hosts]
-        print(json.dumps({"case": name, **figures, "found_gbit": found, "dropped_packets": dropped}), flush=True)
+        figures |= {"found_gbit": found, "marks_work": [host["marks_work"] for host in hosts]}
+        print(json.dumps({"case": name, **figures, "dropped_packets": dropped}), flush=True)
 
     def measure(self, name, *words):
         """Runs a benchmark on the first host."""
@@ -152,6 +169,14 @@ def check_told(links, graph, seconds):
             with ShapedFleet(hosts=1, donors=3, **links | {"ceiling": ceiling}) as fleet:
                 fleet.lose(percent)
                 fleet.measure(f"{name}, {percent}% lost", *graph, "--scans=4")
+
+
+def check_classes(links, graph, seconds):
+    """A service beside four scans, by turns where no queue obeys marks, only the nodes' own do, and all do."""
+    for name, cards, switch in ("one queue", False, False), ("only cards obey", True, False), ("all obey", True, True):
+        with ShapedFleet(hosts=1, donors=3, burst="8k", **links) as fleet:  # A message must not pass in one burst.
+            fleet.obey_marks(cards, switch)
+            fleet.measure(name, *graph, "--scans=4")
 
 
 def check_loss(links, graph, seconds):
@@ -221,7 +246,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=3, help="of each case (default: %(default)s)")
     parser.add_argument("--link", help="a ceiling to give every node (default: none)")
     checks = {"one-host": check_one_host, "told": check_told, "sharing": check_sharing, "loss": check_loss,
-              "changes": check_changes, "repair": check_repair}
+              "changes": check_changes, "repair": check_repair, "classes": check_classes}
     parser.add_argument("--only", choices=checks)
     options = parser.parse_args()
     links = {"rate": options.rate, "queue": options.queue, "ceiling": options.link}

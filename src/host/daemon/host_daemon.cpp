@@ -114,6 +114,7 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
                              .wake = [&] { fleet_bell.ring(); }});
   LinkScheduler link(0);
   if (options.cache.fence) caller.gauge().report_to([&](double rate) { link.set_rate(rate); });
+  caller.gauge().marks().report_to([&](bool work) { link.set_marks_work(work); });
   Runs runs(cache, options.state_dir, {options.process_commit_limit_bytes, options.user_commit_limit_bytes},
             options.cache.standing, state.host().losses);
   const auto threads = PoolThreads::start(caller, state.incarnation(),
@@ -131,7 +132,6 @@ Result<> serve(const HostOptions& options, const StateDir& state, Cache& cache, 
           fleet.on_reply(reply->from, reply->message, reply->arrived.value_or(clock_now()));
         link.set_framing(caller.framing());
         caller.gauge().marks().set_wanted(link.urgent_reads_about(clock_now()));
-        link.set_marks_work(caller.gauge().marks().marks_work());
         const Instant due = fleet.tick(**port, clock_now());
         if (const uint64_t revision = fleet.revision(); std::exchange(announced, revision) != revision) {
           processes.on_fleet_change();
