@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 #include <optional>
 #include <ranges>
@@ -17,7 +19,7 @@ struct Flight {
   Instant due;
   // What is missing is probably lost: the last reply has come, or that of a later flight on the same path.
   bool overtaken = false;
-  std::vector<Page> pages;
+  absl::InlinedVector<Page, wire::kMaxPagesPerMessage> pages;
   size_t unanswered = 0;
 };
 
