@@ -96,6 +96,8 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
       return true;
     }
     enter(worker, *member, now, rings);
+  } else if (!worker.polling_) {
+    wake_for_due_turn(now);
   }
   member->open_reply(*reply, worker.lane_);
   socket.unlock();
@@ -103,6 +105,19 @@ bool Pool::take_reply(Worker& worker, Worker& socket_owner, Instant now) {
   member->take_reply(worker.lane_, now);
   end_visit(worker, *member, now);
   return true;
+}
+
+// Replies may keep a worker from a turn whose timer it has set, and which no sleeper knows of.
+void Pool::wake_for_due_turn(Instant now) {
+  constexpr Duration kTimeToWake = 100us;
+  if (now < next_due_.load(std::memory_order_relaxed) || !roster_.any_asleep_on_duty() ||
+      now - woke_for_turn_at_.load() < kTimeToWake) {
+    return;
+  }
+  woke_for_turn_at_ = now;
+  Rings rings;
+  const std::lock_guard lock(mutex_);
+  roster_.wake_one(now, rings);
 }
 
 Pool::Signals Pool::look_for_work(Worker& worker, Instant now) {

@@ -91,6 +91,7 @@ class Pool {
 
   void report_for_work(Worker& worker, Instant now);
   bool take_reply(Worker& worker, Worker& socket_owner, Instant now);
+  void wake_for_due_turn(Instant now);
   bool help_out(Worker& worker, Instant now);
   bool leaves_turns_to_another(Worker& worker, Instant now) const;
   Signals look_for_work(Worker& worker, Instant now);
@@ -130,6 +131,7 @@ class Pool {
   std::atomic<bool> worth_polling_ = false;
   std::atomic<Duration> patience_ = settings_.patience;
   alignas(64) std::atomic<Instant> supervise_at_{};
+  std::atomic<Instant> woke_for_turn_at_{};
   alignas(64) Roster roster_;
 
   alignas(64) SpinningMutex mutex_;
