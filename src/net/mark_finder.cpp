@@ -10,6 +10,7 @@ namespace farfence::net {
 namespace {
 
 constexpr Duration kBetweenPairs = 1ms;
+constexpr size_t kPairsToConfirm = 32;
 constexpr Duration kBetweenRounds = 3s;
 constexpr Duration kAfterFalseHope = 60s;  // Each costs services a round's time behind long messages.
 
@@ -47,7 +48,7 @@ std::optional<MarkFinder::Pair> MarkFinder::take_pair(double link_bytes_per_seco
   if (now < due_.load(std::memory_order_relaxed) || !wanted_.load(std::memory_order_relaxed))
     return std::nullopt;
   const std::lock_guard lock(mutex_);
-  if (pairs_sent_ - first_pair_ == kPairsPerRound) {
+  if (pairs_sent_ - first_pair_ == (marks_work() && !confirmed_ ? kPairsToConfirm : kPairsPerRound)) {
     due_ = now +
            judge_round(kHarmlessQueue + Duration(std::llround(1e9 * kHarmlessBytes / link_bytes_per_second)));
     if (follower_) follower_(marks_work());
@@ -75,7 +76,7 @@ Duration MarkFinder::judge_round(Duration harmless_queue) {
     plain.push_back(*pair.plain);
     marked.push_back(*pair.marked);
   }
-  if (plain.size() < kPairsPerRound / 2) {
+  if (plain.size() < (pairs_sent_ - first_pair_) / 2) {
     marks_work_ = confirmed_ = false;
     return kBetweenRounds;
   }
