@@ -88,8 +88,7 @@ Duration MarkFinder::judge_round(Duration harmless_queue) {
     return marks_work() ? kBetweenPairs : kBetweenRounds;
   }
   // Some queue obeys the marks. Only now that queues are long does it show whether another ignores them.
-  marks_work_ =
-      usual_queue(marked, least) < harmless_queue + std::max(usual_queue(plain, least) / 4, queue_at_first_);
+  marks_work_ = usual_queue(marked, least) < queue_at_first_ + harmless_queue;
   const bool was_confirmed = std::exchange(confirmed_, marks_work());
   if (marks_work()) return kBetweenRounds;
   return was_confirmed ? kBetweenPairs : kAfterFalseHope;
