@@ -102,3 +102,24 @@ The first second after a cold start still has a p99 of up to 12 times the told o
 - Demand reads are not counted in what passes. Where they took 40% of a link of 200 Mbit/s, its rate was at times found to be 100-130.
 - In one run at 200 Mbit/s, two hosts kept their queues full for 30 s. We suspect that the queue outlasted the four seconds after which a delay counts as the path's own. That time now grows with the delay.
   The run was not traced, and it has not recurred.
+
+## A link that drops
+
+Behind a policer of 400 Mbit/s no delay shows, so a scan flooded it. Each end now counts the gaps in its lanes' counters, and tells the other.
+Taking losses for a queue would ratchet the rate down on a bad cable. So they start an experiment, in `LossLimit`: if three cuts do not end them, they count as usual.
+
+| A scan and a service behind that policer, on a busy guest | Dropped | Scan, MiB/s |
+|---|--:|--:|
+| Before | 25% | 39 |
+| Now, two runs | 1% | 16, 17 |
+
+A node that was told the rate would give the scan about 26. The service's p99 was 2-3 ms in every run, alone too, so that machine showed nothing of it.
+In the unit test, random losses of 1% to 30% cost under a tenth of the rate.
+
+## A link of 1 Gbit/s that is said to have 25
+
+One run in three had shown a query p99 of 51 ms. Three traced runs had 0.7, 0.9 and 2.4 ms, so **it was not reproduced**, but they showed a likely cause.
+Such a node counts 25 Gbit/s as borne, so it goes lower only after a queue has stood for 100 ms. Shorter floods filled the queue of 8 ms and taught it nothing, for up to 4 s. A service that runs meanwhile falls behind.
+Later it counts 1.9-2.3 Gbit/s as borne, since traffic at 60% of a rate passes for proof of all of it.
+
+A queue that overflows now lowers the rate without that wait, and its losses set no `LossLimit`, which had hidden the queue and filled it again at each rise. In the one run since, the first cut still came after 4 s.

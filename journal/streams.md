@@ -1,0 +1,60 @@
+# Streamed read-ahead
+
+**Problem.** Each message of read-ahead had its own request, entry in the books and wake-ups. A bare probe cost half as much as the product.
+Figures are from AMD guests, over the **simulated** link of 25 Gbit/s. Unless they say otherwise they are single runs on a shared machine.
+
+## The design
+
+One request names up to 170 µs of the link, which is 120 pages. The donor's thread cuts it into plain reads, a message's time apart, and serves each like any other. So the store,
+the credit and the replies know nothing of streams. A thread keeps its own streams, which needs no lock and keeps their order.
+
+## Beside services, on one queue: rejected
+
+We hoped that donors would space messages more evenly than the host's timers do. In the first version (`23b36d1`) each stream booked a slot on the host's link, so that only one ran at a time, at 60%.
+Twelve services ran beside six scans. *Replayed* puts the messages through a queue by the kernel's times of their arrival. Perfect spacing would give 2.0 there.
+
+| Pages a request | A service's mean wait on the way in, µs | Replayed | Fetched, GiB/s | Daemon's cores |
+|---|--:|--:|--:|--:|
+| **5** | 2.3, 2.7 | 3.4 | 1.53, 1.56 | 5.1 |
+| 5, and never early | 1.8 | 2.5 | 1.45 | 5.1 |
+| 10 | 4.5 | 2.9 | 1.51 | 5.0 |
+| 20 | 9.4 | 4.5 | 1.58 | 5.1 |
+| 45 | 11.1 | 6.1 | 1.71 | 5.0 |
+| 125, asked for 60 µs ahead | 13.2, 13.8 | 8.1 | 1.72 | 4.8, 4.9 |
+| 125, asked for 250 µs ahead | 15.9 | 8.0 | 1.71 | 5.0 |
+| 125, at 52% of the link | 6.5 | 3.1 | 1.49 | 4.6 |
+
+A trace showed donors pausing for 40-80 µs within a stream, whose end then overlapped the next. The simulated link adds to that: it counts a message from when a thread reads it,
+so a worker that wakes late makes a burst that no real link would see. We left that model as it is. By the replayed column the last row might win on a real network, and it deserves a trial there.
+
+So beside services, on a link with one queue, a request is still one message. Writes of five pages instead of eight lowered the wait on the way out from 2.8 µs to 1.5, but
+three runs of the full host on a quiet machine had an access p99 of 77-79 µs with them and 74-76 without. They were not kept.
+
+## Alone
+
+| One scan on ten cores | GiB/s | Daemon's cores | Evictor's | Donors' |
+|---|--:|--:|--:|--:|
+| Before | 3.00 | 3.50 | 0.44 | 1.09 |
+| Streams, by themselves | 2.95 | 3.28 | 0.47 | 1.08 |
+| With the rebuilt pools and miss path | 2.86, 3.08 | 4.29, 3.79 | 0.42, 0.45 | 1.06 |
+
+That is 1.27 of the host's cores for each GiB/s by itself, and 1.4-1.6 in the last row. The target was 1.0 and the probe's roofline 0.77. Donors take 0.36, as they already did on this machine.
+Asking was a smaller part than we had thought. In a profile, waking threads led, and then came the cipher, the books of each page and the kernel's mapping.
+
+The rebuilt pools had first left a lone scan at 1.8-2.1 GiB/s, and at 0.9-1.3 on a quiet guest, with or without streams. The worker that set the next turn's timer went on to map replies, and no sleeper knew of it.
+A worker that takes a reply now wakes another for a turn that is due.
+
+## Sockets
+
+In µs for each datagram, in a loop on loopback:
+
+| | Send, one | Send, eight | Receive, one | Receive, eight |
+|---|--:|--:|--:|--:|
+| `sendto`, `recvfrom` | 3.3-3.6 | 3.5-3.8 | 0.7 | 0.5-0.6 |
+| `sendmmsg`, `recvmmsg` | 3.5-3.8 | 3.0-3.7 | 1.0-1.1 | 0.4-0.6 |
+| Connected | 2.9-3.2 | 3.2-3.4 | | |
+
+Batched calls slow the lone miss by as much as they speed a crowd. A connected socket saves 0.35 µs, but each worker would poll one for each donor, at 0.3 µs a look. Neither was built.
+
+Pieces that the kernel hands over together are now joined where they lie, without the reassembly's lock and buffers. Over frames of 1,500 bytes, `transport_bench` then had a round trip of 11.9 µs against 16.0.
+But bare UDP went from 19.3 to 16.5 between the same two runs, so the gain is about 1 µs, and uncertain.
