@@ -30,6 +30,7 @@ constexpr unsigned kHurriedOrderBudget = 2000;
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
 // written.
 constexpr Duration kTimeToFree = 8ms;
+constexpr uint64_t kLargestBatch = 128;   // That an order waits for.
 constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order beside another.
 
 }  // namespace
@@ -134,11 +135,15 @@ void Eviction::hasten_retry(Instant now) {
     retry_pinned_at_ = std::min(retry_pinned_at_, now + static_cast<int64_t>(pinned_.size()) * kCostOfRetry);
 }
 
+uint64_t Eviction::unreserved_frames() const {
+  const uint64_t target = context_.frames.target();
+  return target - std::min(target, eviction_floor(context_.frames.reserved()));
+}
+
 uint64_t Eviction::frames_to_keep_free() const {
   const uint64_t target = context_.frames.target();
-  const uint64_t unreserved = target - std::min(target, eviction_floor(context_.frames.reserved()));
   return std::max(eviction_slack(target) + context_.policy.headroom(),
-                  std::min({turnover_.frames_in(kTimeToFree), target / 8, unreserved}));
+                  std::min({turnover_.frames_in(kTimeToFree), target / 8, unreserved_frames()}));
 }
 
 // How many pages may be chosen, at most.
@@ -159,11 +164,12 @@ int64_t Eviction::shortfall(Instant now) const {
 }
 
 int64_t Eviction::frames_until_due(Instant now) const {
-  constexpr uint64_t kLargestBatch = 128;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
-  const uint64_t batch = std::clamp(frames_to_keep_free() / 4, smallest, kLargestBatch);
-  return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - shortfall(now);
+  const uint64_t batch =
+      std::clamp(std::min(frames_to_keep_free(), unreserved_frames()) / 4, smallest, kLargestBatch);
+  const int64_t attainable = std::min(shortfall(now), static_cast<int64_t>(spare_pages()));
+  return static_cast<int64_t>(busy() ? std::max(batch, kLeastToOverlap) : batch) - attainable;
 }
 
 bool Eviction::admits_fault(Instant now) {
@@ -210,7 +216,9 @@ Instant Eviction::evict(bool pressed, Instant now) {
     const auto wanted = static_cast<uint64_t>(std::max<int64_t>(shortfall(now), 0));
     const uint64_t spare = spare_pages();
     exhausted_ = spare == 0;
-    choose_victims(std::min(wanted, spare), pressed || wanted > frames_to_keep_free() / 3, now);
+    const bool hurried =
+        pressed || wanted > frames_to_keep_free() / 3 || turnover_.frames_in(kTimeToFree) > kLargestBatch;
+    choose_victims(std::min(wanted, spare), hurried, now);
     put_back_passed_over();
     if (!victims_.empty()) {
       last_order_ = now;

@@ -68,6 +68,7 @@ class Eviction {
   void settle(channel::Order& order, OrderBooks& books, Instant now);
   [[nodiscard]] bool may_order() const;
   [[nodiscard]] size_t free_order() const;
+  [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
   [[nodiscard]] int64_t shortfall(Instant now) const;
