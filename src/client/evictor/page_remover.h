@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "client/evictor/debuggers_writes.h"
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/page_marks.h"
 #include "client/evictor/userfaults.h"
@@ -87,6 +88,7 @@ class PageRemover {
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
+  DebuggersWrites debuggers_writes_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };
