@@ -2,7 +2,6 @@
 
 #include <linux/mempolicy.h>
 
-#include <memory>
 #include <numeric>
 #include <utility>
 
@@ -72,7 +71,6 @@ MaybeFailure PageRemover::open(uintptr_t arena_address, Userfaults& userfaults, 
   unreachable_zeros_.forget_work();
   read_only_pages_.forget_work();
   removing_ = 0;
-  std::construct_at(&debuggers_writes_);
   Departure::forget_all();
   own_pidfd_ = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   if (own_pidfd_ < 0) return kernel_failure("open this process's pidfd", own_pidfd_);
@@ -148,9 +146,9 @@ void PageRemover::carry_out(channel::Channel& channel, channel::Order& order, ui
 
 // Nothing new can take hold of a page that has moved. After this, nothing old writes to one that is gone.
 void PageRemover::settle(size_t first, size_t end) {
-  // The call changes nothing. If it fails, the test finds a debugger's write too.
-  const bool waited =
-      debuggers_writes_.await([&] { return sys(SYS_madvise, staging_, kPartBytes, MADV_DONTFORK) == 0; });
+  // This changes nothing, but waits for the address space's lock, which a write to /proc/PID/mem holds.
+  // If it fails, the test finds such a write too.
+  const bool waited = sys(SYS_madvise, staged_at(first), kPartBytes, MADV_DONTFORK) == 0;
   if (waited && !kernel_held_pages_.are_possible()) return;
   // The first test is of the whole part, which thereby stays one mapping.
   if (KernelHeldPages::any_among(staged_at(first), kPartBytes) != Answer::no) return_held(first, end);

@@ -4,7 +4,6 @@
 
 #include <span>
 
-#include "client/evictor/debuggers_writes.h"
 #include "client/evictor/held/kernel_held_pages.h"
 #include "client/evictor/page_marks.h"
 #include "client/evictor/userfaults.h"
@@ -88,7 +87,6 @@ class PageRemover {
   PageMarks unreachable_zeros_;
   PageMarks read_only_pages_;
   KernelHeldPages kernel_held_pages_;
-  DebuggersWrites debuggers_writes_;
   Word removing_ = 0;                   // The channel names one ordered removal at a time.
   std::array<Staged, kPlaces> staged_;  // By place in the staging area.
 };
