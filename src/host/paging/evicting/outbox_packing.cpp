@@ -10,7 +10,8 @@ namespace {
 
 // A turn ends once it has either, so that other workers seal the rest meanwhile.
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
-constexpr size_t kMessagesPerTurn = 6;
+constexpr size_t kMessagesPerTurn = 8;
+constexpr Duration kLongestUnpacedTurn = 80us;
 constexpr size_t kLongestSearch = 64;
 
 bool is_zeros(std::span<const std::byte, kPageBytes> page) {
@@ -39,8 +40,17 @@ void Outbox::enqueue(uint32_t slot, Instant now) {
 Shipment Outbox::claim(const Lane& lane, Instant now) {
   Shipment shipment;
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
+  // A busy service's lock is not to be had for every message. Sending them takes about as long as a fast link
+  // does.
+  const size_t unpaced = context_.run.latency_class && queued_.size() > kPagesPerTurn
+                             ? context_.link.pages_in(kLongestUnpacedTurn) / 2
+                             : 0;
+  const auto may_go_on = [&] {
+    if (!shipment.items.empty() && shipment.items.size() < unpaced) return next_turn() != kNever;
+    return next_turn() <= now && context_.link.has_come(turn_, rank, now);
+  };
   while (shipment.items.size() < kPagesPerTurn && shipment.messages.size() < kMessagesPerTurn &&
-         next_turn() <= now && context_.link.has_come(turn_, rank, now)) {
+         may_go_on()) {
     if (!pack(shipment, rank, lane, now)) break;
   }
   context_.book(context_.run.write_cap, shipment.items.size(), now);
