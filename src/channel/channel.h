@@ -54,11 +54,12 @@ struct OrderedPage {
   Outcome outcome;  // By the evictor.
 };
 
-//   settled <= done <= issued <= settled + 1
+// A process's orders are numbered, and begun in that order. A place is reused once its order is settled.
+//   settled <= done <= issued
 struct Order {
-  alignas(64) std::atomic<uint32_t> issued;   // By the daemon, after the steps.
-  alignas(64) std::atomic<uint32_t> done;     // By the evictor, after the outcomes and the outbox.
-  alignas(64) std::atomic<uint32_t> settled;  // By the daemon, for its successor.
+  alignas(64) std::atomic<uint64_t> issued;   // By the daemon, after the steps.
+  alignas(64) std::atomic<uint64_t> done;     // By the evictor, after the outcomes and the outbox.
+  alignas(64) std::atomic<uint64_t> settled;  // By the daemon, for its successor.
   uint32_t step_count;
   std::array<Step, kOrderSteps> steps;
   std::array<OrderedPage, kOrderPages> pages;

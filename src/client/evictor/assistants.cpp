@@ -43,7 +43,7 @@ void Assistants::open(channel::Channel& channel, int doorbell, int clone_flags) 
   own_status_ = open_in(AT_FDCWD, "/proc/thread-self/status");
   start_one_at_ = 0;
   dismissed_ = false;
-  for (Word& claimed : claimed_) claimed = 0;
+  for (std::atomic<uint64_t>& claimed : claimed_) claimed = 0;
   for (Word& thread_id : thread_ids_) thread_id = 0;
 }
 
@@ -52,15 +52,9 @@ std::optional<uint64_t> Assistants::count_filters() const {
   return status.skip_past("\nSeccomp_filters:") ? status.number() : std::nullopt;
 }
 
-bool Assistants::is_waiting(uint32_t order) const {
-  return claimed_[order] != channel_->orders[order].issued;
-}
-
 bool Assistants::carry_out_order() {
   const std::optional<uint32_t> order = claim_order();
-  bool queueing = false;
-  for (uint32_t other = 0; order && other < channel::kOrders; ++other) queueing |= is_waiting(other);
-  if (!queueing) {
+  if (!order || !oldest_waiting()) {
     start_one_at_ = 0;
   } else if (__rdtsc() >= start_one_at_) {
     if (start_one_at_ != 0) start_one();
@@ -89,15 +83,20 @@ void Assistants::dismiss() {
   dismissed_ = false;
 }
 
-// In rotation, so that none is passed over.
+std::optional<uint32_t> Assistants::oldest_waiting() const {
+  std::optional<uint32_t> oldest;
+  for (uint32_t order = 0; order < channel::kOrders; ++order) {
+    const uint64_t issued = channel_->orders[order].issued;
+    if (issued != claimed_[order] && (!oldest || issued < channel_->orders[*oldest].issued)) oldest = order;
+  }
+  return oldest;
+}
+
 std::optional<uint32_t> Assistants::claim_order() {
-  const uint32_t last = last_claimed_;
-  for (uint32_t step = 1; step <= channel::kOrders; ++step) {
-    const uint32_t order = (last + step) % channel::kOrders;
-    uint32_t claimed = claimed_[order];
-    const uint32_t issued = channel_->orders[order].issued;
-    if (claimed != issued && claimed_[order].compare_exchange_strong(claimed, issued))
-      return last_claimed_ = order;
+  while (const std::optional<uint32_t> order = oldest_waiting()) {
+    uint64_t claimed = claimed_[*order];
+    const uint64_t issued = channel_->orders[*order].issued;
+    if (claimed != issued && claimed_[*order].compare_exchange_strong(claimed, issued)) return order;
   }
   return std::nullopt;
 }

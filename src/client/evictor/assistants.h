@@ -36,10 +36,10 @@ class Assistants {
   static constexpr uint32_t kMost = channel::kEvictors - 1;
 
   [[nodiscard]] std::optional<uint64_t> count_filters() const;
-  [[nodiscard]] bool is_waiting(uint32_t order) const;
   void start_one();
 
   // These run on any of the threads. The evictor's number is zero.
+  [[nodiscard]] std::optional<uint32_t> oldest_waiting() const;
   std::optional<uint32_t> claim_order();
   void carry_out(uint32_t order, uint32_t evictor);
   static void assist(Assistants* self, uint32_t evictor);
@@ -52,9 +52,8 @@ class Assistants {
   std::optional<uint64_t> filters_;
   uint64_t start_one_at_ = 0;  // If orders go on queueing. Zero if they are not.
   std::atomic<bool> dismissed_ = false;
-  Word last_claimed_ = 0;
-  std::array<Word, channel::kOrders> claimed_{};  // Follows each order's `issued`.
-  std::array<Word, kMost> thread_ids_{};          // The kernel clears each when its thread has gone.
+  std::array<std::atomic<uint64_t>, channel::kOrders> claimed_{};  // Follows each order's `issued`.
+  std::array<Word, kMost> thread_ids_{};  // The kernel clears each when its thread has gone.
   alignas(16) std::array<std::array<std::byte, 64 << 10>, kMost> stacks_;
 };
 

@@ -23,7 +23,7 @@ struct Process {
   struct Move {
     uint32_t slot;
     size_t order;  // Its index.
-    uint32_t issued;
+    uint64_t issued;
   };
 
   Process(Stage& shared, Promises& judge, NodeId on, std::string called,

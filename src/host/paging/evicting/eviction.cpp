@@ -42,6 +42,7 @@ void Eviction::restore() {
 
 void Eviction::restore(const channel::Order& order, OrderBooks& books) {
   books.issued = order.issued;
+  last_number_ = std::max(last_number_, books.issued);
   books.busy = order.settled != books.issued;
   if (!books.busy) return;
   ++busy_;
@@ -110,13 +111,9 @@ bool Eviction::awaits_process() const {
 
 // A fault on a page waits until its order has been carried out, so only two queue for the evictors. By the
 // second, the process sees that it needs more of those.
-bool Eviction::may_order() const {
+bool Eviction::may_order(uint32_t count) const {
   const uint64_t evictors = uint64_t{1} + context_.channel.assistants.load(std::memory_order_relaxed);
-  return busy_ < std::min<uint64_t>(evictors + 2, channel::kOrders);
-}
-
-size_t Eviction::free_order() const {
-  return std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
+  return busy_ + count <= std::min<uint64_t>(evictors + 2, channel::kOrders);
 }
 
 // A flush is no eviction, so a reservation gets the page back at once. It is clean once it is written back.
@@ -377,14 +374,30 @@ bool Eviction::take(Page page, PageState state) {
   return true;
 }
 
+// Each separate move takes as long as dozens of drops, so the clean pages do not wait for many of those.
 void Eviction::issue_victims() {
-  const size_t free = free_order();
-  channel::Order& order = context_.channel.orders.at(free);
+  constexpr size_t kFewMoves = 8;
   std::ranges::sort(victims_, {}, [](const Victim& victim) { return std::pair(victim.dirty, victim.page); });
+  std::span<const Victim> rest = victims_;
+  const auto clean = static_cast<size_t>(std::ranges::count(rest, false, &Victim::dirty));
+  size_t moves = 0;
+  for (size_t index = clean + 1; index < rest.size(); ++index)
+    moves += rest[index].page != rest[index - 1].page + 1 ? 1 : 0;
+  if (clean != 0 && moves > kFewMoves && may_order(2)) {
+    issue(rest.first(clean));
+    rest = rest.subspan(clean);
+  }
+  issue(rest);
+  victims_.clear();
+}
+
+void Eviction::issue(std::span<const Victim> victims) {
+  const size_t free = std::ranges::find(orders_, false, &OrderBooks::busy) - orders_.begin();
+  channel::Order& order = context_.channel.orders.at(free);
   uint32_t steps = 0;
   channel::Step step{};
-  for (size_t index = 0; index < victims_.size(); ++index) {
-    const Victim& victim = victims_[index];
+  for (size_t index = 0; index < victims.size(); ++index) {
+    const Victim& victim = victims[index];
     const Action action = victim.dirty ? Action::move : Action::drop;
     if (index == 0 || step.action != action || step.pages.end() != victim.page) {
       step = {.action = action, .pages = {victim.page, 0}};
@@ -398,22 +411,22 @@ void Eviction::issue_victims() {
     if (each.action == Action::move) context_.table.inherited.release(each.pages, context_.space);
   }
   order.step_count = steps;
-  issue(free);
+  orders_[free].victims.assign(victims.begin(), victims.end());
+  announce(free);
 }
 
-void Eviction::issue(size_t index) {
-  OrderBooks& books = orders_[index];
-  books.victims.swap(victims_);
-  books.busy = true;
+void Eviction::announce(size_t index) {
+  orders_[index].busy = true;
+  orders_[index].issued = ++last_number_;
   ++busy_;
-  context_.channel.orders[index].issued.store(++books.issued, std::memory_order_release);
+  context_.channel.orders[index].issued.store(last_number_, std::memory_order_release);
   context_.order_to_announce = true;
 }
 
 void Eviction::order_discard(PageRange pages) {
   context_.channel.orders[0].steps[0] = {.action = Action::discard, .pages = pages};
   context_.channel.orders[0].step_count = 1;
-  issue(0);
+  announce(0);
 }
 
 PageRange Eviction::order_flush(PageRange pages) {

@@ -60,14 +60,13 @@ class Eviction {
 
   struct OrderBooks {
     bool busy = false;
-    uint32_t issued = 0;
+    uint64_t issued = 0;
     std::vector<Victim> victims;  // As in the channel.
   };
 
   void restore(const channel::Order& order, OrderBooks& books);
   void settle(channel::Order& order, OrderBooks& books, Instant now);
-  [[nodiscard]] bool may_order() const;
-  [[nodiscard]] size_t free_order() const;
+  [[nodiscard]] bool may_order(uint32_t count = 1) const;
   [[nodiscard]] uint64_t unreserved_frames() const;
   [[nodiscard]] uint64_t frames_to_keep_free() const;
   [[nodiscard]] uint64_t spare_pages() const;
@@ -87,7 +86,8 @@ class Eviction {
   [[nodiscard]] bool leaves_by_block() const;
   unsigned take_neighbours(Page page, uint64_t count);
   void issue_victims();
-  void issue(size_t index);
+  void issue(std::span<const Victim> victims);
+  void announce(size_t index);
   void set_aside(Page page, bool dirty, std::vector<Page>& list);
   [[nodiscard]] Duration wait_for_unwritable() const;
   void retry_unwritable(Instant now);
@@ -97,6 +97,7 @@ class Eviction {
   Outbox& outbox_;
   Turnover turnover_;
   std::array<OrderBooks, channel::kOrders> orders_;
+  uint64_t last_number_ = 0;
   uint32_t busy_ = 0;              // How many of those are.
   std::vector<Victim> victims_;    // Of the order that is being made.
   bool exhausted_ = false;         // The last search for victims came to the end of what may leave.
