@@ -30,7 +30,10 @@ constexpr unsigned kHurriedOrderBudget = 2000;
 // A busy process keeps as many frames in hand as it uses while an order queues, is carried out and is
 // written.
 constexpr Duration kTimeToFree = 8ms;
-constexpr uint64_t kLargestBatch = 128;   // That an order waits for.
+constexpr uint64_t kLargestBatch = 128;  // That an order waits for.
+// Keeps the lock's hold short. Before Linux 6.16 each drop flushes too, and so several evictors can share
+// them.
+constexpr unsigned kMostScatteredSteps = 160;
 constexpr uint64_t kLeastToOverlap = 16;  // Pages that are worth an order beside another.
 
 }  // namespace
@@ -161,6 +164,8 @@ int64_t Eviction::shortfall(Instant now) const {
 }
 
 int64_t Eviction::frames_until_due(Instant now) const {
+  // Otherwise each few slots that come free would cost an order.
+  if (outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
   const uint64_t batch =
@@ -279,7 +284,7 @@ void Eviction::choose_victims(uint64_t count, bool hurried, Instant now) {
   const bool shared_first = copies_in_turn_ >= kBlockPages;
   const InheritedPages& inherited = context_.table.inherited;
   const bool by_block = leaves_by_block() && !inherited.has_many_copies(context_.frames);
-  const unsigned most_steps = channel::kOrderSteps - (by_block ? kBlockPages : 0);
+  const unsigned most_steps = by_block ? channel::kOrderSteps - kBlockPages : kMostScatteredSteps;
   unsigned cost = 0;
   unsigned steps = 0;
   for (size_t seen = 0; seen < kLongestSearch && victims_.size() < count; ++seen) {

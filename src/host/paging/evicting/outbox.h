@@ -117,6 +117,7 @@ class Outbox {
   [[nodiscard]] bool overtaken(const Slot& slot, const Copies& missing) const;
   void redirect(Instant now);
   void enqueue(uint32_t slot, Instant now);
+  std::deque<Candidate>& candidates_for(DonorIndex donor);
   // Adds messages for the first page of the queue, and fills them with others. False if there is none.
   bool pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now);
   // For a queued page: the targets that it has yet to leave for. If there is none, it is no longer queued.

@@ -30,11 +30,13 @@ void Outbox::enqueue(uint32_t slot, Instant now) {
   post(queued_, slot, Slot::Stage::queued, now);
   const Copies copies = context_.map.copies(extent_of(slots_[slot].page));
   const Candidate candidate{queued_.back(), hash_of_donors(copies)};
-  for (const Copy& copy : copies) {
-    std::deque<Candidate>& candidates = queued_for_[copy.donor()];
-    while (!candidates.empty() && !is_live(candidates.front())) candidates.pop_front();
-    candidates.push_back(candidate);
-  }
+  for (const Copy& copy : copies) candidates_for(copy.donor()).push_back(candidate);
+}
+
+std::deque<Outbox::Candidate>& Outbox::candidates_for(DonorIndex donor) {
+  std::deque<Candidate>& candidates = queued_for_[donor];
+  while (!candidates.empty() && !is_live(candidates.front())) candidates.pop_front();
+  return candidates;
 }
 
 Shipment Outbox::claim(const Lane& lane, Instant now) {
@@ -86,7 +88,7 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
   add_to(packing, oldest, targets);
 
   // Pages with all the same donors go first, as they are sealed only once.
-  const std::deque<Candidate>& similar = queued_for_[donors.front()];
+  const std::deque<Candidate>& similar = candidates_for(donors.front());
   const uint64_t hash = hash_of_donors(targets);
   for (const Candidate& candidate : similar | std::views::take(kLongestSearch)) {
     if (packing.messages.front().items.size() >= packing.most) break;
@@ -94,7 +96,7 @@ bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) 
       add_to(packing, candidate.slot, unsent(candidate.slot, now));
   }
   for (const Shipment::Message& message : packing.messages) {
-    std::deque<Candidate>& candidates = queued_for_[message.donor];
+    std::deque<Candidate>& candidates = candidates_for(message.donor);
     for (; !candidates.empty() && message.items.size() < packing.most; candidates.pop_front()) {
       const Candidate& next = candidates.front();
       if (is_live(next) && !add_to(packing, next.slot, unsent(next.slot, now))) break;
