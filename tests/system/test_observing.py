@@ -76,8 +76,12 @@ def test_top_puts_the_busiest_first(cluster):
     assert rows[0]["pages_read_per_second"] > 0 == rows[1]["pages_read_per_second"]
 
 
-# Reads a page before it writes it, so that the page arrives write-protected.
-UPDATER = "import random\nb = bytearray(b'x') * (48 << 20)\nwhile True: b[random.randrange(len(b))] ^= 1"
+# Writes too few of the pages that it reads for that to be expected, so they arrive write-protected.
+UPDATER = """import random
+b = bytearray(b'x') * (48 << 20)
+while True:
+    if b[at := random.randrange(len(b))] and random.random() < 0.35:
+        b[at] ^= 1"""
 
 
 def test_top_and_metrics_say_why_each_partition_waits(make_cluster):
