@@ -18,6 +18,13 @@ bool is_zeros(std::span<const std::byte, kPageBytes> page) {
   return page[0] == std::byte{} && std::memcmp(page.data(), page.data() + 1, kPageBytes - 1) == 0;
 }
 
+// Such pages fill messages of their own. Once out of step for their two donors, all would be sealed twice.
+bool begins_a_run(const PageTable& table, Page page) {
+  const Page last = page + wire::kMaxPagesPerMessage;
+  return last < kArenaPages && table.state(page + 1) == PageState::outbox &&
+         table.state(last) == PageState::outbox;
+}
+
 uint64_t hash_of_donors(const Copies& copies) {
   uint64_t hash = 0;
   for (const Copy& copy : copies) hash += scramble(copy.donor());
@@ -138,7 +145,9 @@ bool Outbox::add_to(Packing& packing, uint32_t index, const Copies& targets) {
   }
   if (places.empty()) return true;
   const bool completes = places.size() == targets.size();
-  if (!completes && !slot.partly_sent && partly_sent_ >= window_.pages()) return false;
+  if (!completes && !slot.partly_sent &&
+      (partly_sent_ >= window_.pages() || begins_a_run(context_.table, slot.page)))
+    return false;
 
   if (!slot.partly_sent) begin_sending(index, packing.now);
   for (const auto& [message, copy] : places) {
