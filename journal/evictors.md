@@ -1,0 +1,73 @@
+# Evicting for a busy process
+
+Once a plain miss took no lock, eviction was next in line. The aim was 600,000 frames a second for one process, 30% of them dirty.
+0.5.0 had one evictor and one order at a time, and sent a page only with others that shared both its donors.
+
+All figures are from guests with AMD EPYC vCPUs and Linux 7.3, over the **simulated** link. Unless a table says otherwise, they are single runs of 1 s on 20 vCPUs
+of a machine that was busy with other work, where the same run varied by a third or more. Rates are thousands a second.
+
+## The roofline
+
+A scattered dirty page leaves by `UFFDIO_MOVE`, which waits for a TLB flush. In a probe that only moved pages, the waits of several threads overlapped:
+
+| Other threads running | 1 mover | 2 | 4 | 8 | 12 |
+|--:|--:|--:|--:|--:|--:|
+| 4 | 43 | 73 | 118 | 211 | 250 |
+| 8 | 27 | 58 | 101 | 171 | 197 |
+
+So the aim's 180,000 moves take eight evictors here, each with a core. Lifting a page's protection waits as long again, on a worker.
+A bare probe of the whole path, with 256 threads and 14 cores for its host, made 394 without writes. With 30% it made 49 with one evictor, 82 with four and 119 with eight.
+
+## The design
+
+- **Orders overlap.** The channel has ten. The daemon keeps at most two waiting, since a fault on an ordered page waits too. Scattered orders have at most 160 steps, and a hold of the lock chooses one.
+- **The evictor starts an assistant** whenever orders have queued for 3 ms, up to seven. One that works under a quarter of 50 ms ends.
+  They are clones of the evictor, which dismisses them before any errand or change of identity. That one rule keeps what a single thread guaranteed.
+  None starts once the program has put a new filter on all threads, though a filter that comes between that check and the `clone` is not seen.
+- **The slack follows the rate:** 8 ms of frames, up to an eighth of the quota. It never comes out of a reservation, so a run whose limit is its reservation still has a thirty-second, and at most 2,048.
+- **Messages are filled by donor.** The oldest page names the donors. Pages with the same ones go first, since they are sealed once. Others fill what is left, and are sealed again for their other donor.
+
+## Following the bottleneck
+
+`bench misses --writes 0.3`. Other parts changed meanwhile, so compare neighbouring rows.
+
+| Step | 16 threads | 256 threads | What it showed |
+|---|--:|--:|---|
+| Assistants, and messages by donor | 67 | 39 | Seven assistants used 0.7 cores. An order of 7 moves took 3.4 ms |
+| The same, without the wait for debuggers' writes; **unsafe** | 115 | 79 | That wait takes the address space's lock for writing, and faults and first writes queue behind it |
+| With the wait, and orders five times as large | 103 | 75 | Without it these made 123 and 73 |
+| And evictors share the wait, and rest up to 4 ms between | 109 | 72 | No gain. The commit "Let evictors share the wait for debuggers' writes" has it, and the next takes it out |
+| Clean pages in an order of their own, and up to 30 pages sent for one hold of the lock | 104 | 105 | With 256 threads, faults waited for frames 5% of the time, not 89%. These two were not timed apart |
+
+The wait for debuggers' writes still costs up to a sixth. We know of no other sound way to tell that a write to `/proc/PID/mem` has let go of a page.
+
+Overlap had three costs, which were mended. At a reservation's floor, memcached got 10,000 orders a second of ten pages each. A rewriting scan got one of 30 pages whenever that many slots came free.
+And once a scan's pages were out of step for their two donors, they stayed so, and were sealed twice.
+
+## Guessing writes by instruction
+
+A nudge does not say whether its fault is a write. `WriteSites` learns which instructions write their pages soon, after 16 misses, where [a page's habits](writes.md) need it to leave first.
+A sleeping thread reports no instruction, so its thread stands in. The guess no longer needs the lock, behind which it could come after the page.
+
+A Python loop that updates random bytes now takes 4-8 second faults for 220 misses. `bench misses` gains nothing, since one instruction reads every page and dice choose the writes.
+Knowing every write at the miss took the bare probe from 82 to 106.
+
+## Why memcached loads slowly
+
+64 connections loaded 447,000 keys, or 512 MiB, into 128 MiB. This was before the last three rows above.
+
+| memcached | Seconds | Misses | Pages written |
+|---|--:|--:|--:|
+| Native | 0.8 | | |
+| Far | 13.0 | 679,000 | 490,000 |
+| Without its LRU threads | 10.6 | 711,000 | 362,000 |
+| `-o hashpower=20`, so that its table never grows | 5.3 | 78,000 | 275,000 |
+| Both | 4.0 | 67,000 | 199,000 |
+
+**Nine misses in ten come from the hash table's size.** Its chains run through the items. A table that grows on demand is nearly full, so each new key reads about one cold item, and each doubling rewrites them all from one thread.
+No policy can predict those, and 1.5 misses a key put twice native out of reach. With a large table the cores were half idle and frames were not short. We did not trace what is left.
+
+## Not built
+
+- **One tag for both donors.** In a profile of a rewriting scan, both tags together were 2-3% of the host's time, so sharing one saves about 1%.
+- **Recycled frames** for rewriting scans.
