@@ -1,5 +1,6 @@
 """A large process has many userfaultfds. Forks, moves and restarts must deal with them all."""
 
+import contextlib
 import os
 import random
 import resource
@@ -90,7 +91,11 @@ def start(rig, mib=192):
 
 
 def descriptors(rig):
-    return {int(link.name): os.path.realpath(link) for link in Path(f"/proc/{rig.pid('host0')}/fd").iterdir()}
+    targets = {}
+    for link in Path(f"/proc/{rig.pid('host0')}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # It has been closed meanwhile.
+            targets[int(link.name)] = os.readlink(link)
+    return targets
 
 
 def userfaultfds(rig):
