@@ -61,8 +61,7 @@ Result<> serve(const DonorOptions& options, Store& store, int stop_fd,
   gauge->report_to([&](double rate) { donor.set_link_rate(rate); });
   const auto key_follower = options.cluster_keys.follow();
   const auto resolver = net::keep_resolving(options.seed_names, [&](Address seed) { donor.add_seed(seed); });
-  if (getenv("X_I")) std::thread([]{ begin_thread("warm"); sched_param p{}; sched_setscheduler(0,SCHED_IDLE,&p); const bool y=*getenv("X_I")=='y'; for(;;) { if (y) sched_yield(); else clock_now(); } }).detach();
-  Server server(donor, **listener, options.polls && !getenv("X_I"), options.cluster_keys, options.operators_file);
+  Server server(donor, **listener, options.polls, options.cluster_keys, options.operators_file);
   spdlog::info("donor listens on {}; store {:016x} has {} of {} committed", address, store.identity(),
                format_size(store.committed_extents() * kExtentBytes),
                format_size(store.size_extents() * kExtentBytes));

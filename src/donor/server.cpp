@@ -10,8 +10,6 @@
 namespace farfence::donor {
 
 namespace {
-const int kY = getenv("X_Y") ? atoi(getenv("X_Y")) : 0;
-void offer(int bit) { thread_local Instant next; if (!(kY & bit) || clock_now() < next) return; sched_yield(); next = clock_now() + 60us; }
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
 constexpr size_t kRepliesPerTick = 4;
@@ -92,7 +90,7 @@ void Server::serve_bulk(size_t index) {
   Streams streams;
   Spinner spinner;
   Crowding::Watch watch(crowding_);
-  while (!stopping_) { if (busy_since != kNever && clock_now() - busy_since > 60us) offer(2);
+  while (!stopping_) {
     if (const Instant held = donor_.bulk_held_until(); clock_now() < held) {
       busy_since = kNever;
       net::wait_readable({stopped_.fd()}, held);
@@ -161,7 +159,7 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   const auto port = listener_.open_port(Traffic::bulk);
   const Event& work = work_to_pull_[index];
   Crowding::Watch watch(crowding_);
-  while (true) { offer(1);
+  while (true) {
     size_t replies = 0;
     for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
          ++replies) {
