@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kBacklog = 200us;  // A bulk thread that is busy for this long without a break needs help.
 constexpr size_t kRepliesPerTick = 4;
+constexpr Duration kPullBacklog = 1ms;  // A puller that is behind for this long needs help.
+constexpr Duration kHelpPullFor = 5ms;
 
 // A service's read should seldom find its thread busy.
 Readers::Options for_services(bool polls) {
@@ -159,6 +161,8 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
   const auto port = listener_.open_port(Traffic::bulk);
   const Event& work = work_to_pull_[index];
   Crowding::Watch watch(crowding_);
+  Instant behind_since = kNever;
+  Instant helps_until{};
   while (true) {
     size_t replies = 0;
     for (std::optional<net::Reply> reply; replies < kRepliesPerTick && (reply = caller.receive());
@@ -167,13 +171,22 @@ void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
     }
     const Instant now = clock_now();
     watch.look(now);
-    const Instant due = index == 0 ? donor_.tick(now, caller, *port) : donor_.pull(now, caller, *port);
-    const bool behind = replies == kRepliesPerTick || due <= now;
-    if (behind && index + 1 < kMaxPullers) work_to_pull_[index + 1].set();
+    Instant due = kNever;
+    if (index == 0) {
+      due = donor_.tick(now, caller, *port);
+    } else if (now < helps_until) {
+      due = std::min(donor_.pull(now, caller, *port), helps_until);
+    } else if (std::exchange(helps_until, {}) != Instant() || replies != 0) {
+      work_to_pull_[0].set();  // For whatever comes next.
+    }
+    behind_since = replies == kRepliesPerTick || due <= now ? std::min(behind_since, now) : kNever;
+    if (behind_since < now - kPullBacklog && index + 1 < kMaxPullers) work_to_pull_[index + 1].set();
     const uint32_t ready =
         net::wait_readable({stop_fd, work.fd(), caller.fd()}, std::min(due, caller.next_due()));
     if ((ready & 1) != 0) return;
-    if ((ready & 2) != 0) work.clear();
+    if ((ready & 2) == 0) continue;
+    work.clear();
+    helps_until = clock_now() + kHelpPullFor;
   }
 }
 

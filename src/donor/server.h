@@ -4,7 +4,7 @@
 //   - one for the bulk socket, joined by more until they have emptied it;
 //   - the copier's, for writes to clones;
 //   - the one that calls `run`, for syncs, heartbeats and upkeep. If pulled pages arrive faster than it can
-//     store them, more join it until the syncs are over.
+//     store them, more join it for a while.
 #pragma once
 
 #include <condition_variable>
