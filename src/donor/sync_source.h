@@ -53,10 +53,10 @@ class SyncSourceLink {
     replies_ = 0;
   }
 
-  void on_send(size_t reply_bytes, Instant meant_for, Instant now) {
+  void on_send(size_t reply_bytes, Instant now) {
     ++in_flight_;
     unanswered_since_ = std::min(unanswered_since_, now);
-    if (heard_) pacer_.spend(reply_bytes, credit_, meant_for);
+    if (heard_) pacer_.spend(reply_bytes, credit_, now);
   }
 
   // The request was answered, timed out or was abandoned.

@@ -242,11 +242,7 @@ bool Syncer::choose_source(Job& job) {
   return lacking.any();
 }
 
-// A thread that was kept from its core makes up for that. Credit follows the rate, so it would otherwise
-// shrink.
 Instant Syncer::send_pulls(Instant now, Sender& sender) {
-  constexpr Duration kMostMadeUp = 1ms;
-  const Instant meant_for = std::clamp(next_pull_, now - kMostMadeUp, now);
   Instant due = kNever;
   for (const auto& job : active_) {
     while (!job->unasked.empty()) {
@@ -255,13 +251,13 @@ Instant Syncer::send_pulls(Instant now, Sender& sender) {
         due = std::min(due, ready);
         break;
       }
-      send_pull(job, meant_for, now, sender);
+      send_pull(job, now, sender);
     }
   }
-  return next_pull_ = due;
+  return due;
 }
 
-void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant meant_for, Instant now, Sender& sender) {
+void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender) {
   SyncSourceLink& link = links_[job->source.address];
   const auto count = static_cast<uint16_t>(std::min(job->unasked.size(), link.pages_per_pull()));
   last_pull_id_ = std::max(last_pull_id_ + 1, nanoseconds_of(now));
@@ -278,8 +274,8 @@ void Syncer::send_pull(const std::shared_ptr<Job>& job, Instant meant_for, Insta
   sender.send(job->source.address, Traffic::bulk, writer_.bytes(), {});
 
   const size_t bytes = count * sizeof(wire::SealedPage);
-  link.on_send(bytes, meant_for, now);
-  receive_pacer_.spend(bytes, inbound_.spend({}, Flow::repair, bytes, now), meant_for);
+  link.on_send(bytes, now);
+  receive_pacer_.spend(bytes, inbound_.spend({}, Flow::repair, bytes, now), now);
 }
 
 void Syncer::on_reply(Address from, const wire::Header& header, wire::Reader rest, Instant now) {

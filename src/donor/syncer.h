@@ -81,7 +81,7 @@ class Syncer {
   void advance_jobs(Responder& responder);
   bool choose_source(Job& job);
   Instant send_pulls(Instant now, Sender& sender);
-  void send_pull(const std::shared_ptr<Job>& job, Instant meant_for, Instant now, Sender& sender);
+  void send_pull(const std::shared_ptr<Job>& job, Instant now, Sender& sender);
   void take_pages(const Pull& pull, uint64_t generation, wire::Reader rest,
                   std::unique_lock<std::mutex>& lock);
 
@@ -99,7 +99,6 @@ class Syncer {
   std::map<Address, SyncSourceLink> links_;
   std::set<Address> failed_top_ups_;
   Pacer receive_pacer_;
-  Instant next_pull_ = kNever;
   std::map<CopyKey, Outcome> outcomes_;
   std::deque<CopyKey> outcome_order_;
   wire::Writer writer_;
