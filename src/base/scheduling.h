@@ -34,7 +34,8 @@ inline unsigned cores_to_spin_on() {
 enum class Precedence : int8_t {
   ordinary = 0,               // Bulk work.
   stores_pages = -9,          // A donor's bulk work. Writes wait for it, so repairs must not crowd it out.
-  serves_waiters_soon = -10,  // Heartbeats, quotas, attaching, status, and a donor's repairs.
+  serves_waiters_soon = -10,  // Heartbeats, quotas, attaching, status, and a donor's further pullers.
+  repairs = -15,              // A donor's first puller, which weighs as much as four of its bulk threads.
   serves_waiters = -20,
 };
 

@@ -157,7 +157,7 @@ Result<> Server::run(net::Caller& caller, int stop_fd) {
 
 // A reply comes to the thread that asked, and a thread asks when it is free, so the load spreads by itself.
 void Server::pull(size_t index, net::CallerPort& caller, int stop_fd) {
-  set_precedence(Precedence::serves_waiters_soon);  // Forks and writes wait for its audits and copies.
+  set_precedence(index == 0 ? Precedence::repairs : Precedence::serves_waiters_soon);
   const auto port = listener_.open_port(Traffic::bulk);
   const Event& work = work_to_pull_[index];
   Crowding::Watch watch(crowding_);

@@ -519,7 +519,7 @@ TEST_F(FleetTest, AMoveOfAnExtentThatIsQueuedForRepairCountsOnce) {
   run_for(20s);
   int jobs = 0;
   while (fleet_.repairs.begin()) ++jobs;
-  EXPECT_EQ(jobs, 16);
+  EXPECT_EQ(jobs, 30);
 }
 
 TEST_F(FleetTest, AForgottenHostTakesNoRoomThatIsLeftOnOneDonorOfAFullFleet) {

@@ -36,7 +36,7 @@ class RepairThrottle {
   [[nodiscard]] uint64_t copies_repaired() const { return copies_repaired_; }
 
  private:
-  static constexpr unsigned kAtOnce = 16;
+  static constexpr unsigned kAtOnce = 30;  // Enough that a few slow donors do not hold them all.
 
   std::atomic<Instant>& turn_of(DonorIndex donor, Asking asking) {
     return turns_[donor][static_cast<size_t>(asking)];

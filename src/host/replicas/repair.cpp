@@ -9,7 +9,7 @@ using channel::Refusal;
 using Asking = RepairThrottle::Asking;
 using Waiter = ExtentMap::Waiter;
 
-constexpr ptrdiff_t kJobsAtOnce = 8;
+constexpr ptrdiff_t kJobsAtOnce = 16;
 constexpr size_t kExtentsConsidered = 1024;  // For moves, in one round. Faults wait meanwhile.
 constexpr size_t kChangesAtOnce = 128;       // Likewise.
 constexpr size_t kGrantsAtOnce = 512;        // For unwritten extents.
