@@ -22,7 +22,18 @@ An old store counts for just what it has. The first and last page of each copy a
 
 What is given up: a page that rots while its donor is down counts until the background check comes to it. So the host marks such copies as unchecked, and frees, `forget` and `ok-to-stop` go by checked copies alone.
 
+**The farewell** gives a stopped donor 15 s. It still counts as down after 3, so no refusal or write waits longer, and only repair looks at the promise. Donors would take over after 10 s, so heartbeats say that the host is waiting.
+A hedged read that finds a new copy empty still has that extent filled at once. The first test forbade any pull, and failed once in 20 runs, by one extent.
+
 ## Evidence
+
+Seconds from the signal, on a busy AMD guest, one run each. `bench donor` has callers that audit as a host does, and `bench failure` a real host, which is asked every 0.1 s.
+
+| Case | Copies count: stopped | Killed | Pages checked |
+|---|--:|--:|--:|
+| `bench donor`, 4 GiB, one caller | 0.066 | 0.062 | 2.1 |
+| `bench donor`, 10 GiB, eight callers, two cores | 0.12 | 0.11 | 2.5 |
+| `bench failure --only restarts --size 4G`, beside two rewriting scans | 0.20 | 0.21 | |
 
 The simulator now requires, at every step, that a copy which counts by its labels holds every page, unless pages were damaged within. It also restarts donors with a new header and some old bodies,
 and destroys the next donor without waiting for the checks. Its first two failures were its own: it did not know that a label may bear a body's former salt.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 import store
-from local_cluster import wait_until
+from local_cluster import MiB, wait_until
 from record import PATIENCE
 from runs import ask
 from stores.test_misplaced_pages import RIGHT, writer
@@ -45,17 +45,19 @@ def test_no_donor_may_stop_until_a_restarted_one_has_checked_its_pages(make_rig)
 
 
 def test_a_stopped_donor_is_waited_for_but_not_by_writes_and_not_for_ever(make_rig):
-    rig = make_rig(donors=2, donor_mib=128)
-    program = writer(rig, 0, "1 1", "check")
+    rig = make_rig(donors=2, donor_mib=256)
+    idle, busy = writer(rig, 0, "1 1"), writer(rig, 0)
     stopped = time.monotonic()
     stop_donor0(rig)
-    rig.add_donor(mib=128)
-    assert ask(program, "2 300") == ask(program, "check") == RIGHT
+    rig.add_donor(mib=256)
+    assert ask(busy, "1 1") == RIGHT
+    assert rig.status()["single_copy_bytes"] >= 24 * MiB, "the writes waited for the repair"
     while (status := rig.status())["single_copy_bytes"] != 0:
         assert time.monotonic() < stopped + 15 + PATIENCE
-        pulled = rig.entry(status, "donor2").get("counters", {}).get("pages_pulled")
-        assert not pulled or time.monotonic() > stopped + 15, "the host or the donors did not wait"
+        # A read that finds a new copy empty has it filled at once, so a few pages may be pulled.
+        pulled = rig.entry(status, "donor2").get("counters", {}).get("pages_pulled", 0) * store.PAGE
+        assert pulled < 16 * MiB or time.monotonic() > stopped + 15, "the host or the donors did not wait"
         time.sleep(0.2)
     assert time.monotonic() > stopped + 15
     rig.kill("donor1")
-    assert ask(program, "check") == RIGHT
+    assert ask(idle, "check") == ask(busy, "check") == RIGHT
