@@ -109,6 +109,7 @@ def test_other_threads_allocate_if_the_fork_itself_finds_a_donor_dead(make_rig):
     rig = make_rig(donors=3)
     program = start_filled(rig, MAPPING_BESIDE_A_FORK.replace("8 << 20", "4096"), 64, "fork")
     rig.cut(["donor1"], ["donor2"])
+    time.sleep(3)  # Until heartbeats are rare.
     rig.kill("donor0")
     tell(program, "fork")
     time.sleep(2 * LONGEST_STALL)
