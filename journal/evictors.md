@@ -44,6 +44,29 @@ The wait for debuggers' writes still costs up to a sixth. We know of no other so
 Overlap had three costs, which were mended. At a reservation's floor, memcached got 10,000 orders a second of ten pages each. A rewriting scan got one of 30 pages whenever that many slots came free.
 And once a scan's pages were out of step for their two donors, they stayed so, and were sealed twice.
 
+## Before and after
+
+Three runs of each in turn, on an idle guest with 32 vCPUs. Before is `86264a3`. After also has the new miss path, pools, stripes, streams and donor, so the differences are not eviction's alone.
+The host's cores are its daemon's plus the evictors'.
+
+| Load | Before | Host's cores | After | Host's cores |
+|---|--:|--:|--:|--:|
+| 16 threads, 30% writes | 47-51 | 6.6-6.8 | 64-66 | 12.5-12.7 |
+| 256 threads, 30% writes | 26-28 | 3.4-4.1 | 46-64 | 11.9-12.7 |
+| That with 40 donors | 23-25 | 4.5-5.5 | 43-45 | 12.3-13.6 |
+| 16 threads that read 1 GiB | 70-103 | 5.7-6.1 | 198-213 | 8.2-8.5 |
+| That with a flush for each drop, as before Linux 6.16 | 65-70 | 6.5-6.7 | 61-71 | 6.5-6.8 |
+| A rewriting scan, GiB/s | 1.07-1.38 | 6.1-7.1 | 1.01-1.08 | 5.8-6.1 |
+
+- **The aim is missed.** With writes the evictors took 3-6 cores for 13,000-20,000 moves a second, which is several times what a move cost on 20 vCPUs. Dearer flushes are the likely cause, but we took no profile there.
+  With 16 threads a miss's p99 also rose, from 1.9-2.2 ms to 2.9-3.1.
+- **Before Linux 6.16 nothing was gained.** We imitated it with a seccomp filter that fails `process_madvise`. The evictors used only two cores, probably because that run's 529 frames of slack fill only a few orders.
+  Orders that shrink with the slack were not tried.
+- **A rewriting scan became about a fifth slower,** and takes 5.6-5.8 cores of the host and 2.0 of the donors for each GiB/s. Its outbox is full while the link is idle. Neither one order at a time, nor one message a turn, nor a faster link cured it.
+  In a trace the scan began to fetch thousands of pages a second on demand, and write-back slowed further. The cause was not found.
+
+With `bench store --mix --size 256M`, in one run, memcached answered 12% of its native queries and loaded 10.6 times as slowly. Valkey answered 59%, and loaded 1.35 times as slowly.
+
 ## Guessing writes by instruction
 
 A nudge does not say whether its fault is a write. `WriteSites` learns which instructions write their pages soon, after 16 misses, where [a page's habits](writes.md) need it to leave first.
