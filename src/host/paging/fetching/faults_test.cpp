@@ -357,6 +357,14 @@ TEST_F(FreshRuns, KeepCleanPagesApartFromDirtyOnes) {
   EXPECT_FALSE(delivery.items[1].writable);
 }
 
+TEST_F(FreshRuns, LeaveNoWaitToReportOnceTheyAreMapped) {
+  queue({0, 4});
+  loader.expedite(2, /*write=*/true, now);
+  EXPECT_EQ(loader.waiting_since(), now);
+  take_turn();
+  EXPECT_EQ(loader.waiting_since(), kNever);
+}
+
 TEST_F(FreshRuns, AreCancelledOrWaitedForBeforeAFork) {
   queue({0, 100});
   Delivery overtaken;

@@ -154,13 +154,16 @@ void Loader::cancel(Page page) {
 
 bool Loader::blocked() const {
   constexpr uint8_t kAttemptsInASecond = 45;
-  return std::ranges::any_of(loads_.all(),
-                             [](const auto& entry) { return entry.second.attempts >= kAttemptsInASecond; });
+  return std::ranges::any_of(loads_.all(), [&](const auto& entry) {
+    return entry.second.attempts >= kAttemptsInASecond && is_awaited(entry.first);
+  });
 }
 
 Instant Loader::waiting_since() const {
   Instant since = kNever;
-  for (const auto& [page, load] : loads_.all()) since = std::min(since, load.wanted_at);
+  for (const auto& [page, load] : loads_.all()) {
+    if (is_awaited(page)) since = std::min(since, load.wanted_at);
+  }
   return since;
 }
 
@@ -347,8 +350,8 @@ void Loader::enter_arrival(const PageEvent& arrival) {
   if (const Load* load = how == Arrival::demanded ? loads_.find(page) : nullptr) {
     context_.count_wait(std::max(arrival.time - load->wanted_at, Duration{}));
     if (load->speculative) how = Arrival::ahead;
-    if (!is_awaited(page)) loads_.erase(page);
   }
+  if (arrival.awaited && !is_awaited(page)) loads_.erase(page);
   if (arrival.stored) ++context_.pages_read;
   ++context_.usage.total_admitted;
   if (context_.table.take_unlisted(page)) context_.policy.admit(page, how);
