@@ -50,6 +50,9 @@ std::string summary_of(const Survey& survey, const Json& report) {
 }
 
 void print_repairable_loss(const Json& report) {
+  if (report.at("unchecked_bytes") > 0)
+    say(fmt::format("Donors are still checking {}; stop none of them yet.",
+                    size_of(report, "unchecked_bytes")));
   const Json& loss = report.at("repairable_loss");
   if (loss == "domain") say("It can repair the loss of any one failure domain.");
   if (loss == "donor") say("It can repair the loss of any one donor, but not of every whole failure domain.");

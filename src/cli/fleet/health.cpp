@@ -54,6 +54,7 @@ Json totals_of(const Survey& survey) {
   return {
       {"single_copy_bytes",
        null_if_unproven(total_of(survey.hosts, "single_copy_bytes") + unverified, all_copies_seen)},
+      {"unchecked_bytes", null_if_unproven(total_of(survey.hosts, "unchecked_bytes"), all_copies_seen)},
       {"unverified_bytes", null_if_unproven(unverified, all_copies_seen)},
       {"lost_bytes", null_if_unproven(total_of(survey.hosts, "lost_bytes"), all_hosts_heard)},
       {"capacity_bytes", null_if_unproven(total_of(survey.donors, "capacity_bytes"), a_donor_heard)},
