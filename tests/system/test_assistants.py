@@ -62,6 +62,7 @@ def tell(program, line):
 def start(cluster, *prefix):
     program = cluster.spawn([*WITH_SLOW_ORDERS, *prefix, *python(WRITERS)], env=cluster.env())
     tell(program, "pass")
+    wait_until(lambda: cluster.partitions()[0]["misses"] > 20_000, timeout=60, what="the cached pages to be scattered")
     wait_until(lambda: assistants_of(program), what="an assistant")
     return program
 
