@@ -23,6 +23,11 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [fault-latency](fault-latency.md) | What a fault costs, and which wake-ups were removed |
 | [round-trip](round-trip.md) | The network's part of a miss, step by step |
 | [pools](pools.md) | Two pools of workers serve all processes |
+| [pools-by-class](pools-by-class.md) | Services and batch work have their own workers |
+| [plain-faults](plain-faults.md) | A plain fault takes no lock |
+| [stripes](stripes.md) | A large process has 32 userfaultfds |
+| [evictors](evictors.md) | A busy process has several evictors, and write-backs go by donor |
+| [walks](walks.md) | Memory calls, forks and restarts work a little at a time |
 | [nudges](nudges.md) | An unmodified thread spins in a signal handler instead of sleeping |
 | [miss-timeline](miss-timeline.md) | Where a miss's time goes on a full host |
 | [writes](writes.md) | A page that is likely to be written is mapped dirty at once |
@@ -91,8 +96,11 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [replicas](replicas.md) | Two copies, no coordinator, and one repair operation |
 | [scatter](scatter.md) | Copies are scattered over all donors |
+| [fleet-table](fleet-table.md) | Donors share one table, and one function gives its room |
 | [rebalancing](rebalancing.md) | Hosts place and move copies without agreeing |
 | [named-losses](named-losses.md) | A damaged page or a forgotten host puts only its own copies in doubt |
+| [restarts-by-labels](restarts-by-labels.md) | A restarted donor's copies count again by their labels |
+| [repair-pace](repair-pace.md) | Repair's pace, and services' tail as a donor dies |
 | [members](members.md) | Nodes keep the fleet's members on disk, and commands merge their lists |
 | [reading-back](reading-back.md) | The host reads a copy that rests on another's word before it frees a third |
 | [fresh-proof](fresh-proof.md), [leads-about-proof](leads-about-proof.md) | A free or a loss needs fresh proof |
@@ -109,6 +117,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 |---|---|
 | [donor-store](donor-store.md) | The store is one file on tmpfs |
 | [owned-memory](owned-memory.md) | A donor owns its whole size, in huge pages |
+| [donor-threads](donor-threads.md) | A donor's readers follow the load, and send from the store |
 | [store-format-3](store-format-3.md) | Random salts, a claim, and a migration that moves pages |
 | [limits](limits.md) | A donor heeds its cgroup and its machine |
 
@@ -121,6 +130,8 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [ipv6](ipv6.md) | A socket takes both families only once it needs to |
 | [key-rotation](key-rotation.md) | One cluster key in common is enough, and removing one ends its sessions |
 | [link-rate](link-rate.md) | Nodes find their link's rate from delay |
+| [two-classes](two-classes.md) | Services' packets are marked, and nodes see whether that works |
+| [streams](streams.md) | One request reads many messages ahead |
 | [link-sharing](link-sharing.md) | The classes share the link by weight |
 | [credit](credit.md) | A donor gives each host a rate |
 
