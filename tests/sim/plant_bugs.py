@@ -83,7 +83,7 @@ BUGS = {
         Edit("src/channel/channel.h", "(forking || ", "(false || "),
     ],
     "a parent's dirty pages leave before its child has adopted them": [
-        Edit("src/host/paging/calls/calls.cpp", "|| context_.channel.holds.forking;", ";"),
+        Edit("src/host/paging/calls/calls.cpp", "context_.channel.holds.forking;", "false;"),
     ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
