@@ -15,3 +15,4 @@ A starved donor whose peers do well is still called slow or deaf, and gone aroun
 stop the heartbeats too, so those donors were rightly called silent.
 
 **Test.** `test_donors_whose_bulk_threads_all_lack_a_core_are_not_blamed` in `tests/faults/donors/test_short_of_cores.py`. It passed 20 times of 20. It imitates the starvation, by stopping those threads for 8 s.
+For a lone donor the bug is **still open:** `tests/faults/donors/test_one_starved_donor.py` is an expected failure, and showed it 20 times of 20.
