@@ -274,7 +274,12 @@ bool Loader::on_refusal(const wire::Header& header, const wire::PageItem& item, 
     loads_.set_due(item.tag, *load, {});
     return true;
   }
-  if (now > load->wanted_at) context_.map.note_waiter(extent, ExtentMap::Waiter::read);
+  // The other copy may only be slow to answer.
+  const bool has_source = std::ranges::any_of(context_.map.copies(extent), [&](const Copy& other) {
+    const DonorView& donor = context_.map.view()[other.donor()];
+    return other.id() != item.copy && other.complete && donor.up() && !donor.ailing();
+  });
+  if (!has_source && now > load->wanted_at) context_.map.note_waiter(extent, ExtentMap::Waiter::read);
   return false;
 }
 
