@@ -96,7 +96,14 @@ def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, pa
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
+    def is_balanced(status):
+        loads = [donor.get("committed_bytes", 0) for donor in status["donors"]]
+        return max(loads) - min(loads) <= 12 * MiB and sum(loads) == 2 * status["hosts"][0].get("committed_bytes", 0)
+
     rig.clean_recorder(roles="rr", size=64 * MiB).do("work")
+    rig.wait_for(is_balanced)  # A donor that was slow to grant is filled by moves, which pull pages too.
+    moved = sum(donor["counters"]["pages_pulled"] for donor in rig.status_of_all_donors()["donors"]
+                if fault == "pause" or donor["name"] != "donor0")
     for _ in range(8):
         getattr(rig, fault)("donor0")
         time.sleep(0.4)
@@ -105,7 +112,7 @@ def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
         else:
             rig.start_node("donor0", own_session=True)
         rig.await_health()
-    assert rig.counter("pages_pulled") == 0
+    assert rig.counter("pages_pulled") <= moved
     rig.verify()
 
 
