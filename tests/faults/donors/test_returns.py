@@ -54,9 +54,8 @@ def test_a_stopped_donor_is_waited_for_but_not_by_writes_and_not_for_ever(make_r
     assert rig.status()["single_copy_bytes"] >= 24 * MiB, "the writes waited for the repair"
     while (status := rig.status())["single_copy_bytes"] != 0:
         assert time.monotonic() < stopped + 15 + PATIENCE
-        # A read that finds a new copy empty has it filled at once, so a few pages may be pulled.
-        pulled = rig.entry(status, "donor2").get("counters", {}).get("pages_pulled", 0) * store.PAGE
-        assert pulled < 16 * MiB or time.monotonic() > stopped + 15, "the host or the donors did not wait"
+        pulled = rig.entry(status, "donor2").get("counters", {}).get("pages_pulled")
+        assert not pulled or time.monotonic() > stopped + 15, "the host or the donors did not wait"
         time.sleep(0.2)
     assert time.monotonic() > stopped + 15
     rig.kill("donor1")
