@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/prefetch.h"
+
 namespace farfence::host {
 namespace {
 
@@ -16,7 +18,14 @@ Outbox::Outbox(Context& context)
   std::iota(free_.rbegin(), free_.rend(), 0);
 }
 
+void Outbox::anticipate(uint32_t slot) const {
+  const auto bytes = std::as_bytes(std::span(&slots_[slot], 1));
+  for (size_t offset = 0; offset < bytes.size(); offset += alignof(Slot)) prefetch_for_write(&bytes[offset]);
+}
+
 uint32_t Outbox::lend() {
+  constexpr size_t kLookAhead = 8;
+  if (free_.size() >= kLookAhead) anticipate(free_[free_.size() - kLookAhead]);
   const uint32_t slot = free_.back();
   free_.pop_back();
   slots_[slot] = {.stage = Slot::Stage::lent};
@@ -188,6 +197,11 @@ void Outbox::finish(const Shipment& shipment) {
 void Outbox::on_reply(const wire::Header& header, wire::Reader reader) {
   if (!context_.hear(header, Direction::out)) return;
   const auto items = reader.take<wire::PageItem>(header.count);
+  for (const wire::PageItem& item : items) {
+    if (item.tag >= slots_.size()) continue;
+    anticipate(item.tag);
+    prefetch_for_write(&context_.channel.outbox_pages[item.tag]);
+  }
   for (const wire::PageItem& item : items) {
     if (item.tag < slots_.size()) slot_of_.prefetch(slots_[item.tag].page);
   }

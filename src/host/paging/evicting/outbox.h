@@ -66,7 +66,7 @@ class Outbox {
     Instant at;
     const Sender* socket;
   };
-  struct Slot {
+  struct alignas(64) Slot {
     enum class Stage : uint8_t { free, lent, queued, sent, blocked } stage = Stage::free;
     uint8_t readers = 0;  // Workers that are sealing it. It is not reused until they have finished.
     bool resent = false;
@@ -107,6 +107,8 @@ class Outbox {
     size_t most;     // That their pages allow.
   };
 
+  // Starts to bring a slot into the CPU's cache. Another worker had it last, and the lock is held meanwhile.
+  void anticipate(uint32_t slot) const;
   void set_stage(uint32_t slot, Slot::Stage stage);
   void post(std::deque<Posting>& queue, uint32_t slot, Slot::Stage stage, Instant due);
   [[nodiscard]] bool is_live(const Posting& posting) const;

@@ -7,6 +7,7 @@
 
 namespace farfence::host {
 namespace {
+const int X = getenv("X") ? atoi(getenv("X")) : 0;
 
 // A turn ends once it has either, so that other workers seal the rest meanwhile.
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
@@ -51,7 +52,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
   // A busy service's lock is not to be had for every message. Sending them takes about as long as a fast link
   // does.
-  const size_t unpaced = context_.run.latency_class && queued_.size() > kPagesPerTurn
+  const size_t unpaced = (context_.run.latency_class || ((X & 4) && !context_.link.urgent_reads_about(now))) && queued_.size() > kPagesPerTurn
                              ? context_.link.pages_in(kLongestUnpacedTurn) / 2
                              : 0;
   const auto may_go_on = [&] {
@@ -68,8 +69,10 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
 
 bool Outbox::pack(Shipment& shipment, Rank rank, const Lane& lane, Instant now) {
   const size_t longest = context_.link.pages_per_message(Direction::out, now);
+  // The pages that filled the last messages are still listed.
+  while (!queued_.empty() && !is_live(queued_.front())) queued_.pop_front();
   for (size_t index = 0; index < std::min(longest, queued_.size()); ++index) {
-    __builtin_prefetch(&slots_[queued_[index].slot]);
+    anticipate(queued_[index].slot);
     __builtin_prefetch(&context_.channel.outbox[queued_[index].slot]);
   }
   Copies targets;
