@@ -7,7 +7,6 @@
 
 namespace farfence::host {
 namespace {
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
 
 // Of a page that is mapped. A far one was put there by an earlier daemon, or by the process under a hold.
 bool is_far(const channel::Channel& channel, Page page) {
@@ -352,20 +351,15 @@ void Partition::take_pages(Lane& lane, Instant now) {
 
 void Partition::take_read_ahead(Lane& lane, Instant now) {
   Delivery delivery;
-  bool all_good = true;
-  const auto claim = [&] { all_good = loader_.claim(lane, delivery); };
-  const bool claimed = (X & 1) && context_.gate.pass(claim);
   Lock lock(mutex_);
   ReadAheadQueue& ahead = loader_.ahead();
   const Instant next_turn = ahead.next_turn();
-  if (!claimed && !context_.frozen()) claim();
-  if (!all_good) take_failures(lane, now);
+  if (!context_.frozen() && !loader_.claim(lane, delivery)) take_failures(lane, now);
   ahead.on_reply(lane);
   const bool window_opened = ahead.next_turn() < next_turn;
   lock.unlock();
   deliver(delivery, now);
-  if (!(X & 2)) lock.lock(); else
-  if (!lock.try_lock()) return context_.surroundings.wake_for_upkeep();  // Which reads the log.
+  lock.lock();
   read_log();
   const bool upkeep = needs_waking(window_opened || eviction_.is_due(now));
   lock.unlock();

@@ -5,7 +5,6 @@
 
 namespace farfence::host {
 namespace {
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
 
 using channel::Action;
 
@@ -166,7 +165,7 @@ int64_t Eviction::shortfall(Instant now) const {
 
 int64_t Eviction::frames_until_due(Instant now) const {
   // Otherwise each few slots that come free would cost an order.
-  if (!(X & 8) && outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
+  if (outbox_.expected(now) > channel::kOutboxSlots * 3 / 4) return kLargestBatch;
   // Each order costs several wake-ups. But a service with a small quota needs what is left of its slack.
   const uint64_t smallest = context_.run.latency_class ? 0 : eviction_slack(0) / 2;
   const uint64_t batch =

@@ -7,7 +7,6 @@
 
 namespace farfence::host {
 namespace {
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
 
 // A turn ends once it has either, so that other workers seal the rest meanwhile.
 constexpr size_t kPagesPerTurn = 2 * wire::kMaxPagesPerMessage;
@@ -52,7 +51,7 @@ Shipment Outbox::claim(const Lane& lane, Instant now) {
   const Rank rank = rank_of(context_.run.latency_class, context_.fork == ForkStage::draining);
   // A busy service's lock is not to be had for every message. Sending them takes about as long as a fast link
   // does.
-  const size_t unpaced = (context_.run.latency_class || ((X & 4) && !context_.link.urgent_reads_about(now))) && queued_.size() > kPagesPerTurn
+  const size_t unpaced = context_.run.latency_class && queued_.size() > kPagesPerTurn
                              ? context_.link.pages_in(kLongestUnpacedTurn) / 2
                              : 0;
   const auto may_go_on = [&] {
