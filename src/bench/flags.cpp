@@ -116,6 +116,11 @@ void add_workload_options(CLI::App& app, WorkloadOptions& workload) {
     app.add_option("--batch", workload.batch, "Pages in each query")
         ->check(CLI::Range(1U, CheckedPages::kQueryPages))
         ->capture_default_str();
+    const auto share = [&] {
+      if (workload.writes != 0) throw CLI::ValidationError("--shared needs --writes 0");
+      workload.shared = true;
+    };
+    app.add_flag_callback("--shared", share, "Let every thread pick from all pages");
     app.add_option("--ahead", workload.ahead, "Call farfence_prefetch this many queries early")
         ->check(CLI::Range(0U, 8U));
   }

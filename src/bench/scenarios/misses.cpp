@@ -58,6 +58,8 @@ Results run_misses(const Setup& setup, const Misses& misses) {
       spec.workload.bytes = misses.bytes;
       spec.workload.writes = writes;
       spec.workload.zipf = misses.zipf;
+      // A thread whose own part fits the cache stops missing, and takes a CPU from those that do.
+      spec.workload.shared = writes == 0;
       spec.reserve_bytes = misses.bytes / 16;
       const Trial& trial = results.trials.emplace_back(
           measure(setup, fmt::format("{} threads, {:.0f}% writes", threads, writes * 100), spec));

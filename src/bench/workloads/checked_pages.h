@@ -6,7 +6,7 @@
 
 namespace farfence::bench {
 
-// The base of workloads that use whole pages of incompressible words. A page has one thread at a time.
+// The base of workloads that use whole pages of incompressible words. Threads share only unchanging ones.
 class CheckedPages : public Workload {
  public:
   using Words = std::array<uint64_t, kPageBytes / sizeof(uint64_t)>;

@@ -46,6 +46,7 @@ std::vector<std::string> WorkloadOptions::arguments() const {
   if (hints) words.emplace_back("--hints");
   if (copies) words.emplace_back("--copies");
   if (ahead != 0) words.push_back(fmt::format("--ahead={}", ahead));
+  if (shared) words.emplace_back("--shared");
   if (sleep) words.emplace_back("--sleep");
   if (reread) words.emplace_back("--reread");
   return words;

@@ -38,6 +38,7 @@ struct WorkloadOptions {
   double zipf = 0;     // How unevenly a random reader picks its pages.
   bool hints = false;
   bool copies = false;            // With hints, the graph reads by farfence_read.
+  bool shared = false;            // A random reader's threads all pick from every page, and write none.
   bool sleep = false;             // Sleep between queries, where the default is to spin.
   bool reread = false;            // Check all of the memory once more at the end.
   bool timeline = false;          // Print the figures of each second as it ends.

@@ -5,10 +5,10 @@
 namespace farfence::bench {
 
 RandomReader::Batch RandomReader::draw(Worker& worker) const {
-  const uint32_t part = pages().size() / options_.threads;
+  const Page first = options_.shared ? 0 : worker.index() * part_;
   Batch batch;
   for (uint32_t i = 0; i < options_.batch; ++i) {
-    batch.pages[i] = (worker.index() * part) + scatter(popularity_.draw(worker.dice()), part);
+    batch.pages[i] = first + scatter(popularity_.draw(worker.dice()), part_);
     batch.addresses[i] = &pages()[batch.pages[i]];
     if (worker.draw_intent(options_.writes) == Intent::read) ++batch.reads;
   }

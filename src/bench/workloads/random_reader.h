@@ -28,7 +28,8 @@ class RandomReader final : public CheckedPages {
   Batch next_batch(Worker& worker);
 
   WorkloadOptions options_;
-  Zipf popularity_{static_cast<uint32_t>(pages().size() / options_.threads), options_.zipf};
+  uint32_t part_ = pages().size() / (options_.shared ? 1 : options_.threads);
+  Zipf popularity_{part_, options_.zipf};
   std::vector<std::deque<Batch>> coming_{options_.threads};  // For each thread, what it has prefetched.
 };
 
