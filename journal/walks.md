@@ -35,6 +35,10 @@ Another thread's longest stall, in ms, on 10 cores of a busy AMD guest, donors i
 
 The calls themselves take longer: 379-432 ms for that `mmap`, against 322-374, and 116-136 ms for that `munmap`, against 86-92.
 
+## What guards the copy
+
+With a child's versions made not to follow its parent's, all five tests of `page_table_test` fail, and 129 of the simulator's first 500 seeds. The fault test of a large fork did not notice.
+
 ## What still grows
 
 No thread can fault while the kernel copies a fork's page tables, so 20 ms cannot hold beyond about 400 MiB resident on this guest. While donors clone, no page leaves, so a write that needs a frame waits, and reads have 4,096 frames of overdraft.

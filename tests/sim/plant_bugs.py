@@ -85,6 +85,9 @@ BUGS = {
     "a parent's dirty pages leave before its child has adopted them": [
         Edit("src/host/paging/calls/calls.cpp", "context_.channel.holds.forking;", "false;"),
     ],
+    "a child's versions do not follow its parent's while they are copied": [
+        Edit("src/host/paging/page_table.cpp", "if (page >= copied_) return;", "if (true) return;"),
+    ],
     "a new daemon takes a page that is shown from the outbox for clean": [
         Edit("src/host/paging/partition.cpp", "if (!dirty) return outbox_.show(page);", ""),
     ],

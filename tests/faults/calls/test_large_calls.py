@@ -69,7 +69,7 @@ def start(make_rig, mib, stride, limit):
     return rig, program
 
 
-def test_a_child_gets_what_was_written_back_while_its_table_was_copied(make_rig):
+def test_a_large_fork_beside_a_writer_gives_the_memory_of_one_instant(make_rig):
     _, program = start(make_rig, 1024, 1 << 17, limit="12M")
     assert [ask(program, "fork()") for _ in range(3)] == [ALL_RIGHT] * 3
 
