@@ -23,7 +23,7 @@ A bare probe of the whole path, with 256 threads and 14 cores for its host, made
 - **Orders overlap.** The channel has ten. The daemon keeps at most two waiting, since a fault on an ordered page waits too. Scattered orders have at most 160 steps, and a hold of the lock chooses one.
 - **The evictor starts an assistant** whenever orders have queued for 3 ms, up to seven. One that works under a quarter of 50 ms ends.
   They are clones of the evictor, which dismisses them before any errand or change of identity. That one rule keeps what a single thread guaranteed.
-  None starts once the program has put a new filter on all threads, though a filter that comes between that check and the `clone` is not seen.
+  None starts once the program has put a new filter on all threads, though a filter that comes between that check and the `clone` is [not seen](bugs/filter-races-an-assistant.md).
 - **The slack follows the rate:** 8 ms of frames, up to an eighth of the quota. It never comes out of a reservation, so a run whose limit is its reservation still has a thirty-second, and at most 2,048.
 - **Messages are filled by donor.** The oldest page names the donors. Pages with the same ones go first, since they are sealed once. Others fill what is left, and are sealed again for their other donor.
 

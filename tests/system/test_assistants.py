@@ -41,6 +41,7 @@ ending.set()
 FORBID_CLONE = ("import struct; code = ctypes.create_string_buffer(struct.pack('HBBI' * 4, 0x20, 0, 0, 0, "
                 "0x15, 0, 1, 56, 6, 0, 0, 0x80000000, 6, 0, 0, 0x7fff0000)); libc.prctl(38, 1, 0, 0, 0); "
                 "assert libc.syscall(317, 1, 1, struct.pack('HP', 4, ctypes.addressof(code))) == 0")
+RESUME = "random.randrange = draw; pause.release()"
 
 
 def threads_of(program):
@@ -98,14 +99,34 @@ def test_with_the_library_alone_none_is_root_for_longer_than_the_evictor(cluster
     assert_it_ends_well(program)
 
 
-def test_none_starts_under_a_later_filter(cluster):
+def start_and_pause(cluster):
     # As root the evictor would have a filter of its own, and the kernel would refuse one for all threads.
     program = start(cluster, "setpriv", "--reuid=4101", "--inh-caps=+dac_override", "--ambient-caps=+dac_override")
     tell(program, "pause = threading.Lock(); pause.acquire(); draw = random.randrange; "
                   "random.randrange = lambda *range: (pause.acquire(), pause.release(), draw(*range))[2]")
     wait_until(lambda: not assistants_of(program), what="the assistants to end")
-    tell(program, FORBID_CLONE + "; random.randrange = draw; pause.release()")
+    return program
+
+
+def test_none_starts_under_a_later_filter(cluster):
+    program = start_and_pause(cluster)
+    tell(program, f"{FORBID_CLONE}; {RESUME}")
     time.sleep(1)
+    assert_it_ends_well(program)
+
+
+@pytest.mark.known_bug("filter-races-an-assistant", shows="assert -31 == 0")
+def test_a_filter_comes_just_as_one_starts(cluster):
+    program = start_and_pause(cluster)
+    tasks = Path(f"/proc/{program.pid}/task")
+    evictor = next(task for task in tasks.iterdir() if (task / "comm").read_text() == "farfence-evict\n")
+    # A tracer stops a call before any filter sees it.
+    tracer = cluster.spawn(["strace", "-qq", "-etrace=clone", "-einject=clone:delay_enter=60s", "-p", evictor.name])
+    wait_until(lambda: f"TracerPid:\t{tracer.pid}" in (evictor / "status").read_text(), what="the tracer")
+    tell(program, f"import resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0)); {RESUME}")
+    wait_until(lambda: (evictor / "syscall").read_text().startswith("56 "), what="the evictor's clone")
+    tell(program, FORBID_CLONE)
+    tracer.kill()
     assert_it_ends_well(program)
 
 
