@@ -51,3 +51,40 @@ A model that had written none of it compared the tests and the promises with 0.5
 | A static child's `seteuid` and `exec` | Holds: the new program could take those ids natively. Not run |
 | `mremap` at the limit on mappings | Stricter tests. Beside inline calls or `dlopen` it can **still lose its destination,** which only the manual says |
 | `test_awkward_traps.py`, mimalloc's blocks, hidden plugins | Stricter |
+
+## The miss path, the pools, restarts and groups
+
+A model that had written none of it read each change to an existing test or promise from `86264a3` to `6804fe9`, and those of placement in groups, before it was merged. Its own mends are marked †.
+
+| Test or promise | Verdict |
+|---|---|
+| **Promises** | |
+| Promise 1: a second donor may go once `single_copy_bytes` is 0 | **Weaker.** `unchecked_bytes` must be 0 too, since copies now [count by their labels](restarts-by-labels.md) after a donor's or a host daemon's restart. The changelog has the upgrade step. No shipped alert watches the new figure |
+| Promise 5: copying starts after 3 s | **Weaker** for a donor that was stopped in order: its pages stay single for 15 s. The ten minutes stand |
+| Promise 5's 0.6 Gbit/s, and the manual's formula for a repair's time | **Optimistic with groups.** Among 40 modelled donors, copying took 4.5 and 5.3 s, against 3.5 and 4.0 when scattered, with 8-15% more to copy |
+| **Known bugs** | |
+| `starved-donors-are-blamed` | **Was removed, though only partly fixed.** A lone starved donor is still called deaf, in 20 runs of 20. It has a narrower line and an expected failure † |
+| `fork-holds-up-allocations` | Fixed for the trigger that the README named. Other threads still wait until the donor is found silent, which only its entry says |
+| `daemon-holds-up-allocations` | Rightly narrowed |
+| The three marks in `test_room_for_repair.py` | Removed from tests that are otherwise unchanged. A forgotten host now gets no room in an overcommitted fleet, which promise 1 already allowed |
+| **Real daemons** | |
+| The rig's `has_two_copies` also waits for the checks | Stricter as a verdict, and **looser as the wait before a second fault,** just as promise 1 is. `test_an_old_store_counts_for_nothing_that_it_lacks` keeps the former rule for old stores |
+| The rig's `status`; `test_long_waits.py`; `test_slow_forks.py`; `test_package.py`; the scribbling neighbour | As strict, or stricter |
+| `test_library.py` | As strict, with one more exported function |
+| The updater in `test_observing.py` writes 35% of what it reads | Another workload, and the same assertions. The former one's writes are now foreseen, which was the aim |
+| `test_a_stopped_donor_is_waited_for…` | **Was looser:** it allowed 16 MiB to be pulled early, for a cause that has since been fixed. It allows none again †, and passed 21 runs of 21 |
+| `test_a_flapping_donor_starts_no_repair…` first waits for even loads | As strict, by reading: no page may be pulled once the flapping has begun. Moves off a donor that is called ailing would still fail it |
+| Tests that kill a donor by name | By reading, groups leave no victim empty: those fleets have at most eight donors, so hosts still scatter. The four older tests with more harm every donor |
+| Groups under faults | So only `test_two_deaths.py` kills a group's donor. We forced groups on for the mixed faults, the rescues and the room for repair, and 42 of 43 passed. `test_no_room_is_kept_for_a_host_that_stopped_just_after_its_job` was granted 84 MiB after 88 in 2 runs of 5, and in none of 16 when scattered. The cause was not sought |
+| **Unit tests** | |
+| The long directory, and two tests of placement | Moved, and as strict |
+| `wake_rounds_test.cpp` | Obsolete: [stripes](stripes.md) replace that code |
+| `AServiceGoesFirstButStarvesNobody` | Obsolete, since [classes share no pool](pools-by-class.md). Its successor demands equal shares as tightly |
+| Scattered dirty pages share a message; 30 repairs at once, for 16 | As strict: both still demand exact counts |
+| **Simulators** | |
+| `test_300_modelled_hosts_fill_a_new_donor_and_then_stop` | **Looser, and groups fail its former form.** The model now lets the fleet fall quiet before the donor joins. Without that it copies 5.57 GB against a limit of 2.68, and with it 2.20. So about 4% of what is stored moves again after processes start together. A new assertion bounds that at 8% |
+| Two copies after damage | **Looser** for rot and forgery, which now wait for the checks. Without that allowance for rot in a running donor, 5 of 500 seeds fail the new check of labels. Stricter for old, torn and empty stores |
+| A label may bear its body's former salt | Right: the store accepts it too |
+| Half the old stores are torn, and half the seeds use groups | More cases on as many seeds, so each former case comes half as often |
+| Overlapping orders, stripes and the fuzzers | As strict |
+| `plant_bugs.py` | One of its 17 bugs no longer applied. Mended †, a parent's dirty pages that leave early are caught by only 3 of 540 seeds, before groups. We did not run the other 16 |
