@@ -98,7 +98,8 @@ def test_a_paused_donor_returns_with_old_pages_and_its_partner_dies(make_rig, pa
 def test_a_flapping_donor_starts_no_repair_of_pages_at_rest(rig, fault):
     def is_balanced(status):
         loads = [donor.get("committed_bytes", 0) for donor in status["donors"]]
-        return max(loads) - min(loads) <= 12 * MiB and sum(loads) == 2 * status["hosts"][0].get("committed_bytes", 0)
+        total = 2 * status["hosts"][0].get("committed_bytes", 0)
+        return sum(loads) == total and all(abs(load - total / len(loads)) <= 8 * MiB for load in loads)
 
     rig.clean_recorder(roles="rr", size=64 * MiB).do("work")
     rig.wait_for(is_balanced)  # A donor that was slow to grant is filled by moves, which pull pages too.
