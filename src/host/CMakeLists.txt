@@ -9,10 +9,12 @@ add_library(farfence_pager STATIC
   fleet/donor_watch.cpp
   fleet/fleet.cpp
   fleet/fleet_state.cpp
+  fleet/group_moves.cpp
   fleet/host_copies.cpp
   fleet/host_room.cpp
   fleet/placement.cpp
   fleet/placer.cpp
+  fleet/process_groups.cpp
   fleet/trials.cpp
   link/link_scheduler.cpp
   link/weighted_queue.cpp

@@ -73,6 +73,8 @@ class ExtentMap {
   // Whether a reply is from the generation of the donor that this map knows. If not, it proves nothing.
   [[nodiscard]] bool is_current(DonorIndex donor, const wire::Header& reply) const;
 
+  ProcessGroups& groups() { return groups_; }
+
   // Fixed while any extent is open.
   [[nodiscard]] uint64_t first_ticket() const { return record_.first_ticket(); }
 
@@ -204,6 +206,7 @@ class ExtentMap {
 
   PartitionRecord& record_;
   Fleet& fleet_;
+  ProcessGroups groups_ = fleet_.groups_for(record_);
   Mapping states_ = Mapping::zeroed(sizeof(State) * kArenaExtents);
   absl::btree_set<Extent> open_;
   std::deque<Extent> changed_;  // An entry is stale if its extent's flag is clear.

@@ -8,6 +8,12 @@ namespace {
 
 constexpr uint64_t kTicket = 1;
 
+host::FleetOptions for_host(Task& host, host::FleetOptions options) {
+  options.incarnation = kIncarnation;
+  options.wake = [&host] { host.wake(); };
+  return options;
+}
+
 }  // namespace
 
 Process::Process(HostNode& host, uint32_t extents)
@@ -66,13 +72,10 @@ void Process::relied_on(Extent /*extent*/, host::ExtentVersions& versions) const
 
 void Process::lose(Page /*page*/, wire::Version /*version*/) { throw std::runtime_error("a page was lost"); }
 
-HostNode::HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced)
+HostNode::HostNode(Network& its_network, host::FleetOptions options, bool paced)
     : Task(its_network.timeline),
       Socket(its_network, its_network.add_node()),
-      fleet(*record_.as<host::HostRecord>(), {.incarnation = kIncarnation,
-                                              .seeds = {seed},
-                                              .random_seed = random_seed,
-                                              .wake = [this] { wake(); }}),
+      fleet(*record_.as<host::HostRecord>(), for_host(*this, std::move(options))),
       link(0) {
   if (paced) node.gauge.report_to([this](double rate) { link.set_rate(rate); });
 }

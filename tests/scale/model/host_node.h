@@ -43,7 +43,7 @@ class HostNode final : public Task, public Socket {
   Mapping record_ = Mapping::zeroed(sizeof(host::HostRecord));
 
  public:
-  HostNode(Network& its_network, Address seed, uint64_t random_seed, bool paced);
+  HostNode(Network& its_network, host::FleetOptions options, bool paced);
 
   host::Fleet fleet;
   host::LinkScheduler link;
