@@ -37,6 +37,12 @@ def test_300_modelled_hosts_fill_a_new_donor_and_then_stop():
     assert outcome["copied_bytes"] <= 1.25 * (2 << 30), "copies went back and forth"
 
 
+def test_two_modelled_deaths_hit_few_processes_after_many_deaths_and_drains():
+    outcome = model("age", hosts=10, donors=40, processes=48, stored="1600M", group_extents=128, uneven=True, changes=12)
+    assert outcome["single_copy_bytes"] == 0 and outcome["fullest"] <= 1.15
+    assert outcome["hit_percent"] < 0.2 and outcome["largest_hit_percent"] < 1.1
+
+
 def test_a_fleet_survives_a_donor():
     figures = one_machine.fleet(hosts=12, donors=6, donor_mib=128, idle_seconds=0.1)
     assert figures["accesses"] > 0 and figures["failed"] == figures["wrong_reads"] == 0

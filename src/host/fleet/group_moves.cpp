@@ -37,7 +37,7 @@ std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
   });
   std::ranges::shuffle(excesses, random_);
   std::erase_if(excesses, [&](const Excess& excess) {
-    const bool some_group_fits = relieve(excess);
+    const bool some_group_fits = relieve_one(excess);
     return fleet_[excess.donor].fill() < 1 && (some_group_fits || !wastes_room);
   });
   return excesses;
@@ -45,7 +45,7 @@ std::vector<Excess> GroupMoves::relieve(std::vector<Excess> excesses) {
 
 // A large group is long on its way, and shows only by degrees in the loads that other hosts go by. So it sets
 // out the more seldom.
-bool GroupMoves::relieve(const Excess& excess) {
+bool GroupMoves::relieve_one(const Excess& excess) {
   bool some_group_fits = false;
   for (const SharedGroup& group : groups_) {
     if (group->holders.size() != 2 ||

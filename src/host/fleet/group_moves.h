@@ -18,7 +18,7 @@ class GroupMoves {
  private:
   [[nodiscard]] std::optional<DonorIndex> successor(const Group& group, DonorIndex leaving, Ceiling ceiling);
   // Whether any group could leave that donor.
-  bool relieve(const Excess& excess);
+  bool relieve_one(const Excess& excess);
   void leave(Group& group, DonorIndex from, DonorIndex to);
   void leave_crowd(Group& group);
   [[nodiscard]] DonorList donors_to_gather_on(const Group& group) const;

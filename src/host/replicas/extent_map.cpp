@@ -550,6 +550,7 @@ ExtentTotals ExtentMap::totals() const {
 ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   Exposure exposure{.committed = committed(extent), .single = committed(extent) && !safe(extent)};
   exposure.unchecked = exposure.committed && std::ranges::any_of(copies_up(extent), &Copy::unchecked);
+  if (exposure.committed) exposure.donors = donors_of(extent);
   if (!exposure.single) return exposure;
   exposure.sourceless = std::ranges::none_of(copies_up(extent), &Copy::complete);
   const Copies held = copies(extent);
@@ -563,7 +564,21 @@ ExtentMap::Exposure ExtentMap::exposure_of(Extent extent) const {
   return exposure;
 }
 
+// Those with a complete copy, or all holders until one is known to have that.
+DonorSet ExtentMap::donors_of(Extent extent) const {
+  const auto& copies = states()[extent].copies;
+  const bool any_complete = std::ranges::any_of(copies, &Copy::complete);
+  DonorSet donors;
+  std::ranges::transform(copies, donors.begin(), [&](const Copy& copy) {
+    return copy.granted && copy.complete == any_complete ? copy.donor() : DonorIndex{kMaxDonors};
+  });
+  std::ranges::sort(donors);
+  return donors;
+}
+
 void ExtentMap::count(const Exposure& exposure, int sign) {
+  if (exposure.committed && (totals_.by_donors[exposure.donors] += sign) == 0)
+    totals_.by_donors.erase(exposure.donors);
   totals_.committed += exposure.committed ? sign : 0;
   totals_.single_copy += exposure.single ? sign : 0;
   totals_.sourceless += exposure.sourceless ? sign : 0;
