@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/state/records.h"
+#include "members/room.h"
 
 namespace farfence::host {
 
@@ -22,6 +23,9 @@ struct Group {
     DonorIndex donor = 0;
     int64_t copies = 0;
     bool leaving = false;  // The balancer is moving the group off it.
+    // For its first copies, if the balancer has chosen it by a load that may be stale. A refusal ends the
+    // move.
+    Ceiling first_ceiling;
   };
 
   void count(DonorIndex donor, int change) {

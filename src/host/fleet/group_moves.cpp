@@ -10,6 +10,11 @@ namespace {
 constexpr double kRoomWithoutPartner = 0.5;
 constexpr double kNearlyWithoutPartner = 0.45;
 
+void call_off_move(Group& group) {
+  std::erase_if(group.holders, [](const Group::Holder& holder) { return holder.copies == 0; });
+  for (Group::Holder& holder : group.holders) holder.leaving = false;
+}
+
 }  // namespace
 
 GroupMoves::GroupMoves(const FleetView& fleet, std::vector<SharedGroup> groups, std::mt19937_64& random)
@@ -60,7 +65,7 @@ bool GroupMoves::relieve_one(const Excess& excess) {
     some_group_fits = true;
     const double chance = excess.part / (kRoundsToBalance + size / kMovesPerRound);
     if (std::cmp_less(copies_leaving_, kMovesPerRound) && std::uniform_real_distribution()(random_) < chance)
-      leave(*group, excess.donor, *to);
+      leave(*group, excess.donor, *to, excess.ceiling);
   }
   return some_group_fits;
 }
@@ -68,7 +73,7 @@ bool GroupMoves::relieve_one(const Excess& excess) {
 void GroupMoves::leave_crowd(Group& group) {
   group.crowds_its_donors = false;
   for (const DonorIndex from : group.preferred()) {
-    if (const auto to = successor(group, from, ceiling_)) leave(group, from, *to);
+    if (const auto to = successor(group, from, ceiling_)) leave(group, from, *to, ceiling_);
   }
 }
 
@@ -84,23 +89,28 @@ std::optional<DonorIndex> GroupMoves::successor(const Group& group, DonorIndex l
   return to && room_on(fleet_[*to], ceiling_) >= group.extents ? std::optional(*to) : std::nullopt;
 }
 
-void GroupMoves::leave(Group& group, DonorIndex from, DonorIndex to) {
+void GroupMoves::leave(Group& group, DonorIndex from, DonorIndex to, Ceiling ceiling) {
   Group::Holder& holder = *std::ranges::find(group.holders, from, &Group::Holder::donor);
   holder.leaving = true;
   copies_leaving_ += holder.copies;
-  group.count(to, 0);
+  group.holders.push_back({.donor = to, .first_ceiling = ceiling});
 }
 
 std::vector<Move> GroupMoves::gather() {
   std::vector<Move> moves;
   for (const SharedGroup& group : groups_) {
     const DonorList to = donors_to_gather_on(*group);
-    for (Group::Holder& holder : group->holders) {
-      if (to.empty()) holder.leaving = false;
-      if (to.empty() || std::ranges::count(to, holder.donor) != 0) continue;
+    if (to.empty()) {
+      call_off_move(*group);
+      continue;
+    }
+    const auto newcomer = std::ranges::find(group->holders, 0, &Group::Holder::copies);
+    const Ceiling ceiling = newcomer != group->holders.end() ? newcomer->first_ceiling : ceiling_;
+    for (const Group::Holder& holder : group->holders) {
+      if (std::ranges::count(to, holder.donor) != 0) continue;
       if (!holder.leaving && has_too_much_room(fleet_[holder.donor].domain, kNearlyWithoutPartner)) continue;
       moves.insert(moves.end(), std::min<size_t>(holder.copies, kMovesPerRound),
-                   {.from = holder.donor, .ceiling = ceiling_, .group = group, .to = to});
+                   {.from = holder.donor, .ceiling = ceiling, .group = group, .to = to});
     }
   }
   return moves;
@@ -111,10 +121,10 @@ DonorList GroupMoves::donors_to_gather_on(const Group& group) const {
   DonorList chosen;
   for (const DonorIndex index : group.preferred()) {
     const DonorView& donor = fleet_[index];
-    const int64_t held = std::ranges::find(group.holders, index, &Group::Holder::donor)->copies;
-    if (!donor.up() || donor.ailing() || donor.draining ||
-        std::cmp_less(held + room_on(donor, ceiling_), group.extents))
-      continue;
+    const Group::Holder& holder = *std::ranges::find(group.holders, index, &Group::Holder::donor);
+    if (!donor.up() || donor.ailing() || donor.draining) continue;
+    if (std::cmp_less(holder.copies + room_on(donor, ceiling_), group.extents)) continue;
+    if (holder.copies == 0 && !has_room(donor, holder.first_ceiling)) continue;
     if (chosen.empty() || fleet_[chosen[0]].domain != donor.domain) chosen.push_back(index);
     if (chosen.size() == 2) return chosen;
   }

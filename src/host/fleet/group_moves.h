@@ -19,7 +19,7 @@ class GroupMoves {
   [[nodiscard]] std::optional<DonorIndex> successor(const Group& group, DonorIndex leaving, Ceiling ceiling);
   // Whether any group could leave that donor.
   bool relieve_one(const Excess& excess);
-  void leave(Group& group, DonorIndex from, DonorIndex to);
+  void leave(Group& group, DonorIndex from, DonorIndex to, Ceiling ceiling);
   void leave_crowd(Group& group);
   [[nodiscard]] DonorList donors_to_gather_on(const Group& group) const;
   [[nodiscard]] bool has_too_much_room(uint32_t domain, double share) const;

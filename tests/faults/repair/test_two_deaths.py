@@ -88,4 +88,4 @@ def test_a_full_fleet_that_keeps_room_for_a_rack_repairs_one(make_rig):
     rig.kill(*rig.donors[::3])
     for donor in rig.donors[::3]:
         await_down(rig, donor)
-    rig.verify()
+    rig.verify(refusals=True)

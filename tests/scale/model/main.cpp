@@ -155,6 +155,8 @@ Json age(const WorldOptions& options, unsigned changes, Duration limit) {
 
 Json run(const std::string& change, const WorldOptions& options, Duration limit) {
   World world(options);
+  // Processes that start together leave the donors uneven. Those moves are not the newcomer's.
+  for (const auto quiet = until_quiet(world); change == "join" && !quiet();) world.run_for(kStep);
   world.grant_empty_copies();
   const Duration steady_p99 = settle(world);
   const uint64_t copies_before = world.copies_made();
