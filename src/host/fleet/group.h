@@ -50,7 +50,7 @@ struct Group {
   channel::RunToken run{};
   size_t extents = 0;
   std::vector<Holder> holders;
-  bool crowds_its_donors = false;  // It is made of clones, and too many lie beside their originals.
+  bool crowds_its_donors = false;  // It was split from another, and is to get donors of its own.
   Instant still_until{};           // The balancer leaves it alone.
 };
 

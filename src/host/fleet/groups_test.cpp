@@ -58,6 +58,20 @@ TEST_F(Groups, ARunsSmallProcessesShareOneUntilItIsFull) {
   EXPECT_EQ(stranger.commit(71).size(), 8);
 }
 
+TEST_F(Groups, ABusyProcessIsSplitIntoAFew) {
+  state_.view = donors_with(std::vector<uint32_t>(9));
+  Process process(state_, 1);
+  process.commit(8);
+  const auto groups_after = [&](uint64_t misses, Duration time) {
+    process.groups.note_misses(misses, Instant(time));
+    std::set<const Group*> used;
+    for (Extent extent = 0; extent < process.size; ++extent) used.insert(&process.groups.of(extent));
+    return used.size();
+  };
+  EXPECT_EQ(groups_after(1'000'000, 30s), 1);
+  EXPECT_EQ(groups_after(19'000'000, 60s), 4);
+}
+
 TEST_F(Groups, ClonesThatCrowdTheirOriginalsDonorsMoveAway) {
   Process parent(state_, 1);
   parent.commit(kSize);

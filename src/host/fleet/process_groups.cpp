@@ -1,6 +1,7 @@
 #include "host/fleet/process_groups.h"
 
 #include <map>
+#include <ranges>
 
 namespace farfence::host {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 // Clones can lie only beside their originals, so they may take a group to so many times its size. One donor
 // is the source for all of a group's repair, so any more move away afterwards.
 constexpr size_t kGrowthByClones = 4;
+constexpr double kMissesOfGroup = 50'000;  // A second. Each of its donors can serve twelve times as many.
+constexpr size_t kMostGroupsForMisses = 4;
+constexpr Duration kMissesCountedOver = 30s;
 
 DonorList donors_of(const ExtentRecord& extent) {
   DonorList donors;
@@ -34,7 +38,9 @@ void ProcessGroups::restore(const absl::btree_set<Extent>& extents) {
                            [](const auto& part) { return part.second.size(); });
   by_extent_.reserve(extents.size());
 
-  const size_t most_groups = extents.size() / state_.options.group_extents + 2;  // One may be the run's.
+  // It may also have one that is its run's.
+  const size_t most_groups =
+      std::max(kMostGroupsForMisses, extents.size() / state_.options.group_extents + 2);
   for (const auto& [donors, part] : largest_first) {
     const std::lock_guard lock(state_.mutex);
     const SharedGroup group = group_to_restore_to(donors, part.size(), most_groups);
@@ -108,8 +114,43 @@ void ProcessGroups::close(Extent extent) {
   const auto entry = by_extent_.extract(extent);
   if (!entry) return;
   const std::lock_guard lock(state_.mutex);
+  quit(*entry.mapped());
+}
+
+void ProcessGroups::note_misses(uint64_t misses, Instant now) {
+  if (now - counted_at_ < kMissesCountedOver) return;
+  const double rate = static_cast<double>(misses - std::exchange(misses_, misses)) /
+                      to_seconds(now - std::exchange(counted_at_, now));
+  const size_t wanted =
+      std::min({1 + static_cast<size_t>(rate / kMissesOfGroup), kMostGroupsForMisses, by_extent_.size()});
+  if (wanted > shares_.size()) split_into(wanted);
+}
+
+void ProcessGroups::split_into(size_t groups) {
+  const std::lock_guard lock(state_.mutex);
+  if (!state_.keeps_groups_together()) return;
+  const auto keys = std::views::keys(by_extent_);
+  std::vector<Extent> extents(keys.begin(), keys.end());
+  std::ranges::sort(extents);
+  for (size_t part = shares_.size(); part < groups; ++part) {
+    const SharedGroup added = new_group();
+    added->crowds_its_donors = true;
+    for (size_t index = part; index < extents.size(); index += groups) {
+      const Extent extent = extents[index];
+      Group* group = by_extent_.at(extent);
+      for (const DonorIndex donor : donors_of(record_.extents[extent])) {
+        group->count(donor, -1);
+        added->count(donor, +1);
+      }
+      quit(*group);
+      join(extent, added);
+    }
+  }
+}
+
+void ProcessGroups::quit(const Group& group) {
   const auto share =
-      std::ranges::find_if(shares_, [&](const Share& own) { return own.group.get() == entry.mapped(); });
+      std::ranges::find_if(shares_, [&](const Share& own) { return own.group.get() == &group; });
   --share->group->extents;
   if (--share->extents == 0) shares_.erase(share);
 }

@@ -22,6 +22,9 @@ class ProcessGroups {
   // An extent joins a group with its first copy.
   void count_copy(Extent extent, DonorIndex donor, int change);
   void close(Extent extent);
+  // The process's total. If it stays busy it is split into a few groups, so that two donors do not bear it
+  // all.
+  void note_misses(uint64_t misses, Instant now);
 
   [[nodiscard]] const Group& of(Extent extent);
   [[nodiscard]] bool has(const Group& group) const;
@@ -37,6 +40,8 @@ class ProcessGroups {
   [[nodiscard]] size_t room_in(const Group& group) const;
   [[nodiscard]] SharedGroup group_of_run(const std::predicate<Group> auto& suits) const;
   SharedGroup new_group();
+  void split_into(size_t groups);
+  void quit(const Group& group);
   void choose_groups_for(size_t extents);
   SharedGroup group_to_restore_to(const DonorList& donors, size_t extents, size_t most_groups);
   Group& find_or_join(Extent extent);
@@ -47,6 +52,8 @@ class ProcessGroups {
   absl::flat_hash_map<Extent, Group*> by_extent_;
   std::vector<Share> shares_;
   std::vector<SharedGroup> filling_;  // New extents go to these in turn.
+  uint64_t misses_ = 0;
+  Instant counted_at_{};
 };
 
 }  // namespace farfence::host

@@ -3,6 +3,7 @@
 import json
 
 import store
+from history import Kind
 from local_cluster import MiB, wait_until
 from record import PATIENCE
 from repair.test_lost_pages import lost_pages
@@ -18,6 +19,14 @@ def holders(rig, dead=()):
     return found
 
 
+def await_pairs(rig, families, dead=()):
+    def pairs():
+        found = list(holders(rig, dead).values())
+        return [len(donors) for donors in found] == [2] * families and found
+
+    return wait_until(pairs, PATIENCE, what="each program's copies to be on two donors")
+
+
 def at_risk(rig, *names):
     result = rig.cli("at-risk", ",".join(names), "--json", check=False)
     runs = {process["name"] for process in json.loads(result.stdout)["processes"]}
@@ -27,19 +36,20 @@ def at_risk(rig, *names):
 
 def test_two_deaths_take_just_the_runs_that_were_named(make_rig):
     rig = make_rig(donors=10)
-    recorders = [rig.clean_recorder(f"run{index}", size=16 * MiB) for index in range(2)]
-
-    def settled_pairs():  # If the two share a donor, one moves on.
-        first, second = holders(rig).values()
-        return len(first) == len(second) == 2 and not first & second and [first, second]
-
-    pairs = wait_until(settled_pairs, PATIENCE, what="each run to have two donors of its own")
-    assert not at_risk(rig, min(pairs[0]))
-    named = at_risk(rig, *pairs[0])
-    assert len(named) == 1
-    rig.restart(*pairs[0], empty=True)
-    for recorder in recorders:
-        assert (len(lost_pages(recorder)) > 0) == (recorder.name in named)
+    doomed = rig.clean_recorder("doomed", size=16 * MiB)
+    [pair] = await_pairs(rig, 1)
+    spared = rig.clean_recorder("spared", size=16 * MiB)
+    while await_pairs(rig, 2) == [pair, pair]:  # Once in 45 times.
+        spared.finish()
+        await_pairs(rig, 1)
+        spared = rig.clean_recorder("spared", size=16 * MiB)
+    assert not at_risk(rig, min(pair))
+    assert at_risk(rig, *pair) == {"doomed"}
+    spared.do("work")
+    rig.restart(*pair, empty=True)
+    assert len(lost_pages(doomed))
+    spared.await_progress()
+    assert Kind.bus not in spared.do("sweep").events()["kind"]
     rig.verify(loss=True)
 
 
@@ -51,8 +61,7 @@ def test_a_process_stays_together_through_a_pause_a_death_a_restart_and_a_drain(
     def a_holder():
         rig.await_progress()
         rig.await_two_copies()
-        return wait_until(lambda: [min(pair) for pair in holders(rig, dead).values() if len(pair) == 2], PATIENCE,
-                          what="the copies to be on two donors")[0]
+        return min(*await_pairs(rig, 1, dead))
 
     rig.pause(paused := a_holder())
     await_down(rig, paused)
@@ -72,7 +81,7 @@ def test_a_scattered_process_is_gathered_once_the_fleet_has_grown(make_rig):
     rig.recorder(size=48 * MiB).do("work")
     assert rig.partitions()[0]["donor_sets"] > 1
     rig.add_donor()
-    wait_until(lambda: [len(donors) for donors in holders(rig).values()] == [2], PATIENCE)
+    await_pairs(rig, 1)
     rig.verify()
 
 

@@ -30,6 +30,8 @@ Process::Process(HostNode& host, uint32_t extents)
 Instant Process::step(Instant now) {
   map().refresh();
   if (!ready_) commit(now);
+  misses_ += misses_per_second * to_seconds(now - std::exchange(stepped_at_, now));
+  map().groups().note_misses(std::llround(misses_), now);
   Instant due = repair_.run(outgoing_, now);
   // The model's pages have no seals, so reading them back costs it nothing.
   while (const auto wanted = map().take_read_back()) {

@@ -18,30 +18,43 @@ std::set<Pair> pairs_of(const host::ExtentMap& map) {
   return pairs;
 }
 
-// A service of 400,000 misses a second is a twentieth of 40 donors' 200,000 each.
-double busiest_donor(std::vector<Process*> processes, double donors, uint64_t seed) {
-  std::ranges::shuffle(processes, std::mt19937_64(seed));
+std::vector<Process*> processes_of(World& world) {
+  std::vector<Process*> processes;
+  for (HostNode& host : world.hosts) {
+    for (Process& process : host.processes) processes.push_back(&process);
+  }
+  return processes;
+}
+
+double busiest_donor(const std::vector<Process*>& processes, double donors) {
   std::map<Address, double> misses;
   double total = 0;
-  for (size_t rank = 0; rank < processes.size(); ++rank) {
-    const host::ExtentMap& map = processes[rank]->map();
-    const double rate = 1 / (static_cast<double>(rank) + 2.2);
-    total += rate;
+  for (Process* process : processes) {
+    const host::ExtentMap& map = process->map();
+    total += process->misses_per_second;
     for (const Extent extent : map.open_extents())
-      misses[map.view()[map.first_to_read(extent).donor].address] += rate / processes[rank]->extents();
+      misses[map.view()[map.first_to_read(extent).donor].address] +=
+          process->misses_per_second / process->extents();
   }
   return std::ranges::max(std::views::values(misses)) / (total / donors);
 }
 
 }  // namespace
 
-Layout layout_of(World& world, uint64_t seed) {
-  std::vector<Process*> processes;
-  uint32_t largest = 0;
-  for (HostNode& host : world.hosts) {
-    for (Process& process : host.processes)
-      largest = std::max(largest, processes.emplace_back(&process)->extents());
+void skew_misses(World& world, uint64_t seed) {
+  std::vector<Process*> processes = processes_of(world);
+  std::ranges::shuffle(processes, std::mt19937_64(seed));
+  for (size_t rank = 0; rank < processes.size(); ++rank)
+    processes[rank]->misses_per_second = 400'000 / (1 + static_cast<double>(rank) / 2.2);
+  for (int count = 0; count < 2; ++count) {
+    world.run_for(30s);
+    for (Process* process : processes) process->wake();
   }
+}
+
+Layout layout_of(World& world) {
+  const std::vector<Process*> processes = processes_of(world);
+  const uint32_t largest = std::ranges::max(processes, {}, &Process::extents)->extents();
   std::map<Pair, double> hits;
   double pairs_of_largest = 0;
   double count_of_largest = 0;
@@ -58,7 +71,7 @@ Layout layout_of(World& world, uint64_t seed) {
   return {.hit = std::accumulate(shares.begin(), shares.end(), 0.0) / all_pairs,
           .worst_hit = std::ranges::max(shares),
           .largest_hit = pairs_of_largest / count_of_largest / all_pairs,
-          .busiest_donor = busiest_donor(processes, donors, seed)};
+          .busiest_donor = busiest_donor(processes, donors)};
 }
 
 }  // namespace farfence::scale

@@ -7,13 +7,15 @@ namespace farfence::scale {
 
 struct Layout {
   // The share of processes that lose pages if two donors die together.
-  double hit = 0;          // The mean over all pairs.
-  double worst_hit = 0;    // The worst pair.
-  double largest_hit = 0;  // The mean, of the processes within a tenth of the largest size.
-  // Its misses over the mean, if those of processes follow Zipf's law, and none has over a twentieth of all.
-  double busiest_donor = 0;
+  double hit = 0;            // The mean over all pairs.
+  double worst_hit = 0;      // The worst pair.
+  double largest_hit = 0;    // The mean, of the processes within a tenth of the largest size.
+  double busiest_donor = 0;  // Its misses over the mean, after skew_misses.
 };
 
-Layout layout_of(World& world, uint64_t seed);
+// By Zipf's law, from 400,000 a second down. 14,400 processes then make 200,000 for each of 40 donors.
+// It runs the world until the hosts have noticed.
+void skew_misses(World& world, uint64_t seed);
+Layout layout_of(World& world);
 
 }  // namespace farfence::scale

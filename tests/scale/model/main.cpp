@@ -99,8 +99,8 @@ Duration settle(World& world) {
   return steady.worst_p99;
 }
 
-Json describe_layout(World& world, uint64_t seed) {
-  const Layout layout = layout_of(world, seed);
+Json describe_layout(World& world) {
+  const Layout layout = layout_of(world);
   return {{"hit_percent", rounded(100 * layout.hit)},
           {"worst_hit_percent", rounded(100 * layout.worst_hit)},
           {"largest_hit_percent", rounded(100 * layout.largest_hit)},
@@ -129,10 +129,13 @@ Json age(const WorldOptions& options, unsigned changes, Duration limit) {
       world.run_for(kStep);
     }
   };
+  skew_misses(world, options.seed);
+  print(describe_layout(world));
+  run_until(until_quiet(world));
   for (unsigned change = 0; change < changes;) {
     DonorNode& donor = world.donors[1 + dice.below(world.donors.size() - 1)];  // The first is the seed.
     if (donor.node.dead) continue;
-    print(describe_layout(world, options.seed));
+    print(describe_layout(world));
     if (++change % 4 == 0) {
       donor.store.set_draining(true);
       run_until([&] { return donor.store.committed_extents() == 0; });
@@ -146,7 +149,7 @@ Json age(const WorldOptions& options, unsigned changes, Duration limit) {
     }
     run_until(until_quiet(world));
   }
-  Json outcome = describe_layout(world, options.seed);
+  Json outcome = describe_layout(world);
   outcome.update({{"seed", options.seed},
                   {"copied_bytes", world.copies_made() * kExtentBytes},
                   {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}});
@@ -180,7 +183,7 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
                {"longest_write_us", micros(observer.longest_write)},
                {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
                {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}};
-  outcome.update(describe_layout(world, options.seed));
+  outcome.update(describe_layout(world));
   return outcome;
 }
 
