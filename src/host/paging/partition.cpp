@@ -208,7 +208,7 @@ void Partition::maintain(Lane& lane, Instant now) {
 
   read_log();
   context_.map.refresh();
-  context_.map.groups().note_misses(context_.misses(), now);
+  context_.map.groups().note_misses(context_.misses, now);
   const bool settled = eviction_.settle(now);
   const Instant review_fork_at = review_fork(now);
   if (faults_.starved_since() == kNever) prefetch_.resume();
