@@ -44,4 +44,6 @@ Two donors were destroyed, and just the programs that `at-risk` had named ended:
 
 ## What is left
 
+Processes that start together are placed by stale loads, and so unevenly. When 1,200 start within 2 s, about 4% of what they store moves again. With that, the join above copies 5.2 GiB. Its test bounds the two parts separately.
+
 Splitting busy processes gains less than hoped. Moves ignore how busy the receiving donor is. A process that shrinks keeps its groups until they empty.

@@ -181,6 +181,7 @@ Json run(const std::string& change, const WorldOptions& options, Duration limit)
                {"worst_second_p99_us", micros(observer.worst_p99)},
                {"longest_fault_us", micros(observer.faults.longest())},
                {"longest_write_us", micros(observer.longest_write)},
+               {"copied_before_bytes", copies_before * kExtentBytes},
                {"copied_bytes", (world.copies_made() - copies_before) * kExtentBytes},
                {"single_copy_bytes", world.extents_short_of_copies() * kExtentBytes}};
   outcome.update(describe_layout(world));
