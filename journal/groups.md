@@ -36,6 +36,9 @@ The floor for the hits is one pair in 780, or 0.128%, and eight for 120 GiB. The
 `two_deaths.py deaths`, with 48 programs of 64 MiB on four hosts: every process was on one pair, or 0.13%, against 2.3% scattered. The fullest donor had 1.25 times the mean, against 1.04.
 Two donors were destroyed, and just the programs that `at-risk` had named ended: one, against four.
 
+`two_deaths.py costs`, twice each in turn on ten cores: a lone scan read 2,280-2,770 MiB/s, against 1,620-2,780 scattered. The first `fork` of 512 MiB on donors of 640 took 0.6 s, against 0.02, and left the process on five pairs. Later ones were as quick.
+Nine donors with a ceiling of 88 MiB granted all of it in 39 of 40 runs, and in 18 of 20 scattered. The others got 84.
+
 ## Details that mattered
 
 - **Room without a partner.** One process would fill pair after pair, and leave the ninth donor empty. So a domain with over half the room gets a copy of every new extent. A property test shows that this fills all that any placement could.
