@@ -46,8 +46,6 @@ class Store {
     return exists(key) && filling(key) == nullptr;
   }
 
-  void set_draining(bool draining) { draining_ = draining; }
-  [[nodiscard]] bool draining() const { return draining_; }
   [[nodiscard]] uint64_t identity() const { return identity_; }
   [[nodiscard]] uint64_t generation(const CallerId& /*owner*/) const { return identity_; }
   static wire::Losses losses(const CallerId& /*owner*/) { return {}; }
@@ -131,13 +129,11 @@ class Store {
     return present == nullptr ? PageSet() : ~*present;
   }
 
-  [[nodiscard]] wire::AuditResult audit(const CallerId& owner, const wire::Audit& /*audit*/,
-                                        const wire::AuditItem& item) const {
-    if (!holds_in_full({owner, item.copy})) return {};
-    return {.copy = item.copy, .later = item.wanted};
+  // No operator, no upkeep, no restart and no absent host are modelled.
+  static wire::AuditResult audit(const CallerId& /*owner*/, const wire::Audit& /*audit*/,
+                                 const wire::AuditItem& /*item*/) {
+    return {};
   }
-
-  // No upkeep, no restart and no absent host are modelled.
   static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
@@ -148,6 +144,7 @@ class Store {
     return {};
   }
   static std::array<wire::Version, kExtentPages> versions(const CopyKey& /*key*/) { return {}; }
+  static bool draining() { return false; }
   static std::vector<OwnerSummary> owners() { return {}; }
   static void forget(const CallerId& /*owner*/) {}
   static void scrub_next() {}
@@ -180,7 +177,6 @@ class Store {
   uint32_t capacity_;
   uint32_t committed_ = 0;
   bool born_full_ = true;
-  bool draining_ = false;
   std::vector<Owner> owners_;                       // By node.
   absl::flat_hash_map<uint64_t, PageSet> filling_;  // The pages present, of copies that lack some.
 };
