@@ -129,11 +129,13 @@ class Store {
     return present == nullptr ? PageSet() : ~*present;
   }
 
-  // No operator, no upkeep, no restart and no absent host are modelled.
-  static wire::AuditResult audit(const CallerId& /*owner*/, const wire::Audit& /*audit*/,
-                                 const wire::AuditItem& /*item*/) {
-    return {};
+  [[nodiscard]] wire::AuditResult audit(const CallerId& owner, const wire::Audit& /*audit*/,
+                                        const wire::AuditItem& item) const {
+    if (!holds_in_full({owner, item.copy})) return {};
+    return {.copy = item.copy, .later = item.wanted};
   }
+
+  // No operator, no upkeep, no restart and no absent host are modelled.
   static void forget_foreign_pages(const CallerId& /*owner*/, const wire::Sync& /*sync*/) {}
   static void add_rescue(const wire::Absentee& /*host*/, uint64_t /*ticket*/) {}
   static void note_rescues_listed(const CallerId& /*owner*/) {}
