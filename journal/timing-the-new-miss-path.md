@@ -91,5 +91,6 @@ At 600,000 the new callers were themselves late, with a p99 of 0.08, 9 and 98 ms
 ## Not explained
 
 - **Two new runs with 1,000 readers had 94% and 96% hits.** The third had 9%, the old ones 0%, and a sixteenth of the memory is cached. Each thread has its own part of the memory,
-  so probably a few threads kept their whole part and ran on hits while the rest waited. Threads' shares were not measured.
-- **One new run gave heartbeats a p99 of 704 s**, in a measurement of one second. That cannot be a real wait. It is about the guest's uptime, so a time of zero was probably taken as the sending time.
+  so probably a few threads kept their whole part and ran on hits while the rest waited. Threads' shares were not measured. Since `da383bf` the readers share all pages, so later figures of `misses` do not compare with these.
+- **One new run gave heartbeats a p99 of 704 s**, in a measurement of one second. That cannot be a real wait. It is about the guest's uptime, so a time of zero was probably taken as the sending time:
+  the benchmark sends some heartbeats with the id 0, and a late reply to one would match an empty slot in `Borrower::read_at`.
