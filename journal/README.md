@@ -157,7 +157,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [half-speed](half-speed.md), [starved-machines](starved-machines.md) | Fault tests on slow and crowded machines |
 | [strict-again](strict-again.md), [second-reading](second-reading.md), [second-reading-0.6](second-reading-0.6.md) | Tests that had been loosened, and what that hid |
 | [fault-check](fault-check.md), [final-check](final-check.md), [promise-check-0.4](promise-check-0.4.md) | Independent checks of the promises |
-| [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md) | Independent checks of the fixes for 0.6.0 |
+| [check-0.6-programs](check-0.6-programs.md), [check-0.6-daemons](check-0.6-daemons.md), [check-0.6-miss-path](check-0.6-miss-path.md) | Independent checks of 0.6.0 |
 
 ## Measurements
 
@@ -167,6 +167,7 @@ Each entry has a problem, the options that were tried, their numbers, and the ch
 | [baseline](baseline.md), [figures-0.3](figures-0.3.md) | The figures of the first working version, and of 0.3.0 |
 | [program-costs](program-costs.md) | What real programs pay |
 | [baselines-0.5](baselines-0.5.md) | Benchmarks with the fleet's loads, and 0.5.0's figures in them |
+| [timing-the-new-miss-path](timing-the-new-miss-path.md) | The rebuilt miss path and donor, timed alternately with the old ones |
 | [quota-figures](quota-figures.md) | The controller's figures |
 | [scale](scale.md), [scale-runs](scale-runs.md) | The fleet model, and the runs at scale |
 | [snapshots-and-restarts](snapshots-and-restarts.md) | Snapshots, large hosts and rolling restarts |
