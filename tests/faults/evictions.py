@@ -54,8 +54,8 @@ def is_held(thread):
 def main(pid, path):
     with contextlib.suppress(PermissionError):
         os.setpriority(os.PRIO_PROCESS, 0, -20)  # The evictor waits for this process at every system call.
-    [evictor] = [task for task in Path(f"/proc/{pid}/task").iterdir()
-                 if (task / "comm").read_text() == "farfence-evict\n"]
+    evictor = next(task for task in Path(f"/proc/{pid}/task").iterdir()  # Its assistants come and go after it.
+                   if (task / "comm").read_text() == "farfence-evict\n")
     moved = False
     with open(path, "a", buffering=1) as counts:
         for number, _, request, advice, *_ in finished_calls(int(evictor.name)):

@@ -59,6 +59,20 @@ def waits_for_a_page(task):
     return False
 
 
+def of_each_thread(pid, name):
+    """The text of that file in /proc, by the thread's folder. Threads that end meanwhile are left out."""
+    texts = {}
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            texts[thread] = (thread / name).read_text()
+    return texts
+
+
+def evictors_of(pid):
+    """The evictor, and then any assistant that is too new to have its own name."""
+    return [thread for thread, name in of_each_thread(pid, "comm").items() if name == "farfence-evict\n"]
+
+
 def process_state(pid):
     """The letter that ps shows, or None once every thread has ended."""
     try:

@@ -1,13 +1,11 @@
 """An evictor that falls behind gets assistants, which are bound by all that binds it."""
 
-import contextlib
 import os
 import time
-from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import evictors_of, of_each_thread, wait_until
 from test_library import python
 from test_privileges import DROP_ROOT
 
@@ -46,9 +44,7 @@ RESUME = "random.randrange = draw; pause.release()"
 
 def threads_of(program):
     """The status of each."""
-    for status in Path(f"/proc/{program.pid}/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            yield (status / "status").read_text()
+    return of_each_thread(program.pid, "status").values()
 
 
 def assistants_of(program):
@@ -118,8 +114,7 @@ def test_none_starts_under_a_later_filter(cluster):
 @pytest.mark.known_bug("filter-races-an-assistant", shows="assert -31 == 0")
 def test_a_filter_comes_just_as_one_starts(cluster):
     program = start_and_pause(cluster)
-    tasks = Path(f"/proc/{program.pid}/task")
-    evictor = next(task for task in tasks.iterdir() if (task / "comm").read_text() == "farfence-evict\n")
+    evictor = evictors_of(program.pid)[0]
     # A tracer stops a call before any filter sees it.
     tracer = cluster.spawn(["strace", "-qq", "-etrace=clone", "-einject=clone:delay_enter=60s", "-p", evictor.name])
     wait_until(lambda: f"TracerPid:\t{tracer.pid}" in (evictor / "status").read_text(), what="the tracer")

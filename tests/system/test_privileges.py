@@ -3,11 +3,10 @@
 import os
 import re
 import sys
-from pathlib import Path
 
 import pytest
 
-from local_cluster import execute, wait_until
+from local_cluster import evictors_of, execute, of_each_thread, wait_until
 from test_library import python
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -31,8 +30,8 @@ CHANGES = {
 def privileges(pid):
     """Of each thread."""
     fields = ("Uid:", "Gid:", "Groups:", "CapPrm:", "CapEff:", "CapAmb:")
-    return {tuple(line for line in status.read_text().splitlines() if line.startswith(fields))
-            for status in Path(f"/proc/{pid}/task").glob("*/status")}
+    return {tuple(line for line in status.splitlines() if line.startswith(fields))
+            for status in of_each_thread(pid, "status").values()}
 
 
 def start(cluster, prefix, change):
@@ -77,9 +76,7 @@ def test_with_the_library_alone_it_follows_by_itself(cluster, change):
 
 
 def evictor_of(program):
-    [thread] = [thread for thread in Path(f"/proc/{program.pid}/task").iterdir()
-                if (thread / "comm").read_text() == "farfence-evict\n"]
-    return thread
+    return evictors_of(program.pid)[0]
 
 
 def await_status(thread, *patterns):

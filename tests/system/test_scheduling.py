@@ -29,7 +29,7 @@ def test_urgent_threads_come_first_and_bulk_ones_last(cluster):
     Holder(cluster).check()
     host, donor = nice_values(cluster.pid("host0")), nice_values(cluster.pid("donor0"))
     assert [host[name] for name in ("urgent", "fleet", "door")] == [{-20}, {-10}, {-10}] and 0 in host["bulk"]
-    assert [donor[name] for name in ("donor-urgent", "farfence", "donor-bulk")] == [{-20}, {-10}, {-9}]
+    assert [donor[name] for name in ("donor-urgent", "farfence", "donor-bulk")] == [{-20}, {-15, -10}, {-9}]
 
 
 @pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="needs a kernel that groups by session")

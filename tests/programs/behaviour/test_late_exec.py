@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, MiB, wait_until, waits_for_a_page
+from local_cluster import BUILD, MiB, evictors_of, wait_until, waits_for_a_page
 
 LATE_EXEC = BUILD / "tests/programs/late_exec"
 
 
 def has_evictor(pid):
-    return any(name.read_text() == "farfence-evict\n" for name in Path(f"/proc/{pid}/task").glob("*/comm"))
+    return bool(evictors_of(pid))
 
 
 def has_become_echo(pid):
