@@ -132,9 +132,9 @@ def add_to_state(source):
         later::note("kept up", (host.kept_up.fetch_or(later::kFeature) & later::kFeature) != 0);""")
     source.begin_with("host/daemon", "serve", """
         later::count_in_file(options.state_dir / "later", "starts in the file");""")
-    source.begin_with("host", "ServedProcess::start", """
-        if (origin.taking_over)
-          later::note(fmt::format("takeovers of {}", origin.pid), ++origin.replicas->record.later_takeovers);""")
+    source.begin_with("host", "ServedProcess::begin", """
+        if (origin_.taking_over)
+          later::note(fmt::format("takeovers of {}", origin_.pid), ++origin_.replicas->record.later_takeovers);""")
     source.begin_with("host", "Runs::reopen", """
         later::note(fmt::format("recorded term of {}", record.spec.name.view()), record.spec.later_term);""")
 
