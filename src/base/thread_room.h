@@ -1,5 +1,6 @@
 #pragma once
 
+#include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
@@ -18,11 +19,14 @@ inline void require_room_for_thread() {
 }
 
 // Call first in a daemon's thread. malloc maps a thread's heap at its first allocation, so that is made now,
-// while there is room.
-inline void begin_thread(const char* name) {
+// while there is room. False if others have taken that room since it was checked.
+inline bool begin_thread(const char* name) {
   pthread_setname_np(pthread_self(), name);
   void* volatile const first = std::malloc(1);
+  constexpr size_t kLargestInAHeap = 1024;  // Without one, each block is a mapping of its own.
+  const bool has_heap = first != nullptr && malloc_usable_size(first) <= kLargestInAHeap;
   std::free(first);
+  return has_heap;
 }
 
 }  // namespace farfence

@@ -92,7 +92,11 @@ bool Door::add_porter() try {
 }
 
 void Door::attend() {
-  begin_thread("door");
+  if (!begin_thread("door")) {
+    const std::lock_guard lock(mutex_);
+    --idle_porters_;
+    return;
+  }
   for (;;) {
     epoll_event event{};
     const bool woken = epoll_wait(epoll_.get(), &event, 1, kLongestSleep.count()) == 1;
