@@ -60,8 +60,14 @@ Duration epoch_for(uint64_t cache_frames) {
 
 }  // namespace
 
-Controller::Controller(uint64_t cache_frames, const Damping& damping)
-    : epoch_(epoch_for(cache_frames)), damping_(damping), sizes_(Curve::grid(cache_frames)) {}
+Controller::Controller(uint64_t cache_frames, const Damping& damping) : damping_(damping) {
+  resize(cache_frames);
+}
+
+void Controller::resize(uint64_t cache_frames) {
+  epoch_ = epoch_for(cache_frames);
+  sizes_ = Curve::grid(cache_frames);
+}
 
 void Controller::step(std::span<Tenant* const> tenants, uint64_t frames, Instant now) {
   frames_ = frames;

@@ -66,6 +66,7 @@ struct Damping {
 class Controller {
  public:
   Controller(uint64_t cache_frames, const Damping& damping);
+  void resize(uint64_t cache_frames);
 
   [[nodiscard]] Duration epoch() const { return epoch_; }
   [[nodiscard]] std::span<const double> sizes() const { return sizes_; }
@@ -86,7 +87,7 @@ class Controller {
   [[nodiscard]] uint64_t take_from_cheapest(uint64_t frames, Reason reason);
   void move(Tenant& tenant, int direction, uint64_t frames, Reason reason) const;
 
-  Duration epoch_;
+  Duration epoch_{};
   Damping damping_;
   std::vector<double> sizes_;
 

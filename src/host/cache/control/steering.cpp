@@ -137,6 +137,7 @@ double Steering::measure(SteeredRun& steered, Instant now) {
 
 uint64_t Steering::read_terms() {
   const std::scoped_lock lock(books_.mutex);
+  controller_.resize(books_.ledger.frames());
   const uint64_t window = window_frames(books_.ledger.frames(), books_.ledger.runs().size());
   for (SteeredRun& steered : runs_) {
     const RunEntry& run = *steered.run;
